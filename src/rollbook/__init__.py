@@ -1,0 +1,1 @@
+"""A checkpoint-consistent admission gate and ledger for model calls."""

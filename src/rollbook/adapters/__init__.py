@@ -1,0 +1,1 @@
+"""The real sockets, files and stores behind `protocol.ports`."""

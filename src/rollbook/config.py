@@ -1,0 +1,95 @@
+"""The cluster's one configuration file, which is the same on every host."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta, Struct
+
+Port = Annotated[int, Meta(ge=1, le=65535)]
+
+
+class ConfigError(Exception):
+    pass
+
+
+class Host(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z")]
+    address: str = ""
+    """Where other hosts reach this one. The default is its name."""
+    port: Port | None = None
+    dir: str | None = None
+
+
+class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """A host uses `ports_per_host` ports from its `port` up, starting with one HTTP port per worker."""
+
+    token: Annotated[str, Meta(min_length=16)]
+    hosts: Annotated[list[Host], Meta(min_length=1)]
+    upstreams: Annotated[list[str], Meta(min_length=1)]
+    dir: str = "/var/lib/rollbook"
+    port: Port = 8400
+    workers: Annotated[int, Meta(ge=1, le=256)] = 4
+    listen: str = "0.0.0.0"
+    control: Literal["etcd", "sqlite"] = "etcd"
+    sqlite: str | None = None
+    """The control store's file, when all hosts are on one machine."""
+    etcd: list[str] = []
+    """Client URLs of an etcd that someone else runs. Without them, the first three hosts run one."""
+    rebuild_after_s: Annotated[float, Meta(gt=0)] = 120
+    """How long a host may stay away before its copies are rebuilt on other hosts."""
+
+    def __post_init__(self) -> None:
+        if len({host.name for host in self.hosts}) < len(self.hosts):
+            raise ValueError("Two hosts have the same name")
+        if (self.control == "sqlite") != (self.sqlite is not None):
+            raise ValueError('`control = "sqlite"` and `sqlite = "FILE"` go together')
+
+    @property
+    def ports_per_host(self) -> int:
+        return 2 * self.workers + 3
+
+    def host(self, name: str) -> Host:
+        for host in self.hosts:
+            if host.name == name:
+                return host
+        raise ConfigError(f"No host is named {name!r}. The hosts are {[host.name for host in self.hosts]}.")
+
+    def host_dir(self, name: str) -> Path:
+        return Path(self.host(name).dir or self.dir)
+
+    def _endpoint(self, name: str, offset: int) -> tuple[str, int]:
+        host = self.host(name)
+        return host.address or host.name, (host.port or self.port) + offset
+
+    def http_endpoint(self, host: str, worker: int) -> tuple[str, int]:
+        return self._endpoint(host, worker)
+
+    def worker_urls(self, host: str) -> list[str]:
+        return [_url(self.http_endpoint(host, worker)) for worker in range(self.workers)]
+
+    def peer_endpoint(self, process: str) -> tuple[str, int]:
+        """Where a worker (`h0/w1`) or a keeper (`h0/k`) takes requests from the others."""
+        host, role = process.split("/")
+        return self._endpoint(host, self.workers + (self.workers if role == "k" else int(role[1:])))
+
+    def etcd_members(self) -> dict[str, tuple[str, str]]:
+        """The client URL and peer URL of each host that runs an etcd member."""
+        if self.control != "etcd" or self.etcd:
+            return {}
+        first = 2 * self.workers + 1
+        return {
+            host.name: (_url(self._endpoint(host.name, first)), _url(self._endpoint(host.name, first + 1)))
+            for host in self.hosts[:3]
+        }
+
+
+def _url(endpoint: tuple[str, int]) -> str:
+    return "http://{}:{}".format(*endpoint)
+
+
+def load(path: Path) -> Config:
+    try:
+        return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=Config)
+    except (OSError, UnicodeError, msgspec.MsgspecError) as error:
+        raise ConfigError(f"{path}: {error}") from error

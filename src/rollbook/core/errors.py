@@ -1,0 +1,21 @@
+"""Errors that cross layers."""
+
+
+class ApiError(Exception):
+    """An answer other than success, for an agent or a trainer. A 503 is worth retrying."""
+
+    def __init__(self, status: int, code: str, message: str) -> None:
+        super().__init__(message)
+        self.status = status
+        self.code = code
+        self.message = message
+
+
+class BrokenInvariant(Exception):
+    """Our own logic is wrong. The process stops rather than answer."""
+
+
+def ensure(holds: object, message: str) -> None:
+    """Like `assert`, but `python -O` keeps it."""
+    if not holds:
+        raise BrokenInvariant(message)

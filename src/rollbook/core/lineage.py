@@ -1,0 +1,48 @@
+"""Fingerprints of histories, and the choice of a parent among the calls that match one."""
+
+from collections.abc import Sequence
+from typing import Literal, Protocol, TypeVar
+
+from msgspec import Struct
+
+
+class Mark(Struct, frozen=True, array_like=True, gc=False):
+    """A history that ends in an assistant turn: a call's request plus reply, or a quote of one."""
+
+    chain: bytes
+    """Hash chain over the tools and the meaning of every turn. It omits the next two."""
+    ids: bytes
+    """Digest of every tool-call id so far. Harnesses may rewrite ids, so this only breaks ties."""
+    reasoning: bytes
+    """Digest of the last turn's reasoning, or empty if it has none. Harnesses may drop it."""
+
+
+class Fingerprint(Struct, frozen=True, array_like=True, gc=False):
+    request: bytes
+    """Digest of the whole request in canonical form, `stream` aside. Equal for repeats."""
+    quote: Mark | None
+    """The history up to and including the last assistant turn, if there is one."""
+
+
+class Link(Struct, frozen=True, gc=False):
+    link: Literal["root", "verified", "unresolved"]
+    id: str | None = None
+    reason: str | None = None
+
+
+class Marked(Protocol):
+    @property
+    def mark(self) -> Mark | None: ...
+
+
+M = TypeVar("M", bound=Marked)
+
+
+def best_matches(quote: Mark, calls: Sequence[M]) -> list[M]:
+    """The calls that `quote` may be a quote of, narrowed by what the client echoed."""
+    matches = [
+        (call, mark)
+        for call in calls
+        if (mark := call.mark) and mark.chain == quote.chain and quote.reasoning in (b"", mark.reasoning)
+    ]
+    return [call for call, mark in matches if mark.ids == quote.ids] or [call for call, _ in matches]

@@ -1,0 +1,32 @@
+"""What the gate and the ledger know of a model request."""
+
+import re
+
+from msgspec import Struct
+
+from rollbook.core.errors import ApiError
+from rollbook.core.lineage import Fingerprint
+
+_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:-]{0,199}")
+
+
+def checked_name(kind: str, name: str) -> str:
+    """`name`, if it may name a rollout or a checkpoint."""
+    if not _NAME.fullmatch(name):
+        raise ApiError(
+            400,
+            f"invalid_{kind}",
+            f"A {kind} is named by 1 to 200 letters, digits and '._:-', starting with a letter or digit.",
+        )
+    return name
+
+
+class CallRequest(Struct, frozen=True, array_like=True, gc=False):
+    rollout: str
+    fingerprint: Fingerprint
+    key: bytes | None = None
+    """A digest of the `Idempotency-Key` header."""
+    retry: bool = False
+    """The SDK's retry count is above 0."""
+    timeline: int | None = None
+    """The timeline named in the URL."""

@@ -1,0 +1,140 @@
+"""All that the protocol needs from the outside world.
+
+Time comes from the running event loop and randomness from a `random.Random` that is passed in.
+"""
+
+import asyncio
+from collections.abc import Mapping
+from enum import Enum, auto
+from typing import Any, NamedTuple, Protocol
+
+from rollbook.core.lineage import Mark
+
+
+class Unreachable(Exception):
+    """No answer came from a peer. The request may or may not have taken effect."""
+
+    def __init__(self, message: str, *, refused: bool = False) -> None:
+        super().__init__(message)
+        self.refused = refused
+        """The peer's machine said that nothing is listening, as opposed to staying silent."""
+
+
+class Network(Protocol):
+    def call(self, peer: str, request: Any) -> asyncio.Future[Any]:
+        """Send a request to a process, such as `h0/k` or `h0/w1`. It may be lost, delayed or duplicated.
+
+        The future gives the answer, fails with `Unreachable`, or never completes. The caller may cancel it.
+        """
+
+
+class LogFile(Protocol):
+    """One shard's bytes on this host. At most one `write` or `truncate` runs at a time.
+
+    An `OSError` means that the disk can no longer be trusted, and stops the keeper.
+    """
+
+    async def size(self) -> int: ...
+
+    async def read(self, start: int, length: int) -> bytes:
+        """Returns fewer bytes only at the end of the file."""
+
+    async def write(self, start: int, data: bytes) -> None:
+        """Returns once `data` is durable."""
+
+    async def truncate(self, size: int) -> None:
+        """Returns once the new size is durable."""
+
+
+class Disk(Protocol):
+    def shards(self) -> list[int]:
+        """The shards that have a file here."""
+
+    async def open(self, shard: int) -> LogFile:
+        """Creates the file if need be. All that it holds is durable on return."""
+
+    async def remove(self, shard: int) -> None: ...
+
+
+class ControlUnavailable(Exception):
+    """The control store did not answer. A `swap` that raised this may still take effect."""
+
+
+class Versioned(NamedTuple):
+    value: bytes
+    version: int
+    """The store's revision when this key was last written. Never 0."""
+
+
+class Snapshot(NamedTuple):
+    revision: int
+    items: dict[str, Versioned]
+
+
+class ControlStore(Protocol):
+    """A small linearizable key-value store. Each method raises `ControlUnavailable` rather than hang."""
+
+    async def read(self, *prefixes: str) -> Snapshot:
+        """Every key that starts with one of `prefixes`, all at one revision."""
+
+    async def swap(self, expect: Mapping[str, int], put: Mapping[str, bytes | None]) -> int | None:
+        """If each key in `expect` has that version (0: absent), write `put` (None deletes), atomically.
+
+        Returns the new revision, or None if a version differed.
+        """
+
+    async def wait(self, prefix: str, after: int) -> None:
+        """Returns soon after a key under `prefix` is written at a revision above `after`.
+
+        This is only a hint to `read` again, so it may also return when nothing changed.
+        """
+
+
+class Draft(NamedTuple):
+    """A generated reply, ready for the ledger."""
+
+    mark: Mark
+    basis: bytes
+    """A few dozen bytes that let a child store only what differs from this call. Opaque to the ledger."""
+    row: bytes
+    """The reply, the new messages and tokens, and the logprobs. Opaque to the ledger."""
+
+
+class Presence(Enum):
+    THERE = auto()
+    GONE = auto()
+    """The client closed or reset the connection."""
+    SILENT = auto()
+    """A keep-alive probe is out and unanswered."""
+
+
+class Progress(NamedTuple):
+    unacknowledged: int
+    """Bytes of this reply that the client's end has not acknowledged."""
+    closed: bool
+    """The client has closed or reset the connection, so that it will take no more."""
+
+
+class Caller(Protocol):
+    """One model request: the engine that answers it and the connection that it came on."""
+
+    async def generate(self, call: str, basis: bytes | None) -> Draft:
+        """Get a reply with the id `call` and keep it for `write`. `basis` is the verified parent's.
+
+        Raises `ApiError` if there is no reply to serve. Cancelling this stops the generation.
+        """
+
+    def recall(self, row: bytes) -> None:
+        """Keep a recorded reply for `write`, instead of generating one."""
+
+    def presence(self) -> Presence:
+        """What the kernel knows of the client now."""
+
+    def write(self) -> bool:
+        """Start sending the whole reply, unless the client has gone. False means that no byte was sent."""
+
+    def progress(self) -> Progress:
+        """How the reply has fared since `write`, even if the connection has closed or been reused."""
+
+    def release(self, *, reset: bool) -> None:
+        """No more `progress` calls follow. With `reset`, what is unsent must never reach the client."""

@@ -1,0 +1,1 @@
+"""The worker and keeper processes, and the HTTP API."""

@@ -1,0 +1,1 @@
+"""A stand-in for a model server, with deterministic tokens and tunable latency."""

@@ -1,0 +1,1 @@
+"""What model requests and replies look like: dialects, the canonical form and stored rows. No I/O."""
