@@ -1,0 +1,39 @@
+"""The `rollbook` command. Each subcommand has its own file and imports what is heavy only when it runs."""
+
+from typing import Annotated
+
+import typer
+
+app = typer.Typer(
+    name="rollbook",
+    help="A checkpoint-consistent admission gate and ledger for the model calls of agent training runs.",
+    no_args_is_help=True,
+    add_completion=False,
+    # A traceback that shows locals would show the cluster token.
+    pretty_exceptions_enable=False,
+    context_settings={"help_option_names": ["-h", "--help"]},
+)
+
+
+def _print_version(wanted: bool) -> None:
+    if wanted:
+        from importlib.metadata import version
+
+        typer.echo(f"rollbook {version('rollbook')}")
+        raise typer.Exit
+
+
+@app.callback()
+def _options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, is_eager=True, help="Print the version.")
+    ] = False,
+) -> None:
+    pass
+
+
+# Commands, in the order that help lists them: app.command()(module.function).
+
+
+def main() -> None:
+    app(prog_name="rollbook")
