@@ -4,14 +4,17 @@ from typing import Annotated
 
 import typer
 
+from rollbook.cli import stub
+
 app = typer.Typer(
     name="rollbook",
     help="A checkpoint-consistent admission gate and ledger for the model calls of agent training runs.",
     no_args_is_help=True,
     add_completion=False,
+    rich_markup_mode=None,
     # A traceback that shows locals would show the cluster token.
     pretty_exceptions_enable=False,
-    context_settings={"help_option_names": ["-h", "--help"]},
+    context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 110},
 )
 
 
@@ -33,6 +36,7 @@ def _options(
 
 
 # Commands, in the order that help lists them: app.command()(module.function).
+app.command()(stub.stub)
 
 
 def main() -> None:

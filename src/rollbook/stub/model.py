@@ -1,0 +1,187 @@
+"""What the stub answers to a request: a pure function of the request and the model's settings."""
+
+import hashlib
+import math
+import random
+import struct
+from collections.abc import Mapping
+from dataclasses import dataclass
+from statistics import NormalDist
+from typing import Annotated, Any
+
+import msgspec
+from msgspec import Meta, Struct
+
+from rollbook.stub import template
+from rollbook.stub.template import END, TOKEN_BYTES, Function, Message, ToolCall
+
+MAX_REPLY_TOKENS = 1_000_000
+_Z_P99 = NormalDist().inv_cdf(0.99)
+# Three letters and a space: one token a word.
+_WORDS = [f"{a}{b}{c}" for a in "bcdfghjklmnprstvw" for b in "aeiou" for c in "bdgklmnprstx"]
+_ARGUMENT_OF_TYPE: dict[str, Any] = {"integer": 1, "number": 0.5, "boolean": True, "array": [], "object": {}}
+
+
+class Steering(Struct, frozen=True, forbid_unknown_fields=True):
+    """A request's optional `stub` field. Whatever it leaves out is drawn from the model's settings."""
+
+    latency_s: Annotated[float, Meta(ge=0, le=86_400)] | None = None
+    tokens: Annotated[int, Meta(ge=1, le=MAX_REPLY_TOKENS)] | None = None
+    text: str | None = None
+    tool_calls: Annotated[int, Meta(ge=0, le=1000)] | None = None
+    reasoning: bool | None = None
+    status: Annotated[int, Meta(ge=200, le=599)] = 200
+    finish_reason: str | None = None
+
+
+class Request(Struct):
+    messages: Annotated[list[Message], Meta(min_length=1)]
+    model: str = "stub"
+    tools: list[dict[str, Any]] | None = None
+    tool_choice: str | dict[str, Any] | None = None
+    seed: int | None = None
+    max_tokens: Annotated[int, Meta(ge=1)] | None = None
+    max_completion_tokens: Annotated[int, Meta(ge=1)] | None = None
+    n: int | None = None
+    stream: bool | None = None
+    logprobs: bool | None = None
+    return_token_ids: bool | None = None
+    stub: Steering | None = None
+
+
+@dataclass(frozen=True)
+class LogNormal:
+    median: float
+    p99: float
+
+    def __post_init__(self) -> None:
+        if not 0 <= self.median <= self.p99 < math.inf:
+            raise ValueError(
+                f"Need 0 <= median <= p99, got a median of {self.median} and a p99 of {self.p99}"
+            )
+
+    def draw(self, rng: random.Random) -> float:
+        sigma = math.log(self.p99 / self.median) / _Z_P99 if self.median else 0.0
+        return self.median * rng.lognormvariate(0, sigma)
+
+
+@dataclass(frozen=True)
+class Generation:
+    message: dict[str, Any]
+    finish_reason: str
+    token_ids: list[int]
+    logprobs: list[float]
+    """Each is exact in a 32-bit float, like an engine's."""
+    latency_s: float
+    rendered_prompt: bytes
+    rendered_reply: bytes
+
+    @property
+    def prompt_token_ids(self) -> list[int]:
+        return template.encode(self.rendered_prompt)
+
+
+@dataclass(frozen=True)
+class Model:
+    """The defaults are those of `rollbook stub`."""
+
+    seed: int = 0
+    latency_s: LogNormal = LogNormal(0.02, 0.06)
+    tokens: LogNormal = LogNormal(60, 180)
+    tool_rate: float = 1.0
+    reasoning_rate: float = 0.0
+
+    def generate(self, request: Request | Mapping[str, Any]) -> Generation:
+        """What a stub with these settings answers. Tokens never depend on latency settings."""
+        if not isinstance(request, Request):
+            request = msgspec.convert(request, Request)
+        steering = request.stub or Steering()
+        prompt = template.render_prompt(request.messages, request.tools)
+        rng = random.Random(f"{self.seed}/{request.seed}/{hashlib.sha256(prompt).hexdigest()}")
+        latency_s = self.latency_s.draw(random.Random(rng.getrandbits(64)))
+
+        message = self._compose(request, steering, rng)
+        generated = template.render_body(message) + END
+        finish_reason = "tool_calls" if message.tool_calls else "stop"
+        limit = request.max_completion_tokens or request.max_tokens
+        if limit and len(generated) > limit * TOKEN_BYTES:
+            text = template.truncate(str(message.content or ""), limit)
+            message, finish_reason = Message("assistant", text), "length"
+            generated = template.render_body(message)
+
+        token_ids = template.encode(generated)
+        draws = struct.unpack(f"<{len(token_ids)}I", rng.randbytes(4 * len(token_ids)))
+        return Generation(
+            message=_wire_form(message),
+            finish_reason=steering.finish_reason or finish_reason,
+            token_ids=token_ids,
+            logprobs=[-((draw >> 8) + 1) / 2**22 for draw in draws],
+            latency_s=latency_s if steering.latency_s is None else steering.latency_s,
+            rendered_prompt=prompt,
+            rendered_reply=generated,
+        )
+
+    def _compose(self, request: Request, steering: Steering, rng: random.Random) -> Message:
+        tokens = steering.tokens or min(max(2, round(self.tokens.draw(rng))), MAX_REPLY_TOKENS)
+        text = _sentence(rng, tokens - 1) if steering.text is None else steering.text
+
+        # An exact text is the whole reply, unless the request asks for more.
+        free = steering.text is None
+        reasons, calls = steering.reasoning, steering.tool_calls
+        if reasons is None:
+            reasons = free and rng.random() < self.reasoning_rate
+        if calls is None:
+            forced = request.tool_choice not in (None, "auto")
+            offered = bool(request.tools) and request.tool_choice != "none"
+            calls = int(free and offered and (forced or rng.random() < self.tool_rate))
+        return Message(
+            "assistant",
+            content=None if calls and not text else text,
+            reasoning=_sentence(rng, 1 + tokens // 2) if reasons else None,
+            tool_calls=[_tool_call(request, rng) for _ in range(calls)],
+        )
+
+
+def _sentence(rng: random.Random, words: int) -> str:
+    return " ".join(rng.choices(_WORDS, k=words)) + "." if words else ""
+
+
+def _tool_call(request: Request, rng: random.Random) -> ToolCall:
+    functions = [_object(tool.get("function")) for tool in request.tools or ()]
+    if chosen := _object(_object(request.tool_choice).get("function")):
+        functions = [each for each in functions if each.get("name") == chosen.get("name")] or [chosen]
+    function = rng.choice(functions or [{}])
+    properties = _object(_object(function.get("parameters")).get("properties")) or {"input": {}}
+    # Sorted, so that the order in which the client spelled the schema changes nothing.
+    arguments = {name: _argument(_object(properties[name]), rng) for name in sorted(properties)}
+    return ToolCall(
+        Function(str(function.get("name", "tool")), msgspec.json.encode(arguments).decode()),
+        id=f"chatcmpl-tool-{rng.getrandbits(64):016x}",
+    )
+
+
+def _argument(schema: dict[str, Any], rng: random.Random) -> Any:
+    if isinstance(choices := schema.get("enum"), list) and choices:
+        return rng.choice(choices)
+    return _ARGUMENT_OF_TYPE.get(str(schema.get("type")), _sentence(rng, 3))
+
+
+def _object(value: Any) -> dict[str, Any]:
+    return value if isinstance(value, dict) else {}
+
+
+def _wire_form(message: Message) -> dict[str, Any]:
+    wire: dict[str, Any] = {"role": "assistant", "content": message.content}
+    if message.reasoning:
+        wire["reasoning"] = message.reasoning
+    if message.tool_calls:
+        wire["tool_calls"] = [
+            {"id": call.id, "type": "function", "function": msgspec.structs.asdict(call.function)}
+            for call in message.tool_calls
+        ]
+    return wire
+
+
+def generate(request: Mapping[str, Any], seed: int = 0) -> Generation:
+    """What `rollbook stub --seed SEED` answers to this chat completion body."""
+    return Model(seed).generate(request)
