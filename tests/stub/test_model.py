@@ -3,7 +3,7 @@ import statistics
 import struct
 
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from rollbook.stub import LogNormal, Model, decode, generate
@@ -36,6 +36,7 @@ def test_tokens_depend_on_the_prompt_and_both_seeds_and_nothing_else():
 
 
 @settings(derandomize=True, deadline=None)
+@example("$?@^`~ " * 4, "~~~~~")
 @given(st.text(), st.text())
 def test_tokens_decode_to_the_text(prompt, reply):
     generation = generate(request(prompt, stub={"text": reply}))

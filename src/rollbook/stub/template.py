@@ -1,8 +1,8 @@
 """A toy chat template and tokenizer. Both are stateless, and tokens can be turned back into text.
 
-Text is escaped to printable ASCII, and a token is four such characters. In decimal, its id is a 1 followed by
-two digits for each character. So the JSON for a prompt's ids comes from a few bulk byte operations, with no
-Python integer made for any of them.
+Text is escaped to printable ASCII, and a token is four such characters. In decimal, its id is two digits for
+each character. So the JSON for a prompt's ids comes from a few bulk byte operations, with no Python integer
+made for any of them.
 
 Each piece of the template is padded to whole tokens, so a turn has the same tokens wherever it stands. That
 is why a prompt extends its parent's prompt and reply.
@@ -19,9 +19,11 @@ from msgspec import Struct
 TOKEN_BYTES = 4
 END = b"<||>"
 _PAD = b"\x7f"  # Never part of escaped text.
-_ALPHABET = bytes(range(0x20, 0x80))
+# Characters are numbered from 04 to 99. JSON forbids leading zeros, so the six that have one are rare ones.
+_RARE = b"$?@^`~"
+_ALPHABET = _RARE + bytes(range(0x20, 0x80)).translate(None, _RARE)
 # Binary-coded decimal: the character numbered 42 becomes the byte 0x42, whose hex form is its decimal form.
-_DIGIT_PAIRS = bytes.fromhex("".join(f"{number:02}" for number in range(len(_ALPHABET))))
+_DIGIT_PAIRS = bytes.fromhex("".join(f"{number:02}" for number in range(4, 100)))
 _TO_DIGITS = bytes.maketrans(_ALPHABET, _DIGIT_PAIRS)
 _FROM_DIGITS = bytes.maketrans(_DIGIT_PAIRS, _ALPHABET)
 
@@ -45,10 +47,10 @@ class Message(Struct):
 
 
 def encode_as_json(rendered: bytes) -> bytes:
-    if not rendered:
-        return b"[]"
     digits = binascii.hexlify(rendered.translate(_TO_DIGITS), b",", TOKEN_BYTES)
-    return b"[1%b]" % digits.replace(b",", b",1")
+    if b"0" in digits[:: 2 * TOKEN_BYTES + 1]:
+        digits = digits.removeprefix(b"0").replace(b",0", b",")
+    return b"[%b]" % digits
 
 
 def encode(rendered: bytes) -> list[int]:
@@ -57,7 +59,7 @@ def encode(rendered: bytes) -> list[int]:
 
 def decode(token_ids: Sequence[int]) -> str:
     """The text of these tokens, with the template's markers."""
-    rendered = bytes.fromhex("".join(str(token)[1:] for token in token_ids)).translate(_FROM_DIGITS)
+    rendered = bytes.fromhex("".join(f"{token:08}" for token in token_ids)).translate(_FROM_DIGITS)
     return rendered.replace(_PAD, b"").decode("unicode_escape", errors="replace")
 
 
