@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from rollbook.cli import stub
+from rollbook.cli import checkpoint, node, status, stub, up
 
 app = typer.Typer(
     name="rollbook",
@@ -36,7 +36,11 @@ def _options(
 
 
 # Commands, in the order that help lists them: app.command()(module.function).
+app.command()(up.up)
+app.command()(node.node)
+app.command()(status.status)
 app.command()(stub.stub)
+app.add_typer(checkpoint.app, name="checkpoint")
 
 
 def main() -> None:

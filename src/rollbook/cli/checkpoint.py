@@ -1,0 +1,271 @@
+"""`rollbook checkpoint ...`: taking, restoring and reading checkpoints."""
+
+import json
+from collections.abc import Iterable
+from typing import TYPE_CHECKING, Annotated, Literal
+
+import typer
+from typer import Argument, Option
+
+from rollbook.cli.connect import DEFAULT_TIMEOUT_S, Config, Dir, Json, Timeout, Urls, connect
+from rollbook.cli.output import plain, print_json, print_table
+
+if TYPE_CHECKING:
+    from rollbook.client import Checkpoint
+
+STEP_TIMEOUT_S = 60.0  # A prepare may wait for most of a pause.
+
+app = typer.Typer(
+    no_args_is_help=True,
+    help="""Take, restore and read checkpoints.
+
+    \b
+    Example:
+      export ROLLBOOK_DIR=run
+      rollbook checkpoint prepare step-120 && ./snapshot-sandboxes && rollbook checkpoint commit step-120
+
+    \b
+    Exit codes:
+      0  done
+      1  the request was rejected, or the cluster's file cannot be read
+      2  bad usage
+      3  the checkpoint was refused
+      4  no whole answer came, so the outcome is unknown: ask again
+    """,
+)
+
+Name = Annotated[str, Argument(metavar="NAME", help="The checkpoint's name.")]
+Epoch = Annotated[
+    int | None,
+    Option(help="Act only on the attempt for which prepare gave this epoch.", show_default="latest"),
+]
+
+
+@app.command()
+def prepare(
+    name: Name,
+    drain: Annotated[float, Option(metavar="SECONDS", help="Wait this long for generating calls.")] = 0,
+    pause_limit: Annotated[
+        float, Option(metavar="SECONDS", help="When the workers reopen by themselves. At most 28.")
+    ] = 28,
+    on_doubt: Annotated[
+        Literal["refuse", "cancel"], Option(help="If a call is in doubt: refuse, or cancel its rollout.")
+    ] = "refuse",
+    directory: Dir = None,
+    config: Config = None,
+    urls: Urls = None,
+    timeout: Timeout = STEP_TIMEOUT_S,
+    as_json: Json = False,
+) -> None:
+    """Close admission and hold replies. Then take the sandbox snapshots, and commit.
+
+    \b
+    Example:
+      rollbook checkpoint prepare step-120 --dir run --drain 2
+    """
+    with connect(directory, config, urls, timeout, as_json) as book:
+        _print(book.prepare(name, drain_s=drain, pause_limit_s=pause_limit, on_doubt=on_doubt), as_json)
+
+
+@app.command()
+def commit(
+    name: Name,
+    epoch: Epoch = None,
+    metadata: Annotated[str, Option(metavar="JSON", help="Stored with the checkpoint.")] = "{}",
+    directory: Dir = None,
+    config: Config = None,
+    urls: Urls = None,
+    timeout: Timeout = STEP_TIMEOUT_S,
+    as_json: Json = False,
+) -> None:
+    """Reopen, and make a prepared checkpoint durable.
+
+    \b
+    Example:
+      rollbook checkpoint commit step-120 --dir run --metadata '{"snapshots": "s3://runs/120"}'
+    """
+    try:
+        value = json.loads(metadata)
+    except ValueError as error:
+        raise typer.BadParameter(f"it is not JSON: {error}", param_hint="--metadata") from error
+    with connect(directory, config, urls, timeout, as_json) as book:
+        _print(book.commit(name, epoch=epoch, metadata=value), as_json)
+
+
+@app.command()
+def abort(
+    name: Name,
+    epoch: Epoch = None,
+    directory: Dir = None,
+    config: Config = None,
+    urls: Urls = None,
+    timeout: Timeout = STEP_TIMEOUT_S,
+    as_json: Json = False,
+) -> None:
+    """Reopen with no checkpoint.
+
+    \b
+    Example:
+      rollbook checkpoint abort step-120 --dir run
+    """
+    with connect(directory, config, urls, timeout, as_json) as book:
+        _print(book.abort(name, epoch=epoch), as_json)
+
+
+@app.command()
+def restore(
+    name: Name,
+    from_timeline: Annotated[
+        int | None,
+        Option(
+            help="The timeline to leave. With it, running this twice restores once.", show_default="present"
+        ),
+    ] = None,
+    directory: Dir = None,
+    config: Config = None,
+    urls: Urls = None,
+    timeout: Timeout = STEP_TIMEOUT_S,
+    as_json: Json = False,
+) -> None:
+    """Start a new timeline from a committed checkpoint. Stop the agents first.
+
+    \b
+    Example:
+      rollbook checkpoint restore step-120 --dir run
+    """
+    with connect(directory, config, urls, timeout, as_json) as book:
+        timeline = book.restore(name, from_timeline=from_timeline)
+    if as_json:
+        print_json({"timeline": timeline})
+    else:
+        print(f"Restored {plain(name)}. The run is now on timeline {timeline}.")
+
+
+@app.command("list")
+def list_checkpoints(
+    directory: Dir = None,
+    config: Config = None,
+    urls: Urls = None,
+    timeout: Timeout = DEFAULT_TIMEOUT_S,
+    as_json: Json = False,
+) -> None:
+    """List the checkpoints.
+
+    \b
+    Example:
+      rollbook checkpoint list --config cluster.toml
+    """
+    with connect(directory, config, urls, timeout, as_json) as book:
+        found = list(book.checkpoints())
+    if as_json:
+        for checkpoint in found:
+            print_json(checkpoint.as_json())
+    elif found:
+        print_table(
+            ["NAME", "STATE", "TIMELINE", "EPOCH", "DELIVERED", "HELD", "REASON"],
+            (
+                [
+                    one.name,
+                    one.state,
+                    one.timeline,
+                    one.epoch,
+                    one.counts.delivered,
+                    one.counts.held,
+                    one.reason,
+                ]
+                for one in found
+            ),
+        )
+    else:
+        print("There are no checkpoints yet.")
+
+
+@app.command()
+def show(
+    name: Name,
+    directory: Dir = None,
+    config: Config = None,
+    urls: Urls = None,
+    timeout: Timeout = DEFAULT_TIMEOUT_S,
+    as_json: Json = False,
+) -> None:
+    """Show one checkpoint.
+
+    \b
+    Example:
+      rollbook checkpoint show step-120 --dir run --json | jq .metadata
+    """
+    with connect(directory, config, urls, timeout, as_json) as book:
+        _print(book.get_checkpoint(name), as_json)
+
+
+@app.command()
+def calls(
+    name: Name,
+    reply: Annotated[bool, Option("--reply", help="Add each reply. Implies --json.")] = False,
+    tokens: Annotated[bool, Option("--tokens", help="Add token ids and logprobs. Implies --json.")] = False,
+    directory: Dir = None,
+    config: Config = None,
+    urls: Urls = None,
+    timeout: Timeout = STEP_TIMEOUT_S,
+    as_json: Json = False,
+) -> None:
+    """Stream a checkpoint's calls: rollout, id, kind, link and parent, separated by tabs.
+
+    \b
+    Example:
+      rollbook checkpoint calls step-120 --dir run --tokens > step-120.ndjson
+    """
+    with connect(directory, config, urls, timeout, as_json) as book:
+        for call in book.checkpoint_calls(name, reply=reply, tokens=tokens):
+            if as_json or reply or tokens:
+                print_json(call.as_json())
+            else:
+                _print_fields([call.rollout, call.id, call.kind, call.parent.link, call.parent.id])
+
+
+@app.command()
+def rollouts(
+    name: Name,
+    directory: Dir = None,
+    config: Config = None,
+    urls: Urls = None,
+    timeout: Timeout = STEP_TIMEOUT_S,
+    as_json: Json = False,
+) -> None:
+    """Stream a checkpoint's unended rollouts: id, last call and held calls, separated by tabs.
+
+    \b
+    Example:
+      rollbook checkpoint rollouts step-120 --dir run | cut -f1
+    """
+    with connect(directory, config, urls, timeout, as_json) as book:
+        for rollout in book.checkpoint_rollouts(name):
+            if as_json:
+                print_json(rollout.as_json())
+            else:
+                _print_fields([rollout.rollout, rollout.last_call, ",".join(rollout.held)])
+
+
+def _print_fields(fields: Iterable[str | None]) -> None:
+    print("\t".join(field or "-" for field in fields))
+
+
+def _print(checkpoint: "Checkpoint", as_json: bool) -> None:
+    if as_json:
+        print_json(checkpoint.as_json())
+        return
+    counts = checkpoint.counts
+    where = f"timeline {checkpoint.timeline}, epoch {checkpoint.epoch}"
+    print(f"{plain(checkpoint.name)}: {checkpoint.state} ({where})")
+    facts = {
+        "calls": f"{counts.delivered:,} delivered, {counts.held:,} held",
+        "left out": f"{counts.abandoned:,} abandoned, {counts.carried:,} carried",
+        "reason": checkpoint.reason,
+        "detail": checkpoint.detail,
+        "doubted": ", ".join(checkpoint.doubted),
+        "metadata": json.dumps(checkpoint.metadata) if checkpoint.metadata not in (None, {}) else None,
+    }
+    for label, fact in facts.items():
+        if fact:
+            print(f"  {label:<9} {plain(fact)}")

@@ -1,0 +1,195 @@
+"""The trainer's client. All of its logic is here; the blocking client runs this one."""
+
+import uuid
+from functools import cached_property
+from types import TracebackType
+from typing import Any, Literal, Self
+from urllib.parse import quote
+
+import msgspec
+
+from rollbook.client.base import ClientBase
+from rollbook.client.errors import CheckpointRefused, RollbookError, Unavailable
+from rollbook.client.records import Call, Checkpoint, CheckpointRollout, Restored, Rollout, Status
+from rollbook.client.transport import Listing, Transport, parse
+
+OnDoubt = Literal["refuse", "cancel"]
+MAX_PAUSE_S = 28.0
+
+
+class AsyncRollbook(ClientBase):
+    """Control requests for asyncio. A cancelled request may still take effect."""
+
+    @cached_property
+    def _transport(self) -> Transport:
+        return Transport(self._cluster, self._timeout_s)
+
+    def checkpoint(
+        self,
+        name: str,
+        *,
+        metadata: Any = None,
+        drain_s: float = 0,
+        pause_limit_s: float = MAX_PAUSE_S,
+        on_doubt: OnDoubt = "refuse",
+    ) -> "Attempt":
+        """A block in which the run is paused. It commits if the block ends well, and aborts if it raises."""
+        options = {"drain_s": drain_s, "pause_limit_s": pause_limit_s, "on_doubt": on_doubt}
+        return Attempt(self, name, {} if metadata is None else metadata, options)
+
+    async def prepare(
+        self,
+        name: str,
+        *,
+        drain_s: float = 0,
+        pause_limit_s: float = MAX_PAUSE_S,
+        on_doubt: OnDoubt = "refuse",
+    ) -> Checkpoint:
+        """Close admission and hold replies, until `commit`, `abort` or the pause limit."""
+        body = {"drain_s": drain_s, "pause_limit_s": pause_limit_s, "on_doubt": on_doubt}
+        return await self._step(name, "prepare", body)
+
+    async def commit(self, name: str, *, epoch: int | None = None, metadata: Any = None) -> Checkpoint:
+        """Reopen, and make the checkpoint durable. `epoch` is `prepare`'s; by default, the latest."""
+        try:
+            return await self._step(
+                name, "commit", await self._attempt(name, epoch) | _given(metadata=metadata)
+            )
+        except Unavailable as error:
+            raise Unavailable(
+                f"{error}\nWhether {name!r} is committed is unknown. Keep its snapshots and the previous "
+                "checkpoint's, and commit again to find out."
+            ) from error
+
+    async def abort(self, name: str, *, epoch: int | None = None) -> Checkpoint:
+        """Reopen with no checkpoint."""
+        return await self._step(name, "abort", await self._attempt(name, epoch))
+
+    async def restore(self, name: str, *, from_timeline: int | None = None) -> int:
+        """Start a new timeline from a committed checkpoint, and return its number. Stop the agents first."""
+        if from_timeline is None:
+            from_timeline = (await self.status()).timeline
+        path = f"{_checkpoint(name)}/restore"
+        _, answer = await self._transport.request("POST", path, {"from_timeline": from_timeline})
+        return parse(Restored, answer).timeline
+
+    async def get_checkpoint(self, name: str) -> Checkpoint:
+        _, answer = await self._transport.request("GET", _checkpoint(name))
+        return parse(Checkpoint, answer)
+
+    def checkpoints(self) -> Listing[Checkpoint]:
+        return Listing(self._transport, "/v1/checkpoints", Checkpoint)
+
+    def checkpoint_calls(self, name: str, *, reply: bool = False, tokens: bool = False) -> Listing[Call]:
+        """A committed checkpoint's rows."""
+        return Listing(self._transport, f"{_checkpoint(name)}/calls{_include(reply, tokens)}", Call)
+
+    def checkpoint_rollouts(self, name: str) -> Listing[CheckpointRollout]:
+        """The unended rollouts of a committed checkpoint: those to resume after restoring it."""
+        return Listing(self._transport, f"{_checkpoint(name)}/rollouts", CheckpointRollout)
+
+    def calls(
+        self, rollout: str | None = None, *, reply: bool = False, tokens: bool = False
+    ) -> Listing[Call]:
+        """The present timeline's rows of every fate: one rollout's, or all."""
+        prefix = "/v1" if rollout is None else _rollout(rollout)
+        return Listing(self._transport, f"{prefix}/calls{_include(reply, tokens)}", Call)
+
+    async def abandon(self, rollout: str, *, request_id: str | None = None) -> Rollout:
+        """Declare that the rollout's unsent and in-doubt calls reached no client. It may go on."""
+        return await self._tell(rollout, "abandon", {"request_id": request_id or uuid.uuid4().hex})
+
+    async def cancel(self, rollout: str) -> Rollout:
+        """End the rollout. First `ack` any call in doubt that its client did receive."""
+        return await self._tell(rollout, "cancel", {})
+
+    async def finish(self, rollout: str, *, last_call: str | None = None, metadata: Any = None) -> Rollout:
+        """End the rollout as complete, after acking `last_call`. `metadata` (the reward) is stored."""
+        return await self._tell(rollout, "finish", _given(last_call=last_call, metadata=metadata))
+
+    async def ack(self, rollout: str, call: str) -> Rollout:
+        """Declare that the client has this reply."""
+        return await self._tell(rollout, "ack", {"call": call})
+
+    async def status(self) -> Status:
+        _, answer = await self._transport.request("GET", "/v1/status")
+        return parse(Status, answer)
+
+    async def _attempt(self, name: str, epoch: int | None) -> dict[str, Any]:
+        """Name one attempt, so that a delayed copy of the request cannot act on a later one."""
+        return {"epoch": (await self.get_checkpoint(name)).epoch if epoch is None else epoch}
+
+    async def _step(self, name: str, action: str, body: dict[str, Any]) -> Checkpoint:
+        status, answer = await self._transport.request("POST", f"{_checkpoint(name)}/{action}", body)
+        checkpoint = parse(Checkpoint, answer)
+        if status != 200:
+            raise CheckpointRefused(checkpoint, action, body.get("epoch"))
+        return checkpoint
+
+    async def _tell(self, rollout: str, action: str, body: dict[str, Any]) -> Rollout:
+        _, answer = await self._transport.request("POST", f"{_rollout(rollout)}/{action}", body)
+        return parse(Rollout, answer)
+
+
+class Attempt:
+    """One try at a checkpoint, as a `with` block sees it."""
+
+    prepared: Checkpoint
+    """What `prepare` answered."""
+    committed: Checkpoint
+    """What `commit` answered. It is set once the block has ended well."""
+
+    def __init__(self, book: AsyncRollbook, name: str, metadata: Any, options: dict[str, Any]) -> None:
+        self.name = name
+        self.metadata = metadata
+        """Any JSON, such as snapshot ids. Its value at the end of the block is stored with the checkpoint."""
+        self._book = book
+        self._options = options
+
+    async def __aenter__(self) -> Self:
+        self.prepared = await self._book.prepare(self.name, **self._options)
+        return self
+
+    async def __aexit__(
+        self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
+    ) -> None:
+        if error is not None:
+            await self._abort_for(error)
+            return
+        try:
+            metadata = msgspec.Raw(msgspec.json.encode(self.metadata))
+        except Exception as unencodable:
+            unencodable.add_note("A checkpoint's metadata must be JSON.")
+            await self._abort_for(unencodable)
+            raise
+        self.committed = await self._book.commit(self.name, epoch=self.prepared.epoch, metadata=metadata)
+
+    async def _abort_for(self, error: BaseException) -> None:
+        """The trainer's own error is the one to raise, so trouble with the abort becomes a note on it."""
+        try:
+            await self._book.abort(self.name, epoch=self.prepared.epoch)
+        except RollbookError as failure:
+            error.add_note(f"Aborting failed too, but no pause outlasts its limit. {failure}")
+
+
+def _checkpoint(name: str) -> str:
+    return f"/v1/checkpoints/{_segment(name, 'checkpoint name')}"
+
+
+def _rollout(rollout: str) -> str:
+    return f"/v1/rollouts/{_segment(rollout, 'rollout id')}"
+
+
+def _segment(text: str, what: str) -> str:
+    if text in ("", ".", ".."):
+        raise ValueError(f"{text!r} is not a {what}.")
+    return quote(text, safe=":")
+
+
+def _include(reply: bool, tokens: bool) -> str:
+    wanted = ["reply"] * reply + ["tokens"] * tokens
+    return f"?include={','.join(wanted)}" if wanted else ""
+
+
+def _given(**fields: Any) -> dict[str, Any]:
+    return {name: value for name, value in fields.items() if value is not None}

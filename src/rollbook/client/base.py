@@ -1,0 +1,43 @@
+"""What the blocking and async clients share: finding a cluster, and pointing agents at it."""
+
+from collections.abc import Iterable
+from os import PathLike
+from typing import Self
+
+from rollbook.client.cluster import Cluster
+
+DEFAULT_TIMEOUT_S = 60.0
+
+
+class ClientBase:
+    def __init__(
+        self, urls: str | Iterable[str], token: str, *, timeout_s: float = DEFAULT_TIMEOUT_S
+    ) -> None:
+        """`urls` are workers, tried in order. `timeout_s` bounds each request, with all of its retries."""
+        if not timeout_s > 0:
+            raise ValueError(f"The timeout must be above 0 seconds, not {timeout_s}.")
+        self._cluster = Cluster.at(urls, token)
+        self._timeout_s = timeout_s
+
+    @classmethod
+    def from_dir(cls, path: str | PathLike[str], *, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:
+        """The cluster of `rollbook up --dir`. `path` is that directory, or its `cluster.json`."""
+        cluster = Cluster.from_dir(path)
+        return cls(cluster.urls, cluster.token, timeout_s=timeout_s)
+
+    @classmethod
+    def from_config(cls, path: str | PathLike[str], *, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:
+        """The cluster whose hosts run `rollbook node` with this TOML file."""
+        cluster = Cluster.from_config(path)
+        return cls(cluster.urls, cluster.token, timeout_s=timeout_s)
+
+    def base_url(self, rollout: str, *, timeline: int | None = None) -> str:
+        """A base URL for the rollout's agent. Rollouts are spread over the workers, living or not.
+
+        With `timeline`, the agent gets 410 once the run has been restored.
+        """
+        return self._cluster.base_url(rollout, timeline)
+
+    def key(self, rollout: str) -> str:
+        """The API key that opens this rollout's model calls and nothing else."""
+        return self._cluster.key(rollout)

@@ -1,0 +1,121 @@
+"""The trainer's client for code that is not async.
+
+Each operation runs the async client on an event loop in a thread of its own, which ends with the operation.
+So it works under another running loop, from many threads, and after a fork.
+"""
+
+import asyncio
+import functools
+import threading
+from collections.abc import Callable, Coroutine, Iterator
+from concurrent.futures import Future
+from contextlib import AbstractContextManager, contextmanager
+from typing import Any, Concatenate, ParamSpec, TypeVar
+
+from rollbook.client.asynchronous import AsyncRollbook, Attempt
+from rollbook.client.base import ClientBase
+from rollbook.client.transport import Listing, R
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+@contextmanager
+def _private_loop() -> Iterator[asyncio.AbstractEventLoop]:
+    """Leaving, on Ctrl-C too, cancels whatever still runs on the loop."""
+    started: Future[asyncio.AbstractEventLoop] = Future()
+    stop = asyncio.Event()
+
+    async def idle() -> None:
+        started.set_result(asyncio.get_running_loop())
+        await stop.wait()
+
+    def run() -> None:
+        try:
+            asyncio.run(idle())
+        except OSError as error:  # No descriptors are left for a loop.
+            started.set_exception(error)
+
+    threading.Thread(target=run, name="rollbook-client", daemon=True).start()
+    loop = started.result()
+    try:
+        yield loop
+    finally:
+        loop.call_soon_threadsafe(stop.set)
+
+
+def _run(work: Coroutine[Any, Any, T]) -> T:
+    with _private_loop() as loop:
+        return asyncio.run_coroutine_threadsafe(work, loop).result()
+
+
+def _blocking(
+    method: Callable[Concatenate[AsyncRollbook, P], Coroutine[Any, Any, T]],
+) -> Callable[Concatenate["Rollbook", P], T]:
+    @functools.wraps(method)
+    def call(self: "Rollbook", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return _run(method(self._async, *args, **kwargs))
+
+    return call
+
+
+def _iterating(
+    method: Callable[Concatenate[AsyncRollbook, P], Listing[R]],
+) -> Callable[Concatenate["Rollbook", P], Iterator[R]]:
+    @functools.wraps(method)
+    def rows(self: "Rollbook", /, *args: P.args, **kwargs: P.kwargs) -> Iterator[R]:
+        batches = method(self._async, *args, **kwargs).batches()
+
+        async def more() -> list[R] | None:
+            return await anext(batches, None)
+
+        with _private_loop() as loop:
+            try:
+                while (batch := asyncio.run_coroutine_threadsafe(more(), loop).result()) is not None:
+                    yield from batch
+            except GeneratorExit:  # The caller has seen enough. Close the connection before the loop.
+                asyncio.run_coroutine_threadsafe(batches.aclose(), loop)
+                raise
+
+    return rows
+
+
+def _block(
+    method: Callable[Concatenate[AsyncRollbook, P], Attempt],
+) -> Callable[Concatenate["Rollbook", P], AbstractContextManager[Attempt]]:
+    @contextmanager
+    @functools.wraps(method)
+    def block(self: "Rollbook", /, *args: P.args, **kwargs: P.kwargs) -> Iterator[Attempt]:
+        attempt = _run(method(self._async, *args, **kwargs).__aenter__())
+        try:
+            yield attempt
+        except BaseException as error:
+            _run(attempt.__aexit__(type(error), error, error.__traceback__))
+            raise
+        _run(attempt.__aexit__(None, None, None))
+
+    return block
+
+
+class Rollbook(ClientBase):
+    """Control requests that block. The methods are those of `AsyncRollbook`."""
+
+    @functools.cached_property
+    def _async(self) -> AsyncRollbook:
+        return AsyncRollbook(self._cluster.urls, self._cluster.token, timeout_s=self._timeout_s)
+
+    checkpoint = _block(AsyncRollbook.checkpoint)
+    prepare = _blocking(AsyncRollbook.prepare)
+    commit = _blocking(AsyncRollbook.commit)
+    abort = _blocking(AsyncRollbook.abort)
+    restore = _blocking(AsyncRollbook.restore)
+    get_checkpoint = _blocking(AsyncRollbook.get_checkpoint)
+    checkpoints = _iterating(AsyncRollbook.checkpoints)
+    checkpoint_calls = _iterating(AsyncRollbook.checkpoint_calls)
+    checkpoint_rollouts = _iterating(AsyncRollbook.checkpoint_rollouts)
+    calls = _iterating(AsyncRollbook.calls)
+    abandon = _blocking(AsyncRollbook.abandon)
+    cancel = _blocking(AsyncRollbook.cancel)
+    finish = _blocking(AsyncRollbook.finish)
+    ack = _blocking(AsyncRollbook.ack)
+    status = _blocking(AsyncRollbook.status)

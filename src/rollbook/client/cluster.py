@@ -1,0 +1,94 @@
+"""Where a cluster is, and the addresses and keys that its agents use."""
+
+import hmac
+import re
+import zlib
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from itertools import chain, zip_longest
+from os import PathLike
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+from yarl import URL
+
+from rollbook import config
+from rollbook.client.errors import RollbookError
+
+_ROLLOUT_ID = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:-]{0,199}")
+
+
+class _HostEntry(Struct):
+    workers: list[str]
+
+
+class _ClusterFile(Struct):
+    token: str
+    hosts: list[_HostEntry]
+
+
+@dataclass(frozen=True)
+class Cluster:
+    urls: Sequence[str]
+    token: str = field(repr=False)
+
+    @classmethod
+    def at(cls, urls: str | Iterable[str], token: str) -> "Cluster":
+        listed = urls.split(",") if isinstance(urls, str) else urls
+        workers = [_worker_url(url.strip()) for url in listed if url.strip()]
+        if not workers:
+            raise ValueError("Give the URL of at least one worker.")
+        token = token.strip()  # One read from a file ends in a newline.
+        if not token or not token.isprintable():
+            raise ValueError("The cluster token is empty or has control characters.")
+        return cls(workers, token)
+
+    @classmethod
+    def from_dir(cls, path: str | PathLike[str]) -> "Cluster":
+        file = Path(path).expanduser()
+        if not file.is_file() and file.name != "cluster.json":
+            file /= "cluster.json"
+        try:
+            found = msgspec.json.decode(file.read_bytes(), type=_ClusterFile)
+        except FileNotFoundError as error:
+            raise RollbookError(f"There is no {file}. `rollbook up` writes it once it is ready.") from error
+        except (OSError, msgspec.DecodeError) as error:
+            raise RollbookError(f"Cannot read {file}: {error}") from error
+        return cls.at(_across_hosts(host.workers for host in found.hosts), found.token)
+
+    @classmethod
+    def from_config(cls, path: str | PathLike[str]) -> "Cluster":
+        try:
+            found = config.load(Path(path).expanduser())
+        except config.ConfigError as error:
+            raise RollbookError(str(error)) from error
+        return cls.at(_across_hosts(found.worker_urls(host.name) for host in found.hosts), found.token)
+
+    def base_url(self, rollout: str, timeline: int | None = None) -> str:
+        worker = self.urls[zlib.crc32(_checked(rollout).encode()) % len(self.urls)]
+        return f"{worker}{'' if timeline is None else f'/t/{timeline}'}/r/{rollout}/v1"
+
+    def key(self, rollout: str) -> str:
+        return hmac.digest(self.token.encode(), _checked(rollout).encode(), "sha256").hex()
+
+
+def _checked(rollout: str) -> str:
+    if not _ROLLOUT_ID.fullmatch(rollout):
+        raise ValueError(f"{rollout!r} is not a rollout id, which must match {_ROLLOUT_ID.pattern}")
+    return rollout
+
+
+def _worker_url(text: str) -> str:
+    try:
+        url = URL(text if "://" in text else f"http://{text}")
+    except ValueError as error:
+        raise ValueError(f"{text!r} is not a worker's URL: {error}") from error
+    if url.scheme not in ("http", "https") or not url.host or url.query or url.fragment or url.user:
+        raise ValueError("A worker's URL looks like http://host:8400, with no query or credentials.")
+    return str(url).rstrip("/").removesuffix("/v1")
+
+
+def _across_hosts(hosts: Iterable[list[str]]) -> list[str]:
+    """Neighbours are on different hosts, so that one step of failing over leaves a dead host behind."""
+    return [url for url in chain.from_iterable(zip_longest(*hosts)) if url]

@@ -1,0 +1,80 @@
+"""How a request can fail. Every error survives pickling, since trainers pass them between processes."""
+
+from rollbook.client.records import Checkpoint
+
+
+class RollbookError(Exception):
+    """The base of every error that the client raises about a cluster."""
+
+
+class RequestRejected(RollbookError):
+    """The cluster understood the request and said no. Asking again will not help."""
+
+    def __init__(self, status: int, code: str, message: str) -> None:
+        super().__init__(status, code, message)
+        self.status = status
+        self.code = code
+        self.message = message
+
+    def __str__(self) -> str:
+        return f"{self.message} ({self.status} {self.code})"
+
+
+class Unavailable(RollbookError):
+    """No worker gave an answer in time. The request may have taken effect, and is safe to repeat."""
+
+
+class IncompleteListing(RollbookError):
+    """A listing broke off. The rows that it gave are not the whole list."""
+
+
+_NEXT_STEP = {
+    "worker_unreachable": "Try again in a few seconds: a dead worker stops counting once it is fenced.",
+    "in_doubt": (
+        "Ack the doubted calls that their clients did receive, and abandon or cancel the other rollouts. "
+        "Or prepare with on_doubt set to cancel."
+    ),
+    "pause_limit": "The workers reopened by themselves. Finish the snapshots within the pause limit.",
+    "busy": "Commit or abort the checkpoint that is under way, or wait for its pause limit, then try again.",
+    "ledger_unavailable": "See which shards have a problem with `rollbook status`, then try again.",
+    "restored": "The run was restored meanwhile. Take the next checkpoint on the new timeline.",
+}
+
+
+class CheckpointRefused(RollbookError):
+    """A prepare, commit or abort did not reach its state. `checkpoint` is where that name stands now."""
+
+    def __init__(self, checkpoint: Checkpoint, action: str, epoch: int | None = None) -> None:
+        super().__init__(checkpoint, action, epoch)
+        self.checkpoint = checkpoint
+        self.action = action
+        self.epoch = epoch
+
+    @property
+    def reason(self) -> str | None:
+        return self.checkpoint.reason
+
+    def __str__(self) -> str:
+        found = self.checkpoint
+        cannot = f"Cannot {self.action} checkpoint {found.name!r}"
+        if self.epoch not in (None, found.epoch):
+            return (
+                f"{cannot} of epoch {self.epoch}: the name belongs to the attempt of epoch {found.epoch}, "
+                f"which is {found.state}.\nThat attempt is untouched. Do not pair these snapshots with it."
+            )
+        if found.state == "committed":
+            return f"{cannot}: it is already committed.\nIt stays as it is. Give the next one a new name."
+        if found.state in ("preparing", "prepared"):
+            return f"{cannot}: it is still {found.state}.\nNothing is decided yet. Ask again, or abort it."
+
+        why = ": ".join(filter(None, (found.reason, found.detail))).rstrip(".")
+        lines = [f"{cannot}: it was {found.state}" + (f" ({why})." if why else ".")]
+        if found.doubted:
+            more = f" and {len(found.doubted) - 10} more" if len(found.doubted) > 10 else ""
+            lines.append(f"Rollouts in doubt: {', '.join(found.doubted[:10])}{more}.")
+        lines.append(
+            "No recorded call is lost, and the last committed checkpoint is still the restore point: "
+            "keep its snapshots, and discard any taken for this attempt."
+        )
+        lines.append(_NEXT_STEP.get(found.reason or "", "The name may be prepared again."))
+        return "\n".join(lines)

@@ -1,0 +1,125 @@
+"""What the cluster answers, as typed objects."""
+
+from typing import Any, Literal, Self
+
+import msgspec
+from msgspec import Struct, field
+
+CheckpointState = Literal["preparing", "prepared", "committed", "refused", "aborted"]
+Fate = Literal["open", "delivered", "abandoned", "in_doubt", "owed"]
+
+
+class Record(Struct, kw_only=True, dict=True):
+    @classmethod
+    def from_json(cls, value: Any) -> Self:
+        record = msgspec.convert(value, cls)
+        record.__dict__["json"] = value
+        return record
+
+    def as_json(self) -> dict[str, Any]:
+        """The answer as the cluster gave it, with any fields that this client does not know."""
+        return dict(self.__dict__.get("json") or msgspec.to_builtins(self))
+
+
+class Counts(Struct):
+    delivered: int = 0
+    held: int = 0
+    abandoned: int = 0
+    carried: int = 0
+
+
+class Checkpoint(Record):
+    name: str
+    state: CheckpointState
+    epoch: int
+    timeline: int
+    reason: str | None = None
+    detail: str | None = None
+    counts: Counts = field(default_factory=Counts)
+    doubted: list[str] = []
+    """Rollouts that had a call in doubt."""
+    metadata: Any = None
+
+
+class Parent(Struct):
+    link: Literal["root", "verified", "unresolved"]
+    id: str | None = None
+    reason: str | None = None
+
+
+class Call(Record):
+    id: str
+    rollout: str
+    fate: Fate
+    parent: Parent
+    epoch: int | None = None
+    worker: str | None = None
+    kind: Literal["delivered", "held"] | None = None
+    """Only in a checkpoint's rows."""
+    reply: dict[str, Any] | None = None
+    prompt_token_ids: list[int] | None = None
+    token_ids: list[int] | None = None
+    logprobs: list[float] | None = None
+
+
+class CheckpointRollout(Record):
+    rollout: str
+    last_call: str | None = None
+    held: list[str] = []
+
+
+class Rollout(Record):
+    rollout: str
+    state: Literal["live", "cancelled", "finished"]
+
+
+class Restored(Record):
+    timeline: int
+
+
+class Pause(Struct):
+    name: str
+    state: str
+
+
+class WorkerStatus(Struct):
+    name: str
+    state: str
+    """`open`, `closed` or `missing`. A missing worker's counts are unknown."""
+    queued: int | None = None
+    generating: int | None = None
+    held: int | None = None
+    sending: int | None = None
+
+
+class ShardStatus(Struct):
+    shard: int
+    term: int | None = None
+    leader: str | None = None
+    copies: list[str] = []
+    problem: str | None = None
+    calls: int | None = None
+
+
+class Doubt(Struct):
+    rollout: str
+    call: str
+
+
+class Status(Record):
+    cluster: str
+    epoch: int
+    timeline: int
+    control: str
+    pause: Pause | None = None
+    workers: list[WorkerStatus] = []
+    shards: list[ShardStatus] = []
+    in_doubt: list[Doubt] = []
+
+    def problems(self) -> list[str]:
+        """What is wrong with the cluster now. Empty when all is well."""
+        found = [] if self.control == "ok" else [f"the control store is {self.control}"]
+        found += [f"worker {worker.name} is missing" for worker in self.workers if worker.state == "missing"]
+        found += [f"shard {shard.shard}: {shard.problem}" for shard in self.shards if shard.problem]
+        found += [f"call {doubt.call} of rollout {doubt.rollout} is in doubt" for doubt in self.in_doubt]
+        return found

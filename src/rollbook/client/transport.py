@@ -1,0 +1,229 @@
+"""Sending a control request to whichever worker will answer it.
+
+Each request has its own connection. So a client holds nothing between requests: it needs no closing, and
+it may move between event loops, threads and processes.
+"""
+
+import asyncio
+import time
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
+from contextlib import aclosing
+from typing import Any, Generic, TypeVar
+
+import aiohttp
+import msgspec
+from yarl import URL
+
+from rollbook.client.cluster import Cluster
+from rollbook.client.errors import IncompleteListing, RequestRejected, RollbookError, Unavailable
+from rollbook.client.records import Record
+
+T = TypeVar("T")
+R = TypeVar("R", bound=Record)
+
+PROBE_EVERY_S = 0.5
+SILENT_AFTER_S = 2.0
+ANSWER_LIMIT_S = 35.0  # Longer than any pause.
+MAX_BACKOFF_S = 1.0
+
+
+class _NotNow(Exception):
+    """This worker has no answer now. Another may."""
+
+
+_WORTH_RETRYING = (_NotNow, aiohttp.ClientError, OSError)
+
+
+class Transport:
+    def __init__(self, cluster: Cluster, timeout_s: float) -> None:
+        self._cluster = cluster
+        self._timeout_s = timeout_s
+        self._preferred = 0
+
+    async def request(self, method: str, path: str, body: dict[str, Any] | None = None) -> tuple[int, Any]:
+        """The status and JSON of the first answer that is not an error object."""
+        data = None if body is None else msgspec.json.encode(body)
+
+        async def ask(worker: str) -> tuple[int, Any]:
+            async with await self._send(session, method, worker + path, data) as response:
+                return response.status, await _read_answer(response)
+
+        async with _session() as session:
+            return await self._fail_over(session, f"{method} {path}", ask)
+
+    async def stream(self, path: str) -> AsyncGenerator[list[Any], None]:
+        """A listing's rows, in batches. It fails over only until the first: two listings cannot be joined."""
+
+        async def begin(worker: str) -> tuple[list[Any], AsyncGenerator[list[Any], None]]:
+            batches = _read_listing(await self._send(session, "GET", worker + path, None))
+            return await anext(batches, []), batches
+
+        async with _session() as session:
+            first, rest = await self._fail_over(session, f"GET {path}", begin)
+            async with aclosing(rest):
+                yield first
+                try:
+                    async for batch in rest:
+                        yield batch
+                except _WORTH_RETRYING as error:
+                    raise IncompleteListing(f"GET {path} broke off: {_why(error)}. List again.") from error
+
+    async def _send(
+        self, session: aiohttp.ClientSession, method: str, url: str, data: bytes | None
+    ) -> aiohttp.ClientResponse:
+        headers = {"Authorization": f"Bearer {self._cluster.token}", "Content-Type": "application/json"}
+        target = URL(url, encoded=True)
+        return await session.request(method, target, data=data, headers=headers, allow_redirects=False)
+
+    async def _fail_over(
+        self, session: aiohttp.ClientSession, what: str, ask: Callable[[str], Awaitable[T]]
+    ) -> T:
+        urls, index = self._cluster.urls, self._preferred
+        deadline = time.monotonic() + self._timeout_s
+        failures: dict[str, str] = {}
+        backoff_s = 0.05
+        while (left_s := deadline - time.monotonic()) > 0:
+            try:
+                async with asyncio.timeout(left_s):
+                    return await _unless_silent(session, urls[index], ask)
+            except _WORTH_RETRYING as error:
+                failures.pop(urls[index], None)
+                failures[urls[index]] = _why(error)
+                index = self._preferred = (index + 1) % len(urls)
+                # A dead worker costs the cluster nothing to ask. One that said "not now" deserves a wait.
+                if isinstance(error, _NotNow) or len(failures) == len(urls):
+                    await asyncio.sleep(min(backoff_s, deadline - time.monotonic()))
+                    backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+        latest = "".join(f"\n  {url}: {why}" for url, why in list(failures.items())[-4:])
+        raise Unavailable(
+            f"No worker answered {what} within {self._timeout_s:g} s. "
+            f"It may still have taken effect, and is safe to repeat.{latest}"
+        )
+
+
+class Listing(Generic[R]):
+    """Rows that stream from the cluster. Iterating raises unless every one of them arrives."""
+
+    def __init__(self, transport: Transport, path: str, row: type[R]) -> None:
+        self._transport = transport
+        self._path = path
+        self._row = row
+
+    async def batches(self) -> AsyncGenerator[list[R], None]:
+        async with aclosing(self._transport.stream(self._path)) as batches:
+            async for batch in batches:
+                yield [parse(self._row, row) for row in batch]
+
+    async def __aiter__(self) -> AsyncIterator[R]:
+        async with aclosing(self.batches()) as batches:
+            async for batch in batches:
+                for row in batch:
+                    yield row
+
+
+def parse(record: type[R], value: Any) -> R:
+    try:
+        return record.from_json(value)
+    except msgspec.ValidationError as error:
+        raise RollbookError(f"The answer is not a {record.__name__}: {error}") from error
+
+
+def _session() -> aiohttp.ClientSession:
+    limits = aiohttp.ClientTimeout(total=None, sock_read=ANSWER_LIMIT_S)
+    return aiohttp.ClientSession(timeout=limits, connector=aiohttp.TCPConnector(force_close=True))
+
+
+async def _unless_silent(
+    session: aiohttp.ClientSession, worker: str, ask: Callable[[str], Awaitable[T]]
+) -> T:
+    """A prepare may rightly take many seconds, so a slow worker is told from a silent one by probing it."""
+    asking = asyncio.ensure_future(ask(worker))
+    watching = asyncio.create_task(_until_silent(session, worker))
+    try:
+        await asyncio.wait((asking, watching), return_when=asyncio.FIRST_COMPLETED)
+        if not asking.done():
+            raise TimeoutError("it has gone silent")
+        return asking.result()
+    finally:
+        asking.cancel()
+        watching.cancel()
+        await asyncio.gather(asking, watching, return_exceptions=True)
+
+
+async def _until_silent(session: aiohttp.ClientSession, worker: str) -> None:
+    limit = aiohttp.ClientTimeout(total=SILENT_AFTER_S)
+    while True:
+        await asyncio.sleep(PROBE_EVERY_S)
+        try:
+            async with session.get(f"{worker}/healthz", timeout=limit, allow_redirects=False):
+                pass  # Any status is a sign of life.
+        except (aiohttp.ClientError, OSError):
+            return
+
+
+async def _read_answer(response: aiohttp.ClientResponse) -> Any:
+    body = await response.read()
+    try:
+        answer = msgspec.json.decode(body)
+    except (msgspec.DecodeError, UnicodeError):
+        answer = None
+    match answer:
+        case {"error": {"code": code, "message": message}}:
+            pass
+        case dict() if response.status in (200, 409):
+            return answer
+        case _:
+            code, message = "unexpected_answer", f"Is {response.url.origin()} a worker? It sent {body[:80]!r}"
+    if response.status >= 500:
+        raise _NotNow(f"{message} ({response.status} {code})")
+    raise RequestRejected(response.status, str(code), str(message))
+
+
+async def _read_listing(response: aiohttp.ClientResponse) -> AsyncGenerator[list[Any], None]:
+    async with response:
+        if response.status != 200:
+            raise RequestRejected(response.status, "unexpected_answer", str(await _read_answer(response)))
+        count = 0
+        async for lines in _lines(response):
+            rows: list[Any] = []
+            for line in lines:
+                match _decode_line(line):
+                    case {"end": True, "count": promised}:
+                        if promised != count + len(rows):
+                            raise _NotNow(f"it gave {count + len(rows)} rows, and counted {promised}")
+                        yield rows
+                        return
+                    case {"error": error, **rest} if not rest:
+                        raise _NotNow(error.get("message", error) if isinstance(error, dict) else error)
+                    case row:
+                        rows.append(row)
+            count += len(rows)
+            yield rows
+        raise _NotNow(f"it stopped after {count} rows, with no end line")
+
+
+async def _lines(response: aiohttp.ClientResponse) -> AsyncIterator[list[bytes]]:
+    """Whole lines of any length, as many at a time as have arrived."""
+    pending: list[bytes] = []
+    async for chunk in response.content.iter_any():
+        pending.append(chunk)
+        if b"\n" in chunk:
+            *lines, partial = b"".join(pending).split(b"\n")
+            pending = [partial]
+            if lines := [line for line in lines if line.strip()]:
+                yield lines
+    if last := b"".join(pending).strip():
+        yield [last]
+
+
+def _decode_line(line: bytes) -> Any:
+    try:
+        return msgspec.json.decode(line)
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise _NotNow(f"it sent a broken line, {line[:80]!r}") from error
+
+
+def _why(error: Exception) -> str:
+    if isinstance(error, aiohttp.ClientConnectorError):
+        return f"cannot connect ({error.os_error.strerror or error.os_error})"
+    return str(error) or "it did not answer in time"
