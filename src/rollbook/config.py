@@ -2,6 +2,7 @@
 
 from pathlib import Path
 from typing import Annotated, Literal
+from urllib.parse import urlsplit
 
 import msgspec
 from msgspec import Meta, Struct
@@ -10,7 +11,7 @@ Port = Annotated[int, Meta(ge=1, le=65535)]
 
 
 class ConfigError(Exception):
-    pass
+    """The configuration, or the machine, does not allow a start. The message is for the operator."""
 
 
 class Host(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -36,6 +37,8 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
     """The control store's file, when all hosts are on one machine."""
     etcd: list[str] = []
     """Client URLs of an etcd that someone else runs. Without them, the first three hosts run one."""
+    etcd_prefix: str = "rollbook/"
+    """Clusters that share an etcd need different prefixes."""
     rebuild_after_s: Annotated[float, Meta(gt=0)] = 120
     """How long a host may stay away before its copies are rebuilt on other hosts."""
 
@@ -44,6 +47,25 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
             raise ValueError("Two hosts have the same name")
         if (self.control == "sqlite") != (self.sqlite is not None):
             raise ValueError('`control = "sqlite"` and `sqlite = "FILE"` go together')
+        if self.etcd and self.control != "etcd":
+            raise ValueError('`etcd = [...]` needs `control = "etcd"`')
+        for url in (*self.upstreams, *self.etcd):
+            if urlsplit(url).scheme not in ("http", "https") or not urlsplit(url).hostname:
+                raise ValueError(f"{url!r} is not an http:// or https:// URL")
+        self._check_ports()
+
+    def _check_ports(self) -> None:
+        owners: dict[tuple[str, int], str] = {}
+        for host in self.hosts:
+            for offset in range(self.ports_per_host):
+                address, port = endpoint = self._endpoint(host.name, offset)
+                if port > 65535:
+                    raise ValueError(f"Host {host.name} needs {self.ports_per_host} ports below 65536")
+                if (owner := owners.setdefault(endpoint, host.name)) != host.name:
+                    raise ValueError(
+                        f"Hosts {owner} and {host.name} both use port {port} of {address}. "
+                        f"Each needs {self.ports_per_host} ports from its `port` up"
+                    )
 
     @property
     def ports_per_host(self) -> int:
@@ -66,7 +88,7 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
         return self._endpoint(host, worker)
 
     def worker_urls(self, host: str) -> list[str]:
-        return [_url(self.http_endpoint(host, worker)) for worker in range(self.workers)]
+        return [http_url(self.http_endpoint(host, worker)) for worker in range(self.workers)]
 
     def peer_endpoint(self, process: str) -> tuple[str, int]:
         """Where a worker (`h0/w1`) or a keeper (`h0/k`) takes requests from the others."""
@@ -74,18 +96,25 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
         return self._endpoint(host, self.workers + (self.workers if role == "k" else int(role[1:])))
 
     def etcd_members(self) -> dict[str, tuple[str, str]]:
-        """The client URL and peer URL of each host that runs an etcd member."""
+        """The client URL and peer URL of each host that runs an etcd member.
+
+        Two members would stop when either did, so a cluster of two hosts runs one.
+        """
         if self.control != "etcd" or self.etcd:
             return {}
         first = 2 * self.workers + 1
         return {
-            host.name: (_url(self._endpoint(host.name, first)), _url(self._endpoint(host.name, first + 1)))
-            for host in self.hosts[:3]
+            host.name: (
+                http_url(self._endpoint(host.name, first)),
+                http_url(self._endpoint(host.name, first + 1)),
+            )
+            for host in self.hosts[: 3 if len(self.hosts) >= 3 else 1]
         }
 
 
-def _url(endpoint: tuple[str, int]) -> str:
-    return "http://{}:{}".format(*endpoint)
+def http_url(endpoint: tuple[str, int]) -> str:
+    address, port = endpoint
+    return f"http://[{address}]:{port}" if ":" in address else f"http://{address}:{port}"
 
 
 def load(path: Path) -> Config:

@@ -1,0 +1,157 @@
+"""The control store across machines."""
+
+import asyncio
+import random
+from base64 import b64decode
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from contextlib import suppress
+from functools import partial
+
+from rollbook.adapters.etcd_gateway import Gateway, Json, encode, key_range
+from rollbook.protocol.ports import ControlUnavailable, Snapshot, Versioned
+
+FORMAT = b"1"
+REQUEST_LIMIT_S = 3.0
+WAIT_LIMIT_S = 3.0
+FIRST_HEDGE_S = 0.15
+RETRY_PAUSE_S = 0.05
+
+
+class EtcdStore:
+    """Keeps our keys under `{namespace}data/`, and the layout's version at `{namespace}format`.
+
+    Unless `initialize` is set, the store is unavailable until someone else has written that version.
+    """
+
+    def __init__(
+        self, urls: Sequence[str], namespace: str, *, initialize: bool, limit_s: float = REQUEST_LIMIT_S
+    ) -> None:
+        self._urls = [url.rstrip("/") for url in urls]
+        """The member that answered last comes first."""
+        random.shuffle(self._urls)
+        self._data = namespace + "data/"
+        self._format_key = encode(namespace + "format")
+        self._format_checked = False
+        self._initialize = initialize
+        self._limit_s = limit_s
+        self._gateway = Gateway()
+
+    async def aclose(self) -> None:
+        await self._gateway.aclose()
+
+    async def read(self, *prefixes: str) -> Snapshot:
+        await self._check_format()
+        ranges = [{"request_range": key_range(self._data + prefix)} for prefix in prefixes]
+        answer = await self._ask_any(partial(self._transact, compare=[], success=ranges))
+        items = {
+            b64decode(item["key"]).decode().removeprefix(self._data): Versioned(
+                b64decode(item.get("value", "")), int(item["mod_revision"])
+            )
+            for response in answer.get("responses", [])
+            for item in response["response_range"].get("kvs", [])
+        }
+        return Snapshot(int(answer["header"]["revision"]), items)
+
+    async def swap(self, expect: Mapping[str, int], put: Mapping[str, bytes | None]) -> int | None:
+        await self._check_format()
+        compare = [_has_version(encode(self._data + key), version) for key, version in expect.items()]
+        writes = [_write(encode(self._data + key), value) for key, value in put.items()]
+        # A swap can be sent only once, so first find a member that works at this moment.
+        await self._ask_any(self._gateway.probe)
+        url = self._urls[0]
+        try:
+            async with asyncio.timeout(self._limit_s):
+                answer = await self._transact(url, compare, writes)
+        except TimeoutError as error:
+            raise ControlUnavailable(f"etcd at {url}: no answer in {self._limit_s:g} s") from error
+        return int(answer["header"]["revision"]) if answer.get("succeeded") else None
+
+    async def wait(self, prefix: str, after: int) -> None:
+        """Watches two members, since a frozen one looks the same as a quiet store."""
+        watches = [
+            asyncio.create_task(self._gateway.watch(url, self._data + prefix, after))
+            for url in self._urls[:2]
+        ]
+        try:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(WAIT_LIMIT_S * random.uniform(0.7, 1)):
+                    pending = set(watches)
+                    while pending:
+                        done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                        if any(watch.result() for watch in done):
+                            return
+                    await asyncio.sleep(RETRY_PAUSE_S)
+        finally:
+            for watch in watches:
+                watch.cancel()
+
+    async def _transact(self, url: str, compare: list[Json], success: list[Json]) -> Json:
+        # A transaction that could write goes through the Raft log. One that cannot takes a short cut that,
+        # before etcd 3.4.42, 3.5.28 and 3.6.9, may give a stale answer after a member was paused.
+        could_write = [_write(encode(self._data[:-1]), None)]
+        request = {"compare": compare, "success": success, "failure": could_write}
+        return await self._gateway.post(url, "kv/txn", request)
+
+    async def _check_format(self) -> None:
+        if self._format_checked:
+            return
+        get = {"request_range": {"key": self._format_key}}
+        request = {
+            "compare": [_has_version(self._format_key, 0)],
+            "success": [_write(self._format_key, FORMAT), get] if self._initialize else [get],
+            "failure": [get],
+        }
+        answer = await self._ask_any(lambda url: self._gateway.post(url, "kv/txn", request))
+        items = answer["responses"][-1]["response_range"].get("kvs")
+        if not items:
+            raise ControlUnavailable("etcd is waiting for all of its members to join for the first time")
+        if (found := b64decode(items[0].get("value", ""))) != FORMAT:
+            raise ControlUnavailable(f"etcd holds format {found!r}, and this rollbook reads {FORMAT!r}")
+        self._format_checked = True
+
+    async def _ask_any(self, ask: Callable[[str], Awaitable[Json]]) -> Json:
+        """The first answer to a request that is safe to repeat.
+
+        The next member is asked whenever one fails or is slow. Slow attempts stay in the race.
+        """
+        order = list(self._urls)
+        attempts: dict[asyncio.Future[Json], str] = {}
+        failures: dict[str, str] = {}
+        hedge_s = FIRST_HEDGE_S
+        try:
+            async with asyncio.timeout(self._limit_s):
+                while True:
+                    for url in order:
+                        attempts[asyncio.ensure_future(ask(url))] = url
+                        done, _ = await asyncio.wait(
+                            attempts, timeout=hedge_s, return_when=asyncio.FIRST_COMPLETED
+                        )
+                        for attempt in done:
+                            member = attempts.pop(attempt)
+                            try:
+                                answer = attempt.result()
+                            except ControlUnavailable as error:
+                                failures[member] = str(error)
+                            else:
+                                self._urls.sort(key=lambda url: (url != member, url in failures))
+                                return answer
+                        if not done:
+                            failures.setdefault(url, f"etcd at {url}: no answer")
+                            hedge_s *= 1.25
+                    await asyncio.sleep(RETRY_PAUSE_S)
+        except TimeoutError as error:
+            raise ControlUnavailable("; ".join(failures.values()) or "etcd gave no answer") from error
+        finally:
+            for attempt in attempts:
+                attempt.cancel()
+                attempt.add_done_callback(lambda loser: loser.cancelled() or loser.exception())
+
+
+def _has_version(key: str, version: int) -> Json:
+    return {"key": key, "target": "MOD", "result": "EQUAL", "mod_revision": version}
+
+
+def _write(key: str, value: bytes | None) -> Json:
+    if value is None:
+        return {"request_delete_range": {"key": key}}
+    return {"request_put": {"key": key, "value": encode(value)}}

@@ -1,0 +1,62 @@
+"""Requests to etcd's JSON gateway."""
+
+import base64
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from rollbook.protocol.ports import ControlUnavailable
+
+Json = dict[str, Any]
+
+
+def encode(data: str | bytes) -> str:
+    return base64.b64encode(data.encode() if isinstance(data, str) else data).decode()
+
+
+def key_range(prefix: str) -> Json:
+    # No UTF-8 text has the byte 0xff.
+    return {"key": encode(prefix), "range_end": encode(prefix.encode() + b"\xff")}
+
+
+class Gateway:
+    """Callers set their own deadlines."""
+
+    def __init__(self) -> None:
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0),
+            timeout=aiohttp.ClientTimeout(),
+            # A member with no leader then fails at once, and ends its watches, instead of staying silent.
+            headers={"Grpc-Metadata-hasleader": "true"},
+        )
+
+    async def aclose(self) -> None:
+        await self._session.close()
+
+    async def post(self, url: str, method: str, request: Json) -> Json:
+        """Sends the request once. Whatever the failure, it may have taken effect."""
+        try:
+            async with self._session.post(f"{url}/v3/{method}", json=request) as response:
+                body = await response.read()
+            if response.status == 200:
+                return msgspec.json.decode(body, type=Json)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise ControlUnavailable(f"etcd at {url}: {error}") from error
+        raise ControlUnavailable(f"etcd at {url}: {response.status} {body[:300].decode(errors='replace')!r}")
+
+    async def probe(self, url: str) -> Json:
+        """Succeeds only on a voting member that is in touch with a quorum."""
+        return await self.post(url, "kv/range", {"key": encode("\0")})
+
+    async def watch(self, url: str, prefix: str, after: int) -> bool:
+        """Waits for news of `prefix`: an event, or that `after` is compacted. False if the watch broke."""
+        request = {"create_request": key_range(prefix) | {"start_revision": after + 1}}
+        try:
+            async with self._session.post(f"{url}/v3/watch", json=request) as response:
+                if response.status != 200:
+                    return False
+                await response.content.readline()  # Says that the watch was created.
+                return b'"result"' in await response.content.readexactly(16)
+        except (aiohttp.ClientError, OSError, EOFError):
+            return False

@@ -1,0 +1,40 @@
+"""`rollbook node`."""
+
+import socket
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+
+def node(
+    config: Annotated[
+        Path, typer.Option(metavar="FILE", help="The cluster's TOML file, the same on every host.")
+    ],
+    host: Annotated[
+        str | None,
+        typer.Option(
+            metavar="NAME", help="Which of its hosts this is.", show_default="this machine's hostname"
+        ),
+    ] = None,
+    log: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="Append all output here.", show_default="stderr")
+    ] = None,
+) -> None:
+    """Run one host of a cluster: its workers, its keeper and its etcd member.
+
+    Processes that die are restarted. SIGINT or SIGTERM stops them all. The same command brings a host back,
+    whether its data directory is whole, old or empty.
+
+    \b
+    Example:
+      rollbook node --config /etc/rollbook.toml
+    """
+    from rollbook.config import ConfigError
+    from rollbook.host.node import run_node
+
+    try:
+        run_node(config, host or socket.gethostname(), log)
+    except ConfigError as error:
+        typer.echo(f"rollbook node: {error}", err=True)
+        raise typer.Exit(1) from error

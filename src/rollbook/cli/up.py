@@ -1,0 +1,72 @@
+"""`rollbook up`."""
+
+import shlex
+from contextlib import suppress
+from pathlib import Path
+from typing import Annotated, Literal
+
+import typer
+
+
+def up(
+    directory: Annotated[
+        Path, typer.Option("--dir", metavar="DIR", help="Where all data goes. A used one is reopened.")
+    ],
+    hosts: Annotated[int | None, typer.Option(min=1, help="Simulated hosts.", show_default="3")] = None,
+    workers: Annotated[
+        int | None, typer.Option(min=1, help="Workers on each host.", show_default="2")
+    ] = None,
+    port: Annotated[
+        int | None, typer.Option(min=1, help="The first of 1,000 loopback ports.", show_default="8400")
+    ] = None,
+    upstream: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="URL",
+            help="Base URL of a vLLM-compatible server, ending in /v1. May be repeated.",
+            show_default="start the stub model",
+        ),
+    ] = None,
+    control: Annotated[
+        Literal["sqlite", "etcd"] | None,
+        typer.Option(help="The control store. etcd must be on PATH.", show_default="sqlite"),
+    ] = None,
+    stub_args: Annotated[str, typer.Option(metavar="'...'", help="Options for `rollbook stub`.")] = "",
+    rebuild_after: Annotated[
+        float | None,
+        typer.Option(
+            metavar="SECONDS",
+            help="How long a host may stay away before its copies are rebuilt on others.",
+            show_default="120",
+        ),
+    ] = None,
+) -> None:
+    """Run a whole cluster on this machine, until SIGINT or SIGTERM.
+
+    Once calls can be served, DIR/cluster.json has the token and each host's process group and worker URLs.
+    On a used DIR, options that are left out keep their stored values.
+
+    \b
+    Examples:
+      rollbook up --dir run1
+      rollbook up --dir run2 --hosts 16 --workers 4 --upstream http://gpu0:8000/v1
+    """
+    from rollbook.config import ConfigError
+    from rollbook.host.local_cluster import run_cluster
+    from rollbook.host.local_config import Wishes
+
+    try:
+        stub_arguments = shlex.split(stub_args)
+    except ValueError as error:
+        raise typer.BadParameter(str(error), param_hint="--stub-args") from error
+    wishes = Wishes(hosts, workers, port, control, tuple(upstream or ()), rebuild_after)
+    try:
+        run_cluster(directory, wishes, stub_arguments, _say)
+    except ConfigError as error:
+        typer.echo(f"rollbook up: {error}", err=True)
+        raise typer.Exit(1) from error
+
+
+def _say(message: str) -> None:
+    with suppress(BrokenPipeError):  # Losing the reader of our output is no reason to stop a cluster.
+        typer.echo(message, err=True)

@@ -1,0 +1,251 @@
+"""Runs this host's etcd member, without trusting its disk when there is a choice.
+
+Raft assumes that a member remembers its votes and its log. A disk that comes back old or empty breaks that,
+and looks no different from inside. So before each start of etcd we ask the other members:
+
+    the others                  this disk   action
+    have a quorum without us    anything    rejoin: remove our old identity, wipe, add a learner, promote it
+    have no quorum              has data    start from the disk, since nothing better exists
+    all say they are blank      blank       the first host founds a cluster of one; the others then "rejoin"
+    anything else               blank       wait, and tell whoever asks that we are blank
+
+Silence is never taken for blankness, so a lost disk cannot found a second cluster. Nothing is kept between
+the steps of a rejoin: after a crash, the same table applies to whatever is left.
+"""
+
+import asyncio
+import logging
+import platform
+import secrets
+import shutil
+from collections.abc import AsyncIterator
+from contextlib import aclosing, asynccontextmanager, suppress
+from urllib.parse import urlsplit
+
+from aiohttp import web
+
+from rollbook.adapters.control import joining_marker
+from rollbook.adapters.etcd import EtcdStore
+from rollbook.adapters.etcd_gateway import Json
+from rollbook.config import Config, http_url
+from rollbook.host.etcd_peers import DISK_METHOD, Peer, Peers
+from rollbook.host.machine import sync_dir
+from rollbook.host.process import child
+from rollbook.protocol.ports import ControlUnavailable
+
+log = logging.getLogger(__name__)
+
+POLL_S = 0.1
+ELECTION_WAIT_S = 3.0
+"""How long the others get to elect a leader, since this member may just have been theirs."""
+CATCH_UP_LIMIT_S = 20.0
+REMINDER_S = 10.0
+STOP_GRACE_S = 1.0
+
+TUNING = [
+    "--heartbeat-interval=30",
+    "--election-timeout=300",  # Each member draws its own timeout, from this to twice this.
+    "--pre-vote=true",
+    "--auto-compaction-mode=periodic",
+    "--auto-compaction-retention=5m",
+    "--snapshot-count=10000",
+    "--max-txn-ops=4096",
+    "--max-request-bytes=8388608",
+    # This check wants five seconds of calm before each change. Ours commit only with the others' quorum.
+    "--strict-reconfig-check=false",
+    "--logger=zap",
+    "--log-level=error",
+    "--log-outputs=stderr",
+]
+
+
+class Member:
+    def __init__(self, config: Config, host: str, program: str, lock: int) -> None:
+        self._config = config
+        self._host = host
+        self._program = program
+        self._lock = lock
+        self._members = config.etcd_members()
+        self._client_url, self._peer_url = self._members[host]
+        self._others = [client for name, (client, _) in self._members.items() if name != host]
+        self._is_founder = host == next(iter(self._members))
+        self._data = config.host_dir(host) / "etcd"
+        self._founding = self._data / "founding"
+        """Marks the data of a new cluster that has stored nothing of ours, and so may be founded again."""
+        self._joining = joining_marker(config, host)
+        self._joining.touch()
+
+    async def run(self) -> int:
+        """Runs etcd once, when it is safe to, and gives its exit code."""
+        self._joining.touch()
+        async with aclosing(Peers()) as peers:
+            command = self._command(await self._choose_start(peers))
+            async with child(
+                command, grace_s=STOP_GRACE_S, pass_fds=[self._lock], env=_environment()
+            ) as etcd:
+                log.info("etcd has pid %d", etcd.pid)
+                if not await self._become_voter(peers, etcd):
+                    with suppress(ProcessLookupError):
+                        etcd.kill()
+                return await etcd.wait()
+
+    async def _choose_start(self, peers: Peers) -> list[str]:
+        """Applies the table above, and gives etcd's bootstrap flags."""
+        clock = asyncio.get_running_loop().time
+        started = reminded = clock()
+        async with self._answering_whether_blank():
+            while True:
+                states = await asyncio.gather(*map(peers.state, self._others))
+                if Peer.IN_QUORUM in states:
+                    try:
+                        if flags := await self._rejoin(peers, self._others[states.index(Peer.IN_QUORUM)]):
+                            return flags
+                    except ControlUnavailable as error:
+                        log.info("etcd cannot join yet: %s", error)
+                elif self._may_found() and all(state is Peer.BLANK for state in states):
+                    return self._found()
+                elif self._has_data():
+                    electing = states and all(state is Peer.UNSETTLED for state in states)
+                    if not electing or clock() - started > ELECTION_WAIT_S:
+                        log.info("etcd starts from its disk: the other members have no quorum")
+                        # Ignored if the data is whole. If it is not, "existing" forbids a new cluster.
+                        return self._bootstrap_flags("existing", {self._host: self._peer_url})
+                elif clock() - reminded > REMINDER_S:
+                    reminded = clock()
+                    log.warning(
+                        "etcd has no data here, and is waiting for %s: either to have a quorum, "
+                        "or all to be running with no data, as on a first start",
+                        " and ".join(self._others),
+                    )
+                await asyncio.sleep(POLL_S)
+
+    def _has_data(self) -> bool:
+        return any((self._data / "member" / "wal").glob("*.wal"))
+
+    def _may_found(self) -> bool:
+        return self._is_founder and (not self._has_data() or self._founding.exists())
+
+    def _found(self) -> list[str]:
+        log.info("etcd founds a new cluster: no member has any data")
+        self._wipe()
+        self._founding.touch()
+        sync_dir(self._data)
+        flags = self._bootstrap_flags("new", {self._host: self._peer_url})
+        return [*flags, f"--initial-cluster-token={secrets.token_hex(8)}"]
+
+    async def _rejoin(self, peers: Peers, url: str) -> list[str] | None:
+        members = await peers.members(url)
+        if _voters(members) < list(self._members).index(self._host):
+            # On a first start, take turns: etcd drops one of two concurrent changes without an answer.
+            return None
+        for member in members:
+            if self._is_us(member):
+                await peers.change(url, "remove", {"ID": member["ID"]})
+        self._wipe()  # Only now: until the removal commits, a quorum might still need this data.
+        added = await peers.change(url, "add", {"peerURLs": [self._peer_url], "isLearner": True})
+        log.info("etcd joins as a fresh learner")
+        names = {peer_url: name for name, (_, peer_url) in self._members.items()}
+        cluster = {
+            member.get("name") or names.get(member["peerURLs"][0], member["ID"]): member["peerURLs"][0]
+            for member in added["members"]
+        }
+        return self._bootstrap_flags("existing", cluster)
+
+    def _is_us(self, member: Json) -> bool:
+        return member.get("name") == self._host or self._peer_url in member["peerURLs"]
+
+    def _wipe(self) -> None:
+        """Renames first, so that a crash leaves all of the data or none."""
+        discarded = self._data.with_name("etcd.discarded")
+        shutil.rmtree(discarded, ignore_errors=True)
+        with suppress(FileNotFoundError):
+            self._data.rename(discarded)
+        self._data.mkdir(mode=0o700)
+        sync_dir(self._data.parent)
+        shutil.rmtree(discarded, ignore_errors=True)
+
+    async def _become_voter(self, peers: Peers, etcd: asyncio.subprocess.Process) -> bool:
+        """False if etcd exits, or is still left out long after the others have a quorum."""
+        clock = asyncio.get_running_loop().time
+        deadline = clock() + CATCH_UP_LIMIT_S
+        while etcd.returncode is None:
+            with suppress(ControlUnavailable):
+                if await peers.in_quorum(self._client_url):
+                    deadline = clock() + CATCH_UP_LIMIT_S
+                    await self._open_store(peers)
+                    self._joining.unlink(missing_ok=True)
+                    log.info("etcd is a voting member")
+                    return True
+                healthy = await asyncio.gather(*map(peers.in_quorum, self._others))
+                if not any(healthy):
+                    deadline = clock() + CATCH_UP_LIMIT_S
+                elif clock() > deadline:
+                    log.warning("etcd did not catch up in %g s", CATCH_UP_LIMIT_S)
+                    return False
+                else:
+                    await self._promote(peers, self._others[healthy.index(True)])
+            await asyncio.sleep(POLL_S)
+        return False
+
+    async def _promote(self, peers: Peers, url: str) -> None:
+        for member in await peers.members(url):
+            if self._is_us(member) and member.get("isLearner"):
+                await peers.change(url, "promote", {"ID": member["ID"]})
+
+    async def _open_store(self, peers: Peers) -> None:
+        """Raises unless the store is open to clients. The founder opens it once every member votes."""
+        voters = _voters(await peers.members(self._client_url))
+        complete = self._is_founder and voters >= len(self._members)
+        if complete:
+            self._founding.unlink(missing_ok=True)
+            sync_dir(self._data)
+        store = EtcdStore([self._client_url], self._config.etcd_prefix, initialize=complete)
+        async with aclosing(store):
+            await store.read()
+
+    @asynccontextmanager
+    async def _answering_whether_blank(self) -> AsyncIterator[None]:
+        """Stands in for etcd on its client port."""
+
+        async def answer(request: web.BaseRequest) -> web.Response:
+            if request.path == f"/v3/{DISK_METHOD}":
+                return web.json_response({"blank": not self._has_data()})
+            return web.Response(status=503, text="this member is waiting to join")
+
+        runner = web.ServerRunner(web.Server(answer, access_log=None), shutdown_timeout=POLL_S)
+        await runner.setup()
+        try:
+            await web.TCPSite(runner, self._config.listen, urlsplit(self._client_url).port).start()
+            yield
+        finally:
+            await runner.cleanup()
+
+    @staticmethod
+    def _bootstrap_flags(state: str, cluster: dict[str, str]) -> list[str]:
+        members = ",".join(f"{name}={url}" for name, url in cluster.items())
+        return [f"--initial-cluster-state={state}", f"--initial-cluster={members}"]
+
+    def _command(self, bootstrap_flags: list[str]) -> list[str]:
+        def listen(url: str) -> str:
+            return http_url((self._config.listen, urlsplit(url).port or 0))
+
+        return [
+            self._program,
+            f"--name={self._host}",
+            f"--data-dir={self._data}",
+            f"--listen-client-urls={listen(self._client_url)}",
+            f"--advertise-client-urls={self._client_url}",
+            f"--listen-peer-urls={listen(self._peer_url)}",
+            f"--initial-advertise-peer-urls={self._peer_url}",
+            *bootstrap_flags,
+            *TUNING,
+        ]
+
+
+def _voters(members: list[Json]) -> int:
+    return sum(not member.get("isLearner") for member in members)
+
+
+def _environment() -> dict[str, str]:
+    """Leaves out ours, from which etcd would take proxies and settings of its own."""
+    return {"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {}

@@ -1,0 +1,109 @@
+"""The configuration of a cluster that `rollbook up` simulates on this machine."""
+
+import secrets
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal, TypeVar
+
+import msgspec
+
+from rollbook.config import Config, ConfigError, Host, http_url, load
+
+LOOPBACK = "127.0.0.1"
+CONFIG_NAME = "rollbook.toml"
+STUB_OFFSET = 999
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Wishes:
+    """What the command line asked for. The rest is as stored, or else the default."""
+
+    hosts: int | None = None
+    workers: int | None = None
+    port: int | None = None
+    control: Literal["etcd", "sqlite"] | None = None
+    upstreams: tuple[str, ...] = ()
+    rebuild_after_s: float | None = None
+
+
+@dataclass(frozen=True)
+class Plan:
+    config: Config
+    stub_port: int | None
+
+
+def plan(directory: Path, wishes: Wishes) -> Plan:
+    """Reopens the cluster in `directory`, or lays out a new one. Writes nothing."""
+    stored = _stored(directory)
+
+    def fixed(flag: str, wish: T | None, was: T | None, default: T) -> T:
+        if wish is not None and was is not None and wish != was:
+            raise ConfigError(
+                f"The cluster in {directory} was created with {flag} {was}, which cannot change to {wish}. "
+                f"Leave out {flag} to reopen it, or use another --dir."
+            )
+        return next(value for value in (wish, was, default) if value is not None)
+
+    hosts = fixed("--hosts", wishes.hosts, len(stored.hosts) if stored else None, 3)
+    workers = fixed("--workers", wishes.workers, stored.workers if stored else None, 2)
+    control = fixed("--control", wishes.control, stored.control if stored else None, "sqlite")
+    port = wishes.port or (stored.port if stored else 8400)
+    if stored and control == "etcd":  # Its members know one another by port.
+        fixed("--port", port, stored.port, port)
+    if port + STUB_OFFSET > 65535:
+        raise ConfigError(
+            f"--port needs {STUB_OFFSET} ports above it, so it is {65535 - STUB_OFFSET} at most."
+        )
+
+    upstreams = list(wishes.upstreams)
+    if not upstreams and stored and stored.upstreams != [_stub_url(stored.port)]:
+        upstreams = stored.upstreams  # Never put the stub's tokens in a real run's ledger unasked.
+    try:
+        config = Config(
+            token=stored.token if stored else secrets.token_hex(24),
+            hosts=[Host("h0")],
+            upstreams=upstreams or [_stub_url(port)],
+            dir=str(directory),
+            port=port,
+            workers=workers,
+            listen=LOOPBACK,
+        )
+        if hosts * config.ports_per_host > STUB_OFFSET:
+            raise ValueError(
+                f"{hosts} hosts of {workers} workers need {hosts * config.ports_per_host} ports, "
+                f"and `up` has {STUB_OFFSET}"
+            )
+        changes = {
+            "hosts": [
+                Host(f"h{i}", LOOPBACK, port + i * config.ports_per_host, str(directory / f"h{i}"))
+                for i in range(hosts)
+            ],
+            "control": control,
+            "sqlite": str(directory / "control.db") if control == "sqlite" else None,
+            "rebuild_after_s": (stored or config).rebuild_after_s,
+        }
+        if wishes.rebuild_after_s is not None:
+            changes["rebuild_after_s"] = wishes.rebuild_after_s
+        config = msgspec.convert(msgspec.to_builtins(config) | msgspec.to_builtins(changes), Config)
+    except (ValueError, msgspec.ValidationError) as error:
+        raise ConfigError(f"{error}.") from error
+    return Plan(config, None if upstreams else port + STUB_OFFSET)
+
+
+def _stored(directory: Path) -> Config | None:
+    if (directory / CONFIG_NAME).exists():
+        stored = load(directory / CONFIG_NAME)
+        if any(host.address != LOOPBACK for host in stored.hosts):
+            raise ConfigError(
+                f"{directory / CONFIG_NAME} was not written by `rollbook up`. Use another --dir."
+            )
+        return stored
+    if (directory / "h0").exists():
+        raise ConfigError(f"{directory} has a cluster's data but no {CONFIG_NAME}. Put that file back.")
+    return None
+
+
+def _stub_url(port: int) -> str:
+    return http_url((LOOPBACK, port + STUB_OFFSET)) + "/v1"

@@ -1,0 +1,108 @@
+"""What a start needs of the machine: a private directory, free ports, open files and etcd."""
+
+import fcntl
+import os
+import resource
+import shutil
+import socket
+import time
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from rollbook.config import Config, ConfigError
+
+LOCK_WAIT_S = 2.0
+
+
+@contextmanager
+def claim_dir(path: Path, command: str) -> Iterator[int]:
+    """Creates and locks a private directory. The lock lasts while any process has the yielded descriptor."""
+    try:
+        created = [folder for folder in (path, *path.parents) if not folder.exists()]
+        path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        for folder in created:
+            sync_dir(folder.parent)
+        descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    except OSError as error:
+        raise ConfigError(f"Cannot use the directory {path}: {error.strerror}.") from error
+    try:
+        deadline = time.monotonic() + LOCK_WAIT_S  # Processes that were just killed take a moment to go.
+        while not _try_lock(descriptor):
+            if time.monotonic() > deadline:
+                raise ConfigError(f"{path} is in use by another `{command}`. Stop that one first.")
+            time.sleep(0.02)
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def _try_lock(descriptor: int) -> bool:
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
+
+
+def sync_dir(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def open_private(path: str, flags: int) -> int:
+    return os.open(path, flags, 0o600)
+
+
+def write_private(path: Path, data: bytes) -> None:
+    """Replaces the file atomically and durably, with mode 0600."""
+    draft = path.with_name(f".{path.name}.new")
+    draft.unlink(missing_ok=True)
+    with open(draft, "xb", opener=open_private) as file:
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(path)
+    sync_dir(path.parent)
+
+
+def host_ports(config: Config, host: str) -> range:
+    first = config.http_endpoint(host, 0)[1]
+    unused = 0 if host in config.etcd_members() else 2
+    return range(first, first + config.ports_per_host - unused)
+
+
+def require_free_ports(address: str, ports: Iterable[int], advice: str) -> None:
+    family = socket.AF_INET6 if ":" in address else socket.AF_INET
+    deadline = time.monotonic() + LOCK_WAIT_S
+    for port in ports:
+        while True:
+            try:
+                socket.create_server((address, port), family=family).close()
+                break
+            except OSError as error:
+                if time.monotonic() > deadline:
+                    cause = os.strerror(error.errno) if error.errno and error.errno > 0 else error
+                    raise ConfigError(
+                        f"Cannot listen on port {port} of {address}: {cause}. {advice}"
+                    ) from error
+                time.sleep(0.02)
+
+
+def raise_open_file_limit() -> int:
+    """Each open call takes two sockets, and the usual soft limit is 1,024."""
+    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+    return hard
+
+
+def find_etcd() -> str:
+    if path := shutil.which("etcd"):
+        return path
+    raise ConfigError(
+        "`etcd` is not on PATH. Install version 3.4 or later: `apt-get install etcd-server` on Debian or "
+        "Ubuntu, or `conda install -c conda-forge etcd`. A cluster on one machine can use SQLite instead."
+    )
