@@ -1,0 +1,172 @@
+"""What the kernel knows of a client: whether it is there, and how much of a reply it has taken.
+
+The event loop's view of a connection lags the kernel's, and ends when it closes its transport, so this
+asks the socket. It reads Linux's `struct tcp_info`.
+"""
+
+import asyncio
+import ctypes
+import fcntl
+import logging
+import os
+import socket
+import struct
+import sys
+import termios
+from typing import NamedTuple
+
+from rollbook.core.errors import ensure
+from rollbook.protocol.ports import Presence, Progress
+
+log = logging.getLogger(__name__)
+
+_TCP_INFO = struct.Struct("=B2xB116xQ")  # tcpi_state, tcpi_probes, tcpi_bytes_acked
+_ESTABLISHED, _CLOSE = 1, 7
+_BACKLOG = 65535  # The kernel lowers it to net.core.somaxconn.
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def listen(address: str, port: int) -> socket.socket:
+    """A listening socket whose connections probe their client every second while they are quiet."""
+    if sys.platform != "linux":
+        raise OSError("rollbook's workers need Linux, whose sockets tell how much a client has acknowledged")
+    family, _, _, _, where = socket.getaddrinfo(address, port, type=socket.SOCK_STREAM)[0]
+    sock = socket.socket(family, socket.SOCK_STREAM, socket.IPPROTO_TCP)
+    try:
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        keep_alive(sock, every_s=1, count=30)
+        sock.bind(where)
+        sock.listen(_BACKLOG)
+    except OSError as error:
+        sock.close()
+        raise OSError(error.errno, f"Cannot listen on {address}:{port}: {error.strerror}") from None
+    sock.setblocking(False)
+    return sock
+
+
+def keep_alive(sock: socket.socket, *, every_s: int, count: int) -> None:
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, every_s)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, every_s)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, count)
+
+
+class _TcpInfo(NamedTuple):
+    state: int
+    probes: int
+    acknowledged: int
+    """Bytes, over the connection's whole life."""
+
+
+def _tcp_info(sock: socket.socket) -> _TcpInfo:
+    return _TcpInfo(*_TCP_INFO.unpack(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)))
+
+
+class _Connection:
+    """A second descriptor for a connection, shared by its unsettled replies, which outlives the transport."""
+
+    def __init__(self, transport: asyncio.Transport) -> None:
+        self.transport = transport
+        self.sock: socket.socket = transport.get_extra_info("socket").dup()
+        self.replies = 0
+        self._final: _TcpInfo | None = None
+
+    def measure(self) -> tuple[_TcpInfo, int]:
+        """The kernel's view, and how many bytes will have been acknowledged once all buffers are empty."""
+        if self._final:
+            return self._final, self._final.acknowledged
+        info = _tcp_info(self.sock)
+        while True:  # Until no acknowledgement lands between the two readings.
+            (queued,) = struct.unpack("i", fcntl.ioctl(self.sock, termios.TIOCOUTQ, bytes(4)))
+            before, info = info, _tcp_info(self.sock)
+            if before.acknowledged == info.acknowledged:
+                return info, info.acknowledged + queued + self.transport.get_write_buffer_size()
+
+    def reset(self) -> None:
+        """Connecting to AF_UNSPEC empties the send queue and sends RST now, whoever has the socket open.
+
+        A lingering close would wait for the last descriptor, and the kernel would go on sending meanwhile.
+        """
+        if self._final:
+            return
+        self._final = _tcp_info(self.sock)._replace(state=_CLOSE)  # The kernel is about to zero its counts.
+        nowhere = bytes(16)
+        if _libc.connect(self.sock.fileno(), nowhere, len(nowhere)):
+            log.error("Could not reset a client's connection: %s", os.strerror(ctypes.get_errno()))
+        self.transport.abort()
+
+
+_unsettled: dict[asyncio.Transport, _Connection] = {}
+
+
+class ClientSocket:
+    """One request's use of its connection. The methods are those of `Caller`."""
+
+    def __init__(self, transport: asyncio.Transport | None) -> None:
+        self._transport = transport
+        self._connection: _Connection | None = None
+        self._size = 0
+        self._end = 0
+        """The connection's count of acknowledged bytes at which this reply is complete."""
+
+    @property
+    def written(self) -> bool:
+        return self._size > 0
+
+    def presence(self) -> Presence:
+        if self._transport is None or self._transport.is_closing():
+            return Presence.GONE
+        theirs = self._transport.get_extra_info("socket")
+        sock = socket.socket(theirs.family, socket.SOCK_STREAM, socket.IPPROTO_TCP, theirs.fileno())
+        try:
+            info = _tcp_info(sock)
+        finally:
+            sock.detach()
+        if info.state != _ESTABLISHED:
+            return Presence.GONE
+        return Presence.SILENT if info.probes else Presence.THERE
+
+    def write(self, response: bytes) -> bool:
+        ensure(not self.written, "A reply was written twice")
+        transport = self._transport
+        if transport is None or self.presence() is Presence.GONE:
+            return False
+        try:
+            connection = _unsettled.get(transport) or _Connection(transport)
+        except OSError as error:
+            log.error("Dropped a client rather than send a reply that cannot be tracked: %s", error)
+            return False
+        _unsettled[transport] = self._connection = connection
+        connection.replies += 1
+        _, start = connection.measure()
+        try:
+            # Not through the transport if it can be helped: uvloop keeps a write until the loop's next turn.
+            sent = 0 if transport.get_write_buffer_size() else connection.sock.send(response)
+        except BlockingIOError:
+            sent = 0
+        except OSError:
+            self.release(reset=False)
+            return False
+        if sent < len(response):
+            transport.write(memoryview(response)[sent:])
+        self._size, self._end = len(response), start + len(response)
+        return True
+
+    def progress(self) -> Progress:
+        """A FIN does not count as closed: its sender may still read, and resets the connection if not."""
+        assert self._connection is not None
+        info, reachable = self._connection.measure()
+        missing = min(self._size, max(0, self._end - info.acknowledged))
+        return Progress(missing, closed=info.state == _CLOSE or reachable < self._end)
+
+    def release(self, *, reset: bool) -> None:
+        connection = self._connection
+        if connection is None:
+            return
+        if reset and self.progress().unacknowledged:  # Otherwise it may be serving the next request by now.
+            connection.reset()
+        self._connection = None
+        connection.replies -= 1
+        if not connection.replies:
+            del _unsettled[connection.transport]
+            connection.sock.close()

@@ -1,0 +1,36 @@
+"""The cluster's token opens everything. A rollout's key opens only that rollout's model calls."""
+
+import hmac
+
+from aiohttp import web
+
+from rollbook.core.errors import ApiError
+
+
+def rollout_key(token: str, rollout: str) -> str:
+    return hmac.new(_bytes(token), _bytes(rollout), "sha256").hexdigest()
+
+
+def require_token(request: web.BaseRequest, token: str) -> None:
+    if not _presents(request, token):
+        raise ApiError(401, "unauthorized", "Send the cluster's token as `Authorization: Bearer TOKEN`.")
+
+
+def require_rollout_key(request: web.BaseRequest, token: str, rollout: str) -> None:
+    if not _presents(request, token) and not _presents(request, rollout_key(token, rollout)):
+        raise ApiError(
+            401,
+            "invalid_api_key",
+            "The API key must be this rollout's key or the cluster's token, "
+            "sent as `Authorization: Bearer KEY` or `x-api-key: KEY`.",
+        )
+
+
+def _presents(request: web.BaseRequest, secret: str) -> bool:
+    scheme, _, bearer = request.headers.get("Authorization", "").partition(" ")
+    offers = (bearer if scheme.lower() == "bearer" else "", request.headers.get("x-api-key", ""))
+    return any(offer and hmac.compare_digest(_bytes(offer.strip()), _bytes(secret)) for offer in offers)
+
+
+def _bytes(text: str) -> bytes:
+    return text.encode("utf-8", "surrogatepass")

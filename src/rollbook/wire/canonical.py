@@ -1,0 +1,160 @@
+"""The dialect-free form of a conversation, and the hash chain over it.
+
+A dialect maps its messages to `Turn`s, dropping whatever is only spelling. `History` hashes them. Every
+field is tagged and length-prefixed, so no two different histories feed SHA-256 the same bytes. The hashes
+are stored in the ledger: any change to what is fed needs a new `_VERSION`.
+"""
+
+from collections.abc import Iterable
+from hashlib import sha256
+from typing import Any
+
+from msgspec import Struct
+
+from rollbook.core.lineage import Fingerprint, Mark
+from rollbook.wire.jsontext import dumps, respell
+
+_VERSION = b"rollbook canonical form 1"
+_TIE_BREAK_BYTES = 16
+
+
+class Attachment(Struct, frozen=True, gc=False):
+    """Content that is not plain text, such as an image."""
+
+    kind: str
+    value: Any
+
+
+class ToolCall(Struct, frozen=True, gc=False):
+    id: str
+    name: str
+    arguments: str
+
+
+class Turn(Struct, frozen=True, gc=False):
+    role: str
+    parts: tuple[str | Attachment, ...] = ()
+    speaker: str = ""
+    reasoning: str = ""
+    calls: tuple[ToolCall, ...] = ()
+    answers: str | None = None
+    """For a tool's result, the id of its call."""
+
+
+def spelling(value: Any) -> bytes:
+    """Equal for JSON values that are equal."""
+    return respell(dumps(value))
+
+
+def _utf8(text: str) -> bytes:
+    return text.encode("utf-8", "surrogatepass")
+
+
+def _field(tag: bytes, data: bytes) -> bytes:
+    return b"%b%d:%b" % (tag, len(data), data)
+
+
+def _arguments(text: str) -> bytes:
+    try:
+        return _field(b"J", respell(text if text.strip() else "{}"))
+    except (ValueError, RecursionError):
+        return _field(b"X", _utf8(text))  # Models do write arguments that are not JSON.
+
+
+def _content(parts: Iterable[str | Attachment]) -> bytes:
+    """Adjacent pieces of text count as one."""
+    fields, text = b"", ""
+    for part in parts:
+        if isinstance(part, str):
+            text += part
+        else:
+            fields += _field(b"T", _utf8(text)) + _field(b"K", _utf8(part.kind))
+            fields += _field(b"V", spelling(part.value))
+            text = ""
+    return fields + _field(b"T", _utf8(text))
+
+
+class History:
+    """The running hashes of a request. It keeps no text but that of an assistant turn that may go on.
+
+    Assistant messages in a row are one turn. That covers harnesses that split a reply into its text and
+    its tool calls, and a reply that continues a prefill, whether the client then joins the two or not.
+    """
+
+    def __init__(self, tools: bytes) -> None:
+        self._chain = sha256(_VERSION + _field(b"S", tools))
+        self._ids = sha256()
+        self._thoughts = sha256()
+        self._positions: dict[str, int] = {}
+        self._call_count = 0
+        self._turn_count = 0
+        self._open: list[Turn] = []
+        self._quote: Mark | None = None
+
+    def add(self, turn: Turn) -> None:
+        if self._open and (turn.role != "assistant" or turn.speaker != self._open[0].speaker):
+            self._close()
+        if turn.role == "assistant":
+            self._open.append(turn)
+        else:
+            self._feed(turn)
+
+    def fingerprint(self, settings: bytes) -> Fingerprint:
+        """Of a request with the turns so far. `settings` is the spelling of all its other fields."""
+        end = self._ending_with()
+        digests = end._chain.digest() + end._ids.digest() + end._thoughts.digest()
+        return Fingerprint(sha256(digests + settings).digest(), end._quote)
+
+    def mark(self, reply: Turn) -> Mark:
+        """What a later request quotes if it goes on from the turns so far and `reply`."""
+        mark = self._ending_with(reply)._quote
+        assert mark is not None
+        return mark
+
+    def _ending_with(self, *turns: Turn) -> "History":
+        end = History.__new__(History)
+        vars(end).update(
+            vars(self),
+            _chain=self._chain.copy(),
+            _ids=self._ids.copy(),
+            _thoughts=self._thoughts.copy(),
+            _positions=self._positions.copy(),
+            _open=self._open.copy(),
+        )
+        for turn in turns:
+            end.add(turn)
+        if end._open:
+            end._close()
+        return end
+
+    def _close(self) -> None:
+        turn, *rest = pieces = self._open
+        self._open = []
+        if rest:
+            turn = Turn(
+                "assistant",
+                tuple(part for piece in pieces for part in piece.parts),
+                turn.speaker,
+                "".join(piece.reasoning for piece in pieces),
+                tuple(call for piece in pieces for call in piece.calls),
+            )
+        self._feed(turn)
+        reasoning = sha256(_utf8(turn.reasoning)).digest()[:_TIE_BREAK_BYTES] if turn.reasoning else b""
+        self._thoughts.update(_field(b"%d/" % self._turn_count, reasoning))
+        self._quote = Mark(self._chain.digest(), self._ids.digest()[:_TIE_BREAK_BYTES], reasoning)
+
+    def _feed(self, turn: Turn) -> None:
+        feed = self._chain.update
+        self._turn_count += 1
+        feed(_field(b"R", _utf8(turn.role)))
+        if turn.speaker:
+            feed(_field(b"N", _utf8(turn.speaker)))
+        if turn.answers is not None:
+            position = self._positions.get(turn.answers)
+            feed(_field(b"U", _utf8(turn.answers)) if position is None else _field(b"P", b"%d" % position))
+        feed(_content(turn.parts))
+        for call in turn.calls:
+            feed(_field(b"C", _utf8(call.name)) + _arguments(call.arguments))
+            self._ids.update(_field(b"I", _utf8(call.id)))
+            self._positions[call.id] = self._call_count
+            self._call_count += 1

@@ -1,0 +1,118 @@
+"""Chat Completions messages and tools, in canonical form."""
+
+from functools import lru_cache
+from hashlib import sha256
+from typing import Any
+
+from rollbook.wire.canonical import Attachment, ToolCall, Turn, spelling
+from rollbook.wire.jsontext import dumps, loads
+
+
+class Malformed(ValueError):
+    """Says what is wrong with a message or a tool, as the rest of a sentence about it."""
+
+
+def without_blanks(fields: dict[str, Any]) -> dict[str, Any]:
+    return {key: value for key, value in fields.items() if value not in (None, "", [], {})}
+
+
+def turn_of(message: Any) -> Turn:
+    """Keys that no chat template reads (`parsed`, `annotations`, `cache_control`, ...) are left out."""
+    if not isinstance(message, dict):
+        raise Malformed("must be an object")
+    role = _string(message, "role")
+    if not role:
+        raise Malformed("needs a `role`")
+    content = message.get("content")
+    parts, thinking = ((content,), "") if isinstance(content, str) else _blocks(content)
+    if role in ("tool", "function"):
+        return Turn("tool", parts, answers=_string(message, "tool_call_id" if role == "tool" else "name"))
+    speaker = _string(message, "name")
+    if role != "assistant":
+        return Turn(role, (*parts, Attachment("thinking", thinking)) if thinking else parts, speaker)
+    for key in ("refusal", "audio"):
+        if value := message.get(key):
+            parts += (Attachment(key, value),)
+    reasoning = _string(message, "reasoning") or _string(message, "reasoning_content") or thinking
+    return Turn(role, parts, speaker, reasoning, _calls(message))
+
+
+def _string(fields: dict[str, Any], key: str) -> str:
+    value = fields.get(key)
+    if isinstance(value, str):
+        return value
+    if value is None:
+        return ""
+    raise Malformed(f"has a `{key}` that is not a string")
+
+
+def _blocks(content: Any) -> tuple[tuple[str | Attachment, ...], str]:
+    """The parts of a list of content blocks, and the reasoning among them."""
+    if content is None:
+        return (), ""
+    if not isinstance(content, list):
+        raise Malformed("has a `content` that is neither a string nor a list of blocks")
+    parts: list[str | Attachment] = []
+    thinking = ""
+    for block in content:
+        if isinstance(block, str):
+            parts.append(block)
+        elif not isinstance(block, dict):
+            raise Malformed("has a content block that is not an object")
+        elif (kind := _string(block, "type")) in ("text", "input_text", "output_text"):
+            parts.append(_string(block, "text"))
+        elif kind == "thinking":
+            thinking += _string(block, "thinking")
+        elif kind == "refusal":
+            parts.append(Attachment(kind, _string(block, "refusal")))
+        elif kind == "image_url":
+            parts.append(_image(block))
+        else:
+            parts.append(Attachment(kind, without_blanks(block | {"type": None, "cache_control": None})))
+    return tuple(parts), thinking
+
+
+def _image(block: dict[str, Any]) -> Attachment:
+    image = block.get("image_url")
+    fields = (image if isinstance(image, dict) else {"url": image}) | {"uuid": block.get("uuid")}
+    if fields.get("detail") == "auto":
+        del fields["detail"]
+    return Attachment("image", without_blanks(fields))
+
+
+def _calls(message: dict[str, Any]) -> tuple[ToolCall, ...]:
+    calls = message.get("tool_calls") or []
+    if not isinstance(calls, list):
+        raise Malformed("has `tool_calls` that is not a list")
+    if isinstance(legacy := message.get("function_call"), dict) and legacy:
+        calls = [*calls, {"id": legacy.get("name"), "function": legacy}]
+    return tuple(map(_call, calls))
+
+
+def _call(call: Any) -> ToolCall:
+    target = (call.get("function") or call.get("custom")) if isinstance(call, dict) else None
+    if not isinstance(target, dict):
+        raise Malformed("has a tool call with no `function` object")
+    arguments = target.get("arguments", target.get("input"))
+    if not isinstance(arguments, str):
+        arguments = "" if arguments is None else dumps(arguments).decode()
+    return ToolCall(_string(call, "id"), _string(target, "name"), arguments)
+
+
+def tools_digest(tools: list[Any]) -> bytes:
+    return _tools_digest(dumps(tools))
+
+
+@lru_cache(maxsize=32)  # A run has few sets of tools, and every request repeats one.
+def _tools_digest(text: bytes) -> bytes:
+    return sha256(spelling([_tool(tool) for tool in loads(text)])).digest()
+
+
+def _tool(tool: Any) -> dict[str, Any]:
+    """One flat object, which is how the other dialects write a tool."""
+    if not isinstance(tool, dict) or not isinstance(function := tool.get("function") or {}, dict):
+        raise Malformed("must be a list of objects such as {'type': 'function', 'function': {...}}")
+    fields = tool | function | {"function": None, "cache_control": None}
+    fields["type"] = tool.get("type") or "function"
+    fields["strict"] = fields.get("strict") or None
+    return without_blanks(fields)

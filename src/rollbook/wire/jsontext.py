@@ -1,0 +1,61 @@
+"""JSON as clients and engines really write it.
+
+msgspec is several times faster than the standard library, but it rejects lone surrogates (Node cuts
+strings in the middle of an emoji) and `-Infinity` (a logprob), and it writes infinities as `null`.
+Texts and values that hold either go through the standard library instead.
+"""
+
+import json
+import math
+from typing import Any
+
+import msgspec
+
+
+class _NonFinite(float):
+    """msgspec refuses a subclass of float, which is what keeps it from writing `null` for this."""
+
+
+def number(value: float | str) -> float:
+    """A float that `dumps` writes faithfully, even if it is infinite."""
+    result = float(value)
+    return result if math.isfinite(result) else _NonFinite(result)
+
+
+def _plain_number(text: str) -> float | int:
+    value = number(text)
+    return int(value) if value.is_integer() else value
+
+
+_decode = msgspec.json.Decoder().decode
+_decode_plainly = msgspec.json.Decoder(float_hook=_plain_number).decode
+_encode = msgspec.json.Encoder().encode
+_encode_sorted = msgspec.json.Encoder(order="sorted").encode
+
+
+def loads(text: bytes) -> Any:
+    """Raises `ValueError` if this is not JSON, and `RecursionError` if it nests too deeply."""
+    try:
+        return _decode(text)
+    except ValueError:
+        return json.loads(text, parse_float=number, parse_constant=number)
+
+
+def dumps(value: Any) -> bytes:
+    """Compact JSON. Infinities survive if they came from `loads` or `number`."""
+    try:
+        return _encode(value)
+    except (UnicodeEncodeError, TypeError):
+        return json.dumps(value, separators=(",", ":")).encode()
+
+
+def respell(text: bytes | str) -> bytes:
+    """The one spelling of a JSON text: no spaces, sorted keys, `1` for `1.0`. Raises as `loads` does."""
+    try:
+        value = _decode_plainly(text)
+    except ValueError:
+        value = json.loads(text, parse_float=_plain_number, parse_constant=number)
+    try:
+        return _encode_sorted(value)
+    except (UnicodeEncodeError, TypeError):
+        return json.dumps(value, separators=(",", ":"), sort_keys=True).encode()

@@ -1,0 +1,155 @@
+"""A call as the ledger stores it: the reply, and only what the request adds to its parent's.
+
+A row is a version byte and a zstd frame of `_Row` in MessagePack. A basis is a version byte and a list
+of `_Prefix`: places where a child's prompt is likely to stop agreeing with this call's tokens.
+"""
+
+import math
+import struct
+from hashlib import sha256
+from typing import NamedTuple
+
+import msgspec
+import zstandard
+from msgspec import Struct, msgpack
+
+from rollbook.core.errors import ensure
+from rollbook.wire.engine import Generation, TokenIds, unusable
+from rollbook.wire.jsontext import dumps, loads, number
+
+_VERSION = b"\x01"
+_DIGEST_BYTES = 16
+_OPENER_TOKENS = 16
+"""Enough to cover a template's reply opener, such as `<think>`, which it may drop from past turns."""
+
+
+class Tokens(NamedTuple):
+    prompt_token_ids: list[int]
+    token_ids: list[int]
+    logprobs: list[float]
+    """May hold infinities, which `jsontext.dumps` writes faithfully."""
+
+
+class _Row(Struct, array_like=True, gc=False):
+    request: bytes
+    """JSON. With a verified parent, it has no tools and only the messages after the parent's reply."""
+    reply: bytes
+    """JSON of the chat completion as the client saw it."""
+    shared: int
+    """How many of the parent's prompt and reply tokens start this prompt."""
+    prompt: bytes
+    """The rest of the prompt. Token ids are little-endian 32-bit integers."""
+    token_ids: bytes
+    logprobs: bytes
+    """Little-endian floats: 32-bit if that loses nothing, else 64-bit."""
+
+
+class _Prefix(Struct, array_like=True, gc=False):
+    tokens: int
+    size: int
+    """Of those tokens in decimal, each followed by a comma."""
+    digest: bytes
+
+
+_decode_row = msgpack.Decoder(_Row).decode
+_decode_basis = msgpack.Decoder(list[_Prefix]).decode
+_decode_ids = msgspec.json.Decoder(TokenIds).decode
+
+
+def pack(request: bytes, reply: bytes, generation: Generation, basis: bytes | None) -> tuple[bytes, bytes]:
+    """The call's own basis and its row. `basis` is the verified parent's."""
+    prompt = generation.prompt
+    theirs = _decode_basis(_unversioned(basis)) if basis else []
+    whole = prompt + (dumps(generation.token_ids)[1:-1] + b"," if generation.token_ids else b"")
+    opener = prompt[-12 * _OPENER_TOKENS :].split(b",")[-_OPENER_TOKENS - 1 : -1]
+    ours = [len(prompt) - len(opener) - sum(map(len, opener)), len(prompt), len(whole)]
+    digests = _digests(whole, [*ours, *(prefix.size for prefix in theirs)])
+
+    shared = _Prefix(0, 0, b"")
+    for prefix in theirs:
+        if prefix.size <= len(prompt) and digests[prefix.size] == prefix.digest:
+            shared = prefix
+    fresh = prompt_ids(prompt[shared.size :])
+    length = shared.tokens + len(fresh)
+    counts = [length - len(opener), length, length + len(generation.token_ids)]
+    prefixes = [_Prefix(count, size, digests[size]) for count, size in zip(counts, ours, strict=True)]
+    row = _Row(
+        request,
+        reply,
+        shared.tokens,
+        _pack("I", fresh),
+        _pack("I", generation.token_ids),
+        _pack_floats(generation.logprobs),
+    )
+    return _VERSION + msgpack.encode(prefixes), _VERSION + zstandard.compress(msgpack.encode(row), 1)
+
+
+def prompt_ids(text: bytes) -> list[int]:
+    """Parses `Generation.prompt`, or its end."""
+    try:
+        return _decode_ids(b"[%b]" % text[:-1])
+    except msgspec.DecodeError:
+        raise unusable("its prompt token ids are not all integers from 0 to 2^32 - 1") from None
+
+
+def completion_of(row: bytes) -> bytes:
+    """JSON of the whole reply, as its client saw it."""
+    return _open(row).reply
+
+
+def reply_of(row: bytes) -> bytes:
+    """JSON of the assistant message."""
+    return dumps(loads(completion_of(row))["choices"][0]["message"])
+
+
+def request_of(row: bytes) -> bytes:
+    """JSON of the request. With a verified parent, it has no tools and only the new messages."""
+    return _open(row).request
+
+
+def tokens_of(row: bytes, parent: Tokens | None) -> Tokens:
+    """`parent` is this function's result for the call's verified parent, if it has one."""
+    stored = _open(row)
+    prompt = (parent.prompt_token_ids + parent.token_ids)[: stored.shared] if parent else []
+    ensure(len(prompt) == stored.shared, "A row was read without the tokens of its parent")
+    token_ids = _unpack_ids(stored.token_ids)
+    code = "f" if len(stored.logprobs) == len(stored.token_ids) else "d"
+    logprobs = list(struct.unpack(f"<{len(token_ids)}{code}", stored.logprobs))
+    if not math.isfinite(sum(logprobs)):
+        logprobs = [number(value) for value in logprobs]
+    return Tokens(prompt + _unpack_ids(stored.prompt), token_ids, logprobs)
+
+
+def _unversioned(data: bytes) -> bytes:
+    if data[:1] != _VERSION:
+        raise ValueError(f"This call is stored in format {data[:1].hex()}, which needs a newer rollbook")
+    return data[1:]
+
+
+def _open(row: bytes) -> _Row:
+    return _decode_row(zstandard.decompress(_unversioned(row)))
+
+
+def _digests(text: bytes, sizes: list[int]) -> dict[int, bytes]:
+    """The digests of several prefixes of `text`, in one pass."""
+    digests, running, view, start = {}, sha256(), memoryview(text), 0
+    for size in sorted(sizes):
+        running.update(view[start:size])
+        digests[size], start = running.digest()[:_DIGEST_BYTES], size
+    return digests
+
+
+def _pack(code: str, values: list[int] | list[float]) -> bytes:
+    return struct.pack(f"<{len(values)}{code}", *values)
+
+
+def _unpack_ids(data: bytes) -> list[int]:
+    return list(struct.unpack(f"<{len(data) // 4}I", data))
+
+
+def _pack_floats(values: list[float]) -> bytes:
+    try:
+        narrow = _pack("f", values)
+    except OverflowError:
+        return _pack("d", values)
+    return narrow if list(struct.unpack(f"<{len(values)}f", narrow)) == values else _pack("d", values)
