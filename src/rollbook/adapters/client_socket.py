@@ -93,7 +93,8 @@ class _Connection:
         nowhere = bytes(16)
         if _libc.connect(self.sock.fileno(), nowhere, len(nowhere)):
             log.error("Could not reset a client's connection: %s", os.strerror(ctypes.get_errno()))
-        self.transport.abort()
+        if not self.transport.is_closing():  # asyncio 3.11 fails to abort one that has flushed and closed.
+            self.transport.abort()
 
 
 _unsettled: dict[asyncio.Transport, _Connection] = {}
@@ -140,7 +141,7 @@ class ClientSocket:
         connection.replies += 1
         _, start = connection.measure()
         try:
-            # Not through the transport if it can be helped: uvloop keeps a write until the loop's next turn.
+            # Directly, because a transport does not tell us when a send fails and no byte has left.
             sent = 0 if transport.get_write_buffer_size() else connection.sock.send(response)
         except BlockingIOError:
             sent = 0

@@ -1,0 +1,102 @@
+"""The model routes on loopback, between a scripted engine and a worker that has no ledger."""
+
+import asyncio
+import contextlib
+import json
+from types import SimpleNamespace
+
+import aiohttp
+import pytest
+from aiohttp import web
+
+from rollbook.adapters.client_socket import listen
+from rollbook.adapters.upstream import Upstreams
+from rollbook.core.errors import ApiError
+from rollbook.server.model_api import add_routes
+from tests.wire.samples import answer
+
+
+@contextlib.asynccontextmanager
+async def serving(app):
+    runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
+    await runner.setup()
+    sock = listen("127.0.0.1", 0)
+    await web.SockSite(runner, sock).start()
+    try:
+        yield sock.getsockname()[1]
+    finally:
+        await runner.cleanup()
+
+
+class Engine:
+    """Plays `script`: an answer, a response, "hang" or "drop". After that it answers plainly."""
+
+    def __init__(self):
+        self.script, self.seen = [], []
+        self.hanging, self.left = asyncio.Event(), asyncio.Event()
+
+    async def complete(self, request):
+        self.seen.append((request.headers, await request.json()))
+        step = self.script.pop(0) if self.script else answer()
+        if step == "drop":
+            request.transport.abort()
+            return web.Response()
+        if step == "hang":
+            self.hanging.set()
+            try:
+                await asyncio.Future()
+            finally:
+                self.left.set()
+        return web.Response(body=json.dumps(step).encode()) if isinstance(step, dict) else step
+
+    async def models(self, request):
+        return web.json_response({"object": "list", "data": [{"id": "m", "object": "model"}]})
+
+
+class Worker:
+    def __init__(self):
+        self.requests, self.drafts = [], []
+        self.error = self.replay = None
+
+    async def serve(self, request, caller):
+        self.requests.append(request)
+        if self.error:
+            raise self.error
+        if self.replay:
+            caller.recall(self.replay)
+        else:
+            self.drafts.append(await caller.generate(f"call-{len(self.requests)}", None))
+        await asyncio.create_task(self.send(caller))
+
+    async def send(self, caller):
+        if not caller.write():
+            raise ApiError(499, "client_gone", "The client left.")
+        caller.release(reset=False)
+
+
+@pytest.fixture
+async def start_engine():
+    async with contextlib.AsyncExitStack() as stack:
+
+        async def start():
+            engine, app = Engine(), web.Application()
+            app.router.add_post("/v1/chat/completions", engine.complete)
+            app.router.add_get("/v1/models", engine.models)
+            engine.url = f"http://127.0.0.1:{await stack.enter_async_context(serving(app))}/v1"
+            return engine
+
+        yield start
+
+
+@pytest.fixture
+async def front(start_engine):
+    engine, worker, token = await start_engine(), Worker(), "the-cluster-token"
+    app = web.Application(client_max_size=2**20)
+    async with Upstreams([engine.url]) as upstreams:
+        add_routes(app, worker, upstreams, token)
+        async with serving(app) as port:
+            url = f"http://127.0.0.1:{port}"
+            async with aiohttp.ClientSession(url) as http:
+                yield SimpleNamespace(
+                    engine=engine, worker=worker, token=token, port=port, url=url, http=http
+                )

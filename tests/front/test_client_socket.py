@@ -1,0 +1,195 @@
+"""Real loopback connections, on both event loops."""
+
+import asyncio
+import ctypes
+import functools
+import select
+import socket
+import struct
+
+import pytest
+import uvloop
+
+from rollbook.adapters.client_socket import ClientSocket, listen
+from rollbook.protocol.ports import Presence
+
+LARGE = bytes(2**20)  # Far more than the two small kernel buffers hold.
+SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
+
+
+def connected(scenario):
+    """Runs `scenario(client, transport)` with the two ends of a connection."""
+
+    async def run():
+        with listen("127.0.0.1", 0) as listener, socket.socket() as client:
+            listener.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2**16)
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**16)
+            client.connect(listener.getsockname())
+            client.setblocking(False)
+            loop = asyncio.get_running_loop()
+            accepted, _ = await loop.sock_accept(listener)
+            transport, _ = await loop.connect_accepted_socket(asyncio.Protocol, accepted)
+            try:
+                await scenario(client, transport)
+            finally:
+                transport.close()
+
+    @pytest.mark.parametrize("runner", [asyncio.run, uvloop.run], ids=["asyncio", "uvloop"])
+    def test(runner):
+        runner(run())
+
+    return test
+
+
+async def until(condition):
+    while not condition():
+        await asyncio.sleep(0.002)
+
+
+async def settled(reply):
+    await until(lambda: (now := reply.progress()).closed or not now.unacknowledged)
+    return reply.progress()
+
+
+async def take(client, size):
+    """How many bytes came, up to `size`, before the connection ended."""
+    receive, got = functools.partial(asyncio.get_running_loop().sock_recv, client), 0
+    while got < size and (data := await receive(size - got)):
+        got += len(data)
+    return got
+
+
+def block_until(sock, event):
+    """Without letting the event loop run."""
+    poll = select.poll()
+    poll.register(sock.fileno(), event)
+    assert poll.poll(60_000)
+
+
+def deafen(sock):
+    """Drops every packet that comes for this socket, as a vanished host would."""
+    drop = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))
+    sock.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(drop)))
+
+
+@connected
+async def test_a_close_is_seen_before_the_loop_sees_it(client, transport):
+    reply = ClientSocket(transport)
+    assert reply.presence() is Presence.THERE
+    client.close()
+    block_until(transport.get_extra_info("socket"), select.POLLRDHUP)
+    assert not transport.is_closing()
+    assert reply.presence() is Presence.GONE and not reply.write(b"reply")
+
+
+@connected
+async def test_a_client_that_answers_no_probe_is_silent_until_it_does(client, transport):
+    reply = ClientSocket(transport)
+    deafen(client)
+    await until(lambda: reply.presence() is Presence.SILENT)
+    client.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+    await until(lambda: reply.presence() is not Presence.SILENT)
+    assert reply.presence() is Presence.THERE
+
+
+@connected
+async def test_a_reply_leaves_at_once_and_stays_delivered_after_the_close(client, transport):
+    reply = ClientSocket(transport)
+    assert reply.write(b"reply")
+    block_until(client, select.POLLIN)
+    assert client.recv(9) == b"reply"
+    client.close()
+    await until(transport.is_closing)
+    await asyncio.sleep(0)
+    assert reply.progress().unacknowledged == 0
+    reply.release(reset=False)
+
+
+@connected
+async def test_a_fin_from_a_client_that_goes_on_reading_is_not_closed(client, transport):
+    reply = ClientSocket(transport)
+    assert reply.write(LARGE) and transport.get_write_buffer_size()
+    client.shutdown(socket.SHUT_WR)
+    await until(transport.is_closing)
+    assert reply.progress().unacknowledged > len(LARGE) / 2 and not reply.progress().closed
+    reading = asyncio.create_task(take(client, len(LARGE) + 1))
+    assert await settled(reply) == (0, False)
+    reply.release(reset=False)
+    assert await reading == len(LARGE)
+
+
+@connected
+async def test_a_client_that_leaves_part_way_cuts_the_reply_off(client, transport):
+    reply = ClientSocket(transport)
+    assert reply.write(LARGE)
+    await take(client, 1000)
+    client.close()
+    progress = await settled(reply)
+    assert progress.closed and progress.unacknowledged
+    reply.release(reset=False)
+
+
+@connected
+async def test_bytes_that_the_transport_threw_away_cut_the_reply_off(client, transport):
+    reply = ClientSocket(transport)
+    assert reply.write(LARGE)
+    transport.abort()
+    progress = await settled(reply)
+    assert progress.closed and progress.unacknowledged
+    reply.release(reset=False)
+
+
+@connected
+async def test_replies_on_one_connection_are_counted_apart(client, transport):
+    first, second, third = (ClientSocket(transport) for _ in range(3))
+    transport.write(b"an error response")
+    assert first.write(LARGE) and second.write(LARGE) and third.write(b"small")
+    assert second.progress() == (len(LARGE), False) and third.progress() == (5, False)
+    await take(client, len(b"an error response") + len(LARGE))
+    assert await settled(first) == (0, False)
+    assert second.progress().unacknowledged
+
+    second.release(reset=True)
+    assert first.progress().unacknowledged == 0 and third.progress() == (5, True)
+    first.release(reset=False)
+    third.release(reset=True)
+
+
+@connected
+async def test_after_a_reset_a_client_that_comes_back_gets_nothing(client, transport):
+    reply = ClientSocket(transport)
+    deafen(client)
+    assert reply.write(b"reply") and reply.progress() == (5, False)
+    reply.release(reset=True)
+    client.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+    client.send(b"still there?")
+    block_until(client, select.POLLIN)
+    with pytest.raises(ConnectionResetError):
+        client.recv(9)
+
+
+@connected
+async def test_a_reset_ends_a_transport_that_was_still_flushing(client, transport):
+    reply, theirs = ClientSocket(transport), transport.get_extra_info("socket")
+    assert reply.write(LARGE)
+    transport.close()
+    reply.release(reset=True)
+    await until(lambda: theirs.fileno() == -1)
+    with pytest.raises(ConnectionResetError):
+        await take(client, len(LARGE))
+
+
+@connected
+async def test_a_reset_spares_a_connection_that_has_taken_the_reply(client, transport):
+    reply = ClientSocket(transport)
+    assert reply.write(b"reply")
+    await settled(reply)
+    reply.release(reset=True)
+    assert ClientSocket(transport).presence() is Presence.THERE
+
+
+def test_a_port_in_use_is_named():
+    with listen("127.0.0.1", 0) as taken:
+        port = taken.getsockname()[1]
+        with pytest.raises(OSError, match=f"127.0.0.1:{port}: Address already in use"):
+            listen("127.0.0.1", port)

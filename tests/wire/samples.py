@@ -1,0 +1,64 @@
+"""Requests and engine answers for the wire and front tests."""
+
+import json
+
+from rollbook.wire.chat import ChatRequest
+from rollbook.wire.engine import read_generation
+
+
+def user(content):
+    return {"role": "user", "content": content}
+
+
+def assistant(content, *calls, **fields):
+    return {
+        "role": "assistant",
+        "content": content,
+        **({"tool_calls": list(calls)} if calls else {}),
+        **fields,
+    }
+
+
+def call(id, name="run", arguments="{}"):
+    return {"id": id, "type": "function", "function": {"name": name, "arguments": arguments}}
+
+
+def result(id, content):
+    return {"role": "tool", "tool_call_id": id, "content": content}
+
+
+def answer(message=None, prompt=(1, 2, 3), tokens=(4, 5), logprobs=None, **choice):
+    """An engine's answer in vLLM's shape."""
+    message = message or assistant("Hello.")
+    logprobs = [-0.25] * len(tokens) if logprobs is None else logprobs
+    entries = [{"token": "t", "logprob": value, "bytes": [116], "top_logprobs": []} for value in logprobs]
+    return {
+        "id": "chatcmpl-engine",
+        "object": "chat.completion",
+        "created": 1,
+        "model": "m",
+        "choices": [
+            {
+                "index": 0,
+                "message": message,
+                "logprobs": {"content": entries},
+                "finish_reason": "tool_calls" if message.get("tool_calls") else "stop",
+                "token_ids": list(tokens),
+                **choice,
+            }
+        ],
+        "usage": {
+            "prompt_tokens": len(prompt),
+            "completion_tokens": len(tokens),
+            "total_tokens": len(prompt) + len(tokens),
+        },
+        "prompt_token_ids": list(prompt),
+    }
+
+
+def request(messages, **fields):
+    return ChatRequest(json.dumps({"model": "m", "messages": messages, **fields}).encode())
+
+
+def generation(*args, **fields):
+    return read_generation(json.dumps(answer(*args, **fields)).encode())

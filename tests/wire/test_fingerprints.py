@@ -1,0 +1,274 @@
+"""Another spelling of a history verifies. A changed history never does."""
+
+import copy
+import json
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from rollbook.core.errors import ApiError
+from rollbook.wire.chat import ChatRequest
+from tests.wire.samples import assistant, call, generation, request, result, user
+
+seeded = settings(derandomize=True, deadline=None, max_examples=150, database=None)
+texts = st.text(st.sampled_from('ab T1:"\\\n\x00é😀\ud83d'), max_size=6)
+values = st.recursive(
+    st.none() | st.booleans() | st.integers(-(10**30), 10**30) | st.sampled_from([0.5, 2.0]) | texts,
+    lambda inner: st.lists(inner, max_size=2) | st.dictionaries(texts, inner, max_size=2),
+    max_leaves=4,
+)
+arguments = st.dictionaries(texts, values, max_size=3).map(json.dumps) | texts.map("{broken".__add__)
+TOOLS = [
+    {"type": "function", "function": {"name": "run", "parameters": {"type": "object", "maxProperties": 2.0}}},
+    {"type": "function", "function": {"name": "read", "description": "Reads."}},
+]
+
+
+@st.composite
+def conversations(draw):
+    """Messages that end in an assistant's."""
+    messages = [{"role": "system", "content": draw(texts)}]
+    calls = []
+    for turn in range(draw(st.integers(1, 3))):
+        messages += [result(c["id"], draw(texts)) for c in calls] or [user(draw(texts))]
+        calls = [call(f"c{turn}-{i}", "run", draw(arguments)) for i in range(draw(st.integers(0, 2)))]
+        messages.append(assistant(draw(texts), *calls, reasoning=draw(texts)))
+    return messages
+
+
+def mark_of(messages, **fields):
+    return request(messages[:-1], **fields).mark(generation(messages[-1]))
+
+
+def quote_of(messages, **fields):
+    return request([*messages, user("Go on.")], **fields).fingerprint.quote
+
+
+def respelled_value(value, rng):
+    if isinstance(value, dict):
+        return {key: respelled_value(value[key], rng) for key in rng.sample(list(value), len(value))}
+    if isinstance(value, list):
+        return [respelled_value(item, rng) for item in value]
+    return int(value) if isinstance(value, float) and value.is_integer() else value
+
+
+def respelled(message, rng):
+    def maybe():
+        return rng.random() < 0.5
+
+    message = copy.deepcopy(message)
+    text = message["content"]
+    if maybe():
+        cut = rng.randint(0, len(text))
+        message["content"] = [
+            {"type": "text", "text": text[:cut]},
+            {"type": "text", "text": text[cut:], "cache_control": {"type": "ephemeral"}},
+        ]
+    elif not text:
+        message["content"] = rng.choice([None, []])
+        if maybe():
+            del message["content"]
+    if message["role"] == "tool" and maybe():
+        message["name"] = "run"
+    if message["role"] != "assistant":
+        return [respelled_value(message, rng)]
+    for index, each in enumerate(message.setdefault("tool_calls", [])):
+        each["index"] = index
+        function = each["function"]
+        if not function["arguments"].startswith("{broken"):
+            parsed = respelled_value(json.loads(function["arguments"]), rng)
+            written = json.dumps(parsed, indent=rng.choice([None, 2]), ensure_ascii=maybe())
+            function["arguments"] = parsed if maybe() else written if parsed else ""
+    if maybe():
+        message |= {"refusal": None, "annotations": [], "audio": None, "function_call": None, "parsed": None}
+    if maybe():
+        message["reasoning_content"] = message.pop("reasoning")
+    if maybe():
+        return [message, assistant(None, *message.pop("tool_calls"))]
+    return [respelled_value(message, rng)]
+
+
+@seeded
+@given(conversations(), st.randoms(use_true_random=False))
+def test_respelling_verifies(messages, rng):
+    echoed = [piece for message in messages for piece in respelled(message, rng)]
+    tools = [tool | {"cache_control": {"type": "ephemeral"}} for tool in respelled_value(TOOLS, rng)]
+    assert quote_of(echoed, tools=tools) == mark_of(messages, tools=TOOLS)
+    assert request(echoed, tools=tools).fingerprint == request(messages, tools=TOOLS).fingerprint
+
+
+def changes(messages):
+    def edited(index, **fields):
+        return [*messages[:index], messages[index] | fields, *messages[index + 1 :]]
+
+    for index, message in enumerate(messages):
+        yield edited(index, content=message["content"] + " ")
+        yield edited(index, name="someone", role="user")
+        yield [*messages[:index], user(""), *messages[index:]]
+        yield [*messages[:index], *messages[index + 1 :]]
+        if message["content"]:
+            yield edited(index, content=message["content"][1:])
+        if message["role"] == "tool":
+            yield edited(index, tool_call_id="another")
+        if calls := message.get("tool_calls"):
+            first, text = calls[0]["id"], calls[0]["function"]["arguments"]
+            yield edited(index, tool_calls=calls[1:])
+            yield edited(index, tool_calls=[call(first, "read", text), *calls[1:]])
+            yield edited(index, tool_calls=[call(first, "run", f"[{text}]"), *calls[1:]])
+
+
+@seeded
+@given(conversations())
+def test_changing_never_verifies(messages):
+    chain, digest = mark_of(messages).chain, request(messages).fingerprint.request
+    for changed in changes(messages):
+        quote = quote_of(changed)
+        assert quote is None or quote.chain != chain, changed
+        assert request(changed).fingerprint.request != digest, changed
+
+
+@pytest.mark.parametrize(
+    "one, other",
+    [
+        ('{"a": 1}', '{"a": "1"}'),
+        ('{"a": 1}', '{"a": true}'),
+        ('{"a": null}', "{}"),
+        ('{"a": -Infinity}', '{"a": null}'),
+        ('{"a": [1, 2]}', '{"a": [2, 1]}'),
+        ('{"a": 9007199254740993}', '{"a": 9007199254740992}'),
+        ('{"a": "\\ud83d"}', '{"a": "\\ud83e"}'),
+        ('"x"', "x"),
+        ("{a", "{ a"),
+        ("9" * 5000, "9" * 5001),
+        ("[" * 5000, "[" * 5001),
+    ],
+    ids=lambda text: text[:24],
+)
+def test_arguments_that_differ_in_meaning(one, other):
+    histories = [[user("Hi"), assistant(None, call("c", arguments=text))] for text in (one, other)]
+    assert mark_of(histories[0]) == quote_of(histories[0])
+    assert mark_of(histories[0]).chain != quote_of(histories[1]).chain
+
+
+def test_tools_and_images_are_part_of_the_history():
+    def seeing(image):
+        return [user([{"type": "image_url", "image_url": image}]), assistant("A cat.")]
+
+    cat = seeing({"url": "data:a"})
+    assert quote_of(seeing({"url": "data:a", "detail": "auto"}), tools=[]) == mark_of(cat)
+    assert quote_of(seeing({"url": "data:b"})).chain != mark_of(cat).chain
+    assert len({mark_of(cat, tools=tools).chain for tools in (None, TOOLS, TOOLS[:1], TOOLS[::-1])}) == 4
+
+
+def test_ids_and_reasoning_only_break_ties():
+    def history(a, b, first, second, reasoning="Hm."):
+        calls = assistant(None, call(a), call(b))
+        return [
+            user("Hi"),
+            calls,
+            result(first, "1"),
+            result(second, "2"),
+            assistant("", reasoning=reasoning),
+        ]
+
+    served, renamed = history(*"abab"), history(*"xyxy")
+    mark = mark_of(served)
+    assert quote_of(renamed).chain == mark.chain and quote_of(renamed).ids != mark.ids
+    assert quote_of(history(*"abba")).chain != mark.chain
+    dropped, rethought = history(*"abab", reasoning=None), history(*"abab", reasoning="Oh.")
+    assert (quote_of(dropped).chain, quote_of(dropped).reasoning) == (mark.chain, b"")
+    assert quote_of(rethought).reasoning not in (b"", mark.reasoning)
+    assert len({request(h).fingerprint.request for h in (served, renamed, dropped, rethought)}) == 4
+
+
+def test_the_quote_ends_at_the_last_assistant_turn_even_if_it_is_empty():
+    first = [user("Hi"), assistant("One.")]
+    second = [*first, user("More"), assistant("")]
+    assert request([user("Hi"), user("Again")]).fingerprint.quote is None
+    assert quote_of([*first, user("More")]) == mark_of(first)
+    assert quote_of(second) == mark_of(second) != mark_of(first)
+
+
+def test_a_prefill_and_its_reply_are_one_turn():
+    earlier = [user("Hi"), assistant("Hello."), user("2+2?")]
+    prefilled = request([*earlier, assistant("It is")])
+    mark = prefilled.mark(generation(assistant(" 4.")))
+    assert prefilled.fingerprint.quote.chain not in (mark_of(earlier[:2]).chain, mark.chain)
+    assert quote_of([*earlier, assistant("It is 4.")]) == mark
+    assert quote_of([*earlier, assistant("It is"), assistant(" 4.")]) == mark
+    assert quote_of([*earlier, assistant(" 4.")]).chain != mark.chain
+
+
+def test_the_request_digest_covers_settings_but_not_streaming():
+    def digest(**fields):
+        return request([user("Hi")], **fields).fingerprint.request
+
+    assert digest(temperature=1.0, stop="x") == digest(
+        stop=["x"], temperature=1, stream=True, stream_options={"include_usage": True}, n=1, seed=None
+    )
+    distinct = [{}, {"seed": 0}, {"temperature": 0}, {"model": "b"}, {"logprobs": True}, {"guided_json": {}}]
+    assert len({digest(**fields) for fields in distinct}) == len(distinct)
+
+
+def test_the_engine_gets_every_other_field_unchanged():
+    fields = {"seed": 10**30, "top_p": 1.0, "logit_bias": {"5": float("-inf")}, "vendor": {"b": 1, "a": None}}
+    sent = request([user("\ud83d")], stream=True, stream_options={}, logprobs=False, **fields).for_engine
+    wanted = {"model": "m", "messages": [user("\ud83d")], "logprobs": True, "return_token_ids": True}
+    assert json.loads(sent) == wanted | fields
+    assert b'{"b":1,"a":null}' in sent
+
+
+HI = '"messages": [{"role": "user", "content": "Hi"}]'
+
+
+@pytest.mark.parametrize(
+    "body, complaint",
+    [
+        ("", "not JSON"),
+        ('{"messages": "\udcff"}', "not JSON"),
+        ("[]", "JSON object"),
+        ('{"messages": []}', "`messages`"),
+        ('{"messages": ["Hi"]}', "`messages[0]` must be an object"),
+        ('{"messages": [{"content": "Hi"}]}', "`role`"),
+        ('{"messages": [{"role": "user", "content": 3}]}', "`content`"),
+        ('{"messages": [{"role": "assistant", "tool_calls": [{}]}]}', "`function`"),
+        (f'{{{HI}, "n": 2}}', "`n` must be 1"),
+        (f'{{{HI}, "stream": "yes"}}', "`stream`"),
+        (f'{{{HI}, "tools": [3]}}', "`tools`"),
+        (f'{{{HI}, "x": {"[" * 100_000}{"]" * 100_000}}}', "nested too deeply"),
+    ],
+    ids=lambda text: ascii(text[-24:]),
+)
+def test_what_cannot_be_recorded_is_refused(body, complaint):
+    with pytest.raises(ApiError) as caught:
+        ChatRequest(body.encode("utf-8", "surrogateescape"))
+    assert caught.value.status == 400 and complaint in caught.value.message
+
+
+KEYS = [
+    "role",
+    "content",
+    "tool_calls",
+    "function",
+    "function_call",
+    "name",
+    "type",
+    "text",
+    "image_url",
+    "arguments",
+    "reasoning",
+]
+junk = st.recursive(
+    st.sampled_from([None, 1, "", "user", "assistant", "tool", "text", "image_url", "refusal"]),
+    lambda inner: st.lists(inner, max_size=2) | st.dictionaries(st.sampled_from(KEYS), inner, max_size=4),
+)
+
+
+@seeded
+@given(st.dictionaries(st.sampled_from(KEYS), junk), st.lists(junk, max_size=1))
+def test_any_shape_of_message_is_read_or_gets_a_400(fields, tools):
+    try:
+        assert request([{"role": "assistant"} | fields], tools=tools).fingerprint.request
+    except ApiError as error:
+        assert error.status == 400
