@@ -1,0 +1,67 @@
+# A canonical form for histories, and rows as deltas
+
+## The problem
+
+A parent is found by hashing the history that a request quotes. Clients do not quote byte for byte. Run against a
+mock, the OpenAI SDKs reordered keys and added null fields, LiteLLM dropped nulls and moved unknown fields, and
+Anthropic's Node SDK turned `1.0` into `1`. Public bug reports add harnesses that drop reasoning and split a turn in
+two. A hash that is too strict loses links. One that is too loose makes wrong ones, which is worse.
+
+## Options
+
+CPU is for a 130 KB request of 60 messages, measured in prototypes, without decoding.
+
+| Option | CPU | Against it |
+| --- | --- | --- |
+| Hash each message's raw bytes | 0.09 ms | Most of the clients above would never verify. |
+| `json.dumps(sort_keys=True)` | 0.62 ms | Mends key order only, and is tied to one dialect. |
+| Hash only the assistant's turns, then check a prefix | not timed | Run on NeMo Gym's matcher, which does this, a user turn inserted before the reply still matched. |
+| Map to dialect-free turns, and chain all of them | 0.14 ms | A mapping to maintain for each dialect. |
+
+We chain all the turns, with SHA-256: xxh3 was 0.09 ms quicker, but the text is written by a model under training
+pressure, and xxh3 does not resist crafted collisions. The real code is slower than the prototype, since it also
+parses tool arguments, validates and encodes the engine's request: 0.65 ms in all, decoding included.
+
+## Where the line is
+
+These were argued, and each is held by a test in `tests/wire/test_fingerprints.py`.
+
+- **Tool-call ids and reasoning are outside the chain**, since harnesses rewrite the first and drop the second. A
+  result names its call by position, so swapping two results is still a change. Both have digests of their own that
+  break ties, and both are in the request's digest, since the model sees them.
+- **Assistant messages in a row are one turn; user messages are not.** The first covers split replies and prefills
+  with one rule. A second user message is often a harness's correction, and so a different prompt.
+- **A prefill's own link is usually unresolved.** Its last assistant turn is one that no call produced. Linking it to
+  the turn before would be the fall-back to a grandparent that we refuse everywhere else.
+- **An empty reply is still a turn**, or its child could not be told from a child of its parent.
+- **White space is meaning.** A trimmed newline changes the tokens.
+- **Integers are exact.** Node rounds those above 2^53, and then the link is unresolved.
+- **A blank setting equals an absent one only for known fields.** An empty JSON schema is a constraint.
+
+msgspec rejects lone surrogates and `-Infinity`, and writes an infinity as `null` without complaint. Such texts go
+through the standard library, and infinities are parsed to a subclass of float that msgspec refuses to write.
+
+## Rows
+
+Requests resend everything, so a row keeps only the messages and prompt tokens that its parent lacks. Parsing 32,000
+prompt ids to compare them took 1.0 ms in a prototype, and hashing their JSON bytes 0.075 ms. So a call leaves its
+children about 80 bytes: the digests of three prefixes of its tokens.
+
+| The child's prompt starts with the parent's | When |
+| --- | --- |
+| prompt and reply | the reply survives a round trip through text |
+| prompt | it is tokenised differently, or its reasoning is dropped |
+| prompt less 16 tokens | the template drops an opener such as `<think>` from past turns (argued) |
+
+If none fits, the row has the whole prompt. It is larger, and never wrong.
+
+Measured on this code (one core of a shared AMD EPYC VM, medians of 7 runs), with that request, 32,000 prompt ids of
+which 1,000 are new, 300 generated tokens, and random text:
+
+| | From the engine's answer to a row | Row |
+| --- | --- | --- |
+| With a verified parent | 0.63 ms | 7.5 KB |
+| Without | 3.2 ms | 113 KB |
+
+Logprobs are stored as 32-bit floats when that loses nothing, else as 64-bit. A client that asks for token ids makes
+its rows large, since a replay must return the whole prompt's ids without reading the row's ancestors.
