@@ -6,6 +6,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 Port = Annotated[int, Meta(ge=1, le=65535)]
 
@@ -118,7 +119,15 @@ def http_url(endpoint: tuple[str, int]) -> str:
 
 
 def load(path: Path) -> Config:
+    """Paths in the file are relative to it, so that a start from another folder finds the same data."""
     try:
-        return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=Config)
+        config = msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=Config)
     except (OSError, UnicodeError, msgspec.MsgspecError) as error:
         raise ConfigError(f"{path}: {error}") from error
+
+    def anchored(name: str) -> str:
+        return str(path.absolute().parent / Path(name).expanduser())
+
+    hosts = [replace(host, dir=host.dir and anchored(host.dir)) for host in config.hosts]
+    sqlite = config.sqlite and anchored(config.sqlite)
+    return replace(config, hosts=hosts, dir=anchored(config.dir), sqlite=sqlite)

@@ -1,0 +1,89 @@
+import asyncio
+import signal
+from contextlib import aclosing
+
+import aiohttp
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from rollbook.adapters import etcd
+from rollbook.adapters.control import open_control
+from rollbook.adapters.etcd import EtcdStore
+from rollbook.adapters.etcd_gateway import encode
+from rollbook.protocol.ports import ControlUnavailable
+from tests.control.support import read_when_up, values
+from tests.host.etcd_cluster import HOSTS, etcd_cluster
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with etcd_cluster(tmp_path) as started:
+        yield started
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+async def test_swaps_and_waits_go_on_when_the_preferred_member_and_leader_is_lost(
+    cluster, monkeypatch, fault
+):
+    monkeypatch.setattr(etcd, "WAIT_LIMIT_S", 3600)
+    leader = await cluster.leader()
+    async with aclosing(EtcdStore(list(cluster.urls.values()), "x/", initialize=True, limit_s=30)) as store:
+        revision = await store.swap({}, {"live/a": b"1"})
+        store._urls.sort(key=lambda url: url != cluster.urls[leader])
+        woken = asyncio.create_task(store.wait("live/", revision))
+        await asyncio.sleep(0.1)
+        cluster.signal(leader, fault)
+        await asyncio.sleep(0.1)
+        assert await store.swap({"live/a": revision}, {"live/a": b"2"})
+        await asyncio.wait_for(woken, 30)
+        assert await values(store, "live/") == {"live/a": b"2"}
+
+
+async def test_a_minority_answers_nothing(cluster):
+    async with open_control(cluster.config) as store:
+        await store.swap({}, {"a": b"1"})
+        for host in HOSTS[:2]:
+            cluster.signal(host, signal.SIGSTOP)
+        await asyncio.sleep(0.1)
+        outcomes = await asyncio.gather(store.read("a"), store.swap({}, {"b": b"2"}), return_exceptions=True)
+        assert [type(outcome) for outcome in outcomes] == [ControlUnavailable] * 2
+        cluster.signal("h0", signal.SIGCONT)
+        assert await values(store, "a") == {"a": b"1"}
+
+
+async def test_a_swap_whose_answer_is_lost_is_unknown_and_not_sent_again(cluster):
+    swaps = []
+
+    async def lose_answers_to_swaps(request):
+        body = await request.read()
+        async with session.post(cluster.urls["h0"] + request.path, data=body) as response:
+            answer = await response.read()
+        if b"request_put" in body:
+            swaps.append(body)
+            request.transport.abort()
+        return web.Response(body=answer)
+
+    async with aiohttp.ClientSession() as session, RawTestServer(lose_answers_to_swaps) as proxy:
+        urls = [str(proxy.make_url(""))] * 2
+        async with aclosing(EtcdStore(urls, cluster.config.etcd_prefix, initialize=False)) as store:
+            with pytest.raises(ControlUnavailable):
+                await store.swap({"a": 0}, {"a": b"1"})
+            assert await values(store, "a") == {"a": b"1"}
+    assert len(swaps) == 1
+
+
+async def test_a_wait_from_a_compacted_revision_returns(cluster, monkeypatch):
+    monkeypatch.setattr(etcd, "WAIT_LIMIT_S", 3600)
+    async with open_control(cluster.config) as store:
+        revisions = [await store.swap({}, {"live/a": b"%d" % i}) for i in range(4)]
+        await cluster.ask("h0", "kv/compaction", {"revision": revisions[-1], "physical": True})
+        await asyncio.wait_for(store.wait("live/", revisions[0]), 30)
+        assert (await read_when_up(store, "live/")).revision == revisions[-1]
+
+
+async def test_an_unknown_format_is_refused(cluster):
+    await cluster.ask("h0", "kv/put", {"key": encode("rollbook/format"), "value": encode("2")})
+    async with open_control(cluster.config) as store:
+        with pytest.raises(ControlUnavailable, match="holds format b'2'"):
+            await store.swap({}, {"a": b"1"})

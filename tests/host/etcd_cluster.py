@@ -1,0 +1,127 @@
+"""Three etcd members under their real supervisors, with no keepers or workers. Also runs one of them."""
+
+import asyncio
+import logging
+import os
+import shutil
+import signal
+import sys
+from contextlib import aclosing, contextmanager
+from pathlib import Path
+
+import msgspec
+
+from rollbook.adapters.control import control_copy_ready, joining_marker
+from rollbook.adapters.etcd_gateway import Gateway
+from rollbook.config import load
+from rollbook.host import machine
+from rollbook.host.etcd_member import Member
+from rollbook.host.process import keep_running, run_until_signalled
+from tests.host.support import Groups, make_config, reserved_ports, until
+
+HOSTS = ("h0", "h1", "h2")
+
+
+class EtcdCluster:
+    def __init__(self, directory, port, groups):
+        machine.find_etcd()
+        self.config = make_config(directory, port, 3)
+        self.urls = {host: client for host, (client, _) in self.config.etcd_members().items()}
+        self._directory = directory
+        self._groups = groups
+        self._running = {}
+        (directory / "config.toml").write_bytes(msgspec.toml.encode(self.config))
+
+    def start(self, *hosts, crash_after=""):
+        for host in hosts:
+            self.config.host_dir(host).mkdir(exist_ok=True)
+            joining_marker(self.config, host).touch()
+            with (self._directory / f"{host}.log").open("w") as log:
+                self._running[host] = self._groups.start(
+                    *(sys.executable, "-m", __name__, self._directory / "config.toml", host, crash_after),
+                    cwd=Path(__file__).parents[2],
+                    stderr=log,
+                )
+
+    def log(self, host):
+        """Since its last start."""
+        return (self._directory / f"{host}.log").read_text()
+
+    def wait_for_votes(self):
+        until(lambda: all(control_copy_ready(self.config, host) for host in HOSTS))
+
+    def wait_for_crash(self, host):
+        until(lambda: self._running[host].poll() == -signal.SIGKILL)
+        self.kill(host)
+
+    def kill(self, *hosts):
+        for host in hosts:
+            if self._running[host].poll() is None:
+                self.signal(host, signal.SIGKILL)
+        for host in hosts:
+            self._groups.kill(self._running[host])
+
+    def signal(self, host, number):
+        os.killpg(self._running[host].pid, number)
+
+    def erase(self, host):
+        shutil.rmtree(self.config.host_dir(host))
+
+    async def ask(self, host, method, request=None):
+        async with aclosing(Gateway()) as gateway:
+            return await gateway.post(self.urls[host], method, request or {})
+
+    async def identities(self, host):
+        members = (await self.ask(host, "cluster/member/list"))["members"]
+        return {member.get("name"): member["ID"] for member in members}
+
+    async def leader(self):
+        while True:
+            for host in HOSTS:
+                status = await self.ask(host, "maintenance/status")
+                if status.get("leader") == status["header"]["member_id"]:
+                    return host
+            await asyncio.sleep(0.05)
+
+
+@contextmanager
+def etcd_cluster(directory, *, started=True):
+    groups = Groups()
+    with reserved_ports() as port:
+        try:
+            cluster = EtcdCluster(directory, port, groups)
+            if started:
+                cluster.start(*HOSTS)
+                cluster.wait_for_votes()
+            yield cluster
+        finally:
+            groups.close()
+
+
+def _run_member(config_path, host, crash_after):
+    """`crash_after` names the step of joining after which the whole host is killed."""
+    from rollbook.host.etcd_peers import Peers
+
+    def reached(step):
+        if step == crash_after:
+            os.killpg(0, signal.SIGKILL)
+
+    async def change(self, url, action, request, real=Peers.change):
+        reached(f"start, before {action}")
+        answer = await real(self, url, action, request)
+        reached(action)
+        return answer
+
+    def wipe(self, real=Member._wipe):
+        real(self)
+        reached("wipe")
+
+    Peers.change, Member._wipe = change, wipe
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    config = load(Path(config_path))
+    with machine.claim_dir(config.host_dir(host), "member") as lock:
+        run_until_signalled(keep_running("etcd", Member(config, host, machine.find_etcd(), lock).run))
+
+
+if __name__ == "__main__":
+    _run_member(*sys.argv[1:])

@@ -1,0 +1,101 @@
+"""Ports, processes and patience, for tests that start real hosts."""
+
+import asyncio
+import os
+import random
+import signal
+import socket
+import subprocess
+import sys
+import time
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from rollbook.config import Config, Host
+from rollbook.host.local_config import LOOPBACK
+
+ROLLBOOK = str(Path(sys.executable).with_name("rollbook"))
+PATIENCE_S = 90
+
+
+@contextmanager
+def reserved_ports():
+    """The first of 1,000 ports, below those of outgoing connections. Holding one claims them all."""
+    for first in random.SystemRandom().sample(range(10_000, 32_000, 1_000), 22):
+        try:
+            claim = socket.create_server((LOOPBACK, first + 998))
+        except OSError:
+            continue
+        with claim:
+            if not any(map(is_listening, (first, first + 999))):
+                yield first
+                return
+    raise RuntimeError("No block of ports is free")
+
+
+def is_listening(port):
+    with socket.socket() as probe:
+        return probe.connect_ex((LOOPBACK, port)) == 0
+
+
+def make_config(directory, port, hosts, **settings):
+    return Config(
+        token="a-token-for-tests",
+        hosts=[Host(f"h{i}", LOOPBACK, port + 20 * i, str(directory / f"h{i}")) for i in range(hosts)],
+        upstreams=[f"http://{LOOPBACK}:{port + 999}/v1"],
+        workers=2,
+        listen=LOOPBACK,
+        **settings,
+    )
+
+
+def until(condition):
+    deadline = time.monotonic() + PATIENCE_S
+    while not (result := condition()):
+        assert time.monotonic() < deadline, "It never happened"
+        time.sleep(0.02)
+    return result
+
+
+async def eventually(condition):
+    return await asyncio.to_thread(until, condition)
+
+
+def processes():
+    """Each live process's id, group, session and command line."""
+    for entry in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            state, _, group, session = (entry / "stat").read_text().rpartition(")")[2].split()[:4]
+            if state not in "ZX":
+                command = (entry / "cmdline").read_text(errors="replace").replace("\0", " ")
+                yield int(entry.name), int(group), int(session), command
+
+
+def group_members(leader):
+    return {pid: command for pid, group, _, command in processes() if group == leader}
+
+
+def running_in(directory):
+    return {pid: command for pid, _, _, command in processes() if f"{directory}/" in command}
+
+
+class Groups:
+    """Starts process groups, and kills those that are left."""
+
+    def __init__(self):
+        self._started = []
+
+    def start(self, *command, **options):
+        self._started.append(subprocess.Popen(list(map(str, command)), start_new_session=True, **options))
+        return self._started[-1]
+
+    def kill(self, process):
+        if process.poll() is None:
+            os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+        until(lambda: not group_members(process.pid))
+
+    def close(self):
+        for process in self._started:
+            if process.poll() is None:
+                self.kill(process)

@@ -1,0 +1,140 @@
+"""A managed member comes back safely, whatever has become of its disk."""
+
+import asyncio
+import shutil
+from contextlib import aclosing
+
+import pytest
+
+from rollbook.adapters.control import control_copy_ready, open_control
+from rollbook.adapters.etcd import EtcdStore
+from rollbook.protocol.ports import ControlUnavailable
+from tests.control.support import put_when_up, values
+from tests.host.etcd_cluster import HOSTS, etcd_cluster
+from tests.host.support import eventually
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with etcd_cluster(tmp_path) as started:
+        yield started
+
+
+async def put(cluster, key):
+    async with open_control(cluster.config) as store:
+        await put_when_up(store, key, b"x")
+
+
+async def keys_at(cluster, host):
+    async with aclosing(EtcdStore([cluster.urls[host]], "rollbook/", initialize=False)) as store:
+        return set(await values(store, ""))
+
+
+@pytest.mark.parametrize("disk", ["whole", "old", "empty", "corrupt"])
+async def test_a_member_returns_under_a_new_identity_and_can_stand_in_for_another(cluster, tmp_path, disk):
+    directory = cluster.config.host_dir("h0")
+    await put(cluster, "early")
+    before = await cluster.identities("h1")
+    shutil.copytree(directory, tmp_path / "old")
+    await put(cluster, "late")
+    cluster.kill("h0")
+    await put(cluster, "away")
+    if disk in ("old", "empty"):
+        cluster.erase("h0")
+    if disk == "old":
+        shutil.copytree(tmp_path / "old", directory)
+    if disk == "corrupt":
+        next(directory.rglob("*.wal")).write_bytes(b"garbage" * 100)
+
+    cluster.start("h0")
+    cluster.wait_for_votes()
+    after = await cluster.identities("h0")
+    assert {host for host in after if after[host] != before[host]} == {"h0"}
+    cluster.kill("h1")
+    await put(cluster, "back")
+    assert await keys_at(cluster, "h0") == {"early", "late", "away", "back"}
+
+
+@pytest.mark.parametrize("step", ["remove", "wipe", "add", "start, before promote", "promote"])
+@pytest.mark.parametrize("others", ["stay up", "crash too"])
+async def test_a_crash_at_any_step_of_rejoining_is_recovered(cluster, step, others):
+    await put(cluster, "a")
+    cluster.kill("h0")
+    await put(cluster, "b")
+    cluster.start("h0", crash_after=step)
+    cluster.wait_for_crash("h0")
+    if others == "crash too":
+        cluster.kill("h1", "h2")
+        cluster.start("h1", "h2")
+    cluster.start("h0")
+    cluster.wait_for_votes()
+    assert await keys_at(cluster, "h0") == {"a", "b"}
+    assert set(await cluster.identities("h0")) == set(HOSTS)
+
+
+async def test_after_a_power_cut_any_two_disks_will_do(cluster):
+    await put(cluster, "a")
+    cluster.kill(*HOSTS)
+    cluster.start("h1", "h2")
+    assert await keys_at(cluster, "h2") == {"a"}
+
+
+@pytest.mark.parametrize("lost", ["h0", "h2"])
+async def test_after_a_power_cut_an_empty_disk_neither_founds_nor_votes(cluster, lost):
+    second, third = (host for host in HOSTS if host != lost)
+    await put(cluster, "a")
+    cluster.kill(*HOSTS)
+    cluster.erase(lost)
+    cluster.start(lost)
+    await asyncio.sleep(2)
+    cluster.start(second)
+    await eventually(lambda: "etcd has no data here" in cluster.log(lost))
+    assert "etcd has pid" not in cluster.log(lost)
+    assert not control_copy_ready(cluster.config, second)
+
+    cluster.start(third)
+    cluster.wait_for_votes()
+    assert await keys_at(cluster, lost) == {"a"}
+
+
+async def test_two_empty_disks_do_not_outvote_the_one_with_data(cluster):
+    await put(cluster, "a")
+    cluster.kill(*HOSTS)
+    cluster.erase("h0")
+    cluster.erase("h1")
+    cluster.start(*HOSTS)
+    await eventually(lambda: "etcd has no data here" in cluster.log("h0"))
+    assert "etcd has pid" not in cluster.log("h0") + cluster.log("h1")
+
+
+async def test_a_disk_from_before_an_earlier_rejoin_is_replaced_after_a_power_cut(cluster, tmp_path):
+    cluster.kill("h0")
+    shutil.copytree(cluster.config.host_dir("h0"), tmp_path / "old")
+    await put(cluster, "a")
+    cluster.start("h0")
+    cluster.wait_for_votes()
+    await put(cluster, "b")
+    cluster.kill(*HOSTS)
+    cluster.erase("h0")
+    shutil.copytree(tmp_path / "old", cluster.config.host_dir("h0"))
+    cluster.start("h0")
+    await eventually(lambda: "starts from its disk" in cluster.log("h0"))
+    cluster.start("h1", "h2")
+    cluster.wait_for_votes()
+    assert await keys_at(cluster, "h0") == {"a", "b"}
+
+
+@pytest.mark.parametrize("step", ["add", "start, before promote", "promote"])
+async def test_a_first_start_stores_nothing_until_all_vote_and_survives_interruption(tmp_path, step):
+    with etcd_cluster(tmp_path, started=False) as cluster:
+        cluster.start("h0", "h2")
+        cluster.start("h1", crash_after=step)
+        cluster.wait_for_crash("h1")
+        async with open_control(cluster.config) as store:
+            with pytest.raises(ControlUnavailable):
+                await store.swap({}, {"early": b"x"})
+        cluster.kill(*HOSTS)
+        cluster.start(*HOSTS)
+        cluster.wait_for_votes()
+        await put(cluster, "a")
+        assert await keys_at(cluster, "h2") == {"a"}

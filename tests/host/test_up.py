@@ -1,0 +1,99 @@
+import http.client
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+from contextlib import closing
+
+import pytest
+
+from tests.host.support import ROLLBOOK, group_members, is_listening, running_in, until
+
+
+@pytest.fixture
+def directory(tmp_path):
+    return tmp_path / "my run é"
+
+
+@pytest.fixture
+def up(groups, directory):
+    def start(*flags):
+        path = directory / "cluster.json"
+        path.unlink(missing_ok=True)
+        process = groups.start(ROLLBOOK, "up", "--dir", directory, *flags)
+        until(lambda: path.exists() or process.poll() is not None)
+        return process, json.loads(path.read_text())
+
+    return start
+
+
+def healthy_pid(url):
+    with closing(http.client.HTTPConnection(url.removeprefix("http://"), timeout=30)) as connection:
+        try:
+            connection.request("GET", "/healthz")
+            response = connection.getresponse()
+        except ConnectionError:
+            return None
+        return json.load(response)["pid"] if response.status == 200 else None
+
+
+def refusal(directory, *flags):
+    command = [ROLLBOOK, "up", "--dir", directory, *map(str, flags)]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert done.returncode == 1
+    return done.stderr
+
+
+@pytest.mark.parametrize("control", ["sqlite", "etcd"])
+def test_a_cluster_starts_takes_a_host_back_stops_and_reopens(up, groups, directory, port, control):
+    process, cluster = up("--port", port, "--workers", 1, "--control", control)
+    assert (directory / "cluster.json").stat().st_mode & 0o777 == 0o600
+    assert [host["name"] for host in cluster["hosts"]] == ["h0", "h1", "h2"]
+    assert is_listening(port + 999)
+    for host in cluster["hosts"]:
+        assert os.getpgid(healthy_pid(host["workers"][0])) == host["pid"]
+        assert not any(cluster["token"] in command for command in group_members(host["pid"]).values())
+
+    lost, frozen, _ = cluster["hosts"]
+    os.killpg(lost["pid"], signal.SIGKILL)
+    until(lambda: not group_members(lost["pid"]))
+    shutil.rmtree(lost["dir"])
+    revived = groups.start(*lost["command"])
+    assert os.getpgid(until(lambda: healthy_pid(lost["workers"][0]))) == revived.pid
+    assert (directory / "h0" / "node.log").read_text()
+    revived.terminate()
+    assert revived.wait(60) == 0
+
+    os.killpg(frozen["pid"], signal.SIGSTOP)
+    process.terminate()
+    assert process.wait(60) == 0
+    assert not any(group_members(host["pid"]) for host in cluster["hosts"])
+    assert not is_listening(port + 999)
+    until(lambda: not running_in(directory))
+
+    _, reopened = up()
+    assert reopened["token"] == cluster["token"]
+    assert [host["workers"] for host in reopened["hosts"]] == [host["workers"] for host in cluster["hosts"]]
+
+
+def test_a_directory_in_use_is_refused_and_killing_up_leaves_nothing(up, directory, port):
+    process, cluster = up("--port", port, "--hosts", 1, "--workers", 1, "--control", "etcd")
+    assert "in use by another `rollbook up`" in refusal(directory)
+    assert json.loads((directory / "cluster.json").read_text()) == cluster
+    process.kill()
+    until(lambda: not running_in(directory) and not is_listening(port + 999))
+
+
+def test_a_busy_port_is_named(directory, port):
+    with socket.create_server(("127.0.0.1", port + 999)):
+        assert f"port {port + 999} " in refusal(directory, "--port", port)
+
+
+def test_a_part_that_fails_to_start_stops_the_rest(directory, port):
+    said = refusal(directory, "--port", port, "--hosts", 1, "--stub-args", "--no-such-flag")
+    assert "The stub model exited" in said
+    assert "--no-such-flag" in said
+    assert not (directory / "cluster.json").exists()
+    until(lambda: not running_in(directory))
