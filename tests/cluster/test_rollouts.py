@@ -1,0 +1,118 @@
+"""Abandon, cancel, finish and ack, and the calls in doubt that they settle."""
+
+import pytest
+
+
+def test_abandon_drops_unsent_calls_and_the_rollout_goes_on(scene):
+    agent = scene.agent()
+    first = agent.turn()
+    exchange = agent.generating()
+    assert agent.tell("abandon", request_id="once").ok() == {"rollout": agent.rollout, "state": "live"}
+    assert exchange.answer().status == 410
+
+    exchange = agent.generating()
+    agent.tell("abandon", request_id="once").ok()  # A late copy must not hit the new call.
+    agent.let_generate()
+    assert agent.link(exchange.answer().id) == ("verified", first)
+    agent.wait_for_fates("delivered", "abandoned", "delivered")
+
+
+@pytest.mark.parametrize(("action", "state"), [("cancel", "cancelled"), ("finish", "finished")])
+def test_an_ended_rollout_takes_no_more_calls_on_any_worker(scene, action, state):
+    agent = scene.agent()
+    agent.turn()
+    exchange = agent.generating()
+    for _ in range(2):
+        assert agent.tell(action).ok() == {"rollout": agent.rollout, "state": state}
+    assert exchange.answer().status == 410
+    assert {agent.ask(at=worker).status for worker in scene.cluster.workers} == {410}
+    agent.wait_for_fates("delivered", "abandoned")
+
+
+def test_a_cancel_that_overtakes_the_first_call_still_holds(scene):
+    agent = scene.agent()
+    agent.tell("cancel").ok()
+    assert agent.ask().status == 410
+
+
+def test_a_call_in_doubt_refuses_a_checkpoint_until_it_is_acked(scene):
+    agent, checkpoint = scene.agent(), scene.checkpoint()
+    _, call = agent.in_doubt()
+    assert scene.cluster.status()["in_doubt"] == [{"rollout": agent.rollout, "call": call}]
+    refusal = checkpoint.prepare()
+    assert refusal.status == 409
+    assert (
+        refusal.json.items() >= {"state": "refused", "reason": "in_doubt", "doubted": [agent.rollout]}.items()
+    )
+    scene.agent().ask().ok()  # The gate is open.
+    for _ in range(2):
+        agent.tell("ack", call=call).ok()
+    assert checkpoint.take().kinds()[call] == "delivered"
+
+
+@pytest.mark.parametrize(
+    ("evidence", "fate"),
+    [("quote", "delivered"), ("finish", "delivered"), ("abandon", "abandoned"), ("cancel", "abandoned")],
+)
+def test_evidence_settles_a_call_in_doubt(scene, evidence, fate):
+    agent = scene.agent()
+    _, call = agent.in_doubt()
+    if evidence == "quote":
+        agent.messages += [agent.rows("?include=reply")[call]["reply"], {"role": "user", "content": "Go on."}]
+        assert agent.link(agent.turn()) == ("verified", call)
+    elif evidence == "finish":
+        agent.tell("finish", last_call=call, metadata={"reward": 1}).ok()
+    else:
+        agent.tell(evidence).ok()
+    assert agent.fates()[call] == fate
+    assert (call in scene.checkpoint().take().kinds()) == (fate == "delivered")
+
+
+def test_a_checkpoint_may_cancel_the_rollouts_in_doubt(scene):
+    doubted, sound = scene.agents(2)
+    kept = sound.turn()
+    doubted.in_doubt()
+    checkpoint = scene.checkpoint()
+    assert checkpoint.prepare(on_doubt="cancel").ok()["doubted"] == [doubted.rollout]
+    assert checkpoint.commit().ok()["doubted"] == [doubted.rollout]
+    assert checkpoint.kinds() == {kept: "delivered"}
+    assert doubted.ask().status == 410
+
+
+def test_a_client_that_stops_reading_leaves_its_call_in_doubt(scene):
+    agent = scene.agent()
+    _, call = agent.being_sent()
+    agent.wait_for_fate(call, "in_doubt")
+    assert scene.checkpoint().prepare().json["reason"] == "in_doubt"
+
+
+def test_a_prepare_never_guesses_at_a_reply_that_is_stuck_on_its_way(scene):
+    agent, checkpoint = scene.agent(), scene.checkpoint()
+    agent.being_sent()
+    refusal = checkpoint.prepare()
+    assert (refusal.status, refusal.json["reason"], refusal.json["doubted"]) == (
+        409,
+        "in_doubt",
+        [agent.rollout],
+    )
+
+
+def test_an_ack_delivers_a_cut_off_call_from_that_epoch_on(scene):
+    agent = scene.agent()
+    call = agent.cut_off()
+    before = scene.checkpoint().take()
+    agent.tell("ack", call=call).ok()
+    assert (before.kinds(), scene.checkpoint().take().kinds()) == ({}, {call: "delivered"})
+
+
+def test_an_ack_cannot_deliver_what_was_never_sent(scene):
+    agent, other, checkpoint = scene.agent(), scene.agent(), scene.checkpoint()
+    foreign = other.turn()
+    [held] = checkpoint.hold(agent)
+    [call] = agent.rows()
+    for wrong in call, foreign, "chatcmpl-unknown":
+        assert agent.tell("ack", call=wrong).error[0] in (400, 404, 409)
+    held.close()
+    checkpoint.commit().ok()
+    assert agent.tell("ack", call=call).error[0] in (400, 404, 409)
+    assert agent.fates() == {call: "abandoned"}

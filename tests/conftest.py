@@ -1,0 +1,10 @@
+import os
+from pathlib import Path
+
+import pytest
+
+pytest.register_assert_rewrite("tests.support")
+
+# Where the test command puts etcd when the machine has none.
+TOOLS = Path(__file__).parent.parent / ".tools" / "bin"
+os.environ["PATH"] = f"{os.environ['PATH']}{os.pathsep}{TOOLS}"

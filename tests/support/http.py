@@ -1,0 +1,100 @@
+"""Plain HTTP with no retries and no pooling, so that a test sees exactly what the server did."""
+
+import http.client
+import json
+import select
+import socket
+import struct
+from dataclasses import dataclass
+from urllib.parse import urlsplit
+
+from tests.support.waiting import PATIENCE_S
+
+
+@dataclass
+class Answer:
+    status: int
+    headers: http.client.HTTPMessage
+    body: bytes
+
+    def __repr__(self):
+        return f"<{self.status} {self.body[:600]!r}>"
+
+    @property
+    def json(self):
+        return json.loads(self.body)
+
+    def ok(self):
+        assert self.status == 200, self
+        return self.json
+
+    @property
+    def id(self):
+        return self.ok()["id"]
+
+    @property
+    def message(self):
+        return self.ok()["choices"][0]["message"]
+
+    @property
+    def error(self):
+        """The status and the error's code."""
+        assert self.json.get("error", {}).get("message"), self
+        return self.status, self.json["error"]["code"]
+
+    def rows(self):
+        assert self.status == 200, self
+        *rows, end = map(json.loads, self.body.splitlines())
+        assert end == {"end": True, "count": len(rows)}
+        return rows
+
+
+class Exchange:
+    """A request that has been sent. Its client may read the answer, stay without reading, or leave."""
+
+    def __init__(self, method, url, body=None, headers=None, *, narrow=False):
+        """A `narrow` client's kernel takes only a few KB unread, so a long reply stays half sent."""
+        where = urlsplit(url)
+        self._socket = socket.socket()
+        self._socket.settimeout(PATIENCE_S)
+        if narrow:
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        self._connection = http.client.HTTPConnection(where.hostname, where.port)
+        self._connection.sock = self._socket
+        data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
+        target = url.removeprefix(f"http://{where.netloc}")
+        try:
+            self._socket.connect((where.hostname, where.port))
+            self._connection.request(
+                method, target, data, {"Content-Type": "application/json", **(headers or {})}
+            )
+        except OSError:
+            self.close()
+            raise
+
+    def has_bytes(self, wait_s=0.0):
+        poll = select.poll()
+        poll.register(self._socket, select.POLLIN)
+        return bool(poll.poll(wait_s * 1000))
+
+    def answer(self):
+        try:
+            response = self._connection.getresponse()
+            return Answer(response.status, response.headers, response.read())
+        finally:
+            self.close()
+
+    def close(self):
+        self._connection.close()
+
+    def reset(self):
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self.close()
+
+
+def fetch(method, url, body=None, headers=None):
+    return Exchange(method, url, body, headers).answer()
+
+
+def bearer(key):
+    return {"Authorization": f"Bearer {key}"}
