@@ -28,19 +28,6 @@ class IncompleteListing(RollbookError):
     """A listing broke off. The rows that it gave are not the whole list."""
 
 
-_NEXT_STEP = {
-    "worker_unreachable": "Try again in a few seconds: a dead worker stops counting once it is fenced.",
-    "in_doubt": (
-        "Ack the doubted calls that their clients did receive, and abandon or cancel the other rollouts. "
-        "Or prepare with on_doubt set to cancel."
-    ),
-    "pause_limit": "The workers reopened by themselves. Finish the snapshots within the pause limit.",
-    "busy": "Commit or abort the checkpoint that is under way, or wait for its pause limit, then try again.",
-    "ledger_unavailable": "See which shards have a problem with `rollbook status`, then try again.",
-    "restored": "The run was restored meanwhile. Take the next checkpoint on the new timeline.",
-}
-
-
 class CheckpointRefused(RollbookError):
     """A prepare, commit or abort did not reach its state. `checkpoint` is where that name stands now."""
 
@@ -67,14 +54,14 @@ class CheckpointRefused(RollbookError):
         if found.state in ("preparing", "prepared"):
             return f"{cannot}: it is still {found.state}.\nNothing is decided yet. Ask again, or abort it."
 
-        why = ": ".join(filter(None, (found.reason, found.detail))).rstrip(".")
-        lines = [f"{cannot}: it was {found.state}" + (f" ({why})." if why else ".")]
+        lines = [f"{cannot}: it was {found.state}" + (f" ({found.reason})." if found.reason else ".")]
+        if found.detail:  # It names the workers or calls, and says what to do about them.
+            lines.append(found.detail)
         if found.doubted:
             more = f" and {len(found.doubted) - 10} more" if len(found.doubted) > 10 else ""
             lines.append(f"Rollouts in doubt: {', '.join(found.doubted[:10])}{more}.")
         lines.append(
             "No recorded call is lost, and the last committed checkpoint is still the restore point: "
-            "keep its snapshots, and discard any taken for this attempt."
+            "keep its snapshots, and discard any taken for this attempt. The name may be prepared again."
         )
-        lines.append(_NEXT_STEP.get(found.reason or "", "The name may be prepared again."))
         return "\n".join(lines)

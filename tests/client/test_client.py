@@ -1,0 +1,303 @@
+"""The client against scripted workers, for the failures that a real cluster does not produce on demand."""
+
+import asyncio
+import hmac
+import json
+import multiprocessing
+import pickle
+import socket
+import subprocess
+import sys
+from contextlib import ExitStack
+
+import pytest
+from aiohttp import web
+from typer.testing import CliRunner
+
+from rollbook import (
+    AsyncRollbook,
+    CheckpointRefused,
+    IncompleteListing,
+    RequestRejected,
+    Rollbook,
+    RollbookError,
+    Unavailable,
+)
+from rollbook.cli.main import app
+from rollbook.client import transport
+from tests.support.threaded import serving
+
+TOKEN = "a-token-for-these-tests"
+STATUS = {"cluster": "c", "epoch": 9, "timeline": 3, "control": "ok", "novelty": 1}
+NOT_NOW = 503, {"error": {"code": "unavailable", "message": "No quorum."}}
+ROW = {"id": "c1", "rollout": "r", "fate": "delivered", "parent": {"link": "root"}}
+
+
+def checkpoint(state, **fields):
+    return {"name": "step", "state": state, "epoch": 7, "timeline": 1, **fields}
+
+
+def lines(*objects):
+    return "".join(json.dumps(each) + "\n" for each in objects)
+
+
+class Worker:
+    """Gives its answers in order, repeating the last. An answer is a body, or a status and a body."""
+
+    def __init__(self, answers, probes_first):
+        self.requests = []
+        self._answers = list(answers)
+        self._probes_left = probes_first
+
+    async def handle(self, request):
+        if request.path == "/healthz":
+            self._probes_left -= 1
+            return web.Response(status=503)
+        assert request.headers["Authorization"] == f"Bearer {TOKEN}"
+        self.requests.append((request.raw_path, await request.json() if request.can_read_body else None))
+        while self._probes_left > 0:
+            await asyncio.sleep(0.01)
+        answer = self._answers.pop(0) if len(self._answers) > 1 else self._answers[0]
+        status, body = answer if isinstance(answer, tuple) else (200, answer)
+        return web.Response(status=status, text=body if isinstance(body, str) else json.dumps(body))
+
+
+@pytest.fixture
+def stack():
+    with ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def worker(stack):
+    def start(*answers, probes_first=0):
+        worker, application = Worker(answers, probes_first), web.Application()
+        application.router.add_route("*", "/{rest:.*}", worker.handle)
+        worker.url = stack.enter_context(serving(application))
+        return worker
+
+    return start
+
+
+@pytest.fixture
+def dead(stack):
+    sock = stack.enter_context(socket.socket())
+    sock.bind(("127.0.0.1", 0))
+    return f"http://127.0.0.1:{sock.getsockname()[1]}"
+
+
+@pytest.fixture
+def silent(stack):
+    """Like a stopped process, whose kernel still accepts connections."""
+    return f"http://127.0.0.1:{stack.enter_context(socket.create_server(('127.0.0.1', 0))).getsockname()[1]}"
+
+
+def test_it_fails_over_with_the_same_request_and_stays_with_the_worker_that_answered(worker, dead, silent):
+    unready, good = worker(NOT_NOW), worker({"rollout": "r", "state": "live"})
+    book = Rollbook([dead, silent, unready.url, good.url], TOKEN, timeout_s=transport.ANSWER_LIMIT_S - 5)
+    assert book.abandon("r").state == book.abandon("r").state == "live"
+    assert unready.requests == good.requests[:1]
+    assert len({body["request_id"] for _, body in good.requests}) == 2
+
+
+def test_a_slow_worker_that_shows_signs_of_life_is_waited_for(worker, monkeypatch):
+    monkeypatch.setattr(transport, "PROBE_EVERY_S", 0.01)
+    slow, other = worker(checkpoint("prepared"), probes_first=5), worker(NOT_NOW)
+    assert Rollbook([slow.url, other.url], TOKEN).prepare("step").state == "prepared"
+    assert (len(slow.requests), other.requests) == (1, [])
+
+
+def test_a_commit_with_no_answer_says_that_its_outcome_is_unknown(worker, dead):
+    with pytest.raises(Unavailable, match=r"(?s)cannot connect.*unknown. Keep its snapshots"):
+        Rollbook(dead, TOKEN, timeout_s=0.5).commit("step", epoch=7)
+
+
+@pytest.mark.parametrize(
+    "answer", [(401, {"error": {"code": "unauthorized", "message": "No."}}), (404, "<html>")]
+)
+def test_a_rejection_is_not_retried(worker, answer):
+    only = worker(answer)
+    with pytest.raises(RequestRejected) as caught:
+        Rollbook(only.url, TOKEN).status()
+    assert (caught.value.status, len(only.requests)) == (answer[0], 1)
+    assert str(pickle.loads(pickle.dumps(caught.value))) == str(caught.value)
+
+
+def test_a_block_commits_its_own_attempt_with_its_final_metadata(worker):
+    only = worker(checkpoint("prepared"), checkpoint("committed"))
+    with Rollbook(only.url, TOKEN).checkpoint("step", metadata={"step": 1}, drain_s=2) as attempt:
+        attempt.metadata["snapshot"] = "s"
+    assert attempt.committed.state == "committed"
+    assert only.requests == [
+        ("/v1/checkpoints/step/prepare", {"drain_s": 2, "pause_limit_s": 28, "on_doubt": "refuse"}),
+        ("/v1/checkpoints/step/commit", {"epoch": 7, "metadata": {"step": 1, "snapshot": "s"}}),
+    ]
+
+
+@pytest.mark.parametrize("abort", [checkpoint("aborted"), (409, checkpoint("refused"))])
+@pytest.mark.parametrize("error", [OSError("disk full"), KeyboardInterrupt()])
+def test_a_block_that_raises_aborts_and_keeps_its_own_error(worker, abort, error):
+    only = worker(checkpoint("prepared"), abort)
+    with pytest.raises(type(error)) as caught, Rollbook(only.url, TOKEN).checkpoint("step"):
+        raise error
+    assert caught.value is error
+    assert only.requests[1:] == [("/v1/checkpoints/step/abort", {"epoch": 7})]
+
+
+def test_metadata_that_is_not_json_aborts(worker):
+    only = worker(checkpoint("prepared"), checkpoint("aborted"))
+    with pytest.raises(TypeError), Rollbook(only.url, TOKEN).checkpoint("step") as attempt:
+        attempt.metadata = object()
+    assert only.requests[-1][0].endswith("/abort")
+
+
+async def test_a_cancelled_block_aborts(worker):
+    only = worker(checkpoint("prepared"), checkpoint("aborted"))
+    with pytest.raises(TimeoutError):
+        async with asyncio.timeout(None) as limit, AsyncRollbook(only.url, TOKEN).checkpoint("step"):
+            limit.reschedule(0)
+            await asyncio.Event().wait()
+    assert only.requests[-1][0].endswith("/abort")
+
+
+def test_a_refusal_says_why_and_what_is_safe_and_skips_the_block(worker):
+    only = worker((409, checkpoint("refused", reason="in_doubt", detail="Ack them.", doubted=["r7"])))
+    with pytest.raises(CheckpointRefused) as caught, Rollbook(only.url, TOKEN).checkpoint("step"):
+        pytest.fail("The snapshots were taken")
+    refusal = pickle.loads(pickle.dumps(caught.value))
+    assert refusal.reason == "in_doubt"
+    assert all(part in str(refusal) for part in ("in_doubt", "Ack them.", "r7", "restore point"))
+
+
+def test_the_commit_of_another_attempt_is_not_taken_for_ours(worker):
+    with pytest.raises(CheckpointRefused, match="attempt of epoch 7"):
+        Rollbook(worker((409, checkpoint("committed"))).url, TOKEN).commit("step", epoch=5)
+
+
+def test_an_epoch_or_timeline_that_is_not_given_is_looked_up_once(worker):
+    only = worker(STATUS, NOT_NOW, {"timeline": 4}, checkpoint("prepared"), checkpoint("committed"))
+    book = Rollbook(only.url, TOKEN)
+    assert book.restore("step") == 4
+    book.commit("step")
+    assert [body for _, body in only.requests] == [None, *[{"from_timeline": 3}] * 2, None, {"epoch": 7}]
+
+
+def test_a_name_stays_one_path_segment(worker):
+    only = worker(checkpoint("prepared"))
+    Rollbook(only.url, TOKEN).get_checkpoint("../a b?#")
+    assert only.requests == [("/v1/checkpoints/..%2Fa%20b%3F%23", None)]
+
+
+def test_a_listing_gives_long_rows_whole(worker):
+    rows = [{**ROW, "token_ids": list(range(n))} for n in (0, 300_000, 5)]
+    only = worker(lines(*rows, {"end": True, "count": 3}))
+    assert [call.as_json() for call in Rollbook(only.url, TOKEN).calls("r", reply=True, tokens=True)] == rows
+    assert only.requests == [("/v1/rollouts/r/calls?include=reply,tokens", None)]
+
+
+@pytest.mark.parametrize(
+    ("ending", "cause"),
+    [
+        ("", "no end line"),
+        ('{"id": "c', "broken line"),
+        (lines({"end": True, "count": 2}), "counted 2"),
+        (lines(NOT_NOW[1]), "No quorum"),
+    ],
+)
+def test_a_listing_that_breaks_off_raises(worker, ending, cause):
+    only = worker(lines(*[ROW] * 20_000) + ending)
+    with pytest.raises(IncompleteListing, match=cause):
+        list(Rollbook(only.url, TOKEN).calls())
+    assert len(only.requests) == 1
+
+
+def test_a_listing_fails_over_until_it_has_given_a_row(worker):
+    workers = [worker(NOT_NOW), worker(lines(NOT_NOW[1])), worker(lines(ROW, {"end": True, "count": 1}))]
+    assert [call.id for call in Rollbook([each.url for each in workers], TOKEN).calls()] == ["c1"]
+
+
+def test_a_listing_may_be_left_early_without_a_warning(worker):
+    only = worker(lines(*[ROW] * 100_000))
+    script = f"""
+import threading, rollbook
+book = rollbook.Rollbook({only.url!r}, {TOKEN!r})
+for _ in range(5):
+    print(next(book.calls()).id, end="")
+for thread in set(threading.enumerate()) - {{threading.main_thread()}}:
+    thread.join()
+kept_until_exit = book.calls()
+next(kept_until_exit)
+"""
+    done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, timeout=60)
+    assert (done.stdout, done.stderr) == ("c1" * 5, "")
+
+
+async def test_the_blocking_client_works_under_a_running_loop(worker):
+    assert Rollbook(worker(STATUS).url, TOKEN).status().timeline == 3
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_used_client_works_after_a_fork_and_after_pickling(worker):
+    book = Rollbook(worker(STATUS).url, TOKEN)
+    book.status()
+    child = multiprocessing.get_context("fork").Process(target=lambda: sys.exit(book.status().timeline))
+    child.start()
+    child.join()
+    assert child.exitcode == pickle.loads(pickle.dumps(book)).status().timeline == 3
+
+
+def test_agents_get_a_url_and_their_own_key():
+    book = Rollbook("gate:8400/v1/", f"{TOKEN}\n")
+    assert book.base_url("task:1") == "http://gate:8400/r/task:1/v1"
+    assert book.base_url("task:1", timeline=2) == "http://gate:8400/t/2/r/task:1/v1"
+    assert book.key("task:1") == hmac.new(TOKEN.encode(), b"task:1", "sha256").hexdigest()
+    with pytest.raises(ValueError, match="not a rollout id"):
+        book.base_url("repo/task")
+
+
+def test_a_cluster_is_found_from_its_directory_or_its_file(worker, dead, tmp_path):
+    with pytest.raises(RollbookError, match="rollbook up"):
+        Rollbook.from_dir(tmp_path)
+    first_host, second_host = worker(NOT_NOW), worker(STATUS)
+    hosts = [{"workers": [dead, first_host.url]}, {"workers": [second_host.url]}]
+    (tmp_path / "cluster.json").write_text(json.dumps({"token": TOKEN, "hosts": hosts}))
+    for path in tmp_path, tmp_path / "cluster.json":
+        assert Rollbook.from_dir(path).status().epoch == 9
+    assert first_host.requests == []  # After a failure, another host comes first.
+
+
+def test_the_command_starts_without_loading_the_client():
+    script = "import sys, rollbook.cli.main; sys.exit('aiohttp' in sys.modules)"
+    assert subprocess.run([sys.executable, "-c", script]).returncode == 0
+
+
+@pytest.mark.parametrize(
+    ("arguments", "answer", "code", "said"),
+    [
+        ("status --json", STATUS, 0, '"novelty": 1'),
+        ("status", {**STATUS, "workers": [{"name": "h1/w0", "state": "missing"}]}, 5, "h1/w0 is missing"),
+        ("status --timeout 0.5", NOT_NOW, 4, "No worker answered"),
+        ("status --dir run", STATUS, 2, "exactly one of"),
+        (
+            "checkpoint prepare step --json",
+            (409, checkpoint("refused", reason="busy")),
+            3,
+            '"reason": "busy"',
+        ),
+        (
+            "checkpoint show step",
+            (404, {"error": {"code": "unknown", "message": "No\x1b[2J"}}),
+            1,
+            "No\\x1b[2J",
+        ),
+        ("checkpoint commit step --metadata {", STATUS, 2, "not JSON"),
+        ("checkpoint calls step", lines(*[ROW] * 20_000), 4, "broke off"),
+    ],
+    ids=lambda value: str(value)[:24],
+)
+def test_commands_exit_with_what_happened(worker, arguments, answer, code, said):
+    result = CliRunner().invoke(
+        app, [*arguments.split(), "--url", worker(answer).url], env={"ROLLBOOK_TOKEN": TOKEN}
+    )
+    assert result.exit_code == code
+    assert said in result.output

@@ -1,0 +1,108 @@
+import subprocess
+from contextlib import contextmanager
+
+import pytest
+
+from rollbook.stub import generate
+from tests.support.cluster import ROLLBOOK
+from tests.support.http import Exchange, fetch
+from tests.support.ports import port_block
+from tests.support.waiting import until
+
+REQUEST = {"model": "any", "messages": [{"role": "user", "content": "Hello"}]}
+
+
+def listening(url):
+    try:
+        return fetch("GET", f"{url}/health").status == 200
+    except OSError:
+        return False
+
+
+@contextmanager
+def running_stub():
+    with port_block() as port:
+        url = f"http://127.0.0.1:{port}"
+        with subprocess.Popen([ROLLBOOK, "stub", f"--port={port}", "--processes=3", "--seed=7"]) as process:
+            try:
+                until(lambda: listening(url), "the stub")
+                yield url, process
+            finally:
+                process.terminate()
+
+
+@pytest.fixture(scope="module")
+def url():
+    with running_stub() as (url, _):
+        yield url
+
+
+def test_it_answers_as_the_pure_function_says_in_vllms_shape(url):
+    expected = generate(REQUEST, seed=7)
+    answer = fetch(
+        "POST", f"{url}/v1/chat/completions", {**REQUEST, "return_token_ids": True, "logprobs": True}
+    ).ok()
+    [choice] = answer["choices"]
+    assert (answer["prompt_token_ids"], choice["token_ids"]) == (
+        expected.prompt_token_ids,
+        expected.token_ids,
+    )
+    assert [entry["logprob"] for entry in choice["logprobs"]["content"]] == expected.logprobs
+    assert (choice["message"], choice["finish_reason"]) == (expected.message, "stop")
+    assert answer["usage"]["completion_tokens"] == len(expected.token_ids)
+    assert answer["usage"]["prompt_tokens"] == len(expected.prompt_token_ids)
+
+
+def test_tokens_come_only_when_asked_for(url):
+    answer = fetch("POST", f"{url}/v1/chat/completions", REQUEST).ok()
+    assert (
+        answer["prompt_token_ids"]
+        is answer["choices"][0]["token_ids"]
+        is answer["choices"][0]["logprobs"]
+        is None
+    )
+
+
+@pytest.mark.parametrize(
+    ("body", "status", "cause"),
+    [
+        (b"{", 400, "truncated"),
+        ({"model": "any"}, 400, "messages"),
+        ({**REQUEST, "stub": {"latency": 1}}, 400, "latency"),
+        ({**REQUEST, "stream": True}, 400, "stream"),
+        ({**REQUEST, "stub": {"status": 429}}, 429, "429"),
+    ],
+)
+def test_errors_name_their_cause(url, body, status, cause):
+    answer = fetch("POST", f"{url}/v1/chat/completions", body)
+    assert answer.error == (status, status)
+    assert cause in answer.json["error"]["message"]
+
+
+def test_a_disconnect_cancels_and_every_process_counts(url):
+    def stats():
+        return fetch("GET", f"{url}/stats").ok()
+
+    before = stats()
+    slow = [
+        Exchange("POST", f"{url}/v1/chat/completions", {**REQUEST, "stub": {"latency_s": 600}})
+        for _ in range(20)
+    ]
+    until(lambda: stats()["in_flight"] == 20, stats)
+    for exchange in slow:
+        exchange.close()
+    until(lambda: stats()["in_flight"] == 0, stats)
+    assert stats() == {**before, "requests": before["requests"] + 20, "cancelled": before["cancelled"] + 20}
+
+
+def test_a_second_stub_does_not_share_the_port(url):
+    command = [ROLLBOOK, "stub", "--port", url.rpartition(":")[2], "--processes=2"]
+    second = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert second.returncode == 1
+    assert "already in use" in second.stderr
+
+
+def test_no_process_outlives_a_killed_stub():
+    with running_stub() as (url, process):
+        process.kill()
+        until(lambda: not any(listening(url) for _ in range(10)), "the port to close")
