@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from rollbook.cli import checkpoint, node, status, stub, up
+from rollbook.cli import checkpoint, demo, drill, node, status, stub, up
 
 app = typer.Typer(
     name="rollbook",
@@ -36,11 +36,13 @@ def _options(
 
 
 # Commands, in the order that help lists them: app.command()(module.function).
+app.command()(demo.demo)
 app.command()(up.up)
 app.command()(node.node)
 app.command()(status.status)
 app.command()(stub.stub)
 app.add_typer(checkpoint.app, name="checkpoint")
+app.add_typer(drill.app, name="drill")
 
 
 def main() -> None:

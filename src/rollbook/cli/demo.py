@@ -1,0 +1,17 @@
+"""`rollbook demo`."""
+
+from rollbook.cli.drill import conclude, drill_errors
+
+
+def demo() -> None:
+    """Show the five promises holding on a real cluster, in under a minute.
+
+    It starts three hosts on this machine, runs 300 rollouts, takes a checkpoint while clients quit, kills a
+    host in the middle of the next one, and restores. Then it checks the ledger against what the clients saw,
+    and exits 0 only if every promise held.
+    """
+    from rollbook.drill.scenarios import SCENARIOS
+    from rollbook.drill.session import perform
+
+    with drill_errors():
+        conclude(perform(SCENARIOS["demo"]), figures=False)

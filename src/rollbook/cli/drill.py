@@ -1,0 +1,205 @@
+"""`rollbook drill`: load, checkpoints and faults on a real cluster, judged by what its clients saw."""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any, Literal
+
+import typer
+from typer import Argument, Option
+
+from rollbook.cli.connect import Config, Exit, Urls, fail
+from rollbook.cli.output import plain, print_json, print_table
+
+if TYPE_CHECKING:
+    from rollbook.client.cluster import Cluster
+    from rollbook.drill.report import Report
+
+app = typer.Typer(
+    help="Play agents and trainer against a cluster, and check the five promises.",
+    no_args_is_help=True,
+    rich_markup_mode=None,
+)
+
+Hosts = Annotated[int | None, Option(min=1, help="Hosts to start.")]
+Workers = Annotated[int | None, Option(min=1, help="Workers on each host.")]
+Control = Annotated[Literal["sqlite", "etcd"] | None, Option(help="The control store.")]
+Seed = Annotated[int | None, Option(help="Decides the traffic and the faults.")]
+Processes = Annotated[int | None, Option(min=1, max=256, help="Processes of the generator, and of the stub.")]
+Json = Annotated[bool, Option("--json", help="Print the results as one JSON object.")]
+
+
+@app.command()
+def run(
+    name: Annotated[str, Argument(metavar="[SCENARIO]", help="See `rollbook drill list`.")] = "steady",
+    out: Annotated[
+        Path | None,
+        Option(metavar="DIR", help="Keep the record here. Otherwise only a failed run's is kept."),
+    ] = None,
+    hosts: Hosts = None,
+    workers: Workers = None,
+    control: Control = None,
+    seed: Seed = None,
+    processes: Processes = None,
+    rollouts: Annotated[int | None, Option(min=1, help="Rollouts alive at once.")] = None,
+    first_kb: Annotated[float | None, Option(min=0, help="Size of a rollout's first request.")] = None,
+    last_kb: Annotated[float | None, Option(min=0, help="Size of its last.")] = None,
+    latency: Annotated[float | None, Option(min=0, help="Median seconds to generate a reply.")] = None,
+    think: Annotated[float | None, Option(min=0, help="Mean seconds from a reply to the next call.")] = None,
+    checkpoints: Annotated[int | None, Option(min=1, help="Checkpoints to commit.")] = None,
+    restores: Annotated[int | None, Option(min=0, help="Restores among them.")] = None,
+    play: Annotated[float | None, Option(min=0, help="Seconds of calls between steps.")] = None,
+    drain: Annotated[float | None, Option(min=0, max=28, help="`drain_s` of each prepare.")] = None,
+    hold: Annotated[float | None, Option(min=0, max=28, help="Seconds that each snapshot takes.")] = None,
+    directory: Annotated[
+        Path | None, Option("--dir", metavar="DIR", help="Drive the cluster of `rollbook up --dir DIR`.")
+    ] = None,
+    config: Config = None,
+    urls: Urls = None,
+    stub_seed: Annotated[int | None, Option(help="The --seed of that cluster's stub.")] = None,
+    outside_faults: Annotated[
+        bool, Option("--outside-faults", help="Something else harms the cluster: ride out refusals.")
+    ] = False,
+    as_json: Json = False,
+) -> None:
+    """Run a scenario, and exit 0 only if every promise was tested and held.
+
+    Options that are left out are the scenario's. The drill starts its own cluster, unless --dir, --config
+    or --url names one, which must serve the stub model. A restore rolls back that whole cluster.
+
+    \b
+    Examples:
+      rollbook drill run
+      rollbook drill run full-size --out run1
+      rollbook drill run full-size --config rollbook.toml --outside-faults --checkpoints 20 --restores 3
+    """
+    from dataclasses import replace
+
+    from msgspec.structs import replace as changed
+
+    from rollbook.drill.scenarios import SCENARIOS
+    from rollbook.drill.session import perform
+
+    if name not in SCENARIOS:
+        fail(f"No scenario is named {name!r}. There are: {', '.join(SCENARIOS)}.", Exit.USAGE)
+    scenario, target = SCENARIOS[name], _target(directory, config, urls)
+    if target and (hosts or workers or control):
+        fail("--hosts, --workers and --control are for a cluster that the drill starts.", Exit.USAGE)
+    shape = _given(rollouts=rollouts, first_kb=first_kb, last_kb=last_kb, latency_s=latency, think_s=think)
+    settings = changed(
+        scenario.settings,
+        profile=changed(scenario.settings.profile, **shape),
+        outside_faults=outside_faults,
+        **_given(hosts=hosts, workers=workers, control=control, seed=seed, stub_seed=stub_seed),
+        **_given(processes=processes, checkpoints=checkpoints, restores=restores),
+        **_given(play_s=play, drain_s=drain, hold_s=hold),
+    )
+    with drill_errors():
+        conclude(perform(replace(scenario, settings=settings), out, target), as_json=as_json)
+
+
+@app.command("list")
+def list_scenarios() -> None:
+    """List the scenarios."""
+    from rollbook.drill.scenarios import SCENARIOS
+
+    print_table(
+        ("SCENARIO", "WHAT HAPPENS"), ((name, each.script.__doc__) for name, each in SCENARIOS.items())
+    )
+
+
+@app.command()
+def check(
+    directory: Annotated[Path, Argument(metavar="DIR", help="The --out of a run.")], as_json: Json = False
+) -> None:
+    """Check a finished run again, from its record."""
+    from rollbook.drill import record
+    from rollbook.drill.report import Report
+
+    with drill_errors():
+        conclude(Report.of(record.load(directory)), as_json=as_json)
+
+
+@app.command()
+def bench(
+    hosts: Hosts = 3,
+    workers: Workers = 2,
+    control: Control = "sqlite",
+    seed: Seed = 0,
+    processes: Processes = None,
+    seconds: Annotated[float, Option(min=1, help="How long each of the two parts is timed.")] = 15,
+    rate: Annotated[int, Option(min=1, help="Calls a second in the second part.")] = 100,
+    as_json: Json = False,
+) -> None:
+    """Measure CPU per call at saturation, then added latency and checkpoint stall at a fixed rate.
+
+    Requests average 128 KB, with about 32,000 prompt ids and 300 generated. CPU is that of every rollbook
+    process, without the stub and the generator. Figures are printed only if no promise was broken.
+    """
+    from rollbook.drill import bench as benchmark
+    from rollbook.drill.session import perform
+    from rollbook.drill.settings import Settings
+
+    base = Settings(**_given(hosts=hosts, workers=workers, control=control, seed=seed, processes=processes))
+    cost, reports = benchmark.Cost(), []
+    with drill_errors():
+        for scenario in (
+            benchmark.saturation(base, seconds, cost),
+            benchmark.fixed_rate(base, seconds, rate),
+        ):
+            reports.append(perform(scenario))
+            if not reports[-1].faultless:
+                conclude(reports[-1], as_json=as_json)
+    results = {name: round(value, 3) for name, value in benchmark.results(cost, *reports)}
+    if as_json:
+        print_json(results)
+    else:
+        print("\n".join(f"{name} {value}" for name, value in results.items()))
+
+
+@contextmanager
+def drill_errors() -> Iterator[None]:
+    from rollbook.drill.errors import DrillError
+
+    try:
+        yield
+    except DrillError as error:
+        fail(error, Exit.FAILED)
+    except KeyboardInterrupt:
+        typer.echo("Interrupted. Everything that the drill started has stopped.", err=True)
+        raise typer.Exit(130) from None
+
+
+def conclude(report: "Report", *, as_json: bool = False, figures: bool = True) -> None:
+    """Print the report, and exit with an error unless it passed."""
+    if as_json:
+        print_json(report.as_json())
+    else:
+        for line in (*(report.figure_lines() if figures else ()), "", *report.verdict_lines()):
+            print(plain(line))
+    if not report.passed:
+        raise typer.Exit(Exit.FAILED)
+
+
+def _target(directory: Path | None, config: Path | None, urls: list[str] | None) -> "Cluster | None":
+    """Never from the environment, unlike other commands: a drill restores the cluster that it is given."""
+    from rollbook.client import RollbookError
+    from rollbook.client.cluster import Cluster
+
+    if sum(map(bool, (directory, config, urls))) > 1:
+        fail("Give at most one of --dir, --config and --url.", Exit.USAGE)
+    if urls and not os.environ.get("ROLLBOOK_TOKEN"):
+        fail("With --url, set ROLLBOOK_TOKEN to the cluster's token.", Exit.USAGE)
+    try:
+        if urls:
+            return Cluster.at(",".join(urls), os.environ["ROLLBOOK_TOKEN"])
+        if directory:
+            return Cluster.from_dir(directory)
+        return Cluster.from_config(config) if config else None
+    except (RollbookError, ValueError) as error:
+        fail(error, Exit.USAGE)
+
+
+def _given(**options: Any) -> dict[str, Any]:
+    return {name: value for name, value in options.items() if value is not None}

@@ -1,0 +1,127 @@
+"""The benchmark. Later versions are timed against earlier ones with it, so its workload must not change."""
+
+import asyncio
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from rollbook.drill import processes
+from rollbook.drill.cluster import LocalCluster
+from rollbook.drill.errors import DrillError
+from rollbook.drill.figures import Spread
+from rollbook.drill.report import Report
+from rollbook.drill.scenarios import Scenario
+from rollbook.drill.settings import Settings
+from rollbook.drill.traffic.profile import Profile
+from rollbook.drill.trainer import Trainer
+
+WARM_UP_S = 3.0
+CHECKPOINTS = 5
+
+
+def _profile(rollouts: int, latency_s: float, think_s: float) -> Profile:
+    """128 KB a request on average, which the stub makes about 32,000 prompt ids, and 300 tokens a reply."""
+    return Profile(
+        rollouts=rollouts,
+        first_kb=96,
+        last_kb=160,
+        reply_tokens=300,
+        latency_s=latency_s,
+        max_latency_s=8 * latency_s,
+        think_s=think_s,
+        stream=0,
+        keep_alive=1,
+        resample=0,
+        fork=0,
+        leave=0,
+        busy=0,
+        hasty=0,
+        token_sample=0.002,
+    )
+
+
+@dataclass
+class Cost:
+    """What the cluster spent while it was saturated."""
+
+    seconds: float = 0
+    calls: int = 0
+    cpu_s: dict[str, float] = field(default_factory=dict)
+    """By kind of process."""
+
+
+def saturation(base: Settings, seconds: float, cost: Cost) -> Scenario:
+    """Sixteen callers for each worker, with no thinking and no generation time. Fills in `cost`."""
+
+    async def script(trainer: Trainer) -> None:
+        await trainer.play(WARM_UP_S)
+        before, calls, began = _cpu_s(trainer.cluster), await trainer.fleet.replies(), time.monotonic()
+        await asyncio.sleep(seconds)
+        now, cost.calls = _cpu_s(trainer.cluster), await trainer.fleet.replies() - calls
+        cost.seconds = time.monotonic() - began
+        if now.keys() != before.keys() or not cost.calls:
+            raise DrillError(
+                "The cluster served nothing, or one of its processes restarted, while it was timed."
+            )
+        for (pid, kind), spent_s in now.items():
+            cost.cpu_s[kind] = cost.cpu_s.get(kind, 0) + spent_s - before[pid, kind]
+        await trainer.checkpoint()
+        await trainer.play(1)
+
+    workers = base.hosts * base.workers
+    settings = _like(base, _profile(16 * workers, 0, 0), base.processes or workers)
+    return Scenario("bench at saturation", script, settings)
+
+
+def fixed_rate(base: Settings, seconds: float, calls_per_s: int) -> Scenario:
+    """Two rollouts for each call a second, and checkpoints that the trainer commits at once."""
+
+    async def script(trainer: Trainer) -> None:
+        await trainer.play(WARM_UP_S)
+        for _ in range(CHECKPOINTS):
+            await trainer.play(seconds / CHECKPOINTS)
+            await trainer.checkpoint()
+        await trainer.play(WARM_UP_S)
+
+    profile = _profile(2 * calls_per_s, latency_s=0.5, think_s=1.27)
+    return Scenario("bench at a fixed rate", script, _like(base, profile, base.processes))
+
+
+def _like(base: Settings, profile: Profile, count: int) -> Settings:
+    return Settings(profile, base.seed, count, base.hosts, base.workers, base.control, hold_s=0, leave=0)
+
+
+def _cpu_s(cluster: LocalCluster) -> dict[tuple[int, str], float]:
+    """Of `rollbook up`, all that it started but the stub, and anything else that names its directory."""
+    everyone = {process.pid: process for process in processes.running()}
+
+    def belongs(process: processes.Process | None) -> bool:
+        if not process or process.command[2:3] == ["stub"]:
+            return False
+        named = any(word.startswith(str(cluster.directory)) for word in process.command)
+        return named or process.pid == cluster.pid or belongs(everyone.get(process.parent))
+
+    return {(pid, _kind(process)): process.cpu_s for pid, process in everyone.items() if belongs(process)}
+
+
+def _kind(process: processes.Process) -> str:
+    return next(
+        (kind for kind in ("worker", "keeper") if f"rollbook.server.{kind}" in process.command), "other"
+    )
+
+
+def results(cost: Cost, saturated: Report, paced: Report) -> Iterator[tuple[str, float]]:
+    cpu_ms = {kind: 1000 * spent_s / max(1, cost.calls) for kind, spent_s in cost.cpu_s.items()}
+    stalls = Spread.of([pause.stall_s or 0 for pause in paced.figures.pauses])
+    durable = Spread.of([(each.prepare_s or 0) + (each.commit_s or 0) for each in paced.figures.pauses])
+    yield "request_kb", saturated.figures.mean_request_kb
+    yield "saturated_calls_per_s", cost.calls / cost.seconds
+    yield from ((f"{kind}_cpu_ms_per_call", cpu_ms.get(kind, 0)) for kind in ("worker", "keeper", "other"))
+    yield "cpu_ms_per_call", sum(cpu_ms.values())
+    yield "calls_per_s_per_core", 1000 / sum(cpu_ms.values())
+    yield "fixed_calls_per_s", paced.figures.calls_per_s
+    yield "added_latency_p50_ms", 1000 * paced.figures.added_latency_s.p50
+    yield "added_latency_p99_ms", 1000 * paced.figures.added_latency_s.p99
+    yield "prepare_and_commit_worst_ms", 1000 * durable.max
+    yield "stall_median_ms", 1000 * stalls.p50
+    yield "stall_worst_ms", 1000 * stalls.max

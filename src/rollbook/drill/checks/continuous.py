@@ -1,0 +1,98 @@
+"""Promise 3. Rollouts go on from their last committed call, and nothing discarded comes back."""
+
+from collections import defaultdict
+
+from rollbook.drill.checks.history import History
+from rollbook.drill.checks.verdict import Verdict
+from rollbook.drill.record import Attempt, Restore
+
+
+def check(history: History) -> Verdict:
+    verdict = Verdict("Continuous", needs="first continuations linked")
+    for pause in history.committed:
+        _check_first_continuations(history, pause.timeline, pause.prepared or pause.ended, verdict)
+    for restore in history.record.restores:
+        verdict.count("restores")
+        _check_first_continuations(history, restore.timeline, restore.began, verdict)
+        _check_starts_as_the_checkpoint(history, restore, verdict)
+        _check_replays(history, restore, verdict)
+        _check_nothing_returns(history, restore, verdict)
+    return verdict
+
+
+def _check_first_continuations(history: History, timeline: int, since: float, verdict: Verdict) -> None:
+    rows, base = history.audit(timeline) or {}, history.base(timeline)
+    firsts: dict[str, Attempt] = {}
+    for attempt in history.attempts[timeline]:
+        if attempt.sent > since and attempt.parent and attempt.call in rows and attempt.call not in base:
+            firsts.setdefault(attempt.rollout, attempt)
+    for attempt in firsts.values():
+        link = rows[attempt.call or ""].parent
+        if link.link == "verified" and link.id == attempt.parent:
+            verdict.count("first continuations linked")
+        elif link.link == "unresolved" and not history.is_plain(attempt):
+            verdict.count("first continuations of equal replies")
+        else:
+            verdict.violate("broken link", f"{link}, not {attempt.parent}: {history.describe(attempt)}")
+
+
+def _check_starts_as_the_checkpoint(history: History, restore: Restore, verdict: Verdict) -> None:
+    base = history.base(restore.timeline)
+    expected = {call: "owed" if row.kind == "held" else "delivered" for call, row in base.items()}
+    for listing in history.listings("restore"):
+        if listing.timeline != restore.timeline:
+            continue
+        fates = {row.id: row.fate for row in listing.rows}
+        for call in fates.keys() | expected.keys():
+            if fates.get(call) != expected.get(call):
+                verdict.violate(
+                    "restored wrongly" if call in expected else "reappeared",
+                    f"{restore.checkpoint}: {call} is {fates.get(call)}, not {expected.get(call)}",
+                )
+
+
+def _check_replays(history: History, restore: Restore, verdict: Verdict) -> None:
+    """A restored agent that repeats a committed request must get the committed reply."""
+    base = history.base(restore.timeline)
+    committed: dict[str, set[str]] = defaultdict(set)
+    for call in base:
+        if call in history.first_receipt:
+            committed[history.first_receipt[call].request].add(call)
+    replayed = 0
+    for request, calls in committed.items():
+        answers = [attempt for attempt in history.tries.get((restore.timeline, request), ()) if attempt.call]
+        held = {call for call in calls if base[call].kind == "held"}
+        # An agent that already had one reply to this request, and asks again, wants a new one.
+        if not answers or (answers[0].role == "resample" and not held):
+            continue
+        if answers[0].call in (held or calls):
+            replayed += bool(held)
+        else:
+            verdict.violate(
+                "not replayed", f"{sorted(held or calls)} was due: {history.describe(answers[0])}"
+            )
+    verdict.count("held replies replayed", replayed)
+    verdict.count("held replies not asked for", sum(row.kind == "held" for row in base.values()) - replayed)
+
+
+def _check_nothing_returns(history: History, restore: Restore, verdict: Verdict) -> None:
+    base = history.base(restore.timeline)
+    earlier = {call for call, receipt in history.first_receipt.items() if receipt.timeline < restore.timeline}
+    listings = history.record.listings
+    earlier.update(
+        row.id for listing in listings if listing.timeline < restore.timeline for row in listing.rows
+    )
+    discarded = earlier - base.keys()
+    verdict.count("discarded calls", len(discarded))
+    for attempt in history.attempts[restore.timeline]:
+        if attempt.call in discarded:
+            verdict.violate("reappeared", history.describe(attempt))
+        elif attempt.role == "stale" and attempt.call:
+            verdict.violate("discarded history served", history.describe(attempt))
+        elif attempt.role == "stale" and attempt.status == 410:
+            verdict.count("stale clients turned away")
+    for listing in listings:
+        if listing.timeline == restore.timeline:
+            for row in listing.rows:
+                if row.id in discarded or row.parent.id in discarded:
+                    verdict.violate("reappeared", f"timeline {restore.timeline} lists {row}")

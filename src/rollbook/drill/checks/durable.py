@@ -1,0 +1,60 @@
+"""Promise 2. Every reply that a client took is in the ledger, whole, whatever died since."""
+
+from collections import defaultdict
+
+from rollbook.drill.checks.history import History
+from rollbook.drill.checks.verdict import Verdict
+
+
+def check(history: History) -> Verdict:
+    verdict = Verdict("Durable", needs="replies found")
+    for timeline in list(history.attempts):
+        _check_timeline(history, timeline, verdict)
+    _check_contents(history, verdict)
+    return verdict
+
+
+def _check_timeline(history: History, timeline: int, verdict: Verdict) -> None:
+    taken = [attempt for attempt in history.attempts[timeline] if attempt.taken]
+    rows = history.audit(timeline)
+    if rows is None:
+        if taken:
+            verdict.violate("unreadable", f"the ledger of timeline {timeline} was never read")
+        return
+    last_fault = max((fault.began for fault in history.record.faults), default=0.0)
+    audited = max(listing.at for listing in history.listings("audit") if listing.timeline == timeline)
+    for attempt in taken:
+        row = rows.get(attempt.call or "")
+        if not row:
+            verdict.violate("lost", history.describe(attempt))
+        elif row.fate != "delivered":
+            verdict.violate("taken but not delivered", f"{row.fate}: {history.describe(attempt)}")
+        else:
+            verdict.count("replies found")
+            verdict.count("found after a later fault", attempt.arrived < last_fault < audited)
+
+
+def _check_contents(history: History, verdict: Verdict) -> None:
+    tokens: dict[str, set[str]] = defaultdict(set)
+    for attempt in history.record.attempts:
+        if attempt.error == "200 malformed":
+            verdict.violate("malformed reply", history.describe(attempt))
+        if not attempt.call:
+            continue
+        first = history.first_receipt[attempt.call]
+        if (attempt.request, attempt.reply) != (first.request, first.reply):
+            verdict.violate("one id, two calls", f"{history.describe(first)}; {history.describe(attempt)}")
+        if attempt.tokens:
+            tokens[attempt.call].add(attempt.tokens)
+
+    for listing in history.record.listings:
+        for row in listing.rows:
+            receipt = history.first_receipt.get(row.id)
+            if not receipt:
+                continue
+            if receipt.taken and (row.rollout, row.reply) != (receipt.rollout, receipt.reply):
+                verdict.violate("altered reply", f"{row} is not {history.describe(receipt)}")
+            if listing.of == "tokens" and row.id in tokens:
+                verdict.count("calls with the stub's tokens")
+                if tokens[row.id] != {row.tokens}:
+                    verdict.violate("altered tokens", history.describe(receipt))

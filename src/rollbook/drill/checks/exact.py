@@ -1,0 +1,189 @@
+"""Promise 1. A checkpoint holds what was delivered before the close, plus held calls whose clients stayed.
+
+A client cannot see the close, only that it lies between `began` and `prepared`. But no reply flows from
+`prepared` to `released`, so a reply's arrival time shows on which side of the pause it was sent.
+"""
+
+from rollbook.drill.checks.history import History
+from rollbook.drill.checks.verdict import Verdict
+from rollbook.drill.record import Attempt, Pause, Row
+
+
+def check(history: History) -> Verdict:
+    verdict = Verdict("Exact", needs="held rows")
+    for pause in history.record.pauses:
+        _check_silence(history, pause, verdict)
+    for pause in history.committed:
+        if pause.name not in history.checkpoints:
+            verdict.violate("unreadable", f"checkpoint {pause.name} committed, but its rows were never read")
+        else:
+            _Cut(history, pause, verdict).check()
+    _check_unchanged(history, verdict)
+    _check_ledger(history, verdict)
+    _check_called_off(history, verdict)
+    return verdict
+
+
+class _Cut:
+    def __init__(self, history: History, pause: Pause, verdict: Verdict) -> None:
+        self._history, self._pause, self._verdict = history, pause, verdict
+        self._prepared, self._released = pause.prepared or pause.ended, pause.released or pause.ended
+        self._rows = history.checkpoints[pause.name]
+        self._base = history.base(pause.timeline)
+        self._receipts = history.receipts[pause.timeline]
+
+    def check(self) -> None:
+        self._verdict.count("checkpoints")
+        for row in self._rows.values():
+            self._verdict.count(f"{row.kind} rows")
+            self._check_belongs(row)
+        self._check_none_delivered_is_missing()
+        self._check_held_against_left_out()
+
+    def _violate(self, kind: str, attempt: Attempt, why: str) -> None:
+        since, pause = self._history.record.start.at, self._pause
+        times = ", ".join(
+            f"{at - since:.4f}" for at in (pause.began, self._prepared, self._released, pause.ended)
+        )
+        self._verdict.violate(kind, f"{pause.name} ({times}) {why}: {self._history.describe(attempt)}")
+
+    def _check_belongs(self, row: Row) -> None:
+        if row.id in self._base and self._base[row.id].kind == "delivered":
+            return
+        if row.id not in self._receipts:
+            self._verdict.violate("phantom", f"{self._pause.name} has {row}, which reached no client")
+            return
+        receipts = self._receipts[row.id]
+        first = receipts[0]
+        if not any(receipt.taken for receipt in receipts):
+            # Its client's kernel had every byte before the client left. No server can tell that from reading.
+            self._verdict.count("rows acknowledged but left unread")
+        if first.arrived > self._pause.ended:
+            self._violate("late", first, "has a reply that arrived after the commit")
+        elif row.kind == "delivered" and first.arrived > self._prepared:
+            self._violate("late", first, "lists as delivered a reply that arrived after the close")
+        elif row.kind == "held" and first.arrived < self._released and first.taken:
+            self._violate("wrong kind", first, "lists as held a reply that was taken before the reopening")
+        elif first.sent > self._prepared and not self._replays_a_release(first):
+            self._violate("late", first, "has a call made after the close")
+
+    def _replays_a_release(self, receipt: Attempt) -> bool:
+        """A held reply may be cut off as it is released, and be replayed to a retry before the seal."""
+        replayed = any(
+            earlier.sent < self._prepared and earlier.ended > self._released
+            for earlier in self._history.tries[receipt.timeline, receipt.request]
+        )
+        self._verdict.count("held rows taken by a retry", replayed)
+        return replayed
+
+    def _check_none_delivered_is_missing(self) -> None:
+        for call, row in self._base.items():
+            if row.kind == "delivered" and call not in self._rows:
+                self._verdict.violate("missing", f"{self._pause.name} lacks {call}, which was restored")
+        for call, receipts in self._receipts.items():
+            taken = next((receipt for receipt in receipts if receipt.taken), None)
+            if taken and taken.arrived < self._released and call not in self._rows:
+                self._violate("missing", taken, "lacks a reply that was taken before the reopening")
+
+    def _check_held_against_left_out(self) -> None:
+        """Judge the calls that clients waited on across the reopening: each was held, carried or queued."""
+        history, pause = self._history, self._pause
+        across = [
+            first
+            for first, *_ in self._receipts.values()
+            if first.taken
+            and first.sent < self._released < first.arrived
+            and not history.may_be_replay(first)
+        ]
+        held = [attempt for attempt in across if attempt.call in self._rows]
+        left_out = [attempt for attempt in across if attempt.call not in self._rows]
+
+        # A reply that came sooner after the reopening than it takes to generate was not queued at the gate.
+        admitted = [
+            attempt for attempt in left_out if attempt.arrived < self._released + attempt.latency_s - 0.01
+        ]
+        self._verdict.count("carried calls", len(admitted))
+        if len(admitted) > pause.counts.get("carried", 0):
+            why = f"counts fewer as carried than the {len(admitted)} admitted calls that it lacks, such as"
+            self._violate("missing", admitted[0], why)
+
+        slack_s = history.slack_s(pause.began, pause.ended)
+        if slack_s is None:
+            self._verdict.count(
+                "left out near a fault, not judged", sum(a.sent < self._prepared for a in left_out)
+            )
+            return
+        # The close came no earlier than the last request that is listed as held.
+        close = max([pause.began, *(attempt.sent for attempt in held if attempt.sent < self._prepared)])
+        for attempt in left_out:
+            start = self._latest_start(attempt) + slack_s
+            if start < close and start + attempt.latency_s < self._released:
+                self._violate("missing", attempt, "lacks a call that was ready, and whose client stayed")
+            elif attempt.sent < close and attempt.sent + attempt.latency_s < self._released:
+                self._verdict.count("left out on the edge of the pause, not judged")
+
+    def _latest_start(self, attempt: Attempt) -> float:
+        """When it was sent, or when an earlier pause that may have queued it ended."""
+        earlier = (pause.ended for pause in self._history.record.pauses if pause.began < self._pause.began)
+        return max([attempt.sent, *earlier])
+
+
+def _check_silence(history: History, pause: Pause, verdict: Verdict) -> None:
+    if pause.prepared is None:
+        return
+    until = pause.released or pause.ended
+    if pause.state == "refused" or pause.state == "aborted":
+        # The gate may have opened by itself: at its time limit, or at once after a fault.
+        if history.record.start.outside_faults:
+            return
+        faults = (fault.began for fault in history.record.faults if fault.ended > pause.began - 10)
+        until = min(until, pause.began + pause.limit_s - 0.1, *faults)
+    verdict.count("silent pauses")
+    for attempt in history.attempts[pause.timeline]:
+        if attempt.call and pause.prepared < attempt.arrived < until:
+            verdict.violate("reply during a pause", f"{pause.name}: {history.describe(attempt)}")
+
+
+def _check_unchanged(history: History, verdict: Verdict) -> None:
+    counts = {pause.name: pause.counts for pause in history.committed}
+    for listing in history.listings("checkpoint"):
+        name = listing.checkpoint or ""
+        first, rows = history.checkpoints[name], {row.id: row for row in listing.rows}
+        verdict.count("checkpoint readings")
+        if rows != first:
+            changed = [call for call in rows.keys() | first.keys() if rows.get(call) != first.get(call)]
+            verdict.violate(
+                "changed", f"{name} differs from its first reading in {len(changed)} rows: {changed[:3]}"
+            )
+        claimed = sum(counts.get(name, {}).get(kind, 0) for kind in ("delivered", "held"))
+        if not claimed - listing.foreign == len(listing.rows) == len(rows):
+            verdict.violate("miscounted", f"{name} counts {claimed} rows, and lists {len(listing.rows)}")
+
+
+def _check_ledger(history: History, verdict: Verdict) -> None:
+    """The next checkpoint would hold whatever the ledger calls delivered."""
+    for listing in history.listings("audit"):
+        receipts, base = history.receipts[listing.timeline], history.base(listing.timeline)
+        for row in listing.rows:
+            restored = row.id in base and base[row.id].kind == "delivered"
+            if row.fate == "delivered" and row.id not in receipts and not restored:
+                verdict.violate("phantom", f"timeline {listing.timeline} has {row}, which reached no client")
+
+
+def _check_called_off(history: History, verdict: Verdict) -> None:
+    """A socket that stays open acknowledges whatever it is sent, which is no excuse for sending it a reply
+    long after its client has retried elsewhere or been cancelled."""
+    for attempt in history.record.attempts:
+        if attempt.left not in ("retry", "cancel"):
+            continue
+        if not attempt.call:
+            verdict.count(f"kept out by a {attempt.left} elsewhere")
+        elif (slack_s := history.slack_s(attempt.sent, attempt.arrived)) is not None:
+            tries = history.tries[attempt.timeline, attempt.request]
+            # A request that is given up at once may never arrive, or be overtaken by its own retry.
+            in_order = all(
+                each.call or (each.gave_up or each.ended) - each.sent > slack_s / 4 for each in tries
+            )
+            heard = attempt.left == "cancel" or (in_order and attempt.gave_up - attempt.sent > slack_s / 4)
+            if heard and attempt.arrived > attempt.gave_up + slack_s:
+                verdict.violate("sent after it was called off", history.describe(attempt))

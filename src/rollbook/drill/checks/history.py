@@ -1,0 +1,113 @@
+"""Indexes over a record. Facts only: the judging is in the checkers."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from rollbook.drill.record import Attempt, Listing, Pause, Record, Row
+
+LONGEST_WAIT_S = 30.0
+RECOVERY_S = 10.0
+
+
+class History:
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.committed = [pause for pause in record.pauses if pause.state == "committed"]
+        self.attempts: dict[int, list[Attempt]] = defaultdict(list)
+        """By timeline, in the order sent."""
+        self.tries: dict[tuple[int, str], list[Attempt]] = defaultdict(list)
+        """By timeline and request, in the order sent."""
+        self.receipts: dict[int, dict[str, list[Attempt]]] = defaultdict(dict)
+        """By timeline and call: the attempts whose socket got that whole reply, in order of arrival."""
+        self.first_receipt: dict[str, Attempt] = {}
+        """By call, in any timeline."""
+        self._twins: dict[tuple[str, str | None], set[str]] = defaultdict(set)
+        for attempt in record.attempts:
+            self.attempts[attempt.timeline].append(attempt)
+            self.tries[attempt.timeline, attempt.request].append(attempt)
+        for attempt in sorted(record.attempts, key=lambda each: each.arrived):
+            if attempt.call:
+                self.receipts[attempt.timeline].setdefault(attempt.call, []).append(attempt)
+                self.first_receipt.setdefault(attempt.call, attempt)
+                self._twins[attempt.request, attempt.reply].add(attempt.call)
+
+        self._worst_delay_s: dict[int, float] = defaultdict(float)
+        for attempt in record.attempts:
+            if attempt.taken and not self.meets_pause(attempt):
+                second, delay_s = int(attempt.arrived), attempt.arrived - attempt.sent - attempt.latency_s
+                self._worst_delay_s[second] = max(self._worst_delay_s[second], delay_s)
+
+        self.checkpoints: dict[str, dict[str, Row]] = {}
+        """Each checkpoint's rows, as first read."""
+        for listing in self.listings("checkpoint"):
+            self.checkpoints.setdefault(listing.checkpoint or "", {row.id: row for row in listing.rows})
+        self._bases = {each.timeline: self.checkpoints.get(each.checkpoint, {}) for each in record.restores}
+
+    def listings(self, *of: str) -> Iterator[Listing]:
+        return (listing for listing in self.record.listings if listing.of in of)
+
+    def base(self, timeline: int) -> dict[str, Row]:
+        """The rows of the checkpoint that this timeline was restored from."""
+        return self._bases.get(timeline, {})
+
+    def audit(self, timeline: int) -> dict[str, Row] | None:
+        """The ledger as last read in this timeline, once its clients had stopped."""
+        audits = [listing for listing in self.listings("audit") if listing.timeline == timeline]
+        return {row.id: row for row in audits[-1].rows} if audits else None
+
+    def is_plain(self, attempt: Attempt) -> bool:
+        """Whether it continues a reply that its client got from one call only, so the link is knowable."""
+        parent = self.first_receipt.get(attempt.parent or "")
+        if not parent:
+            return False
+        known = self.receipts[attempt.timeline], self.base(attempt.timeline)
+        twins = self._twins[parent.request, parent.reply] - {parent.call}
+        return not any(twin in calls for twin in twins for calls in known)
+
+    def may_be_replay(self, attempt: Attempt) -> bool:
+        """Whether its reply may have been generated for an earlier request, and so have taken no time."""
+        first_try = self.tries[attempt.timeline, attempt.request][0]
+        return first_try is not attempt or attempt.call in self.base(attempt.timeline)
+
+    def slack_s(self, start: float, end: float) -> float | None:
+        """How long the cluster may have taken to act on a request in that span: a second, plus the worst
+        delay that any call met around it. None if a fault may have made it take any time at all."""
+        if self.record.start.outside_faults or any(
+            fault.began < end and start < fault.ended + RECOVERY_S for fault in self.record.faults
+        ):
+            return None
+        return 1 + max(self._worst_delay_s.get(second, 0) for second in range(int(start) - 5, int(end) + 5))
+
+    def wait_s(self, attempt: Attempt) -> float:
+        """At least as long as the call waited to reach the model.
+
+        A client sees only its total time. Take off the generation, and any pause that began well after the
+        request and so could only hold its reply.
+        """
+        end = attempt.arrived if attempt.status and not attempt.left else attempt.ended
+        ready = attempt.sent + attempt.latency_s
+        held_s = sum(
+            max(0.0, min(end, pause.ended, pause.began + LONGEST_WAIT_S) - max(ready, pause.began))
+            for pause in self.record.pauses
+            if pause.began > attempt.sent + 0.5
+        )
+        return end - ready - held_s
+
+    def meets_pause(self, attempt: Attempt, besides: Pause | None = None) -> bool:
+        return any(
+            pause is not besides and pause.began < attempt.ended and attempt.sent < pause.ended
+            for pause in self.record.pauses
+        )
+
+    def describe(self, attempt: Attempt) -> str:
+        since = self.record.start.at
+        got = f"call {attempt.call} at {attempt.arrived - since:.4f}" if attempt.call else attempt.error
+        return (
+            f"rollout {attempt.rollout}, timeline {attempt.timeline}, sent to {attempt.worker} at "
+            f"{attempt.sent - since:.4f} (retry {attempt.retry}, generation {attempt.latency_s} s), got {got}"
+            + (
+                f", left by {attempt.left} at {(attempt.gave_up or attempt.ended) - since:.4f}"
+                if attempt.left
+                else ""
+            )
+        )

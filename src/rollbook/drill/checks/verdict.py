@@ -1,0 +1,28 @@
+from collections import Counter
+from dataclasses import dataclass, field
+
+EXAMPLES_PER_KIND = 5
+
+
+@dataclass
+class Verdict:
+    promise: str
+    needs: str
+    """The count that must be above zero for the run to have tested this promise at all."""
+    counts: Counter[str] = field(default_factory=Counter)
+    violations: Counter[str] = field(default_factory=Counter)
+    examples: list[str] = field(default_factory=list)
+
+    @property
+    def outcome(self) -> str:
+        if self.violations:
+            return "broken"
+        return "held" if self.counts[self.needs] else "untested"
+
+    def count(self, what: str, amount: int = 1) -> None:
+        self.counts[what] += amount
+
+    def violate(self, kind: str, evidence: str) -> None:
+        self.violations[kind] += 1
+        if self.violations[kind] <= EXAMPLES_PER_KIND:
+            self.examples.append(f"{kind}: {evidence}")

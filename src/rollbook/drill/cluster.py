@@ -1,0 +1,130 @@
+"""A cluster that the drill starts with `rollbook up`, and so may harm."""
+
+import asyncio
+import contextlib
+import os
+import random
+import socket
+import sys
+import time
+from collections.abc import Iterable
+from contextlib import AsyncExitStack
+from pathlib import Path
+
+import aiohttp
+import msgspec
+from msgspec import Struct
+
+from rollbook.drill import processes
+from rollbook.drill.errors import DrillError
+from rollbook.drill.settings import Settings
+from rollbook.host.process import child
+
+START_LIMIT_S = 180.0
+STOP_GRACE_S = 15.0
+
+
+class Host(Struct):
+    name: str
+    pid: int
+    """Leads the host's process group."""
+    dir: str
+    command: list[str]
+    workers: list[str]
+
+
+class _Description(Struct):
+    hosts: list[Host]
+
+
+class LocalCluster:
+    def __init__(self, directory: Path, settings: Settings) -> None:
+        self.directory = directory
+        self.hosts: list[Host] = []
+        self.pid = 0
+        self._settings = settings
+        self._port = 0
+        self._log = directory.with_suffix(".log")
+        self._children = AsyncExitStack()
+
+    @property
+    def workers(self) -> list[str]:
+        return [url for host in self.hosts for url in host.workers]
+
+    async def start(self) -> None:
+        """Start it, or reopen it after `stop`."""
+        settings, description = self._settings, self.directory / "cluster.json"
+        self._port = self._port or _free_ports(settings.hosts * (2 * settings.workers + 3))
+        description.unlink(missing_ok=True)
+        up = await self._spawn(
+            [
+                *(sys.executable, "-m", "rollbook", "up", f"--dir={self.directory}", f"--port={self._port}"),
+                *(
+                    f"--hosts={settings.hosts}",
+                    f"--workers={settings.workers}",
+                    f"--control={settings.control}",
+                ),
+                f"--stub-args=--processes {settings.process_count} --seed {settings.stub_seed}",
+            ]
+        )
+        deadline = time.monotonic() + START_LIMIT_S
+        while not description.exists():
+            if up.returncode is not None or time.monotonic() > deadline:
+                said = self._log.read_text(errors="replace")[-2000:].strip()
+                raise DrillError(f"`rollbook up` did not get ready. It said:\n{said}")
+            await asyncio.sleep(0.05)
+        self.pid = up.pid
+        self.hosts = msgspec.json.decode(description.read_bytes(), type=_Description).hosts
+
+    async def stop(self) -> None:
+        await self._children.aclose()
+
+    async def start_host(self, host: Host) -> None:
+        """Bring a dead host back, with whatever is in its directory now."""
+        host.pid = (await self._spawn(host.command)).pid
+
+    def signal_host(self, host: Host, number: int) -> None:
+        os.killpg(host.pid, number)
+
+    def process_of(self, host: Host, word: str) -> int:
+        """The process on that host that has this word in its command, such as `rollbook.server.keeper`."""
+        for process in processes.running():
+            if process.group == host.pid and any(word == os.path.basename(each) for each in process.command):
+                return process.pid
+        raise DrillError(f"Host {host.name} has no process with {word} in its command.")
+
+    async def worker_pid(self, url: str) -> int:
+        await self.until_healthy([url])
+        async with aiohttp.ClientSession() as session, session.get(f"{url}/healthz") as response:
+            return int((await response.json())["pid"])
+
+    async def until_healthy(self, urls: Iterable[str], limit_s: float = 90) -> None:
+        deadline = time.monotonic() + limit_s
+        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=3)) as session:
+            for url in urls:
+                while not await _is_healthy(session, url):
+                    if time.monotonic() > deadline:
+                        raise DrillError(f"Worker {url} was not healthy within {limit_s:g} s.")
+                    await asyncio.sleep(0.1)
+
+    async def _spawn(self, command: list[str]) -> asyncio.subprocess.Process:
+        with self._log.open("ab") as log:
+            starting = child(command, grace_s=STOP_GRACE_S, own_group=True, stdout=log, stderr=log)
+            return await self._children.enter_async_context(starting)
+
+
+async def _is_healthy(session: aiohttp.ClientSession, url: str) -> bool:
+    with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+        async with session.get(f"{url}/healthz") as response:
+            return response.status == 200
+    return False
+
+
+def _free_ports(count: int) -> int:
+    """A value for `up --port`, below the ports that the kernel hands to outgoing connections."""
+    for first in random.SystemRandom().sample(range(10_000, 31_000), 100):
+        with contextlib.suppress(OSError):
+            for port in (*range(first, first + count), first + 999):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first
+    raise DrillError(f"Found no {count} free ports in a row between 10000 and 32000.")

@@ -1,0 +1,67 @@
+"""The trainer's duty toward calls in doubt: say whether each reached its client."""
+
+import asyncio
+import contextlib
+import time
+from collections import defaultdict
+from typing import NoReturn
+
+from rollbook.client import AsyncRollbook, RollbookError
+from rollbook.drill.record import Doubt, Writer
+from rollbook.drill.traffic.fleet import Fleet
+
+POLL_S = 0.5
+GRACE_S = 1.0
+"""A client that lacks its reply usually retries, and the replay settles the doubt."""
+
+
+class Doubts:
+    def __init__(self, run: str, book: AsyncRollbook, fleet: Fleet, writer: Writer) -> None:
+        self._prefix, self._book, self._fleet, self._writer = f"{run}-", book, fleet, writer
+        self._open: dict[str, Doubt] = {}
+        self._turn = asyncio.Lock()
+
+    async def watch(self) -> NoReturn:
+        while True:
+            await self.settle()
+            await asyncio.sleep(POLL_S)
+
+    async def settle(self) -> None:
+        """One round. Whatever the cluster does not answer is left for the next."""
+        async with self._turn:
+            with contextlib.suppress(RollbookError):
+                await self._look()
+                by_rollout: dict[str, list[Doubt]] = defaultdict(list)
+                for doubt in self._open.values():
+                    by_rollout[doubt.rollout].append(doubt)
+                for rollout, doubts in by_rollout.items():
+                    await self._settle_rollout(rollout, doubts)
+                if by_rollout:
+                    await self._look()
+
+    async def _look(self) -> None:
+        listed = {each.call: each.rollout for each in (await self._book.status()).in_doubt}
+        now = time.time()
+        for call in self._open.keys() - listed.keys():
+            self._open[call].gone = now
+            self._writer.write(self._open.pop(call))
+        for call, rollout in listed.items():
+            if rollout.startswith(self._prefix):
+                self._open.setdefault(call, Doubt(rollout, call, now, now, "itself"))
+
+    async def _settle_rollout(self, rollout: str, doubts: list[Doubt]) -> None:
+        overdue = all(time.time() - doubt.seen > GRACE_S for doubt in doubts)
+        if overdue:
+            # Otherwise a frozen worker could still deliver a reply that we are about to deny.
+            await self._fleet.hang_up(rollout)
+        denied = []
+        for doubt in doubts:
+            if await self._fleet.has_taken(doubt.call):
+                await self._book.ack(rollout, doubt.call)
+                doubt.settled_by = "ack"
+            else:
+                denied.append(doubt)
+        if overdue and denied:
+            await self._book.abandon(rollout)
+            for doubt in denied:
+                doubt.settled_by = "abandon"

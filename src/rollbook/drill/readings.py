@@ -1,0 +1,102 @@
+"""Copies what the cluster lists into the record."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterable, Awaitable, Callable
+from typing import Literal, TypeVar
+
+from rollbook.client import AsyncRollbook, Call, IncompleteListing, Unavailable
+from rollbook.drill.record import Catalogue, Link, Listing, Row, Writer, reply_digest, tokens_digest
+
+T = TypeVar("T")
+
+PATIENCE_S = 180.0
+SETTLING_S = 20.0
+TOKEN_ROLLOUTS = 12
+
+
+async def insist(ask: Callable[[], Awaitable[T]]) -> T:
+    """Repeat a request through an outage."""
+    deadline = time.monotonic() + PATIENCE_S
+    while True:
+        try:
+            return await ask()
+        except (Unavailable, IncompleteListing):
+            if time.monotonic() > deadline:
+                raise
+            await asyncio.sleep(0.5)
+
+
+class Readings:
+    def __init__(self, run: str, book: AsyncRollbook, writer: Writer) -> None:
+        self._prefix, self._book, self._writer = f"{run}-", book, writer
+
+    async def checkpoint(self, name: str, timeline: int) -> None:
+        listing = await self._read(
+            "checkpoint", timeline, lambda: self._book.checkpoint_calls(name, reply=True)
+        )
+        listing.checkpoint = name
+        self._writer.write(listing)
+
+    async def restored(self, timeline: int) -> None:
+        self._writer.write(await self._read("restore", timeline, lambda: self._book.calls(reply=True)))
+
+    async def audit(self, timeline: int) -> None:
+        """The ledger, once the calls of the clients that have just stopped are settled."""
+        deadline = time.monotonic() + SETTLING_S
+        while True:
+            await asyncio.sleep(0.3)
+            listing = await self._read("audit", timeline, lambda: self._book.calls(reply=True))
+            if time.monotonic() > deadline or all(
+                row.fate not in ("open", "in_doubt") for row in listing.rows
+            ):
+                return self._writer.write(listing)
+
+    async def tokens(self, timeline: int, rollouts: list[str]) -> None:
+        """A rollout's rows can have megabytes of token ids, so only a few are read."""
+        distinct = list(dict.fromkeys(rollouts))
+        for rollout in distinct[:: len(distinct) // TOKEN_ROLLOUTS + 1]:
+            self._writer.write(await self._tokens_of(rollout, timeline))
+
+    async def catalogue(self) -> None:
+        async def ask() -> Catalogue:
+            return Catalogue(time.time(), {each.name: each.state async for each in self._book.checkpoints()})
+
+        self._writer.write(await insist(ask))
+
+    async def _tokens_of(self, rollout: str, timeline: int) -> Listing:
+        return await self._read(
+            "tokens", timeline, lambda: self._book.calls(rollout, reply=True, tokens=True)
+        )
+
+    async def _read(
+        self,
+        of: Literal["checkpoint", "restore", "audit", "tokens"],
+        timeline: int,
+        calls: Callable[[], AsyncIterable[Call]],
+    ) -> Listing:
+        async def ask() -> Listing:
+            listing = Listing(of, timeline, time.time(), [])
+            async for call in calls():
+                if call.rollout.startswith(self._prefix):
+                    listing.rows.append(_row(call))
+                else:
+                    listing.foreign += 1
+            return listing
+
+        return await insist(ask)
+
+
+def _row(call: Call) -> Row:
+    row = Row(
+        call.id,
+        call.rollout,
+        call.fate,
+        Link(call.parent.link, call.parent.id, call.parent.reason),
+        call.kind,
+    )
+    if call.reply:
+        row.reply = reply_digest(call.reply)
+    if call.token_ids:
+        row.tokens = tokens_digest(call.prompt_token_ids or [], call.token_ids, call.logprobs or [])
+    return row

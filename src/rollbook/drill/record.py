@@ -1,0 +1,236 @@
+"""What a drill leaves on disk: everything its clients and its trainer sent and saw.
+
+Times are Unix seconds on the drill's machine, because that is the clock with which the kernel stamps packets.
+"""
+
+import hashlib
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+from msgspec import Struct
+
+from rollbook.drill.errors import DrillError
+
+FORMAT = 1
+TRAINER_FILE = "trainer.jsonl"
+
+Way = Literal["close", "reset", "timeout", "retry", "cancel", "deaf", "silent"]
+"""How a client leaves. `retry` asks another worker and `cancel` tells another worker, while the first socket
+stays open. `deaf` never reads, then closes. `silent` stops answering packets, and sends no FIN."""
+Role = Literal["next", "resample", "fork", "stale"]
+"""`resample` repeats the last request, and `fork` does with another seed. `stale` comes from a client that
+missed a restore."""
+
+
+class Attempt(Struct, tag=True, omit_defaults=True):
+    """One HTTP request for a model call."""
+
+    rollout: str
+    timeline: int
+    worker: str
+    request: str
+    """Equal for equal requests of one rollout, and only for those."""
+    parent: str | None
+    """The call whose reply the agent really continued from."""
+    latency_s: float
+    """How long the request told the stub to take."""
+    sent: float
+    """Just before the first byte."""
+    ended: float = 0.0
+    role: Role = "next"
+    retry: int = 0
+    stream: bool = False
+    size: int = 0
+    status: int | None = None
+    error: str | None = None
+    left: Way | Literal["stopped"] | None = None
+    """`stopped` is a close because the drill stopped all of its agents."""
+    gave_up: float = 0.0
+    """When it left. Its socket may have stayed open until `ended`."""
+    call: str | None = None
+    """Set if the whole reply reached the client's socket, read or not."""
+    arrived: float = 0.0
+    """When the kernel got the last of the answer."""
+    taken: bool = False
+    """The agent read the reply and acted on it."""
+    reply: str | None = None
+    tokens: str | None = None
+    """For a sample of calls, a digest of the tokens that the stub gives this request."""
+
+
+class Start(Struct, tag=True):
+    format: int
+    scenario: str
+    at: float
+    timeline: int
+    settings: dict[str, Any]
+    outside_faults: bool
+    """Faults may have happened that this record does not list."""
+
+
+class Pause(Struct, tag=True):
+    """One try at a checkpoint. The close lies between `began` and `prepared`."""
+
+    name: str
+    timeline: int
+    expect: Literal["committed", "refused", "aborted", "any"]
+    limit_s: float
+    began: float
+    prepared: float | None = None
+    """When `prepare` answered, if it answered `prepared`."""
+    released: float | None = None
+    """Just before `commit` or `abort` was sent."""
+    ended: float = 0.0
+    state: str = "unknown"
+    reason: str | None = None
+    detail: str | None = None
+    counts: dict[str, int] = {}
+
+
+class Restore(Struct, tag=True):
+    checkpoint: str
+    timeline: int
+    began: float
+    ended: float
+
+
+class Fault(Struct, tag=True):
+    what: str
+    began: float
+    ended: float
+    killed: list[str] = []
+    """URLs of the workers that were dead by `ended`."""
+    frozen: list[str] = []
+    """URLs of the workers that could not run or be reached, so that nobody could answer their calls."""
+
+
+class Doubt(Struct, tag=True):
+    rollout: str
+    call: str
+    seen: float
+    gone: float
+    settled_by: Literal["ack", "abandon", "itself"]
+
+
+class Link(Struct):
+    link: str
+    id: str | None = None
+    reason: str | None = None
+
+
+class Row(Struct, omit_defaults=True):
+    id: str
+    rollout: str
+    fate: str
+    parent: Link
+    kind: str | None = None
+    reply: str | None = None
+    tokens: str | None = None
+
+
+class Listing(Struct, tag=True):
+    """Rows as the cluster gave them: of a checkpoint, of the ledger just after a restore, of the ledger at
+    the end of a timeline (`audit`), or with tokens for a sample of rollouts."""
+
+    of: Literal["checkpoint", "restore", "audit", "tokens"]
+    timeline: int
+    at: float
+    rows: list[Row]
+    checkpoint: str | None = None
+    foreign: int = 0
+    """Rows of rollouts that are not this drill's, which are left out."""
+
+
+class Catalogue(Struct, tag=True):
+    """The state of each checkpoint, by name, as the cluster lists them."""
+
+    at: float
+    states: dict[str, str]
+
+
+class End(Struct, tag=True):
+    at: float
+    failure: str | None = None
+    """Why the scenario stopped early."""
+
+
+Event = Attempt | Start | Pause | Restore | Fault | Doubt | Listing | Catalogue | End
+
+
+def digest(*values: Any) -> str:
+    return hashlib.blake2b(msgspec.json.encode(values), digest_size=10).hexdigest()
+
+
+def reply_digest(message: Mapping[str, Any]) -> str:
+    calls = [
+        (each["function"]["name"], each["function"]["arguments"]) for each in message.get("tool_calls") or ()
+    ]
+    return digest(message.get("content") or "", calls)
+
+
+def tokens_digest(prompt: Sequence[int], generated: Sequence[int], logprobs: Sequence[float]) -> str:
+    return digest(prompt, generated, [round(float(each), 6) for each in logprobs])
+
+
+class Writer:
+    def __init__(self, path: Path) -> None:
+        self._file = path.open("xb", buffering=0)
+
+    def write(self, event: Event) -> None:
+        self._file.write(msgspec.json.encode(event) + b"\n")
+
+    def close(self) -> None:
+        self._file.close()
+
+
+@dataclass
+class Record:
+    start: Start
+    end: End | None = None
+    attempts: list[Attempt] = field(default_factory=list)
+    """In the order sent."""
+    pauses: list[Pause] = field(default_factory=list)
+    restores: list[Restore] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    doubts: list[Doubt] = field(default_factory=list)
+    listings: list[Listing] = field(default_factory=list)
+    catalogues: list[Catalogue] = field(default_factory=list)
+
+
+def load(directory: Path) -> Record:
+    trainer = directory / TRAINER_FILE
+    if not trainer.is_file():
+        raise DrillError(f"{directory} holds no drill record: it has no {TRAINER_FILE}.")
+    events = [
+        event for path in (trainer, *sorted(directory.glob("clients-*.jsonl"))) for event in _read(path)
+    ]
+    if not events or not isinstance(start := events[0], Start) or start.format != FORMAT:
+        raise DrillError(f"{trainer} is not a drill record of format {FORMAT}.")
+    record = Record(start)
+    lists: dict[type, list[Any]] = {
+        Attempt: record.attempts,
+        Pause: record.pauses,
+        Restore: record.restores,
+        Fault: record.faults,
+        Doubt: record.doubts,
+        Listing: record.listings,
+        Catalogue: record.catalogues,
+    }
+    for event in events[1:]:
+        if isinstance(event, End):
+            record.end = event
+        else:
+            lists[type(event)].append(event)
+    record.attempts.sort(key=lambda attempt: attempt.sent)
+    record.pauses.sort(key=lambda pause: pause.began)
+    return record
+
+
+def _read(path: Path) -> list[Event]:
+    try:
+        return msgspec.json.Decoder(Event).decode_lines(path.read_bytes())
+    except (OSError, msgspec.DecodeError) as error:
+        raise DrillError(f"Cannot read {path}: {error}") from error

@@ -1,0 +1,109 @@
+"""Sets the stage for a scenario, runs it, and clears up."""
+
+import asyncio
+import contextlib
+import secrets
+import time
+from collections.abc import AsyncIterator, Callable
+from contextlib import AsyncExitStack
+from pathlib import Path
+
+import msgspec
+
+from rollbook.client import AsyncRollbook, RollbookError
+from rollbook.client.cluster import Cluster
+from rollbook.drill import record
+from rollbook.drill.cluster import LocalCluster
+from rollbook.drill.errors import DrillError
+from rollbook.drill.record import End, Start, Writer
+from rollbook.drill.scenarios import Scenario
+from rollbook.drill.traffic.fleet import open_fleet
+from rollbook.drill.traffic.generator import Setup
+from rollbook.drill.trainer import Trainer
+
+REQUEST_TIMEOUT_S = 30.0
+
+
+async def run(
+    scenario: Scenario, directory: Path, say: Callable[[str], None], target: Cluster | None = None
+) -> None:
+    """Leave a record of the scenario in `directory`. Without a `target`, a cluster is started there too.
+
+    Raises `DrillError` if it cannot begin. A failure after that is in the record.
+    """
+    async with _stage(scenario, directory, say, target) as (setup, book, cluster), open_fleet(setup) as fleet:
+        with contextlib.closing(Writer(directory / record.TRAINER_FILE)) as writer:
+            settings = scenario.settings
+            described = msgspec.to_builtins(settings)
+            writer.write(
+                Start(
+                    record.FORMAT,
+                    scenario.name,
+                    time.time(),
+                    setup.timeline,
+                    described,
+                    settings.outside_faults,
+                )
+            )
+            failure = None
+            try:
+                async with asyncio.TaskGroup() as tasks:
+                    trainer = Trainer(
+                        run=setup.run,
+                        settings=settings,
+                        book=book,
+                        fleet=fleet,
+                        writer=writer,
+                        timeline=setup.timeline,
+                        cluster=cluster,
+                        tasks=tasks,
+                        say=say,
+                    )
+                    watching = tasks.create_task(trainer.doubts.watch())
+                    try:
+                        await scenario.script(trainer)
+                    except* (DrillError, RollbookError) as errors:
+                        failure = _first(errors)  # What was recorded so far is still worth checking.
+                    await trainer.finish()
+                    watching.cancel()
+            except* (DrillError, RollbookError) as errors:
+                failure = failure or _first(errors)
+            writer.write(End(time.time(), failure))
+
+
+@contextlib.asynccontextmanager
+async def _stage(
+    scenario: Scenario, directory: Path, say: Callable[[str], None], target: Cluster | None
+) -> AsyncIterator[tuple[Setup, AsyncRollbook, LocalCluster | None]]:
+    settings, cluster = scenario.settings, None
+    async with AsyncExitStack() as stack:
+        if not target:
+            say(f"Starting {settings.hosts} hosts, with {settings.hosts * settings.workers} workers in all")
+            cluster = LocalCluster(directory / "cluster", settings)
+            stack.push_async_callback(cluster.stop)
+            await cluster.start()
+            target = Cluster.from_dir(cluster.directory)
+        if not all(url.startswith("http://") and url.count("/") == 2 for url in target.urls):
+            raise DrillError("The drill's agents need workers' own URLs, such as http://host:8400.")
+        book = AsyncRollbook(target.urls, target.token, timeout_s=REQUEST_TIMEOUT_S)
+        try:
+            timeline = (await book.status()).timeline
+        except RollbookError as error:
+            raise DrillError(str(error)) from error
+        setup = Setup(
+            run=f"drill{secrets.token_hex(2 if cluster else 4)}",
+            seed=settings.seed,
+            stub_seed=settings.stub_seed,
+            profile=settings.profile,
+            workers=list(target.urls),
+            token=target.token,
+            timeline=timeline,
+            directory=str(directory),
+            index=0,
+            processes=settings.process_count,
+        )
+        yield setup, book, cluster
+
+
+def _first(error: BaseException) -> str:
+    return _first(error.exceptions[0]) if isinstance(error, BaseExceptionGroup) else str(error)

@@ -1,0 +1,36 @@
+"""Everything that decides a run."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from rollbook.drill.traffic.profile import Profile
+
+
+class Settings(Struct, frozen=True):
+    profile: Profile = Profile()
+    seed: int = 0
+    """Decides the traffic and the faults. Timing on real processes still differs from run to run."""
+    processes: int = 0
+    """Of the generator, and of the stub. The default is one for every 125 calls a second."""
+
+    hosts: int = 3
+    workers: int = 2
+    control: Literal["sqlite", "etcd"] = "sqlite"
+    stub_seed: int = 0
+
+    checkpoints: int = 2
+    restores: int = 1
+    play_s: float = 5
+    """How long calls flow between steps."""
+    drain_s: float = 0
+    hold_s: float = 2
+    """How long the trainer takes over its snapshots."""
+    leave: float = 0.2
+    """The share of the clients waiting at a close that give up during the pause."""
+    outside_faults: bool = False
+
+    @property
+    def process_count(self) -> int:
+        calls_per_s = self.profile.rollouts / max(self.profile.cycle_s, 0.1)
+        return min(self.processes or min(16, 1 + int(calls_per_s / 125)), self.profile.rollouts)

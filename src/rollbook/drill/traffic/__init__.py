@@ -1,0 +1,1 @@
+"""The load generator: agents that call the cluster over raw sockets, spread over several processes."""

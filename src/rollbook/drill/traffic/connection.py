@@ -1,0 +1,218 @@
+"""A lean HTTP/1.1 client on raw Linux sockets, which can leave rudely and still knows what it was sent.
+
+A worker calls a reply delivered once the client's kernel has acknowledged it. So before it leaves, this
+client stops its kernel from accepting more, and then reads what is there. Nothing is acknowledged unseen.
+"""
+
+import asyncio
+import contextlib
+import ctypes
+import errno
+import os
+import socket
+import struct
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from urllib.parse import urlsplit
+
+CONNECT_TIMEOUT_S = 3.0
+IDLE_S = 5.0
+_SO_ATTACH_FILTER, _SO_TIMESTAMPNS = 26, 35
+_TIMESPEC = struct.Struct("ll")
+_DROP_EVERYTHING = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))  # BPF: return 0.
+
+
+class Response:
+    """An answer, parsed as it comes."""
+
+    def __init__(self) -> None:
+        self.status: int | None = None
+        self.headers: dict[str, str] = {}
+        self.body = bytearray()
+        self.whole = False
+        self.arrived = 0.0
+        self._unparsed = bytearray()
+
+    def feed(self, data: bytes) -> None:
+        self._unparsed += data
+        if self.status is None:
+            head, found, rest = self._unparsed.partition(b"\r\n\r\n")
+            if not found:
+                return
+            first, *lines = head.decode("latin-1").lower().split("\r\n")
+            self.status = int(first.split()[1])
+            self.headers = {name: value.strip() for name, _, value in (line.partition(":") for line in lines)}
+            self._unparsed = rest
+        if self.headers.get("transfer-encoding") == "chunked":
+            self._feed_chunks()
+        else:
+            self.body = self._unparsed
+            self.whole = len(self.body) >= int(self.headers.get("content-length", 0))
+
+    def _feed_chunks(self) -> None:
+        while not self.whole and (start := self._unparsed.find(b"\r\n") + 2) > 1:
+            size = int(self._unparsed[: start - 2].split(b";")[0], 16)
+            if len(self._unparsed) < start + size + 2:
+                return
+            self.body += self._unparsed[start : start + size]
+            del self._unparsed[: start + size + 2]
+            self.whole = size == 0
+
+
+class Connection:
+    """Carries one request at a time. It is `done` when the answer is whole or the connection has failed."""
+
+    def __init__(self, family: int, address: tuple[str, int]) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._socket = socket.socket(family)
+        self._socket.setblocking(False)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._socket.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
+        self._fd = self._socket.fileno()
+        self._address: tuple[str, int] | None = address
+        self._unsent = memoryview(b"")
+        self._connecting: asyncio.TimerHandle | None = None
+        self._on_done: Callable[[], None] = lambda: None
+        self.response = Response()
+        self.error: str | None = None
+
+    @property
+    def done(self) -> bool:
+        return self.response.whole or self.error is not None
+
+    def send(self, request: bytes, on_done: Callable[[], None], *, read: bool = True) -> None:
+        self.response, self._unsent, self._on_done = Response(), memoryview(request), on_done
+        if self._address:
+            code, self._address = self._socket.connect_ex(self._address), None
+            if code not in (0, errno.EINPROGRESS):
+                return self._finish(os.strerror(code))
+            self._connecting = self._loop.call_later(CONNECT_TIMEOUT_S, self._finish, "Connect timed out")
+        if read:
+            self._loop.add_reader(self._fd, self._read)
+        return self._write()
+
+    def _write(self) -> None:
+        try:
+            self._unsent = self._unsent[self._socket.send(self._unsent) :]
+        except BlockingIOError:
+            pass
+        except OSError as error:
+            self._read()  # The worker may have answered without reading all of the request.
+            return self._finish(error.strerror)
+        else:
+            self._stop_connect_timer()
+        if self._unsent:
+            self._loop.add_writer(self._fd, self._write)
+        else:
+            self._loop.remove_writer(self._fd)
+        return None
+
+    def _read(self) -> None:
+        while not self.done:
+            try:
+                data, stamps, _, _ = self._socket.recvmsg(1 << 16, 64)
+            except BlockingIOError:
+                return None
+            except OSError as error:
+                return self._finish(error.strerror)
+            if not data:
+                return self._finish("Closed by the worker")
+            # The kernel's time, because a busy generator may look long after a reply came.
+            seconds, nanoseconds = _TIMESPEC.unpack(stamps[0][2]) if stamps else (time.time(), 0)
+            self.response.arrived = seconds + nanoseconds / 1e9
+            try:
+                self.response.feed(data)
+            except (ValueError, IndexError):
+                return self._finish("Not HTTP")
+        return self._finish(None)
+
+    def _finish(self, error: str | None) -> None:
+        if not self.done:
+            self.error = error
+        self._unwatch()
+        self._on_done()
+
+    def _stop_connect_timer(self) -> None:
+        if self._connecting:
+            self._connecting.cancel()
+            self._connecting = None
+
+    def _unwatch(self) -> None:
+        self._stop_connect_timer()
+        self._loop.remove_reader(self._fd)
+        self._loop.remove_writer(self._fd)
+
+    def reusable(self) -> bool:
+        if not self.response.whole or self._unsent or self.response.headers.get("connection") == "close":
+            return False
+        try:
+            self._socket.recv(1, socket.MSG_PEEK)
+        except OSError as error:
+            return isinstance(error, BlockingIOError)
+        return False
+
+    def go_silent(self) -> None:
+        """Ignore every packet from now on, like a machine that has vanished."""
+        program = struct.pack("HP", 1, ctypes.addressof(_DROP_EVERYTHING))
+        self._socket.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, program)
+        self._take_what_came()
+
+    def close(self) -> None:
+        """Leave with a FIN. The kernel answers anything that comes later with a reset."""
+        if self._socket.fileno() >= 0:
+            with contextlib.suppress(OSError):  # Not connected.
+                self._socket.shutdown(socket.SHUT_RDWR)
+            self._take_what_came()
+            self._socket.close()
+
+    def reset(self) -> None:
+        self.go_silent()
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self._socket.close()
+
+    def _take_what_came(self) -> None:
+        error, self._on_done = self.error, lambda: None
+        self._read()
+        self.error = error  # An end of file that our own shutdown caused is no failure.
+        self._unwatch()
+
+
+class Pool:
+    """Connections to the workers, by URL."""
+
+    def __init__(self, urls: list[str]) -> None:
+        self._targets = {url: _resolve(url) for url in urls}
+        self._idle: dict[str, list[tuple[float, Connection]]] = defaultdict(list)
+
+    def take(self, url: str, *, reuse: bool) -> Connection:
+        while reuse and self._idle[url]:
+            since, connection = self._idle[url].pop()
+            if time.monotonic() - since < IDLE_S and connection.reusable():
+                return connection
+            connection.close()
+        return Connection(*self._targets[url])
+
+    def give_back(self, url: str, connection: Connection) -> None:
+        idle = self._idle[url]
+        if connection.reusable():
+            idle.append((time.monotonic(), connection))
+        else:
+            connection.close()
+        while idle and time.monotonic() - idle[0][0] > IDLE_S:
+            idle.pop(0)[1].close()
+
+
+def _resolve(url: str) -> tuple[int, tuple[str, int]]:
+    parts = urlsplit(url)
+    found = socket.getaddrinfo(parts.hostname, parts.port or 80, type=socket.SOCK_STREAM)
+    family, *_, address = min(found, key=lambda each: each[0] != socket.AF_INET)
+    return family, (str(address[0]), int(address[1]))
+
+
+def post(url: str, path: str, key: str, body: list[bytes], headers: str = "") -> bytes:
+    head = (
+        f"POST {path} HTTP/1.1\r\nHost: {url.removeprefix('http://')}\r\nAuthorization: Bearer {key}\r\n"
+        f"Content-Type: application/json\r\nContent-Length: {sum(map(len, body))}\r\n{headers}\r\n"
+    )
+    return b"".join([head.encode(), *body])

@@ -1,0 +1,143 @@
+"""One request for a model call, from its first byte to its line in the record."""
+
+import asyncio
+import hmac
+import random
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import msgspec
+
+from rollbook import stub
+from rollbook.drill.record import Attempt, Writer, reply_digest, tokens_digest
+from rollbook.drill.traffic.answers import read_answer
+from rollbook.drill.traffic.connection import Pool, post
+from rollbook.drill.traffic.episode import Episode, Reply, Request, Script
+from rollbook.drill.traffic.profile import Profile
+
+
+@dataclass
+class Harness:
+    """What the agents of one process share."""
+
+    profile: Profile
+    script: Script
+    workers: list[str]
+    token: str
+    stub_seed: int
+    timeline: int
+    pool: Pool
+    writer: Writer
+    taken: set[str] = field(default_factory=set)
+    """The calls whose replies agents have acted on, in this timeline."""
+    replies: int = 0
+    token_samples: list[str] = field(default_factory=list)
+    """Rollouts that have a call with `Attempt.tokens`, in this timeline."""
+    lingering: dict["Exchange", asyncio.TimerHandle] = field(default_factory=dict)
+
+    def linger(self, exchange: "Exchange", seconds: float) -> None:
+        """Keep a socket open although its client has moved on."""
+        self.lingering[exchange] = asyncio.get_running_loop().call_later(seconds, self.drop, exchange)
+
+    def drop(self, exchange: "Exchange") -> None:
+        if timer := self.lingering.pop(exchange, None):
+            timer.cancel()
+            exchange.leave()
+
+    async def tell(self, worker: str, path: str, body: dict[str, str | None]) -> int | None:
+        """Send a control request, and return its status if it has one."""
+        connection, done = self.pool.take(worker, reuse=False), asyncio.Event()
+        try:
+            connection.send(post(worker, path, self.token, [msgspec.json.encode(body)]), done.set)
+            await asyncio.wait_for(done.wait(), 10)
+        except TimeoutError:
+            return None
+        finally:
+            connection.close()
+        return connection.response.status
+
+
+class Exchange:
+    """Sends at once. It must end in `take` or `leave`, which write it to the record."""
+
+    def __init__(
+        self,
+        harness: Harness,
+        episode: Episode,
+        request: Request,
+        worker: str,
+        rng: random.Random,
+        *,
+        retry: int,
+        keyed: bool,
+        read: bool,
+        on_done: Callable[[], None],
+    ) -> None:
+        profile = harness.profile
+        self._harness, self._request, self._on_done = harness, request, on_done
+        self._keep_alive = rng.random() < profile.keep_alive
+        self._sampled = rng.random() < profile.token_sample or not harness.token_samples
+        stream = rng.random() < profile.stream
+        key = hmac.new(harness.token.encode(), episode.rollout.encode(), "sha256").hexdigest()
+        headers = f"x-stainless-retry-count: {retry}\r\n" + keyed * f"Idempotency-Key: {request.key}\r\n"
+        path = f"/r/{episode.rollout}/v1/chat/completions"
+        data = post(worker, path, key, request.parts(stream=stream), headers)
+        self.connection = harness.pool.take(worker, reuse=self._keep_alive)
+        self.attempt = Attempt(
+            rollout=episode.rollout,
+            timeline=harness.timeline,
+            worker=worker,
+            request=request.identity,
+            parent=episode.parent,
+            latency_s=request.latency_s,
+            sent=time.time(),
+            role=request.role,
+            retry=retry,
+            stream=stream,
+            size=len(data),
+        )
+        self.connection.send(data, self._done, read=read)
+
+    def _done(self) -> None:
+        if self in self._harness.lingering:
+            asyncio.get_running_loop().call_soon(self._harness.drop, self)
+        else:
+            self._on_done()
+
+    def take(self) -> Reply | None:
+        """Read the answer of a connection that is done."""
+        harness, reply = self._harness, self._note_answer()
+        if reply:
+            self.attempt.taken = True
+            harness.taken.add(reply.call)
+            harness.replies += 1
+            if self._sampled:
+                body = msgspec.json.decode(b"".join(self._request.parts(stream=False)))
+                made = stub.generate(body, harness.stub_seed)
+                self.attempt.tokens = tokens_digest(made.prompt_token_ids, made.token_ids, made.logprobs)
+                harness.token_samples.append(self.attempt.rollout)
+        if self._keep_alive:
+            harness.pool.give_back(self.attempt.worker, self.connection)
+        else:
+            self.connection.close()
+        harness.writer.write(self.attempt)
+        return reply
+
+    def leave(self) -> None:
+        if self.attempt.left in ("reset", "silent"):
+            self.connection.reset()
+        else:
+            self.connection.close()
+        self._note_answer()
+        self._harness.writer.write(self.attempt)
+
+    def _note_answer(self) -> Reply | None:
+        attempt, response = self.attempt, self.connection.response
+        attempt.ended, attempt.arrived, attempt.status = time.time(), response.arrived, response.status
+        answer = read_answer(response) if response.whole else self.connection.error
+        if not isinstance(answer, Reply):
+            attempt.error = answer
+            return None
+        attempt.call, attempt.reply = answer.call, reply_digest(answer.message)
+        return answer

@@ -1,0 +1,98 @@
+"""The trainer's handle on the generator's processes."""
+
+import asyncio
+import contextlib
+import sys
+from asyncio.subprocess import PIPE, Process
+from collections.abc import AsyncIterator, Sequence
+from typing import Any
+
+import msgspec
+
+from rollbook.drill.errors import DrillError
+from rollbook.drill.record import Way
+from rollbook.drill.traffic import generator
+from rollbook.drill.traffic.generator import Setup
+
+
+class Fleet:
+    """Every method gives an order to all the processes. `generator.Generator` says what each does."""
+
+    def __init__(self, processes: list[Process]) -> None:
+        self._processes = processes
+        self._turn = asyncio.Lock()
+
+    async def start(self) -> None:
+        await self._order("start")
+
+    async def stop(self) -> None:
+        await self._order("stop")
+
+    async def snapshot(self, name: str) -> None:
+        await self._order("snapshot", name=name)
+
+    async def restore(self, name: str, timeline: int) -> None:
+        await self._order("restore", name=name, timeline=timeline)
+
+    async def leave(self, share: float, within_s: float, ways: Sequence[Way]) -> None:
+        await self._order("leave", share=share, within_s=within_s, ways=ways)
+
+    async def has_taken(self, call: str) -> bool:
+        return any(await self._order("has_taken", call=call))
+
+    async def hang_up(self, rollout: str) -> None:
+        await self._order("hang_up", rollout=rollout)
+
+    async def replies(self) -> int:
+        return sum(await self._order("replies"))
+
+    async def token_samples(self) -> list[str]:
+        return [rollout for rollouts in await self._order("token_samples") for rollout in rollouts]
+
+    async def _order(self, name: str, /, **arguments: Any) -> list[Any]:
+        # Shielded: an answer left unread by a cancelled caller would be taken for the next order's.
+        return await asyncio.shield(self._exchange((name, arguments)))
+
+    async def _exchange(self, order: object) -> list[Any]:
+        async with self._turn:
+            for process in self._processes:
+                _write(process, order)
+            lines = [await process.stdout.readline() for process in self._processes if process.stdout]
+        if not all(lines):
+            raise DrillError("A process of the load generator died. Its error is printed above.")
+        return [msgspec.json.decode(line) for line in lines]
+
+
+def _write(process: Process, value: object) -> None:
+    if process.stdin and not process.stdin.is_closing():
+        process.stdin.write(msgspec.json.encode(value) + b"\n")
+
+
+@contextlib.asynccontextmanager
+async def open_fleet(setup: Setup) -> AsyncIterator[Fleet]:
+    processes: list[Process] = []
+    try:
+        for index in range(setup.processes):
+            # In its own session, so that Ctrl-C reaches only the trainer, which then ends it in order.
+            process = await asyncio.create_subprocess_exec(
+                *(sys.executable, "-m", generator.__name__),
+                stdin=PIPE,
+                stdout=PIPE,
+                limit=1 << 24,
+                start_new_session=True,
+            )
+            processes.append(process)
+            _write(process, msgspec.structs.replace(setup, index=index))
+        fleet = Fleet(processes)
+        await fleet.replies()  # Answered once every process is ready.
+        yield fleet
+    finally:
+        for process in processes:
+            if process.stdin:
+                process.stdin.close()
+        for process in processes:
+            try:
+                await asyncio.wait_for(process.wait(), 5)
+            except TimeoutError:
+                process.kill()
+                await process.wait()

@@ -1,0 +1,133 @@
+"""One process of the load generator. It takes orders as JSON lines on stdin, and ends when stdin does."""
+
+import asyncio
+import gc
+import random
+import resource
+import sys
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import uvloop
+
+from rollbook.drill.record import Way, Writer
+from rollbook.drill.traffic.agent import Agent
+from rollbook.drill.traffic.connection import Pool
+from rollbook.drill.traffic.episode import Episode, Script
+from rollbook.drill.traffic.exchange import Harness
+from rollbook.drill.traffic.profile import Profile
+
+STALE_CLIENTS = 3
+
+
+class Setup(msgspec.Struct):
+    """The first line of stdin."""
+
+    run: str
+    seed: int
+    stub_seed: int
+    profile: Profile
+    workers: list[str]
+    token: str
+    timeline: int
+    directory: str
+    index: int
+    processes: int
+
+
+class Generator:
+    """Each public coroutine is an order."""
+
+    def __init__(self, setup: Setup, tasks: asyncio.TaskGroup) -> None:
+        self._harness = Harness(
+            setup.profile,
+            Script(setup.run, setup.seed, setup.profile),
+            setup.workers,
+            setup.token,
+            setup.stub_seed,
+            setup.timeline,
+            Pool(setup.workers),
+            Writer(Path(setup.directory) / f"clients-{setup.run}-{setup.index}.jsonl"),
+        )
+        indexes = range(setup.index, setup.profile.rollouts, setup.processes)
+        self._agents = [Agent(self._harness, index, setup.seed) for index in indexes]
+        self._rng = random.Random(f"{setup.seed}/generator/{setup.index}")
+        self._tasks = tasks
+        self._playing: list[asyncio.Task[None]] = []
+        self._snapshots: dict[str, list[Episode]] = {}
+
+    async def start(self) -> None:
+        self._playing = self._playing or [self._tasks.create_task(agent.play()) for agent in self._agents]
+
+    async def stop(self) -> None:
+        """Close every socket, and write every attempt."""
+        playing, self._playing = self._playing, []
+        for task in playing:
+            task.cancel()
+        await asyncio.gather(*playing, return_exceptions=True)
+        for exchange in list(self._harness.lingering):
+            self._harness.drop(exchange)
+
+    async def snapshot(self, name: str) -> None:
+        self._snapshots[name] = [agent.episode for agent in self._agents]
+
+    async def restore(self, name: str, timeline: int) -> None:
+        """Put stopped agents back as they were. First, a few try to go on as if there had been no restore."""
+        self._harness.timeline = timeline
+        self._harness.taken.clear()
+        self._harness.token_samples.clear()
+        stale = []
+        for agent, saved in zip(self._agents, self._snapshots[name], strict=True):
+            # The checkpoint may have the turn that the agent was waiting on, and none after that.
+            if agent.episode.rollout == saved.rollout and agent.episode.turn > saved.turn + 1:
+                stale.append((agent, agent.episode))
+            agent.episode = saved
+        await asyncio.gather(*(agent.send_stale(episode) for agent, episode in stale[:STALE_CLIENTS]))
+
+    async def leave(self, share: float, within_s: float, ways: list[Way]) -> None:
+        """Have that share of the waiting clients give up, each at some moment in the next `within_s`."""
+        loop = asyncio.get_running_loop()
+        for agent in self._agents:
+            if agent.waiting and self._rng.random() < share:
+                loop.call_later(
+                    self._rng.uniform(0, within_s), agent.leave, agent.waiting, self._rng.choice(ways)
+                )
+
+    async def has_taken(self, call: str) -> bool:
+        return call in self._harness.taken
+
+    async def hang_up(self, rollout: str) -> None:
+        """Close this rollout's request, and give the trainer a second before it is retried."""
+        for agent in self._agents:
+            if agent.waiting and agent.waiting.attempt.rollout == rollout:
+                agent.leave(agent.waiting, "timeout", rest_s=1)
+        await asyncio.sleep(0.001)
+
+    async def replies(self) -> int:
+        return self._harness.replies
+
+    async def token_samples(self) -> list[str]:
+        return self._harness.token_samples
+
+
+async def serve() -> None:
+    orders = asyncio.StreamReader(limit=1 << 24)
+    await asyncio.get_running_loop().connect_read_pipe(
+        lambda: asyncio.StreamReaderProtocol(orders), sys.stdin
+    )
+    async with asyncio.TaskGroup() as tasks:
+        generator = Generator(msgspec.json.decode(await orders.readline(), type=Setup), tasks)
+        gc.freeze()
+        async for line in orders:
+            name, arguments = msgspec.json.decode(line, type=tuple[str, dict[str, Any]])
+            answer = await getattr(generator, name)(**arguments)
+            sys.stdout.buffer.write(msgspec.json.encode(answer) + b"\n")
+            sys.stdout.buffer.flush()
+        await generator.stop()
+
+
+if __name__ == "__main__":
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    uvloop.run(serve())

@@ -1,0 +1,39 @@
+"""The shape of a drill's traffic."""
+
+from msgspec import Struct
+
+from rollbook.drill.record import Way
+
+
+class Profile(Struct, frozen=True):
+    """The defaults are a coding agent's. A rollout makes a call about every `cycle_s`."""
+
+    rollouts: int = 200
+    """How many are alive at once."""
+    turns: int = 33
+    group: int = 16
+    """Rollouts that share a first prompt."""
+    first_kb: float = 50
+    last_kb: float = 320
+    reply_tokens: int = 300
+    latency_s: float = 3.0
+    """The median generation. They are log-normal, and 8 times as long at the 99th percentile."""
+    max_latency_s: float = 60
+    think_s: float = 4.0
+    """The mean time between a reply and the next call."""
+    hasty: float = 0.1
+    """The share of calls that follow their parent at once, on another worker."""
+    busy: float = 0.002
+    """The share of rollouts that never think, and whose generations are 20 times quicker."""
+    stream: float = 0.3
+    keep_alive: float = 0.7
+    resample: float = 0.02
+    fork: float = 0.02
+    leave: float = 0.02
+    """The share of requests whose client gives up by itself, pause or no pause."""
+    ways: tuple[Way, ...] = ("close", "reset", "timeout", "retry", "cancel", "deaf")
+    token_sample: float = 0.01
+
+    @property
+    def cycle_s(self) -> float:
+        return 1.5 * self.latency_s + self.think_s

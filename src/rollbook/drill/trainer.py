@@ -1,0 +1,170 @@
+"""The steps that scenarios are made of. Each writes what it did and saw to the record."""
+
+import asyncio
+import random
+import time
+from collections.abc import Awaitable, Callable
+from typing import Literal
+
+import msgspec
+
+from rollbook.client import AsyncRollbook, Checkpoint, CheckpointRefused
+from rollbook.drill.cluster import LocalCluster
+from rollbook.drill.doubts import Doubts
+from rollbook.drill.errors import DrillError
+from rollbook.drill.readings import PATIENCE_S, Readings, insist
+from rollbook.drill.record import Pause, Restore, Writer
+from rollbook.drill.settings import Settings
+from rollbook.drill.traffic.fleet import Fleet
+
+Action = Callable[["Trainer"], Awaitable[object]]
+"""A step that runs beside another, such as a fault."""
+
+
+async def _nothing(trainer: "Trainer") -> None:
+    pass
+
+
+class Trainer:
+    def __init__(
+        self,
+        *,
+        run: str,
+        settings: Settings,
+        book: AsyncRollbook,
+        fleet: Fleet,
+        writer: Writer,
+        timeline: int,
+        cluster: LocalCluster | None,
+        tasks: asyncio.TaskGroup,
+        say: Callable[[str], None],
+    ) -> None:
+        self.run, self.settings, self.book, self.fleet, self.writer = run, settings, book, fleet, writer
+        self.timeline, self.say = timeline, say
+        self.rng = random.Random(f"{settings.seed}/trainer")
+        self.doubts = Doubts(run, book, fleet, writer)
+        self.committed: list[Pause] = []
+        self._cluster, self._tasks = cluster, tasks
+        self._readings = Readings(run, book, writer)
+        self._first_readings: list[asyncio.Task[None]] = []
+        self._tries = 0
+
+    @property
+    def cluster(self) -> LocalCluster:
+        if not self._cluster:
+            raise DrillError("This scenario harms its cluster, so it runs only on one that the drill starts.")
+        return self._cluster
+
+    async def play(self, seconds: float | None = None) -> None:
+        """Let the agents run, starting them if they are stopped."""
+        seconds = self.settings.play_s if seconds is None else seconds
+        await self.fleet.start()
+        before = await self.fleet.replies()
+        await asyncio.sleep(seconds)
+        replies = await self.fleet.replies() - before
+        self.say(f"{self.settings.profile.rollouts:,} rollouts got {replies:,} replies in {seconds:g} s")
+
+    async def try_checkpoint(
+        self,
+        *,
+        expect: Literal["committed", "refused", "aborted", "any"] = "committed",
+        drain_s: float | None = None,
+        hold_s: float | None = None,
+        limit_s: float = 28,
+        preparing: Action = _nothing,
+        prepared: Action = _nothing,
+        committing: Action = _nothing,
+    ) -> Pause:
+        """Prepare, snapshot the agents while some give up, and commit (or abort, if that is expected).
+
+        Each action starts with the phase that it is named for. The hold lasts at least until `prepared` ends.
+        """
+        settings = self.settings
+        drain_s = settings.drain_s if drain_s is None else drain_s
+        hold_s = settings.hold_s if hold_s is None else hold_s
+        ways = [way for way in settings.profile.ways if way != "deaf"]
+        self._tries += 1
+        name = f"{self.run}-step-{self._tries}"
+        self.say(f"Preparing checkpoint {name}")
+        await self.fleet.leave(settings.leave, drain_s + hold_s, ways)
+        pause = Pause(name, self.timeline, expect, limit_s, began=time.time())
+
+        async with asyncio.TaskGroup() as beside:
+            beside.create_task(self._run(preparing))
+            found = await _outcome(lambda: self.book.prepare(name, drain_s=drain_s, pause_limit_s=limit_s))
+            if found.state == "prepared":
+                pause.prepared, epoch = time.time(), found.epoch
+                await asyncio.gather(self.fleet.snapshot(name), asyncio.sleep(hold_s), prepared(self))
+                await self.fleet.leave(settings.leave / 10, 0.05, ways)  # These race the reopening.
+                pause.released = time.time()
+                beside.create_task(self._run(committing))
+                decide = self.book.abort if expect == "aborted" else self.book.commit
+                found = await _outcome(lambda: decide(name, epoch=epoch))
+            pause.ended = time.time()
+
+        pause.state, pause.reason, pause.detail = found.state, found.reason, found.detail
+        pause.counts = msgspec.structs.asdict(found.counts)
+        self.writer.write(pause)
+        if pause.state == "committed":
+            self.committed.append(pause)
+            self._first_readings.append(self._tasks.create_task(self._read_soon(pause)))
+            self.say(f"Committed {name}: " + ", ".join(f"{n:,} {kind}" for kind, n in pause.counts.items()))
+        else:
+            self.say(f"Checkpoint {name} was {pause.state}" + (f": {pause.reason}" if pause.reason else ""))
+        return pause
+
+    async def checkpoint(self, *, within_s: float = 0) -> str:
+        """Take a checkpoint and return its name. Refusals are tolerated for `within_s`, as after a fault."""
+        within_s = PATIENCE_S if self.settings.outside_faults else within_s
+        deadline = time.monotonic() + within_s
+        while (
+            pause := await self.try_checkpoint(expect="any" if within_s else "committed")
+        ).state != "committed":
+            if time.monotonic() > deadline:
+                raise DrillError(f"Checkpoint {pause.name} was {pause.state}: {pause.reason}: {pause.detail}")
+            await asyncio.sleep(1)
+        return pause.name
+
+    async def restore(self, name: str, *, restoring: Action = _nothing) -> None:
+        """Stop the agents, restore the ledger, and put the agents back as they were. `play` starts them."""
+        await self.audit()
+        began = time.time()
+        async with asyncio.TaskGroup() as beside:
+            beside.create_task(self._run(restoring))
+            self.timeline = await insist(lambda: self.book.restore(name, from_timeline=self.timeline))
+            self.writer.write(Restore(name, self.timeline, began, time.time()))
+        await self._readings.restored(self.timeline)
+        await self.fleet.restore(name, self.timeline)
+        self.say(f"Restored {name} and its agents, as timeline {self.timeline}")
+
+    async def stop_agents(self) -> None:
+        await self.fleet.stop()
+        await asyncio.gather(*self._first_readings)
+
+    async def audit(self) -> None:
+        """Stop the agents, and record the ledger of this timeline."""
+        await self.stop_agents()
+        await self._readings.audit(self.timeline)
+        await self._readings.tokens(self.timeline, await self.fleet.token_samples())
+
+    async def finish(self) -> None:
+        """Audit, and read every checkpoint a second time."""
+        self.say("Reading back the ledger and the checkpoints")
+        await self.audit()
+        for pause in self.committed:
+            await self._readings.checkpoint(pause.name, pause.timeline)
+        await self._readings.catalogue()
+
+    async def _run(self, action: Action) -> None:
+        await action(self)
+
+    async def _read_soon(self, pause: Pause) -> None:
+        await asyncio.sleep(2)  # So that listing the rows is no part of the stall that is measured.
+        await self._readings.checkpoint(pause.name, pause.timeline)
+
+
+async def _outcome(ask: Callable[[], Awaitable[Checkpoint]]) -> Checkpoint:
+    try:
+        return await insist(ask)
+    except CheckpointRefused as refusal:
+        return refusal.checkpoint
