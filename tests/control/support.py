@@ -1,7 +1,7 @@
 import asyncio
 
 from rollbook.protocol.ports import ControlUnavailable
-from tests.host.support import PATIENCE_S
+from tests.support.waiting import PATIENCE_S
 
 
 async def read_when_up(store, *prefixes):

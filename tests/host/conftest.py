@@ -2,12 +2,13 @@ from contextlib import closing
 
 import pytest
 
-from tests.host.support import Groups, reserved_ports
+from tests.host.support import Groups
+from tests.support.ports import port_block
 
 
 @pytest.fixture
 def port():
-    with reserved_ports() as first:
+    with port_block() as first:
         yield first
 
 

@@ -16,8 +16,10 @@ from rollbook.adapters.etcd_gateway import Gateway
 from rollbook.config import load
 from rollbook.host import machine
 from rollbook.host.etcd_member import Member
+from rollbook.host.etcd_peers import Peers
 from rollbook.host.process import keep_running, run_until_signalled
-from tests.host.support import Groups, make_config, reserved_ports, until
+from tests.host.support import Groups, make_config, until
+from tests.support.ports import port_block
 
 HOSTS = ("h0", "h1", "h2")
 
@@ -87,7 +89,7 @@ class EtcdCluster:
 @contextmanager
 def etcd_cluster(directory, *, started=True):
     groups = Groups()
-    with reserved_ports() as port:
+    with port_block() as port:
         try:
             cluster = EtcdCluster(directory, port, groups)
             if started:
@@ -100,7 +102,6 @@ def etcd_cluster(directory, *, started=True):
 
 def _run_member(config_path, host, crash_after):
     """`crash_after` names the step of joining after which the whole host is killed."""
-    from rollbook.host.etcd_peers import Peers
 
     def reached(step):
         if step == crash_after:

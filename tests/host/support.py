@@ -1,36 +1,20 @@
-"""Ports, processes and patience, for tests that start real hosts."""
+"""Configurations and processes, for tests that start real hosts."""
 
 import asyncio
+import inspect
 import os
-import random
 import signal
 import socket
 import subprocess
 import sys
-import time
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 
 from rollbook.config import Config, Host
 from rollbook.host.local_config import LOOPBACK
+from tests.support import waiting
 
 ROLLBOOK = str(Path(sys.executable).with_name("rollbook"))
-PATIENCE_S = 90
-
-
-@contextmanager
-def reserved_ports():
-    """The first of 1,000 ports, below those of outgoing connections. Holding one claims them all."""
-    for first in random.SystemRandom().sample(range(10_000, 32_000, 1_000), 22):
-        try:
-            claim = socket.create_server((LOOPBACK, first + 998))
-        except OSError:
-            continue
-        with claim:
-            if not any(map(is_listening, (first, first + 999))):
-                yield first
-                return
-    raise RuntimeError("No block of ports is free")
 
 
 def is_listening(port):
@@ -50,11 +34,7 @@ def make_config(directory, port, hosts, **settings):
 
 
 def until(condition):
-    deadline = time.monotonic() + PATIENCE_S
-    while not (result := condition()):
-        assert time.monotonic() < deadline, "It never happened"
-        time.sleep(0.02)
-    return result
+    return waiting.until(condition, inspect.getsource(condition.__code__).strip())
 
 
 async def eventually(condition):

@@ -12,7 +12,7 @@ from rollbook.protocol.ports import ControlUnavailable, Snapshot, Versioned
 
 FORMAT = b"1"
 REQUEST_LIMIT_S = 3.0
-WAIT_LIMIT_S = 3.0
+WAIT_LIMIT_S = 5.0
 FIRST_HEDGE_S = 0.15
 RETRY_PAUSE_S = 0.05
 
