@@ -1,0 +1,201 @@
+"""A shard's state: the fold of the facts in its log.
+
+A rollout has one branch for each timeline that touched it. Only the present timeline's branch changes.
+It starts as a copy of what the restored checkpoint holds, made when the rollout is next needed, so that
+a restore costs the same at any size.
+"""
+
+from dataclasses import dataclass, field, replace
+
+from rollbook.core import facts
+from rollbook.core.call import CUT_OFF, DELIVERED, IN_DOUBT, OWED, TAKEN, Call, Claim, Stamp, Stored
+from rollbook.core.errors import ensure
+from rollbook.core.tally import Tally
+
+
+@dataclass(slots=True)
+class Branch:
+    calls: dict[str, Call] = field(default_factory=dict)
+    """In order of arrival."""
+    other_attempts: dict[str, Call | None] = field(default_factory=dict)
+    """Requests that made no call: replays, and those withdrawn before they arrived."""
+    ended: facts.Ended | None = None
+
+    def ended_by(self, epoch: int) -> facts.Ended | None:
+        return self.ended if self.ended and self.ended.epoch <= epoch else None
+
+    def restored(self, epoch: int) -> "Branch":
+        """The start of a timeline restored from checkpoint `epoch`."""
+        ended = self.ended_by(epoch)
+        kept = [call for call in self.calls.values() if call.in_checkpoint(epoch)]
+        parents = {call.parent.id for call in kept}
+        unreceived = CUT_OFF if ended else OWED
+        copies = {
+            call.id: replace(
+                call,
+                state=unreceived if call.held_in(epoch) else DELIVERED,
+                cause="restored",
+                claim=None,
+                has_child=call.id in parents,
+                acked_in=call.acked_in if call.acked_in <= epoch else 0,
+                restored_leaf=call.id not in parents,
+            )
+            for call in kept
+        }
+        return Branch(copies, ended=ended)
+
+
+@dataclass(slots=True)
+class Rollout:
+    id: str
+    branches: dict[int, Branch] = field(default_factory=dict)
+    obeyed: tuple[str, ...] = ()
+
+
+@dataclass(slots=True)
+class Timeline:
+    base: facts.Restored | None = None
+    tallies: dict[Stamp, Tally] = field(default_factory=dict)
+    """Its delivered calls, by stamp."""
+    seals: dict[int, int] = field(default_factory=dict)
+    """The log position of each epoch's seal."""
+
+    def tally(self, epoch: int) -> Tally:
+        total = Tally()
+        for stamp, tally in self.tallies.items():
+            if stamp.epoch <= epoch:
+                total += tally if stamp.epoch == epoch else Tally(tally.rows, 0, tally.digest)
+        return total
+
+
+class Book:
+    def __init__(self) -> None:
+        self.cluster = ""
+        self.serial = 0
+        self.timeline = 1
+        self.timelines = {1: Timeline()}
+        self.open_epoch = 1
+        """No seal covers this epoch or any later one."""
+        self.rollouts: dict[str, Rollout] = {}
+        self.order: list[Rollout] = []
+        """The rollouts as they first appeared, for listing in pages."""
+        self.unsettled: dict[str, Call] = {}
+        """The present timeline's calls that are claimed or in doubt."""
+        self.arrivals = 0
+
+    def branch(self, rollout: str, timeline: int = 0) -> Branch:
+        """A rollout in `timeline`, by default the present one. An unknown rollout has an empty branch."""
+        known = self.rollouts.get(rollout)
+        if not known:
+            return Branch()
+        timeline = timeline or self.timeline
+        missing: list[tuple[int, facts.Restored]] = []
+        while timeline not in known.branches and (base := self.timelines[timeline].base):
+            missing.append((timeline, base))
+            timeline = base.base_timeline
+        branch = known.branches.get(timeline) or known.branches.setdefault(timeline, Branch())
+        for later, base in reversed(missing):
+            branch = known.branches[later] = branch.restored(base.base_epoch)
+        return branch
+
+    def discarded(self, rollout: str) -> list[Call]:
+        """The rollout's calls that a client may have received and that a restore has since discarded."""
+        present = self.branch(rollout)
+        return [
+            call
+            for branch in (self.rollouts[rollout].branches.values() if rollout in self.rollouts else ())
+            if branch is not present
+            for call in branch.calls.values()
+            if call.id not in present.calls and call.maybe_received
+        ]
+
+    def apply(self, fact: facts.Fact, position: int) -> None:
+        """Take in a fact of the log entry that starts at `position`."""
+        match fact:
+            case facts.Elected():
+                self.cluster = fact.cluster
+            case facts.Aligned():
+                self.serial = fact.serial
+            case facts.Sealed():
+                self.timelines[self.timeline].seals[fact.epoch] = position
+                self.open_epoch = max(self.open_epoch, fact.epoch + 1)
+            case facts.Restored():
+                self._restore(fact)
+            case _:
+                self._apply_to_rollout(fact, position)
+
+    def _restore(self, fact: facts.Restored) -> None:
+        # Only `rollbook recover` can leave a shard without the base, and readers' digests then differ.
+        base = self.timelines.setdefault(fact.base_timeline, Timeline())
+        owed = Stamp(fact.base_epoch, held=True)
+        kept = {s: tally for s, tally in base.tallies.items() if s.epoch <= fact.base_epoch and s != owed}
+        self.timeline = fact.timeline
+        self.timelines[fact.timeline] = Timeline(fact, kept)
+        self.open_epoch = fact.first_epoch
+        self.unsettled = {}
+
+    def _apply_to_rollout(self, fact: facts.RolloutFact, position: int) -> None:
+        if fact.rollout not in self.rollouts:
+            self.rollouts[fact.rollout] = Rollout(fact.rollout)
+            self.order.append(self.rollouts[fact.rollout])
+        branch = self.branch(fact.rollout)
+        match fact:
+            case facts.Arrived():
+                self._arrive(branch, fact)
+            case facts.Recorded():
+                call = branch.calls[fact.call]
+                call.mark, call.basis = fact.mark, fact.basis
+                call.stored = Stored(position, fact.size, fact.crc)
+            case facts.Permitted():
+                claim = branch.calls[fact.call].claim
+                assert claim
+                claim.stamp = fact.stamp
+            case facts.Moved():
+                self._move(branch.calls[fact.call], fact)
+            case facts.Claimed():
+                call = self.unsettled[fact.call] = branch.calls[fact.call]
+                call.claim = Claim(fact.attempt, fact.holder)
+                call.key = fact.key or call.key
+                branch.other_attempts[fact.attempt] = call
+            case facts.Acked():
+                branch.calls[fact.call].acked_in = fact.epoch
+            case facts.Withdrawn():
+                branch.other_attempts[fact.attempt] = None
+            case facts.Ended():
+                branch.ended = fact
+            case facts.Obeyed():
+                self.rollouts[fact.rollout].obeyed += (fact.request_id,)
+
+    def _arrive(self, branch: Branch, fact: facts.Arrived) -> None:
+        self.arrivals += 1
+        branch.calls[fact.call] = self.unsettled[fact.call] = Call(
+            id=fact.call,
+            rollout=self.rollouts[fact.rollout].id,
+            worker=fact.holder.worker,
+            request=fact.request,
+            key=fact.key,
+            parent=fact.parent,
+            stamp=Stamp(fact.epoch),
+            claim=Claim(fact.call, fact.holder),
+        )
+        if fact.parent.id:
+            branch.calls[fact.parent.id].has_child = True
+        if fact.replaces:
+            branch.calls[fact.replaces].retried = True
+
+    def _move(self, call: Call, fact: facts.Moved) -> None:
+        if fact.state is DELIVERED and call.state is not DELIVERED:
+            ensure(fact.stamp.epoch >= self.open_epoch, "A delivery would change a sealed checkpoint")
+            ensure(call.stored, "A delivered call has no row")
+            tallies = self.timelines[self.timeline].tallies
+            one = Tally.of(call.id, call.parent, held=fact.stamp.held)
+            tallies[fact.stamp] = tallies.get(fact.stamp, Tally()) + one
+        if fact.state is not call.state:
+            call.cause = fact.cause
+        call.state, call.stamp = fact.state, fact.stamp
+        if fact.event is TAKEN:
+            call.restored_leaf = False
+        if fact.event.ends_claim:
+            call.claim = None
+        if not call.claim and call.state is not IN_DOUBT:
+            self.unsettled.pop(call.id, None)

@@ -1,0 +1,152 @@
+"""A call as its shard knows it, and the table of its life.
+
+A *claim* is one HTTP request's right to answer with a call's reply. The request that made the call holds
+the first claim and a replay holds a later one. A claim may send only once it has a *stamp*, which says
+which checkpoints the delivery belongs to.
+"""
+
+from dataclasses import dataclass
+from enum import Enum, IntEnum
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from rollbook.core.errors import BrokenInvariant
+from rollbook.core.lineage import Link, Mark
+
+
+class State(IntEnum):
+    """The numbers are stored."""
+
+    OPEN = 1
+    DELIVERED = 2
+    DROPPED = 3
+    """Abandoned with nothing sent."""
+    CUT_OFF = 4
+    """Abandoned after sending began."""
+    IN_DOUBT = 5
+    OWED = 6
+
+    @property
+    def fate(self) -> str:
+        return "abandoned" if self in (DROPPED, CUT_OFF) else self.name.lower()
+
+
+class Event(Enum):
+    # How a claim ends.
+    UNSENT = "unsent"
+    TAKEN = "taken"
+    """The client's end acknowledged every byte."""
+    CUT = "cut"
+    """The client closed or reset the connection first."""
+    UNKNOWN = "unknown"
+    """The client went silent, or the worker was lost."""
+    # What others say of the call.
+    PROVEN = "proven"
+    """A later call quoted it, or the trainer acked it."""
+    DENIED = "denied"
+    """The trainer declared that it reached no client."""
+
+    @property
+    def ends_claim(self) -> bool:
+        return self not in (PROVEN, DENIED)
+
+
+OPEN, DELIVERED, DROPPED, CUT_OFF, IN_DOUBT, OWED = State
+UNSENT, TAKEN, CUT, UNKNOWN, PROVEN, DENIED = Event
+
+# fmt: off
+_LIFE: dict[State, tuple[State | None, ...]] = {
+    #           UNSENT     TAKEN      CUT        UNKNOWN    PROVEN     DENIED
+    OPEN:      (DROPPED,   DELIVERED, CUT_OFF,   IN_DOUBT,  DELIVERED, None),
+    CUT_OFF:   (CUT_OFF,   DELIVERED, CUT_OFF,   IN_DOUBT,  DELIVERED, None),
+    IN_DOUBT:  (IN_DOUBT,  DELIVERED, IN_DOUBT,  IN_DOUBT,  DELIVERED, CUT_OFF),
+    OWED:      (OWED,      DELIVERED, OWED,      IN_DOUBT,  DELIVERED, CUT_OFF),
+    DELIVERED: (DELIVERED, DELIVERED, DELIVERED, DELIVERED, DELIVERED, None),
+    DROPPED:   (None,      None,      None,      None,      None,      None),
+}
+# fmt: on
+TRANSITIONS = {
+    (state, event): after
+    for state, row in _LIFE.items()
+    for event, after in zip(Event, row, strict=True)
+    if after
+}
+
+
+def next_state(state: State, event: Event) -> State:
+    try:
+        return TRANSITIONS[state, event]
+    except KeyError:
+        raise BrokenInvariant(f"A call that is {state.name} cannot be {event.name}") from None
+
+
+class Incarnation(Struct, frozen=True, array_like=True, gc=False):
+    """One stay of a worker in the roster. It never comes back once it has left."""
+
+    worker: str
+    number: int
+
+
+class Stamp(Struct, frozen=True, array_like=True, gc=False):
+    epoch: int
+    held: bool = False
+    """Sent at the reopening that ended `epoch`, so that epoch's sandbox snapshots lack it."""
+
+
+class Stored(NamedTuple):
+    """Where a call's row lies: in the log entry that starts at `entry`."""
+
+    entry: int
+    size: int
+    crc: int
+
+
+@dataclass(slots=True)
+class Claim:
+    attempt: str
+    holder: Incarnation
+    stamp: Stamp | None = None
+
+
+@dataclass(slots=True)
+class Call:
+    id: str
+    rollout: str
+    worker: str
+    request: bytes
+    key: bytes | None
+    parent: Link
+    stamp: Stamp
+    """Its arrival's epoch, until sending gives it another. Fixed once it is delivered."""
+    claim: Claim | None
+    state: State = OPEN
+    cause: str = ""
+    mark: Mark | None = None
+    basis: bytes = b""
+    stored: Stored | None = None
+    has_child: bool = False
+    acked_in: int = 0
+    """The epoch in which the trainer acked it, if it has."""
+    retried: bool = False
+    """A later call has taken its place."""
+    restored_leaf: bool = False
+    """The restored client may not have read it, so that one repeat gets a replay."""
+
+    @property
+    def sending(self) -> Stamp | None:
+        return self.claim.stamp if self.claim else None
+
+    @property
+    def maybe_received(self) -> bool:
+        return self.state not in (OPEN, DROPPED) or self.sending is not None
+
+    def in_checkpoint(self, epoch: int) -> bool:
+        """The definition of checkpoint `epoch` of this call's timeline.
+
+        The answer cannot change after the seal: a later delivery is stamped with a later epoch.
+        """
+        return self.state is DELIVERED and self.stamp.epoch <= epoch
+
+    def held_in(self, epoch: int) -> bool:
+        return self.stamp.held and self.stamp.epoch == epoch

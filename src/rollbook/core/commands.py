@@ -1,0 +1,184 @@
+"""What a worker asks of a shard, and the answers. Every command is safe to repeat, delay or reorder."""
+
+from msgspec import Struct
+
+from rollbook.core.call import Event, Stamp, Stored
+from rollbook.core.errors import ApiError
+from rollbook.core.facts import Ending
+from rollbook.core.lineage import Link, Mark
+from rollbook.core.request import CallRequest
+from rollbook.core.tally import Tally
+
+
+class Message(Struct, array_like=True, tag=True, gc=False):
+    pass
+
+
+class Done(Message):
+    pass
+
+
+class Refused(Message):
+    status: int
+    code: str
+    message: str
+
+    def error(self) -> ApiError:
+        return ApiError(self.status, self.code, self.message)
+
+
+ABANDONED = Refused(410, "call_abandoned", "A retry of this request, or the trainer, abandoned this call.")
+
+
+class Arrive(Message):
+    """Answered by `Generate`, `Replay` or `Wait`. If it makes a call, `attempt` is the call's id."""
+
+    attempt: str
+    request: CallRequest
+    epoch: int
+
+
+class Generate(Message):
+    basis: bytes | None
+
+
+class Replay(Message):
+    stored: Stored
+    row: bytes = b""
+
+
+class Wait(Message):
+    """An earlier request is being answered. Ask again."""
+
+
+class Draft(Struct, frozen=True, array_like=True, gc=False):
+    """A generated reply, ready for the ledger."""
+
+    mark: Mark
+    basis: bytes
+    """A few dozen bytes that let a child store only what differs from this call. Opaque to the ledger."""
+    row: bytes
+    """The reply, the new messages and tokens, and the logprobs. Opaque to the ledger."""
+
+
+class Record(Message):
+    """Store the row, or grant permission to send under `stamp`, or both."""
+
+    rollout: str
+    attempt: str
+    draft: Draft | None
+    stamp: Stamp | None
+
+
+class Settle(Message):
+    rollout: str
+    attempt: str
+    event: Event
+    cause: str
+
+
+class Declare(Message):
+    """The trainer's word on a rollout, applied in this order. Answered by `Declared`."""
+
+    rollout: str
+    epoch: int
+    ack: str | None = None
+    abandon: bool = False
+    ending: Ending | None = None
+    metadata: bytes = b""
+    request_id: str | None = None
+
+
+class Declared(Message):
+    state: str
+
+
+class ListDoubts(Message):
+    """Answered by `Doubts`."""
+
+
+class Seal(Message):
+    """Answered by `Cut`, or by `Doubts` while a send stamped `epoch` or earlier has no known outcome."""
+
+    epoch: int
+
+
+class Doubts(Message):
+    calls: dict[str, str]
+    """The rollout of each call."""
+    tally: Tally
+    """The calls delivered so far."""
+
+
+class Cut(Message):
+    """One shard's part of a checkpoint."""
+
+    position: int
+    tally: Tally
+
+
+class Scope(Struct, frozen=True, array_like=True, gc=False):
+    """Names a checkpoint to a shard."""
+
+    timeline: int
+    epoch: int
+
+
+class FindCut(Message):
+    """Answered by `Cut`."""
+
+    scope: Scope
+
+
+Cursor = tuple[int, int]
+
+
+class ListCalls(Message):
+    """A checkpoint's rows, or the present timeline's. Answered by `CallPage`."""
+
+    scope: Scope | None
+    rollout: str | None
+    with_data: bool
+    cursor: Cursor = (0, 0)
+
+
+class Row(Struct, array_like=True, gc=False):
+    id: str
+    rollout: str
+    epoch: int
+    worker: str
+    fate: str
+    cause: str
+    parent: Link
+    held: bool
+    stored: Stored | None
+    data: bytes | None = None
+
+
+class CallPage(Message):
+    items: list[Row]
+    """Grouped by rollout, parents first."""
+    cursor: Cursor | None
+
+
+class ListRollouts(Message):
+    """A checkpoint's unended rollouts. Answered by `RolloutPage`."""
+
+    scope: Scope
+    cursor: Cursor = (0, 0)
+
+
+class Resumable(Struct, gc=False):
+    rollout: str
+    last_call: str
+    held: list[str]
+
+
+class RolloutPage(Message):
+    items: list[Resumable]
+    cursor: Cursor | None
+
+
+Query = ListDoubts | FindCut | ListCalls | ListRollouts
+Command = Arrive | Record | Settle | Declare | Seal | Query
+Answer = Done | Refused | Generate | Replay | Wait | Declared | Doubts | Cut | CallPage | RolloutPage

@@ -1,0 +1,144 @@
+"""One worker's side of the barrier: which calls may reach the model, and which replies may leave.
+
+           gate open        reply ready, gate open
+    QUEUED --------> ADMITTED --------------------> SENDING --> (settled in the ledger)
+                        |   reply ready, gate closed   ^
+                        +-----------> HELD ------------+ reopening
+
+A call leaves the gate only once its outcome is in the ledger, whichever phase it gave up in.
+"""
+
+from collections import Counter
+from dataclasses import dataclass
+from enum import Enum
+from typing import Literal
+
+from rollbook.core.call import TAKEN, Event, Stamp
+from rollbook.core.commands import Message
+from rollbook.core.errors import ensure
+
+Reopening = Literal["commit", "timer", "decided"]
+
+
+class Phase(Enum):
+    QUEUED = "queued"
+    ADMITTED = "generating"
+    HELD = "held"
+    SENDING = "sending"
+
+
+class Report(Message):
+    """A worker's account of one pause."""
+
+    reopened: Reopening | None
+    unsettled: int
+    """Sends stamped with this epoch or an earlier one, whose outcome is not yet in the ledger."""
+    generating: int
+    held: int
+    abandoned: int
+    carried: int
+
+
+@dataclass(slots=True)
+class _Ballot:
+    epoch: int
+    reopened: Reopening | None = None
+    abandoned: int = 0
+    carried: int = 0
+
+
+class Gate:
+    def __init__(self, epoch: int) -> None:
+        self.epoch = epoch
+        self.outcomes: Counter[Event | None] = Counter()
+        self._phases: dict[str, Phase] = {}
+        self._stamps: dict[str, Stamp] = {}
+        self._ballot: _Ballot | None = None
+        """The latest pause. It is kept after the reopening, so that a repeated commit gets the same vote."""
+
+    @property
+    def closed(self) -> bool:
+        return self._ballot is not None and self._ballot.reopened is None
+
+    @property
+    def open_epoch(self) -> int:
+        """The epoch that anything new belongs to."""
+        return self.epoch + self.closed
+
+    def census(self) -> Counter[Phase]:
+        return Counter(self._phases.values())
+
+    def phase(self, attempt: str) -> Phase:
+        return self._phases[attempt]
+
+    def stamp(self, attempt: str) -> Stamp | None:
+        """What to ask for permission under, once the reply may leave."""
+        return self._stamps.get(attempt)
+
+    def enter(self, attempt: str) -> None:
+        self._phases[attempt] = Phase.QUEUED if self.closed else Phase.ADMITTED
+
+    def ready(self, attempt: str) -> None:
+        ensure(self._phases[attempt] is Phase.ADMITTED, "A call that was not admitted has a reply")
+        if self.closed:
+            self._phases[attempt] = Phase.HELD
+        else:
+            self._send(attempt, Stamp(self.epoch))
+
+    def leave(self, attempt: str, outcome: Event | None) -> None:
+        """`outcome` is None for a request that the ledger turned away, which never was a call."""
+        del self._phases[attempt]
+        self.outcomes[outcome] += 1
+        stamp = self._stamps.pop(attempt, None)
+        if (ballot := self._ballot) and outcome not in (None, TAKEN):
+            ballot.abandoned += self.closed or stamp == Stamp(ballot.epoch, held=True)
+
+    def close(self, epoch: int) -> bool:
+        """Returns False if the gate is closed for `epoch` already, or has been."""
+        if self.closed or epoch != self.epoch:
+            return False
+        self._ballot = _Ballot(epoch)
+        return True
+
+    def reopen(self, epoch: int, why: Reopening) -> list[str]:
+        """End the pause of `epoch` if it is still on. Returns the calls that may now go on.
+
+        The whole queue is admitted in this one step, so no call waits through two pauses.
+        """
+        if not self.closed or epoch != self.epoch:
+            return []
+        assert self._ballot
+        self._ballot.reopened = why
+        self._ballot.carried = self.census()[Phase.ADMITTED]
+        self.epoch += 1
+        held = [attempt for attempt, phase in self._phases.items() if phase is Phase.HELD]
+        queued = [attempt for attempt, phase in self._phases.items() if phase is Phase.QUEUED]
+        for attempt in held:
+            self._send(attempt, Stamp(epoch, held=True))
+        self._phases.update(dict.fromkeys(queued, Phase.ADMITTED))
+        return held + queued
+
+    def catch_up(self, epoch: int) -> list[str]:
+        """The run's record has reached `epoch`, so every earlier pause is decided."""
+        freed = self.reopen(self.epoch, "decided") if epoch > self.epoch else []
+        self.epoch = max(self.epoch, epoch)
+        return freed
+
+    def report(self, epoch: int) -> Report:
+        ballot = self._ballot if self._ballot and self._ballot.epoch == epoch else _Ballot(epoch, "decided")
+        census = self.census()
+        return Report(
+            reopened=ballot.reopened,
+            unsettled=self.unsettled(epoch),
+            generating=census[Phase.ADMITTED],
+            held=census[Phase.HELD],
+            abandoned=ballot.abandoned,
+            carried=ballot.carried,
+        )
+
+    def unsettled(self, epoch: int) -> int:
+        return sum(stamp.epoch <= epoch for stamp in self._stamps.values())
+
+    def _send(self, attempt: str, stamp: Stamp) -> None:
+        self._phases[attempt] = Phase.SENDING
+        self._stamps[attempt] = stamp

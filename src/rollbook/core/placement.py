@@ -1,0 +1,60 @@
+"""Which shard has a rollout, which hosts have a shard, and what the processes are called."""
+
+from hashlib import blake2b
+from typing import Literal
+
+from msgspec import Struct
+
+from rollbook.core.run import Run
+
+COPIES = 3
+SHARDS_PER_HOST = 2
+
+
+def keeper_name(host: str) -> str:
+    return f"{host}/k"
+
+
+def worker_name(host: str, index: int) -> str:
+    return f"{host}/w{index}"
+
+
+def host_of(process: str) -> str:
+    return process.partition("/")[0]
+
+
+def shard_of(rollout: str, shards: int) -> int:
+    return int.from_bytes(blake2b(rollout.encode(), digest_size=8).digest()) % shards
+
+
+class Placement(Struct, frozen=True):
+    """A shard's record in the control store."""
+
+    voters: tuple[str, ...]
+    """The hosts whose copies count. Every confirmed entry is on two of them."""
+    learner: str | None = None
+    """A host whose copy counts again once it has caught up."""
+    term: int = 0
+    leader: str | None = None
+    floor: int = 0
+    """A log position that is known to be confirmed. It is 0 until the shard may answer."""
+    serial: int = 0
+    format: Literal[1] = 1
+
+    @property
+    def members(self) -> tuple[str, ...]:
+        return (*self.voters, self.learner) if self.learner else self.voters
+
+
+def first_placement(run: Run, shard: int) -> Placement:
+    """The first voter is the shard's home, which leads it whenever it can.
+
+    Two shards with one home have different followers where possible, to spread a lost host's work.
+    """
+    count = len(run.hosts)
+    step = -1 if shard // count % 2 else 1
+    return Placement(tuple(run.hosts[(shard + step * copy) % count] for copy in range(min(COPIES, count))))
+
+
+def copies_to_confirm(run: Run) -> int:
+    return min(2, len(run.hosts))

@@ -1,0 +1,57 @@
+"""What to do with a request that equals an earlier one of its rollout."""
+
+from collections.abc import Iterable
+from enum import Enum, auto
+from typing import NamedTuple
+
+from rollbook.core.call import CUT_OFF, DELIVERED, DROPPED, IN_DOUBT, OPEN, OWED, Call
+from rollbook.core.request import CallRequest
+
+
+class Action(Enum):
+    NEW = auto()
+    """A new call, which leaves the earlier one alone."""
+    REPLACE = auto()
+    """A new call, which takes the earlier one's place."""
+    REPLAY = auto()
+    WAIT = auto()
+
+
+class Repeat(NamedTuple):
+    action: Action
+    earlier: Call
+
+
+def find_repeat(request: CallRequest, calls: Iterable[Call]) -> Repeat | None:
+    """For `REPLACE` and `REPLAY`, the caller first ends any claim that the earlier call has."""
+    digest = request.fingerprint.request
+    equal = [call for call in calls if call.request == digest and not call.retried]
+    if not equal:
+        return None
+    keyed = [call for call in equal if request.key and call.key == request.key]
+    marked = bool(keyed) or (request.retry and not request.key)
+    earlier = max(reversed(keyed or equal), key=_wants_repeat)
+    return Repeat(_action(earlier, marked), earlier)
+
+
+def _wants_repeat(call: Call) -> int:
+    """Among equal requests, a repeat is of the one whose client is known or likely to lack its reply."""
+    if call.claim:
+        return 0
+    if call.state in (DROPPED, CUT_OFF):
+        return 3
+    if call.state in (IN_DOUBT, OWED):
+        return 2
+    return int(call.restored_leaf and not call.has_child)
+
+
+def _action(earlier: Call, marked: bool) -> Action:
+    if earlier.claim and not marked:
+        return Action.NEW
+    if earlier.sending:
+        return Action.WAIT
+    if earlier.state in (OPEN, DROPPED):
+        return Action.REPLACE
+    if earlier.state is DELIVERED and (earlier.has_child or not (marked or earlier.restored_leaf)):
+        return Action.NEW
+    return Action.REPLAY

@@ -1,0 +1,244 @@
+"""How a shard's leader turns a command into facts and an answer.
+
+Every fact about a rollout passes through here in one order. A cancel or a retry that one worker saw, and
+the permission to send that another asks for, meet in the same log, and whichever came first wins.
+"""
+
+from zlib import crc32
+
+from rollbook.core import commands, facts, queries
+from rollbook.core.book import Book
+from rollbook.core.call import (
+    CUT,
+    DELIVERED,
+    DENIED,
+    IN_DOUBT,
+    OPEN,
+    OWED,
+    PROVEN,
+    UNKNOWN,
+    UNSENT,
+    Call,
+    Event,
+    Incarnation,
+    Stamp,
+    next_state,
+)
+from rollbook.core.commands import ABANDONED, Answer, Done, Refused
+from rollbook.core.errors import ensure
+from rollbook.core.lineage import Link, Mark, best_matches
+from rollbook.core.repeats import Action, find_repeat
+from rollbook.core.run import Run
+
+_DISCARDED = Refused(
+    410,
+    "discarded_history",
+    "This history continues a call that a restore discarded. Restore the agent from the same checkpoint.",
+)
+
+
+class Decision:
+    """The log entry that starts at `position`, in the making. Its facts are in the book at once.
+
+    No answer may leave before the entry is on a quorum. That holds for an entry with no facts too: it shows
+    that this leader was not deposed, and that what it read is durable.
+    """
+
+    def __init__(self, book: Book, position: int) -> None:
+        self._book = book
+        self._position = position
+        self.facts: list[facts.Fact] = []
+        self.row = b""
+        self.evicted: list[tuple[str, str]] = []
+        """The (worker, attempt) of each request that lost its claim. Telling them only saves time."""
+
+    def add(self, fact: facts.Fact) -> None:
+        self.facts.append(fact)
+        self._book.apply(fact, self._position)
+
+    def align(self, run: Run) -> None:
+        """Follow the run's record: start its timeline, and fence the workers that have left its roster."""
+        if run.serial <= self._book.serial:
+            return
+        self.add(facts.Aligned(run.serial))
+        if run.timeline > self._book.timeline:
+            origin = run.origins[-1]
+            self.add(
+                facts.Restored(run.timeline, origin.first_epoch, origin.base.timeline, origin.base.epoch)
+            )
+        for call in list(self._book.unsettled.values()):
+            if call.claim and not run.enrols(call.claim.holder):
+                self._end_claim(call, UNKNOWN if call.sending else UNSENT, "worker_lost")
+
+    def answer(self, command: commands.Command, sender: Incarnation) -> Answer:
+        match command:
+            case commands.Arrive():
+                return self._arrive(command, sender)
+            case commands.Record():
+                return self._record(command)
+            case commands.Settle():
+                return self._settle(command)
+            case commands.Declare():
+                return self._declare(command)
+            case commands.Seal():
+                return self._seal(command.epoch)
+            case _:
+                return queries.answer(self._book, command)
+
+    def _arrive(self, command: commands.Arrive, sender: Incarnation) -> Answer:
+        request, attempt = command.request, command.attempt
+        branch = self._book.branch(request.rollout)
+        if attempt in branch.calls or attempt in branch.other_attempts:
+            return self._next_step(request.rollout, attempt)
+        if branch.ended:
+            return Refused(410, "rollout_ended", f"This rollout was {branch.ended.ending}.")
+        parent = self._parent(request.rollout, request.fingerprint.quote)
+        if not parent:
+            return _DISCARDED
+
+        replaces = None
+        if repeat := find_repeat(request, branch.calls.values()):
+            action, earlier = repeat
+            if action is Action.WAIT:
+                return commands.Wait()
+            if action is not Action.NEW:
+                self._evict(earlier, "retried")
+            if action is Action.REPLAY:
+                self.add(facts.Claimed(request.rollout, earlier.id, attempt, sender, request.key))
+                return self._next_step(request.rollout, attempt)
+            if action is Action.REPLACE:
+                replaces = earlier.id
+
+        if parent.id:
+            self._prove(branch.calls[parent.id], "quoted")
+        digest = request.fingerprint.request
+        self.add(
+            facts.Arrived(
+                request.rollout, attempt, sender, command.epoch, digest, request.key, parent, replaces
+            )
+        )
+        return self._next_step(request.rollout, attempt)
+
+    def _parent(self, rollout: str, quote: Mark | None) -> Link | None:
+        """None if the history leads only to calls that a restore discarded."""
+        if not quote:
+            return Link("root")
+        calls = self._book.branch(rollout).calls
+        received = [call for call in calls.values() if call.maybe_received]
+        matches = best_matches(quote, received + self._book.discarded(rollout))
+        if not matches:
+            return Link("unresolved", reason="no_match")
+        present = [call for call in matches if call.id in calls]
+        if len(present) > 1:
+            return Link("unresolved", reason="ambiguous")
+        return Link("verified", present[0].id) if present else None
+
+    def _claimed(self, rollout: str, attempt: str) -> Call | None:
+        """The call that `attempt` has the claim on, unless it has lost it."""
+        branch = self._book.branch(rollout)
+        call = branch.calls.get(attempt) or branch.other_attempts.get(attempt)
+        return call if call and call.claim and call.claim.attempt == attempt else None
+
+    def _next_step(self, rollout: str, attempt: str) -> Answer:
+        call = self._claimed(rollout, attempt)
+        if not call:
+            return ABANDONED
+        if call.stored:
+            return commands.Replay(call.stored)
+        parent = self._book.branch(rollout).calls.get(call.parent.id or "")
+        return commands.Generate(parent.basis if parent else None)
+
+    def _record(self, command: commands.Record) -> Answer:
+        call = self._claimed(command.rollout, command.attempt)
+        if not call:
+            return ABANDONED
+        if (draft := command.draft) and not call.stored:
+            self.row = draft.row
+            self.add(
+                facts.Recorded(
+                    call.rollout, call.id, draft.mark, draft.basis, len(draft.row), crc32(draft.row)
+                )
+            )
+        if command.stamp and not call.sending:
+            ensure(call.stored, "A worker asked to send a reply that is not recorded")
+            self.add(facts.Permitted(call.rollout, call.id, command.stamp))
+        return Done()
+
+    def _settle(self, command: commands.Settle) -> Answer:
+        branch = self._book.branch(command.rollout)
+        if call := self._claimed(command.rollout, command.attempt):
+            ensure(call.sending or command.event is UNSENT, "A worker sent a reply without permission")
+            self._end_claim(call, command.event, command.cause)
+        elif command.attempt not in branch.calls and command.attempt not in branch.other_attempts:
+            self.add(facts.Withdrawn(command.rollout, command.attempt))
+        return Done()
+
+    def _declare(self, command: commands.Declare) -> Answer:
+        book, rollout = self._book, command.rollout
+        branch = book.branch(rollout)
+        epoch = max(command.epoch, book.open_epoch)
+        if rollout in book.rollouts and command.request_id in book.rollouts[rollout].obeyed:
+            return self._declared(rollout)
+        if command.ending == "finished" and branch.ended and branch.ended.ending == "cancelled":
+            return Refused(
+                409, "rollout_ended", f"Rollout {rollout} was cancelled, so it cannot be finished."
+            )
+        if command.ack is not None:
+            call = branch.calls.get(command.ack)
+            if not call:
+                return Refused(404, "unknown_call", f"Rollout {rollout} has no such call in this timeline.")
+            if not call.maybe_received:
+                return Refused(409, "never_sent", f"No byte of {call.id} was sent, so no client has it.")
+            self._prove(call, "acked")
+            if not call.acked_in:
+                self.add(facts.Acked(rollout, call.id, epoch))
+        if command.abandon or command.ending:
+            cause = command.ending or "abandoned_by_trainer"
+            for call in branch.calls.values():
+                self._evict(call, cause)
+                if call.state is IN_DOUBT or (call.state is OWED and command.ending):
+                    self._move(call, DENIED, cause)
+        if command.ending and not branch.ended:
+            self.add(facts.Ended(rollout, command.ending, epoch, command.metadata))
+        if command.request_id is not None:
+            self.add(facts.Obeyed(rollout, command.request_id))
+        return self._declared(rollout)
+
+    def _declared(self, rollout: str) -> Answer:
+        ended = self._book.branch(rollout).ended
+        return commands.Declared(ended.ending if ended else "live")
+
+    def _seal(self, epoch: int) -> Answer:
+        timeline = self._book.timelines[self._book.timeline]
+        if epoch not in timeline.seals:
+            if doubts := queries.undecided(self._book, epoch):
+                return commands.Doubts(doubts, timeline.tally(epoch))
+            self.add(facts.Sealed(epoch))
+        return commands.Cut(timeline.seals[epoch], timeline.tally(epoch))
+
+    def _evict(self, call: Call, cause: str) -> None:
+        """End the call's claim, unless it is too late because it has permission to send."""
+        if call.claim and not call.sending:
+            self.evicted.append((call.claim.holder.worker, call.claim.attempt))
+            self._move(call, UNSENT, cause)
+
+    def _end_claim(self, call: Call, event: Event, cause: str) -> None:
+        self._move(call, event, cause)
+        # The trainer's word that ended the rollout also covers a send that was under way at the time.
+        if call.state is IN_DOUBT and (ended := self._book.branch(call.rollout).ended):
+            self._move(call, DENIED, ended.ending)
+
+    def _prove(self, call: Call, cause: str) -> None:
+        if call.state is not DELIVERED:
+            self._move(call, PROVEN, cause)
+
+    def _move(self, call: Call, event: Event, cause: str) -> None:
+        state, stamp = next_state(call.state, event), call.stamp
+        if call.state is not DELIVERED:
+            # The stamp is that of the latest send that may have reached the client.
+            failed_replay = call.state is not OPEN and event in (CUT, DENIED)
+            if call.sending and event is not UNSENT and not failed_replay:
+                stamp = call.sending
+            if state is DELIVERED and stamp.epoch < self._book.open_epoch:
+                stamp = Stamp(self._book.open_epoch)  # Late evidence never changes a sealed checkpoint.
+        self.add(facts.Moved(call.rollout, call.id, event, cause, state, stamp))

@@ -1,0 +1,175 @@
+"""The run's record in the control store, and every change that can be made to it.
+
+The roster, the epoch and the pause are one record, changed by compare-and-set. So a commit, an abort, a
+timer, a restore and the loss of a worker all meet at one point, and only the first of them counts.
+"""
+
+from typing import Literal, NamedTuple
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from rollbook.core.call import Incarnation
+from rollbook.core.commands import Cut, Scope
+
+OnDoubt = Literal["refuse", "cancel"]
+Reason = Literal["worker_unreachable", "in_doubt", "pause_limit", "busy", "ledger_unavailable", "restored"]
+
+MAX_PAUSE_S = 28.0
+_ORIGINS_KEPT = 16
+
+_ADVICE: dict[Reason, str] = {
+    "worker_unreachable": "Prepare again: a lost worker stops counting within seconds.",
+    "in_doubt": "Ack those that reached their clients and abandon the rest, or prepare with on_doubt=cancel.",
+    "pause_limit": "Discard these snapshots, prepare again, and commit sooner.",
+    "busy": "Wait for it to end, or abort it.",
+    "ledger_unavailable": "See `rollbook status`, bring hosts back, and prepare again.",
+    "restored": "Prepare again in the new timeline.",
+}
+
+
+class Counts(Struct, frozen=True):
+    delivered: int = 0
+    held: int = 0
+    abandoned: int = 0
+    carried: int = 0
+
+
+class Checkpoint(Struct, frozen=True):
+    """One attempt at a checkpoint. No two attempts that close the gate have the same epoch."""
+
+    name: str
+    state: Literal["preparing", "prepared", "committed", "refused", "aborted"]
+    epoch: int
+    timeline: int
+    reason: Reason | None = None
+    detail: str | None = None
+    counts: Counts = Counts()
+    doubted: tuple[str, ...] = ()
+    metadata: bytes = b"{}"
+    """The trainer's JSON."""
+    cuts: tuple[Cut, ...] = ()
+    format: Literal[1] = 1
+
+    @property
+    def scope(self) -> Scope:
+        return Scope(self.timeline, self.epoch)
+
+    def refused(self, reason: Reason, what: str) -> "Checkpoint":
+        return replace(self, state="refused", reason=reason, detail=f"{what} {_ADVICE[reason]}")
+
+    def doubting(self, rollouts: list[str]) -> "Checkpoint":
+        return replace(self, doubted=tuple(sorted({*self.doubted, *rollouts})))
+
+
+class Pause(Struct, frozen=True):
+    checkpoint: Checkpoint
+    limit_s: float
+    on_doubt: OnDoubt
+
+
+class Origin(Struct, frozen=True):
+    """The restore that started a timeline."""
+
+    timeline: int
+    first_epoch: int
+    name: str
+    base: Scope
+
+
+class Run(Struct, frozen=True):
+    cluster: str
+    hosts: tuple[str, ...]
+    shards: int
+    serial: int = 1
+    """Rises by one with every change."""
+    epoch: int = 1
+    timeline: int = 1
+    origins: tuple[Origin, ...] = ()
+    roster: dict[str, int] = {}
+    pause: Pause | None = None
+    format: Literal[1] = 1
+
+    def enrols(self, incarnation: Incarnation) -> bool:
+        return self.roster.get(incarnation.worker) == incarnation.number
+
+    def pause_in(self, epoch: int) -> Pause | None:
+        return self.pause if self.epoch == epoch else None
+
+
+class Change(NamedTuple):
+    """What one compare-and-set writes. The store gives the run its next serial."""
+
+    run: Run | None
+    decided: Checkpoint | None = None
+
+
+def latest_attempt(run: Run, stored: Checkpoint | None, name: str) -> Checkpoint | None:
+    return run.pause.checkpoint if run.pause and run.pause.checkpoint.name == name else stored
+
+
+def begin(run: Run, stored: Checkpoint | None, pause: Pause) -> Change | None:
+    """Close the gate for `pause`, or note that its checkpoint was refused beforehand."""
+    attempt = replace(pause.checkpoint, epoch=run.epoch, timeline=run.timeline)
+    latest = latest_attempt(run, stored, attempt.name)
+    if latest and latest.state not in ("refused", "aborted"):
+        return None
+    if run.pause:
+        other = run.pause.checkpoint
+        return Change(None, attempt.refused("busy", f"Checkpoint {other.name} is {other.state}."))
+    if attempt.state == "refused":
+        return _end_epoch(run, attempt)
+    return Change(replace(run, pause=replace(pause, checkpoint=attempt)))
+
+
+def advance(run: Run, outcome: Checkpoint) -> Change | None:
+    """Move the attempt under way to the state of `outcome`, unless something else has ended it."""
+    pause = run.pause_in(outcome.epoch)
+    if not pause:
+        return None
+    if outcome.state != "prepared":
+        return _end_epoch(run, outcome.doubting(list(pause.checkpoint.doubted)))
+    if pause.checkpoint.state == "prepared":
+        return None
+    return Change(replace(run, pause=replace(pause, checkpoint=outcome)))
+
+
+def expire(run: Run, epoch: int, worker: str) -> Change | None:
+    pause = run.pause_in(epoch)
+    if not pause:
+        return None
+    what = f"It was not committed within {pause.limit_s:g} s, so worker {worker} reopened."
+    return _end_epoch(run, pause.checkpoint.refused("pause_limit", what))
+
+
+def join(run: Run, worker: str) -> Change:
+    """Enrol a new incarnation, numbered with the serial that this change gets."""
+    before = evict(run, Incarnation(worker, run.roster.get(worker, 0)), "restarted") or Change(run)
+    assert before.run
+    return Change(replace(before.run, roster={**run.roster, worker: run.serial + 1}), before.decided)
+
+
+def evict(run: Run, lost: Incarnation, how: str) -> Change | None:
+    """Shards fence it before they next answer anyone who has seen this change."""
+    if not run.enrols(lost):
+        return None
+    run = replace(run, roster={worker: n for worker, n in run.roster.items() if worker != lost.worker})
+    if not run.pause:
+        return Change(run)
+    # It may have held calls, or released them, and nobody can report for it.
+    what = f"Worker {lost.worker} {how} during the pause."
+    return _end_epoch(run, run.pause.checkpoint.refused("worker_unreachable", what))
+
+
+def restore(run: Run, checkpoint: Checkpoint) -> Change:
+    timeline, epoch = run.timeline + 1, run.epoch + 1
+    origins = (*run.origins, Origin(timeline, epoch, checkpoint.name, checkpoint.scope))[-_ORIGINS_KEPT:]
+    what = f"Checkpoint {checkpoint.name} was restored during the pause."
+    return Change(
+        replace(run, timeline=timeline, epoch=epoch, origins=origins, pause=None),
+        run.pause.checkpoint.refused("restored", what) if run.pause else None,
+    )
+
+
+def _end_epoch(run: Run, outcome: Checkpoint) -> Change:
+    return Change(replace(run, epoch=run.epoch + 1, pause=None), outcome)
