@@ -8,7 +8,7 @@ from collections.abc import Mapping
 from enum import Enum, auto
 from typing import Any, NamedTuple, Protocol
 
-from rollbook.core.lineage import Mark
+from rollbook.core.commands import Draft as Draft
 
 
 class Unreachable(Exception):
@@ -88,16 +88,6 @@ class ControlStore(Protocol):
 
         This is only a hint to `read` again, so it may also return when nothing changed.
         """
-
-
-class Draft(NamedTuple):
-    """A generated reply, ready for the ledger."""
-
-    mark: Mark
-    basis: bytes
-    """A few dozen bytes that let a child store only what differs from this call. Opaque to the ledger."""
-    row: bytes
-    """The reply, the new messages and tokens, and the logprobs. Opaque to the ledger."""
 
 
 class Presence(Enum):

@@ -1,0 +1,278 @@
+"""Checkpoints and restores, run by whichever worker got the trainer's request.
+
+It keeps no state between requests, so any of them may be repeated on any worker, even at the same time.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
+
+from msgspec.structs import replace
+
+from rollbook.core import commands
+from rollbook.core import run as barrier
+from rollbook.core.errors import ApiError
+from rollbook.core.gate import Report
+from rollbook.core.run import Change, Checkpoint, Counts, OnDoubt, Pause, Reason, Run
+from rollbook.core.tally import Tally
+from rollbook.protocol import timing
+from rollbook.protocol.ledger import LedgerUnavailable, TimelineEnded
+from rollbook.protocol.messages import Observe, Poll, Polled, WorkerState
+from rollbook.protocol.process import Process
+from rollbook.protocol.session import Session
+from rollbook.protocol.view import Reading
+from rollbook.protocol.waiting import ask, every, now
+
+_NAMES_SHOWN = 8
+
+
+class NotReached(Exception):
+    """The checkpoint is not in the state that the trainer asked for, or is another attempt."""
+
+    def __init__(self, checkpoint: Checkpoint) -> None:
+        self.checkpoint = checkpoint
+
+
+class _Refusal(Exception):
+    def __init__(self, reason: Reason, what: str, doubted: Iterable[str] = ()) -> None:
+        self._reason, self._what, self._doubted = reason, what, list(doubted)
+
+    def of(self, attempt: Checkpoint) -> Checkpoint:
+        return attempt.refused(self._reason, self._what).doubting(self._doubted)
+
+
+class Coordinator:
+    def __init__(self, process: Process, session: Session) -> None:
+        self._process = process
+        self._session = session
+        self._view = process.view
+
+    async def find(self, name: str) -> Checkpoint:
+        return _latest(await self._view.read(name), name)
+
+    async def prepare(self, name: str, drain_s: float, limit_s: float, on_doubt: OnDoubt) -> Checkpoint:
+        session = self._session
+        reading = await self._view.update(
+            lambda run, _: barrier.expire(run, session.expired, session.incarnation.worker), name
+        )
+        run = reading.run
+        attempt = Checkpoint(name, "preparing", run.epoch, run.timeline)
+        if not run.pause and not (reading.stored and reading.stored.state == "committed"):
+            try:  # A refusal that needs no pause costs the clients nothing.
+                attempt, _ = await self._ask_shards(attempt, commands.ListDoubts(), on_doubt, timing.EVIDENCE)
+            except _Refusal as refusal:
+                attempt = refusal.of(attempt)
+        pause = Pause(attempt, limit_s, on_doubt)
+        reading = await self._view.update(lambda run, stored: barrier.begin(run, stored, pause), name)
+        attempt = _latest(reading, name)
+        if attempt.state not in ("preparing", "prepared"):
+            raise NotReached(attempt)
+        drained = now() + (drain_s if attempt.state == "preparing" else 0)
+        return await self._drive(attempt, "prepared", lambda run: self._close(run, drained))
+
+    async def commit(self, name: str, epoch: int | None, metadata: bytes) -> Checkpoint:
+        attempt = await self._attempt(name, epoch)
+        if attempt.state == "committed":
+            return attempt
+        if attempt.state != "prepared":
+            raise NotReached(attempt)
+        return await self._drive(attempt, "committed", lambda run: self._release(run, metadata))
+
+    async def abort(self, name: str, epoch: int | None) -> Checkpoint:
+        attempt = await self._attempt(name, epoch)
+        if attempt.state in ("preparing", "prepared"):
+            aborted = replace(attempt, state="aborted")
+            reading = await self._view.update(lambda run, _: barrier.advance(run, aborted), name)
+            await self._announce()
+            attempt = _latest(reading, name)
+            if attempt.epoch != aborted.epoch:
+                raise NotReached(attempt)
+        if attempt.state == "committed":
+            raise NotReached(attempt)
+        return attempt
+
+    async def _attempt(self, name: str, epoch: int | None) -> Checkpoint:
+        attempt = await self.find(name)
+        if epoch not in (None, attempt.epoch):
+            raise NotReached(attempt)
+        return attempt
+
+    async def _drive(
+        self, attempt: Checkpoint, goal: str, phase: Callable[[Run], Awaitable[Checkpoint]]
+    ) -> Checkpoint:
+        """Run a phase and write its outcome. A worker that joins meanwhile makes the phase run again."""
+        while True:
+            polled = self._view.run
+            outcome = attempt
+            if pause := polled.pause_in(attempt.epoch):
+                try:
+                    outcome = await phase(polled)
+                except _Refusal as refusal:
+                    outcome = refusal.of(pause.checkpoint)
+
+            def write(
+                run: Run, _: object, outcome: Checkpoint = outcome, polled: Run = polled
+            ) -> Change | None:
+                complete = outcome.state == "refused" or run.roster == polled.roster
+                return barrier.advance(run, outcome) if complete else None
+
+            reading = await self._view.update(write, attempt.name)
+            latest = _latest(reading, attempt.name)
+            if (latest.state, latest.epoch) == (goal, attempt.epoch):
+                return latest
+            if not reading.run.pause_in(attempt.epoch):
+                await self._announce()
+                raise NotReached(latest)
+
+    async def _close(self, run: Run, drained: float) -> Checkpoint:
+        assert run.pause
+        while True:
+            reports = await self._poll_workers(run, release=False)
+            if any(report.reopened == "commit" for report in reports):
+                raise ApiError(503, "committing", "This checkpoint is being committed.")
+            if now() >= drained or not any(report.generating for report in reports):
+                break
+            await asyncio.sleep(min(timing.HEARTBEAT, drained - now()))
+        # Asking also makes every shard fence the workers that are not in this roster.
+        attempt, answers = await self._ask_shards(
+            run.pause.checkpoint, commands.ListDoubts(), run.pause.on_doubt, 0
+        )
+        counts = Counts(
+            delivered=sum(answer.tally.rows for answer in answers),
+            held=sum(report.held for report in reports),
+            abandoned=sum(report.abandoned for report in reports),
+        )
+        return replace(attempt, state="prepared", counts=counts)
+
+    async def _release(self, run: Run, metadata: bytes) -> Checkpoint:
+        """The votes come after the release, so no client can leave after its call has been counted."""
+        assert run.pause
+        votes = await self._poll_workers(run, release=True)
+        seal = commands.Seal(run.epoch)
+        attempt, answers = await self._ask_shards(
+            run.pause.checkpoint, seal, run.pause.on_doubt, timing.EVIDENCE
+        )
+        cuts = tuple(answer for answer in answers if isinstance(answer, commands.Cut))
+        total = sum((cut.tally for cut in cuts), Tally())
+        counts = Counts(
+            delivered=total.rows - total.held,
+            held=total.held,
+            abandoned=sum(vote.abandoned for vote in votes),
+            carried=sum(vote.carried for vote in votes),
+        )
+        return replace(attempt, state="committed", counts=counts, metadata=metadata, cuts=cuts)
+
+    async def _poll_workers(self, run: Run, *, release: bool) -> list[Report]:
+        """Every worker's report, once it has no send left to settle. Silence is never an empty report."""
+        deadline = now() + timing.REPORT
+
+        async def poll(worker: str) -> Report | None:
+            report = None
+            while self._view.run.pause_in(run.epoch) and now() < deadline:
+                reply = await ask(self._process.network, worker, Poll(run, release), timing.PING_REPLY)
+                if not isinstance(reply, Polled) or reply.incarnation != run.roster[worker]:
+                    report = None
+                    await self._view.changed.wait(timing.HEARTBEAT)
+                elif not (report := reply.report).unsettled or report.reopened == "timer":
+                    break
+            return report
+
+        reports = dict(zip(run.roster, await every(map(poll, run.roster)), strict=True))
+        if late := [w for w, report in reports.items() if report and report.reopened in ("timer", "decided")]:
+            raise _Refusal("pause_limit", f"The pause outlasted its limit, and {_names(late)} reopened.")
+        if silent := [worker for worker, report in reports.items() if not report]:
+            raise _Refusal("worker_unreachable", f"No report came from {_names(silent)}.")
+        if stuck := [worker for worker, report in reports.items() if report and report.unsettled]:
+            raise _Refusal("ledger_unavailable", f"The replies sent by {_names(stuck)} could not be settled.")
+        return [report for report in reports.values() if report]
+
+    async def _ask_shards(
+        self,
+        attempt: Checkpoint,
+        command: commands.ListDoubts | commands.Seal,
+        on_doubt: OnDoubt,
+        wait_s: float,
+    ) -> tuple[Checkpoint, list[commands.Doubts | commands.Cut]]:
+        """Every shard's answer, once it has no doubts. The attempt names the rollouts cancelled for that."""
+        ledger = self._session.ledger
+        cancelled: list[str] = []
+
+        async def settle(shard: int) -> commands.Doubts | commands.Cut:
+            deadline, may_cancel = now() + wait_s, on_doubt == "cancel"
+            while True:
+                answer = await ledger.ask(shard, command, attempt.timeline, timing.REPORT)
+                assert isinstance(answer, commands.Doubts | commands.Cut)
+                if isinstance(answer, commands.Cut) or not answer.calls:
+                    return answer
+                if now() < deadline:
+                    await asyncio.sleep(timing.HEARTBEAT)
+                    continue
+                if not may_cancel:
+                    return answer
+                may_cancel = False
+                for rollout in dict.fromkeys(answer.calls.values()):
+                    # It ends inside this checkpoint, because its snapshot may or may not have the reply.
+                    cancel = commands.Declare(rollout, attempt.epoch, ending="cancelled")
+                    cancelled.append(rollout)
+                    await ledger.ask(shard, cancel, attempt.timeline, timing.REPORT)
+
+        try:
+            answers = await every(map(settle, ledger.shards))
+        except LedgerUnavailable as error:
+            raise _Refusal("ledger_unavailable", error.message, cancelled) from error
+        except TimelineEnded as error:
+            raise _Refusal("restored", "The run was restored meanwhile.") from error
+        doubts = {c: r for a in answers if isinstance(a, commands.Doubts) for c, r in a.calls.items()}
+        if doubts:
+            calls = _names([f"{call} of rollout {rollout}" for call, rollout in doubts.items()])
+            raise _Refusal("in_doubt", f"These calls are in doubt: {calls}.", [*cancelled, *doubts.values()])
+        return attempt.doubting(cancelled), answers
+
+    async def restore(self, name: str, from_timeline: int | None) -> int:
+        """Returns the new timeline, once no worker can take a call into the old one."""
+        reading = await self._view.read(name)
+        checkpoint = committed(_latest(reading, name))
+        start = reading.run.timeline if from_timeline is None else from_timeline
+        ledger = self._session.ledger
+        cuts = await every(
+            ledger.ask(shard, commands.FindCut(checkpoint.scope), 0) for shard in ledger.shards
+        )
+        if tuple(cuts) != checkpoint.cuts:
+            raise ApiError(500, "checkpoint_lost", f"The ledger no longer matches the digests of {name}.")
+
+        def write(run: Run, _: object) -> Change | None:
+            return barrier.restore(run, checkpoint) if run.timeline == start else None
+
+        run = (await self._view.update(write)).run
+        if not any((origin.timeline, origin.base) == (start + 1, checkpoint.scope) for origin in run.origins):
+            raise ApiError(409, "timeline_changed", f"The run is in timeline {run.timeline}, not {start}.")
+        deadline = now() + timing.REPORT
+        while unaware := await self._announce():
+            if now() > deadline:
+                raise ApiError(503, "worker_unreachable", f"Restored, but {_names(unaware)} may not know it.")
+            await self._view.changed.wait(timing.HEARTBEAT)
+        # A worker that was dropped without hearing of it gets no further than the shards.
+        await every(ledger.ask(shard, commands.ListDoubts(), 0) for shard in ledger.shards)
+        return start + 1
+
+    async def _announce(self) -> list[str]:
+        """Pass the run's record to every worker. Returns those that did not answer."""
+        run, network = self._view.run, self._process.network
+        replies = await every(ask(network, worker, Observe(run), timing.SURVEY) for worker in run.roster)
+        return [w for w, reply in zip(run.roster, replies, strict=True) if not isinstance(reply, WorkerState)]
+
+
+def committed(checkpoint: Checkpoint) -> Checkpoint:
+    if checkpoint.state != "committed":
+        raise ApiError(409, "not_committed", f"Checkpoint {checkpoint.name} is {checkpoint.state}.")
+    return checkpoint
+
+
+def _latest(reading: Reading, name: str) -> Checkpoint:
+    if latest := barrier.latest_attempt(reading.run, reading.stored, name):
+        return latest
+    raise ApiError(404, "unknown_checkpoint", f"No checkpoint is named {name}.")
+
+
+def _names(names: list[str]) -> str:
+    more = len(names) - _NAMES_SHOWN
+    return ", ".join(names[:_NAMES_SHOWN]) + (f" and {more} more" if more > 0 else "")

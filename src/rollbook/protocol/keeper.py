@@ -1,0 +1,156 @@
+"""A keeper: the copies of shards that one host stores."""
+
+import asyncio
+import logging
+
+from rollbook.core.placement import COPIES, SHARDS_PER_HOST
+from rollbook.core.queries import in_doubt
+from rollbook.core.run import Run
+from rollbook.protocol import timing
+from rollbook.protocol.election import Candidate
+from rollbook.protocol.log import Log
+from rollbook.protocol.messages import (
+    Ask,
+    CopyState,
+    Declined,
+    Inspect,
+    KeeperRequest,
+    KeeperState,
+    NotLeader,
+    Reply,
+    Vouch,
+)
+from rollbook.protocol.ports import ControlUnavailable, Disk
+from rollbook.protocol.process import Process
+from rollbook.protocol.replica import Replica
+from rollbook.protocol.view import ControlWentBack
+from rollbook.protocol.watchdog import Watchdog
+
+logger = logging.getLogger(__name__)
+
+
+class WrongCluster(Exception):
+    """This host's configuration or disk does not belong with the control store."""
+
+
+class Keeper:
+    def __init__(
+        self, process: Process, disk: Disk, hosts: tuple[str, ...], rebuild_after_s: float, shards: int = 0
+    ) -> None:
+        self._process = process
+        self._disk = disk
+        self._hosts = hosts
+        self._rebuild_after_s = rebuild_after_s
+        self._shards = shards or SHARDS_PER_HOST * len(hosts)
+        self._watchdog = Watchdog(process)
+        self._candidates: dict[int, asyncio.Task[None]] = {}
+        self.replicas: dict[int, Replica] = {}
+        self.booted = False
+
+    async def run(self) -> None:
+        """Runs until the disk fails or an invariant breaks, which it raises."""
+        self._process.crew.spawn(self._boot())
+        await self._process.crew.watch()
+
+    async def _boot(self) -> None:
+        view = self._process.view
+        logs = {shard: await self._open(shard) for shard in sorted(self._disk.shards())}
+        await self._meet_control(logs)
+        for shard, log in logs.items():
+            self._adopt(shard, log)
+        await self._match_placements()
+        view.listeners.append(self._observe)
+        self._observe()
+        self.booted = True
+        self._process.crew.spawn(view.follow())
+        while True:
+            await view.changed.wait(timing.PEER)
+            await self._match_placements()
+
+    async def _open(self, shard: int) -> Log:
+        log = Log(await self._disk.open(shard), self._process.crew)
+        await log.load()
+        if log.floor > log.end:
+            logger.warning("Shard %d is damaged at byte %d. Peers will supply the rest.", shard, log.end)
+        return log
+
+    async def _meet_control(self, logs: dict[int, Log]) -> None:
+        process, view = self._process, self._process.view
+        complaint = None
+        while True:
+            try:
+                await view.note_boot(process.host, process.random.getrandbits(63))
+                if not view.run.serial and not any(log.end for log in logs.values()):
+                    await view.found(Run(f"{process.random.getrandbits(64):016x}", self._hosts, self._shards))
+                break
+            except ControlUnavailable as error:
+                if complaint != (complaint := str(error)):
+                    logger.info("Waiting for the control store: %s", error)
+                await asyncio.sleep(timing.HEARTBEAT)
+        run = view.run
+        for shard, log in logs.items():
+            if log.end and (
+                log.book.cluster != run.cluster
+                or log.book.serial > run.serial
+                or log.terms[-1][0] > view.placements[shard].term
+            ):
+                raise WrongCluster(ControlWentBack(f"this host's copy of shard {shard} is ahead of it"))
+        if set(run.hosts) != set(self._hosts):
+            raise WrongCluster(f"The cluster was created with the hosts {', '.join(run.hosts)}.")
+
+    def _adopt(self, shard: int, log: Log) -> None:
+        process = self._process
+        replica = Replica(shard, log, process.view.placements[shard].term, process.random.getrandbits(63))
+        self.replicas[shard] = replica
+        self._candidates[shard] = process.crew.spawn(Candidate(process, replica, self._rebuild_after_s).run())
+
+    async def _match_placements(self) -> None:
+        """Make a copy of each shard that was placed here, and remove those that are whole elsewhere."""
+        placements, host = self._process.view.placements, self._process.host
+        for shard in range(len(placements)):
+            wanted = host in placements[shard].members
+            if wanted and shard not in self.replicas:
+                self._adopt(shard, await self._open(shard))
+            elif not wanted and shard in self.replicas and len(placements[shard].voters) == COPIES:
+                replica = self.replicas.pop(shard)
+                self._candidates.pop(shard).cancel()
+                replica.fence(replica.term + 1)
+                await replica.standing()  # Waits for a truncation that is under way.
+                await replica.log.drain()
+                await self._disk.remove(shard)
+                logger.info("Removed the copy of shard %d, which was rebuilt elsewhere.", shard)
+
+    def _observe(self) -> None:
+        for shard, replica in self.replicas.items():
+            replica.fence(self._process.view.placements[shard].term)
+            if replica.leader:
+                replica.leader.observe()
+        self._watchdog.observe()
+
+    async def handle(self, request: KeeperRequest) -> Reply:
+        if not self.booted:
+            return Declined()
+        if isinstance(request, Inspect):
+            return self._state()
+        if isinstance(request, Vouch):
+            return await self._watchdog.vouch(request.worker)
+        replica = self.replicas.get(request.shard)
+        if not isinstance(request, Ask):
+            return await replica.handle(request) if replica else Declined()
+        if request.run:
+            self._process.view.learn(request.run)
+        return await replica.leading.answer(request) if replica and replica.leading else NotLeader()
+
+    def _state(self) -> KeeperState:
+        view = self._process.view
+        copies = []
+        for shard, placement in enumerate(view.placements):
+            if self._process.host not in placement.members:
+                continue
+            if replica := self.replicas.get(shard):
+                book, leading = replica.log.book, bool(replica.leading)
+                doubts = in_doubt(book) if leading else {}
+                copies.append(CopyState(shard, leading, replica.problem, book.arrivals, doubts))
+            else:
+                copies.append(CopyState(shard, False, "it is being created", 0, {}))
+        return KeeperState(view.run.serial, copies)

@@ -1,0 +1,175 @@
+"""What processes say to each other. Any message may be lost, delayed, repeated or reordered."""
+
+from rollbook.core.call import Incarnation
+from rollbook.core.commands import Answer, Command, Message
+from rollbook.core.gate import Report
+from rollbook.core.run import Run
+from rollbook.core.takeover import Standing, Terms
+
+# Worker to keeper
+
+
+class Ask(Message):
+    """Answered by the command's answer, or by one of the next three."""
+
+    shard: int
+    sender: Incarnation
+    timeline: int
+    """The timeline that the command is for, or 0 if it makes no difference."""
+    serial: int
+    """The keeper must know the run's record at least this well."""
+    command: Command
+    run: Run | None = None
+
+
+class Outdated(Message):
+    """Ask again, with the run's record."""
+
+
+class NotLeader(Message):
+    pass
+
+
+class Superseded(Message):
+    """The sender has left the roster, or its timeline has ended."""
+
+    run: Run
+
+
+class Inspect(Message):
+    """Answered by `KeeperState`."""
+
+
+class CopyState(Message):
+    shard: int
+    leading: bool
+    problem: str | None
+    calls: int
+    in_doubt: dict[str, str]
+
+
+class KeeperState(Message):
+    serial: int
+    copies: list[CopyState]
+
+
+# Keeper to keeper
+
+
+class Survey(Message):
+    """Answered by `Standing`. With a term, it also fences every earlier leader."""
+
+    shard: int
+    term: int = 0
+
+
+class Fetch(Message):
+    """A new leader reads the log that it chose. Answered by `Fetched`."""
+
+    shard: int
+    term: int
+    boot: int
+    start: int
+
+
+class Fetched(Message):
+    data: bytes
+
+
+class Follow(Message):
+    """Drop whatever differs from the leader's log. Answered by `Standing`."""
+
+    shard: int
+    term: int
+    terms: Terms
+
+
+class Append(Message):
+    """Answered by `Appended`. With no data it is a heartbeat."""
+
+    shard: int
+    term: int
+    boot: int
+    """The follower's, which shows that `goal` was taken after it booted."""
+    goal: int
+    """A copy this long has caught up."""
+    start: int
+    data: bytes
+
+
+class Appended(Message):
+    end: int
+    durable: int
+
+
+class Declined(Message):
+    """The request was for another term or boot, or for a shard that is not here."""
+
+    term: int = 0
+
+
+class Vouch(Message):
+    """Can you reach this worker? Answered by `Alive`, with 0 for no."""
+
+    worker: str
+
+
+# To workers
+
+
+class Ping(Message):
+    """Answered by `Alive`."""
+
+
+class Alive(Message):
+    incarnation: int
+
+
+class Evict(Message):
+    """The ledger has abandoned this request. Answered by `Alive`."""
+
+    attempt: str
+
+
+class Observe(Message):
+    """Act on this record now, without waiting for the control store's hint. Answered by `WorkerState`."""
+
+    run: Run
+
+
+class WorkerState(Message):
+    incarnation: int
+    closed: bool
+    calls: dict[str, int]
+
+
+class Poll(Message):
+    """Close for the pause in `run` or, with `release`, reopen for its commit. Answered by `Polled`."""
+
+    run: Run
+    release: bool
+
+
+class Polled(Message):
+    incarnation: int
+    report: Report
+
+
+Replication = Survey | Fetch | Follow | Append
+KeeperRequest = Ask | Inspect | Vouch | Replication
+WorkerRequest = Ping | Evict | Observe | Poll
+Request = KeeperRequest | WorkerRequest
+Reply = (
+    Answer
+    | Outdated
+    | NotLeader
+    | Superseded
+    | KeeperState
+    | Standing
+    | Fetched
+    | Appended
+    | Declined
+    | Alive
+    | WorkerState
+    | Polled
+)

@@ -1,0 +1,22 @@
+"""What every part of one process shares."""
+
+from dataclasses import dataclass, field
+from random import Random
+
+from rollbook.core.placement import host_of
+from rollbook.protocol.ports import Network
+from rollbook.protocol.view import View
+from rollbook.protocol.waiting import Crew
+
+
+@dataclass
+class Process:
+    name: str
+    network: Network
+    view: View
+    random: Random
+    crew: Crew = field(default_factory=Crew)
+
+    @property
+    def host(self) -> str:
+        return host_of(self.name)

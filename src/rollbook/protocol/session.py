@@ -1,0 +1,105 @@
+"""One incarnation of a worker: its gate, its pause timer and its open calls."""
+
+import asyncio
+
+from rollbook.core import run as barrier
+from rollbook.core.call import Incarnation
+from rollbook.core.errors import ApiError
+from rollbook.core.gate import Gate, Reopening, Report
+from rollbook.core.request import CallRequest
+from rollbook.protocol import timing
+from rollbook.protocol.attempt import Attempt
+from rollbook.protocol.ledger import Fenced, Ledger, TimelineEnded
+from rollbook.protocol.ports import Caller, ControlUnavailable
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import Signal
+
+
+class Session:
+    def __init__(self, process: Process, incarnation: Incarnation) -> None:
+        self._process = process
+        self.incarnation = incarnation
+        self.gate = Gate(process.view.run.epoch)
+        self.ledger = Ledger(process, incarnation)
+        self.timeline = process.view.run.timeline
+        self.attempts: dict[str, Attempt] = {}
+        self.settled = Signal()
+        self.expired = 0
+        """The last epoch whose pause timer fired here."""
+        self._count = 0
+        self._timer: asyncio.TimerHandle | None = None
+        self.observe()
+
+    @property
+    def fenced(self) -> bool:
+        return not self._process.view.run.enrols(self.incarnation)
+
+    def observe(self) -> None:
+        """Act on the run's record. It does not matter how it came, or how often."""
+        run = self._process.view.run
+        self.ledger.observe()
+        if self.fenced or run.timeline > self.timeline:
+            self.timeline = run.timeline
+            self.stop_all(Fenced() if self.fenced else TimelineEnded())
+        self._wake(self.gate.catch_up(run.epoch))
+        if run.pause and not self.fenced and self.gate.close(run.epoch):
+            self._start_timer(run.epoch, run.pause.limit_s)
+
+    def stop_all(self, error: ApiError) -> None:
+        for attempt in self.attempts.values():
+            attempt.stop(error)
+
+    def start(self, request: CallRequest, caller: Caller, arrived: float) -> Attempt:
+        if request.timeline is not None and request.timeline != self.timeline:
+            if request.timeline < self.timeline:
+                raise TimelineEnded
+            raise ApiError(400, "unknown_timeline", f"The run is in timeline {self.timeline}.")
+        self._count += 1
+        # The random part keeps ids apart across clusters, and is what a client cannot guess.
+        id = f"chatcmpl-{self._process.random.getrandbits(64):016x}-{self.incarnation.number:x}-{self._count:x}"
+        attempt = self.attempts[id] = Attempt(id, request, caller, self.gate, self.ledger, self.timeline)
+        self.gate.enter(id)
+        self._process.crew.spawn(self._carry(attempt, arrived))
+        return attempt
+
+    async def _carry(self, attempt: Attempt, arrived: float) -> None:
+        self.gate.leave(attempt.id, await attempt.run(arrived))
+        del self.attempts[attempt.id]
+        self.settled.fire()
+
+    async def poll(self, epoch: int, *, release: bool) -> Report:
+        """Report on the pause of `epoch`, after a short wait for its sends to be settled."""
+        if release and self._reopen(epoch, "commit"):
+            self._start_timer(epoch, timing.DECISION)
+        await self.settled.until(lambda: not self.gate.unsettled(epoch), timing.REPORT_REPLY)
+        return self.gate.report(epoch)
+
+    def _reopen(self, epoch: int, why: Reopening) -> bool:
+        before = self.gate.epoch
+        self._wake(self.gate.reopen(epoch, why))
+        return self.gate.epoch > before
+
+    def _wake(self, attempts: list[str]) -> None:
+        for id in attempts:
+            self.attempts[id].gate_moved.fire()
+
+    def _start_timer(self, epoch: int, seconds: float) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer = asyncio.get_running_loop().call_later(seconds, self._expire, epoch)
+
+    def _expire(self, epoch: int) -> None:
+        """Reopen with nobody's leave. Having done so, this worker can never vote for the checkpoint."""
+        self.expired = epoch
+        self._reopen(epoch, "timer")
+        self._process.crew.spawn(self._refuse(epoch))
+
+    async def _refuse(self, epoch: int) -> None:
+        view = self._process.view
+        # Every worker's timer fires at about the same time, and one write is enough.
+        await asyncio.sleep(timing.HEARTBEAT * self._process.random.random())
+        while view.run.pause_in(epoch):
+            try:
+                await view.update(lambda run, _: barrier.expire(run, epoch, self.incarnation.worker))
+            except ControlUnavailable:
+                await asyncio.sleep(timing.PING)

@@ -1,0 +1,87 @@
+"""The cluster's state as its processes report it. It is for people and probes: nothing is decided by it."""
+
+from typing import Any
+
+from rollbook.core.gate import Phase
+from rollbook.core.placement import COPIES, Placement, keeper_name
+from rollbook.protocol import timing
+from rollbook.protocol.messages import CopyState, Inspect, KeeperState, Observe, WorkerState
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import ask, every
+from rollbook.protocol.worker import Worker
+
+
+async def health_problem(worker: Worker) -> str | None:
+    """Why this worker should get no traffic, if it should not."""
+    process = worker.process
+    if not worker.session:
+        return process.view.problem or "It has not joined the cluster."
+    state = await ask(process.network, keeper_name(process.host), Inspect(), timing.PING_REPLY)
+    if not isinstance(state, KeeperState):
+        return "This host's keeper is not running."
+    for copy in state.copies:
+        if copy.problem:
+            return f"This host's copy of shard {copy.shard} is not ready: {copy.problem}."
+    if not all(placement.floor for placement in process.view.placements):
+        return "The ledger is being created."
+    return None
+
+
+async def cluster_status(process: Process) -> dict[str, Any]:
+    run, network = process.view.run, process.network
+    replies = await every(
+        [
+            *(ask(network, keeper_name(host), Inspect(), timing.PING_REPLY) for host in run.hosts),
+            *(ask(network, worker, Observe(run), timing.PING_REPLY) for worker in run.roster),
+        ]
+    )
+    copies = {
+        (copy.shard, host): copy
+        for host, reply in zip(run.hosts, replies, strict=False)
+        if isinstance(reply, KeeperState)
+        for copy in reply.copies
+    }
+    workers = dict(zip(run.roster, replies[len(run.hosts) :], strict=True))
+    doubts = {call: rollout for copy in copies.values() for call, rollout in copy.in_doubt.items()}
+    pause = run.pause and run.pause.checkpoint
+    return {
+        "cluster": run.cluster,
+        "epoch": run.epoch,
+        "timeline": run.timeline,
+        "pause": pause and {"name": pause.name, "state": pause.state},
+        "control": "unavailable" if process.view.problem else "ok",
+        "workers": [_worker(name, workers[name]) for name in sorted(workers)],
+        "shards": [
+            _shard(shard, placement, copies, min(COPIES, len(run.hosts)))
+            for shard, placement in enumerate(process.view.placements)
+        ],
+        "in_doubt": [{"rollout": rollout, "call": call} for call, rollout in doubts.items()],
+    }
+
+
+def _worker(name: str, reply: object) -> dict[str, Any]:
+    state, calls = "missing", {}
+    if isinstance(reply, WorkerState):
+        state, calls = "closed" if reply.closed else "open", reply.calls
+    return {"name": name, "state": state, **{phase.value: calls.get(phase.value, 0) for phase in Phase}}
+
+
+def _shard(
+    shard: int, placement: Placement, copies: dict[tuple[int, str], CopyState], wanted: int
+) -> dict[str, Any]:
+    states = {host: copies.get((shard, host)) for host in placement.members}
+    problems = [
+        f"{host}: {state.problem if state else 'no answer'}"
+        for host, state in states.items()
+        if not state or state.problem
+    ]
+    if not problems and len(placement.voters) < wanted:
+        problems.append(f"only {len(placement.voters)} of {wanted} copies count")
+    return {
+        "shard": shard,
+        "term": placement.term,
+        "leader": next((host for host, state in states.items() if state and state.leading), None),
+        "copies": list(placement.voters),
+        "problem": "; ".join(problems) or None,
+        "calls": max((state.calls for state in states.values() if state), default=0),
+    }

@@ -1,0 +1,48 @@
+"""Every interval in the protocol, in seconds. Safety rests on none of them, except where one says so."""
+
+# Replication
+HEARTBEAT = 0.1
+LEADER_SILENCE = 0.25
+"""A follower that hears nothing for this long asks the other copies whether there is a leader."""
+SURVEY = 0.6
+YIELD_TO_BETTER = 2.0
+"""How long a follower leaves a takeover to a copy that is better placed for it."""
+RETURN_HOME = 5.0
+"""How long a shard's home follows steadily before it takes the lead back."""
+SYNC_REPLY = 0.5
+"""A follower answers within this long even if its disk has not, so that slow is not taken for dead."""
+PEER = 2.0
+DROP_VOTER = 5.0
+BYTES_PER_SECOND = 5e6
+"""The slowest transfer that is not taken for silence."""
+
+# Membership
+PING = 0.25
+PING_REPLY = 1.0
+WORKER_SILENCE = 3.0
+CONTROL_PATIENCE = 4.0
+"""Long enough for etcd to elect a leader."""
+
+STOP = 1.0
+"""How long a stopping worker waits for its last outcomes to reach the ledger."""
+
+# Calls
+JOIN_PATIENCE = 1.0
+LEDGER_PATIENCE = 12.0
+ADMISSION = 29.5
+"""The longest wait from a call's arrival to the model. It then gets a 503."""
+PROBE = 1.3
+"""Long enough for a second keep-alive probe, in case the first was lost."""
+CLIENT_SILENCE = 3.0
+FRESH_PERMISSION = 2.0
+"""An older permission is asked for again. It is below `WORKER_SILENCE`, so that a worker that was frozen
+for long enough to be fenced finds that out before it sends."""
+
+# Checkpoints
+REPORT_REPLY = 0.5
+"""A worker reports within this long even if it has unsettled sends, and is asked again."""
+REPORT = 8.0
+EVIDENCE = 2.0
+"""How long a checkpoint waits, with the gate open, for a quote, replay or ack to settle a doubt."""
+DECISION = 15.0
+"""How long after the release a commit may stay undecided before the workers refuse it."""

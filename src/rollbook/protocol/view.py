@@ -1,0 +1,195 @@
+"""A process's knowledge of the control store, which only ever moves forward, and its writes to it."""
+
+import asyncio
+from collections.abc import Callable
+from random import Random
+from typing import NamedTuple, TypeVar
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from rollbook.core.placement import Placement, first_placement
+from rollbook.core.run import Change, Checkpoint, Run
+from rollbook.protocol import timing
+from rollbook.protocol.ports import ControlStore, ControlUnavailable, Snapshot
+from rollbook.protocol.waiting import Signal, now
+
+_LIVE = "live/"
+_RUN = "live/run"
+_CHECKPOINTS = "checkpoint/"
+T = TypeVar("T")
+
+
+class ControlWentBack(ControlUnavailable):
+    def __init__(self, evidence: str) -> None:
+        super().__init__(
+            f"The control store is older than this cluster, or is another cluster's: {evidence}. "
+            "Nothing was changed. Put the right one back."
+        )
+
+
+class Reading(NamedTuple):
+    run: Run
+    stored: Checkpoint | None
+    """The last decided attempt of the checkpoint that was asked about."""
+    version: int
+
+
+def _shard_key(shard: int) -> str:
+    return f"live/shard/{shard}"
+
+
+def _checkpoint_key(name: str) -> str:
+    return f"{_CHECKPOINTS}{name}/"  # With the slash, no key is a prefix of another.
+
+
+def _decode(snapshot: Snapshot, key: str, kind: type[T]) -> T | None:
+    item = snapshot.items.get(key)
+    return msgpack.decode(item.value, type=kind) if item else None
+
+
+class View:
+    def __init__(self, store: ControlStore, random: Random) -> None:
+        self._store = store
+        self._random = random
+        self.run = Run("", (), 0, serial=0)
+        """Its serial is 0 until the cluster's record has been read."""
+        self.placements: list[Placement] = []
+        self._versions: dict[int, int] = {}
+        self.listeners: list[Callable[[], None]] = []
+        self.changed = Signal()
+        self.problem: str | None = None
+
+    def learn(self, run: Run) -> None:
+        if run.serial > self.run.serial and self.run.cluster in ("", run.cluster):
+            self.run = run
+            self._announce()
+
+    def _announce(self) -> None:
+        for listener in self.listeners:
+            listener()
+        self.changed.fire()
+
+    def _checked_run(self, snapshot: Snapshot, known: Run) -> Run:
+        """`known` is what we knew before asking, which a linearizable read cannot fall short of."""
+        run = _decode(snapshot, _RUN, Run)
+        if known.serial and (not run or run.cluster != known.cluster or run.serial < known.serial):
+            raise ControlWentBack(f"it lacks version {known.serial} of the run's record")
+        return run or known
+
+    async def refresh(self) -> int:
+        """Read the run and every placement. Returns the store's revision."""
+        known, known_placements = self.run, list(self.placements)
+        snapshot = await self._store.read(_LIVE)
+        run = self._checked_run(snapshot, known)
+        placements = [
+            _decode(snapshot, _shard_key(shard), Placement) or first_placement(run, shard)
+            for shard in range(run.shards)
+        ]
+        if any(new.serial < old.serial for new, old in zip(placements, known_placements, strict=False)):
+            raise ControlWentBack("it lacks a change to a shard")
+        self.placements = self.placements or placements
+        for shard, placement in enumerate(placements):
+            if placement.serial >= self.placements[shard].serial and placement.serial:
+                self.placements[shard] = placement
+                self._versions[shard] = snapshot.items[_shard_key(shard)].version
+        if run.serial > self.run.serial:
+            self.run = run
+        self._announce()
+        return snapshot.revision
+
+    async def follow(self) -> None:
+        while True:
+            try:
+                revision = await self.refresh()
+                self.problem = None
+                await self._store.wait(_LIVE, revision)
+            except ControlUnavailable as error:
+                self.problem = str(error)
+                await asyncio.sleep(0.1 + 0.1 * self._random.random())
+
+    async def note_boot(self, host: str, boot: int) -> None:
+        """Learn every term that was won before now. A write cannot be served from a stale member."""
+        revision = await self._store.swap({}, {f"boot/{host}": msgpack.encode(boot)})
+        if revision is None or await self.refresh() < revision:
+            raise ControlUnavailable("The control store served a stale read.")
+
+    async def found(self, run: Run) -> None:
+        """Create the cluster, unless another keeper just has."""
+        await self._store.swap({_RUN: 0}, {_RUN: msgpack.encode(run)})
+        await self.refresh()
+
+    async def place(self, shard: int, old: Placement, new: Placement) -> Placement | None:
+        """Replace a shard's record if it still is `old`. Returns what was written, if anything."""
+        if self.placements[shard].serial != old.serial:
+            return None
+        new, key = replace(new, serial=old.serial + 1), _shard_key(shard)
+        version = await self._store.swap({key: self._versions.get(shard, 0)}, {key: msgpack.encode(new)})
+        if version is None:
+            await self.refresh()
+            return None
+        if new.serial > self.placements[shard].serial:
+            self.placements[shard], self._versions[shard] = new, version
+            self._announce()
+        return new
+
+    async def read(self, name: str | None = None) -> Reading:
+        return await self.update(lambda run, stored: None, name)
+
+    async def update(
+        self, decide: Callable[[Run, Checkpoint | None], Change | None], name: str | None = None
+    ) -> Reading:
+        """Read, decide and compare-and-set, until it succeeds or `decide` has nothing to change.
+
+        `decide` may be shown its own earlier change, if the store's answer to that was lost. Raising
+        `ControlUnavailable`, or being cancelled, leaves it unknown whether a change was made.
+        """
+        deadline = now() + timing.CONTROL_PATIENCE
+        backoff = 0.005
+        while True:
+            try:
+                reading = await self._read(name)
+                change = decide(reading.run, reading.stored)
+                if not change:
+                    return reading
+                if written := await self._write(reading, change, name):
+                    return written
+            except ControlUnavailable:
+                if now() > deadline:
+                    raise
+            backoff = min(2 * backoff, 0.4)
+            await asyncio.sleep(backoff * self._random.random())
+
+    async def _read(self, name: str | None) -> Reading:
+        known = self.run
+        snapshot = await self._store.read(_RUN, *([_checkpoint_key(name)] if name else []))
+        run = self._checked_run(snapshot, known)
+        if not run.serial:
+            raise ControlUnavailable("No keeper has created the cluster yet.")
+        self.learn(run)
+        stored = _decode(snapshot, _checkpoint_key(name), Checkpoint) if name else None
+        return Reading(run, stored, snapshot.items[_RUN].version)
+
+    async def _write(self, before: Reading, change: Change, name: str | None) -> Reading | None:
+        run, stored = before.run, before.stored
+        put: dict[str, bytes | None] = {}
+        if change.run:
+            run = replace(change.run, serial=before.run.serial + 1)
+            put[_RUN] = msgpack.encode(run)
+        if decided := change.decided:
+            put[_checkpoint_key(decided.name)] = msgpack.encode(decided)
+            stored = decided if decided.name == name else stored
+        version = await self._store.swap({_RUN: before.version}, put)
+        if version is None:
+            return None
+        self.learn(run)
+        return Reading(run, stored, version if change.run else before.version)
+
+    async def checkpoints(self) -> list[Checkpoint]:
+        """The latest attempt of each name, oldest first."""
+        known = self.run
+        snapshot = await self._store.read(_RUN, _CHECKPOINTS)
+        pause = self._checked_run(snapshot, known).pause
+        attempts = [msgpack.decode(v.value, type=Checkpoint) for k, v in snapshot.items.items() if k != _RUN]
+        latest = {attempt.name: attempt for attempt in attempts + ([pause.checkpoint] if pause else [])}
+        return sorted(latest.values(), key=lambda attempt: (attempt.epoch, attempt.name))

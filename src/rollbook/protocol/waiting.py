@@ -1,0 +1,118 @@
+"""Small tools for waiting. They schedule in a fixed order, so that a simulation repeats from its seed."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from typing import Any, TypeVar
+
+from rollbook.protocol.ports import Network, Unreachable
+
+T = TypeVar("T")
+
+
+def now() -> float:
+    return asyncio.get_running_loop().time()
+
+
+def resolve(future: asyncio.Future[None]) -> None:
+    if not future.done():
+        future.set_result(None)
+
+
+def fail(future: asyncio.Future[Any], error: BaseException) -> None:
+    if not future.done():
+        future.set_exception(error)
+
+
+async def within(seconds: float, answer: asyncio.Future[T]) -> T:
+    timer = answer.get_loop().call_later(seconds, lambda: fail(answer, Unreachable("no answer in time")))
+    try:
+        return await answer
+    finally:
+        timer.cancel()
+
+
+async def ask(network: Network, peer: str, request: Any, seconds: float) -> Any:
+    """The peer's answer, or None if none came in time. The request may take effect either way."""
+    try:
+        return await within(seconds, network.call(peer, request))
+    except Unreachable:
+        return None
+
+
+async def every(jobs: Iterable[Awaitable[T]]) -> list[T]:
+    """Run the jobs at once. If any fails, the first failure is raised after all have ended."""
+    results: list[T] = []
+    for result in await asyncio.gather(*jobs, return_exceptions=True):
+        if isinstance(result, BaseException):
+            raise result
+        results.append(result)
+    return results
+
+
+class Signal:
+    """Wakes whoever is waiting for some state to change."""
+
+    def __init__(self) -> None:
+        self._waiters: dict[asyncio.Future[None], None] = {}
+
+    def fire(self) -> None:
+        for waiter in self._waiters:
+            resolve(waiter)
+
+    async def wait(self, seconds: float | None = None) -> None:
+        loop = asyncio.get_running_loop()
+        waiter = loop.create_future()
+        self._waiters[waiter] = None
+        timer = None if seconds is None else loop.call_later(seconds, resolve, waiter)
+        try:
+            await waiter
+        finally:
+            del self._waiters[waiter]
+            if timer:
+                timer.cancel()
+
+    async def until(self, holds: Callable[[], object], seconds: float | None = None) -> bool:
+        """Returns whether `holds` became true in time."""
+        if holds():
+            return True
+        deadline = None if seconds is None else now() + seconds
+        while not holds():
+            # Loops round timers to the millisecond, so one may fire just before its deadline.
+            if deadline is not None and deadline - now() < 0.001:
+                return False
+            await self.wait(None if deadline is None else deadline - now())
+        return True
+
+
+class Crew:
+    """Owns a process's background tasks. If one fails, the process stops: it may hold broken state."""
+
+    def __init__(self) -> None:
+        self._tasks: dict[asyncio.Task[Any], None] = {}
+        self._failure: BaseException | None = None
+        self._failed = Signal()
+
+    def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        task = asyncio.get_running_loop().create_task(work)
+        self._tasks[task] = None
+        task.add_done_callback(self._finished)
+        return task
+
+    def _finished(self, task: asyncio.Task[Any]) -> None:
+        del self._tasks[task]
+        if not task.cancelled() and (error := task.exception()):
+            self.fail(error)
+
+    def fail(self, error: BaseException) -> None:
+        self._failure = self._failure or error
+        self._failed.fire()
+
+    async def watch(self) -> None:
+        """Raises the first failure. However this ends, it cancels every task."""
+        try:
+            await self._failed.until(lambda: self._failure)
+            assert self._failure
+            raise self._failure
+        finally:
+            for task in list(self._tasks):
+                task.cancel()

@@ -1,0 +1,196 @@
+"""The routes that the trainer calls."""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from typing import Any
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+from msgspec import json
+
+from rollbook.core.commands import Declare
+from rollbook.core.errors import ApiError
+from rollbook.core.request import checked_name
+from rollbook.core.run import Checkpoint
+from rollbook.protocol.coordinator import Coordinator, NotReached, committed
+from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.records import Records
+from rollbook.protocol.status import cluster_status
+from rollbook.protocol.worker import Worker
+from rollbook.server import control_forms as forms
+from rollbook.server import metrics
+from rollbook.server.auth import require_token
+
+Route = Callable[["_Request"], Awaitable[Any]]
+
+
+def add_routes(app: web.Application, worker: Worker, token: str) -> None:
+    checkpoint, rollout = "/v1/checkpoints/{checkpoint}", "/v1/rollouts/{rollout}"
+    routes: list[tuple[str, str, Route]] = [
+        ("POST", f"{checkpoint}/prepare", _Request.prepare),
+        ("POST", f"{checkpoint}/commit", _Request.commit),
+        ("POST", f"{checkpoint}/abort", _Request.abort),
+        ("POST", f"{checkpoint}/restore", _Request.restore),
+        ("GET", "/v1/checkpoints", _Request.checkpoints),
+        ("GET", checkpoint, _Request.checkpoint),
+        ("GET", f"{checkpoint}/calls", _Request.checkpoint_calls),
+        ("GET", f"{checkpoint}/rollouts", _Request.checkpoint_rollouts),
+        ("GET", "/v1/calls", _Request.calls),
+        ("GET", f"{rollout}/calls", _Request.calls),
+        ("POST", f"{rollout}/abandon", _Request.abandon),
+        ("POST", f"{rollout}/cancel", _Request.cancel),
+        ("POST", f"{rollout}/finish", _Request.finish),
+        ("POST", f"{rollout}/ack", _Request.ack),
+        ("GET", "/v1/status", _Request.status),
+        ("GET", "/metrics", _Request.metrics),
+        ("*", "/v1/{rest:.*}", _Request.unknown),
+    ]
+    for method, path, route in routes:
+        app.router.add_route(method, path, _handler(route, worker, token))
+
+
+def _handler(route: Route, worker: Worker, token: str) -> Handler:
+    async def respond(http: web.Request) -> web.StreamResponse:
+        try:
+            require_token(http, token)
+            answer = await route(_Request(http, worker))
+            return answer if isinstance(answer, web.StreamResponse) else _json(200, answer)
+        except NotReached as missed:
+            return _json(409, missed.checkpoint)
+        except ControlUnavailable as error:
+            return _error(ApiError(503, "control_unavailable", f"The control store did not answer: {error}"))
+        except ApiError as error:
+            return _error(error)
+
+    async def handle(http: web.Request) -> web.StreamResponse:
+        # A change runs to its end even if the trainer hangs up, so that no commit is left half done.
+        return await (asyncio.shield(respond(http)) if http.method == "POST" else respond(http))
+
+    return handle
+
+
+def _json(status: int, answer: object) -> web.Response:
+    body = json.encode(forms.checkpoint_json(answer) if isinstance(answer, Checkpoint) else answer)
+    return web.Response(status=status, body=body, content_type="application/json")
+
+
+def _error(error: ApiError) -> web.Response:
+    headers = {"Retry-After": "1"} if error.status == 503 else {}
+    return web.Response(
+        status=error.status, body=forms.error_json(error), content_type="application/json", headers=headers
+    )
+
+
+class _Request:
+    def __init__(self, http: web.Request, worker: Worker) -> None:
+        self._http = http
+        self._worker = worker
+        names = {kind: checked_name(kind, name) for kind, name in http.match_info.items() if kind != "rest"}
+        self._name = names.get("checkpoint", "")
+        self._rollout = names.get("rollout", "")
+
+    async def _body(self, kind: type[forms.B]) -> forms.B:
+        try:
+            return forms.parse(await self._http.clone(client_max_size=forms.MAX_BODY_BYTES).read(), kind)
+        except web.HTTPRequestEntityTooLarge:
+            message = f"The body is over the limit of {forms.MAX_BODY_BYTES} bytes. Nothing was changed."
+            raise ApiError(413, "request_too_large", message) from None
+
+    async def _coordinator(self) -> Coordinator:
+        return Coordinator(self._worker.process, await self._worker.enrolled())
+
+    async def _records(self) -> Records:
+        return Records(await self._worker.enrolled())
+
+    async def prepare(self) -> Checkpoint:
+        body = await self._body(forms.Prepare)
+        return await (await self._coordinator()).prepare(
+            self._name, body.drain_s, body.pause_limit_s, body.on_doubt
+        )
+
+    async def commit(self) -> Checkpoint:
+        body = await self._body(forms.Commit)
+        return await (await self._coordinator()).commit(self._name, body.epoch, forms.one_line(body.metadata))
+
+    async def abort(self) -> Checkpoint:
+        body = await self._body(forms.Abort)
+        return await (await self._coordinator()).abort(self._name, body.epoch)
+
+    async def restore(self) -> dict[str, int]:
+        body = await self._body(forms.Restore)
+        return {"timeline": await (await self._coordinator()).restore(self._name, body.from_timeline)}
+
+    async def checkpoint(self) -> Checkpoint:
+        return await (await self._coordinator()).find(self._name)
+
+    async def checkpoints(self) -> web.StreamResponse:
+        async def pages() -> AsyncIterator[list[dict[str, Any]]]:
+            yield [forms.checkpoint_json(each) for each in await self._worker.process.view.checkpoints()]
+
+        return await self._stream(pages())
+
+    async def checkpoint_calls(self) -> web.StreamResponse:
+        include = forms.included(self._http.query.getall("include", []))
+        checkpoint = committed(await self.checkpoint())
+        pages = (await self._records()).checkpoint_calls(checkpoint, with_data=bool(include))
+        return await self._stream(forms.rows_json(pages, include, with_kind=True))
+
+    async def checkpoint_rollouts(self) -> web.StreamResponse:
+        checkpoint = committed(await self.checkpoint())
+        return await self._stream((await self._records()).checkpoint_rollouts(checkpoint))
+
+    async def calls(self) -> web.StreamResponse:
+        include = forms.included(self._http.query.getall("include", []))
+        pages = (await self._records()).calls(self._rollout or None, with_data=bool(include))
+        return await self._stream(forms.rows_json(pages, include, with_kind=False))
+
+    async def abandon(self) -> dict[str, str]:
+        return await self._declare(await self._body(forms.Body), abandon=True)
+
+    async def cancel(self) -> dict[str, str]:
+        return await self._declare(await self._body(forms.Body), ending="cancelled")
+
+    async def finish(self) -> dict[str, str]:
+        body = await self._body(forms.Finish)
+        metadata = forms.one_line(body.metadata)
+        return await self._declare(body, ending="finished", ack=body.last_call, metadata=metadata)
+
+    async def ack(self) -> dict[str, str]:
+        body = await self._body(forms.Ack)
+        return await self._declare(body, ack=body.call)
+
+    async def _declare(self, body: forms.Body, **word: Any) -> dict[str, str]:
+        # The same id on another kind of request is another request.
+        request_id = body.request_id and f"{self._http.path.rpartition('/')[2]} {body.request_id}"
+        state = await (await self._records()).declare(
+            Declare(self._rollout, 0, request_id=request_id, **word)
+        )
+        return {"rollout": self._rollout, "state": state}
+
+    async def status(self) -> dict[str, Any]:
+        return await cluster_status(self._worker.process)
+
+    async def metrics(self) -> web.Response:
+        return metrics.response(self._worker)
+
+    async def unknown(self) -> None:
+        hint = "An agent's base URL ends in /r/ROLLOUT/v1."
+        raise ApiError(404, "unknown_url", f"There is no {self._http.method} request at this path. {hint}")
+
+    async def _stream(self, pages: AsyncIterator[Sequence[object]]) -> web.StreamResponse:
+        """A failure before the first page is a status. A later one takes the place of the last line."""
+        page = await anext(pages, None)
+        response = web.StreamResponse(headers={"Content-Type": "application/x-ndjson"})
+        await response.prepare(self._http)
+        count, encoder = 0, json.Encoder()
+        try:
+            while page is not None:
+                count += len(page)
+                await response.write(encoder.encode_lines(page))
+                await asyncio.sleep(0)  # A long listing must not keep calls waiting.
+                page = await anext(pages, None)
+            last = json.encode({"end": True, "count": count})
+        except ApiError as error:
+            last = forms.error_json(error)
+        await response.write_eof(last + b"\n")
+        return response

@@ -1,0 +1,115 @@
+"""The JSON of the trainer's requests and of their answers."""
+
+from collections.abc import AsyncIterator
+from typing import Annotated, Any, TypeVar
+
+from msgspec import Meta, MsgspecError, Raw, Struct, json
+
+from rollbook.core.commands import Row
+from rollbook.core.errors import ApiError
+from rollbook.core.run import MAX_PAUSE_S, Checkpoint, OnDoubt
+from rollbook.wire import rows
+from rollbook.wire.jsontext import dumps
+
+MAX_BODY_BYTES = 2**20
+"""A checkpoint's metadata is kept in the control store, and etcd takes no more than 1.5 MiB at a time."""
+
+Id = Annotated[str, Meta(min_length=1, max_length=200)]
+
+
+class Body(Struct, forbid_unknown_fields=True):
+    request_id: Id | None = None
+
+
+class Prepare(Body):
+    drain_s: Annotated[float, Meta(ge=0)] = 0
+    pause_limit_s: Annotated[float, Meta(gt=0, le=MAX_PAUSE_S)] = MAX_PAUSE_S
+    on_doubt: OnDoubt = "refuse"
+
+
+class Abort(Body):
+    epoch: int | None = None
+
+
+class Commit(Abort):
+    metadata: Raw = Raw(b"{}")
+
+
+class Restore(Body):
+    from_timeline: int | None = None
+
+
+class Finish(Body):
+    last_call: Id | None = None
+    metadata: Raw = Raw(b"{}")
+
+
+class Ack(Body, kw_only=True):
+    call: Id
+
+
+B = TypeVar("B", bound=Body)
+
+
+def parse(body: bytes, kind: type[B]) -> B:
+    try:
+        return json.decode(body.decode().strip() or "{}", type=kind)
+    except (MsgspecError, UnicodeError, RecursionError) as error:
+        raise ApiError(400, "invalid_request", f"The request's body is not valid: {error}.") from None
+
+
+def one_line(metadata: Raw) -> bytes:
+    """The same JSON with no line breaks, which would split a line of a list."""
+    return json.format(bytes(metadata), indent=-1)
+
+
+def error_json(error: ApiError) -> bytes:
+    return dumps({"error": {"code": error.code, "message": error.message}})
+
+
+def checkpoint_json(checkpoint: Checkpoint) -> dict[str, Any]:
+    shown = ("name", "state", "epoch", "timeline", "reason", "detail", "counts", "doubted")
+    return {field: getattr(checkpoint, field) for field in shown} | {"metadata": Raw(checkpoint.metadata)}
+
+
+def included(values: list[str]) -> set[str]:
+    parts = {part.strip() for value in values for part in value.split(",")} - {""}
+    if not parts <= {"reply", "tokens"}:
+        raise ApiError(
+            400, "invalid_request", "`include` may name `reply` and `tokens`, with a comma between."
+        )
+    return parts
+
+
+async def rows_json(
+    pages: AsyncIterator[list[Row]], include: set[str], *, with_kind: bool
+) -> AsyncIterator[list[dict[str, Any]]]:
+    """A row with tokens can be a megabyte, so those come one at a time."""
+    rollout = ""
+    tokens: dict[str, rows.Tokens] = {}
+    async for page in pages:
+        lines = []
+        for row in page:
+            line = _row_json(row, with_kind)
+            lines.append(line)
+            if "reply" in include:
+                line["reply"] = Raw(rows.reply_of(row.data)) if row.data else None
+            if "tokens" in include:
+                if row.rollout != rollout:
+                    rollout, tokens = row.rollout, {}
+                if row.data:
+                    tokens[row.id] = rows.tokens_of(row.data, tokens.get(row.parent.id or ""))
+                own = tokens.get(row.id, rows.Tokens([], [], []))
+                line |= own._asdict() | {"logprobs": Raw(dumps(own.logprobs))}
+                yield lines
+                lines = []
+        yield lines
+
+
+def _row_json(row: Row, with_kind: bool) -> dict[str, Any]:
+    line = {field: getattr(row, field) for field in ("id", "rollout", "epoch", "worker", "fate", "parent")}
+    if row.fate in ("abandoned", "in_doubt"):
+        line["cause"] = row.cause
+    if with_kind:
+        line["kind"] = "held" if row.held else "delivered"
+    return line

@@ -1,0 +1,68 @@
+"""What the worker and keeper processes do alike: arguments, logs, ports, and stopping."""
+
+import argparse
+import asyncio
+import gc
+import logging
+import os
+import signal
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from contextlib import asynccontextmanager
+from pathlib import Path
+from random import Random
+from typing import Any, NoReturn
+
+import uvloop
+
+from rollbook.adapters.control import open_control
+from rollbook.adapters.rpc import TcpNetwork
+from rollbook.config import Config, load
+from rollbook.core.frames import NewerFormat
+from rollbook.protocol.keeper import WrongCluster
+from rollbook.protocol.process import Process
+from rollbook.protocol.view import View
+from rollbook.protocol.waiting import Crew
+
+logger = logging.getLogger(__name__)
+
+
+def arguments() -> tuple[Config, str, int]:
+    parser = argparse.ArgumentParser(description="One process of a host. `rollbook node` starts it.")
+    parser.add_argument("--config", type=Path, required=True)
+    parser.add_argument("--host", required=True)
+    parser.add_argument("--index", type=int, default=0)
+    given = parser.parse_args()
+    return load(given.config), given.host, given.index
+
+
+@asynccontextmanager
+async def open_process(config: Config, name: str) -> AsyncIterator[Process]:
+    async with open_control(config) as store:
+        crew, random = Crew(), Random()
+        yield Process(name, TcpNetwork(config, crew), View(store, random), random, crew)
+
+
+async def run_until_stopped(
+    process: Process, run: Awaitable[None], stop: Callable[[], Awaitable[None]]
+) -> NoReturn:
+    """Exits without cleaning up, since the next start must cope with a crash at any point anyway."""
+
+    async def finish() -> None:
+        await stop()
+        os._exit(0)
+
+    for number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(number, lambda: process.crew.spawn(finish()))
+    try:
+        await run
+    except (OSError, WrongCluster, NewerFormat) as error:
+        logger.critical("Stopping: %s", error)
+    except Exception:
+        logger.exception("Stopping, because of a bug in rollbook.")
+    os._exit(1)
+
+
+def launch(name: str, main: Coroutine[Any, Any, None]) -> None:
+    logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {name} %(levelname)s %(message)s")
+    gc.freeze()
+    uvloop.run(main)

@@ -1,0 +1,52 @@
+"""The worker process."""
+
+import os
+
+from aiohttp import web
+
+from rollbook.adapters.client_socket import listen
+from rollbook.adapters.control import control_copy_ready
+from rollbook.adapters.rpc import serve_peers
+from rollbook.adapters.upstream import Upstreams
+from rollbook.config import Config
+from rollbook.core.placement import worker_name
+from rollbook.protocol.status import health_problem
+from rollbook.protocol.worker import Worker
+from rollbook.server import control_api, model_api
+from rollbook.server.launch import arguments, launch, open_process, run_until_stopped
+
+MAX_BODY_BYTES = 64 * 2**20
+
+
+async def serve(config: Config, host: str, index: int) -> None:
+    async with (
+        open_process(config, worker_name(host, index)) as process,
+        Upstreams(config.upstreams) as upstreams,
+    ):
+        worker = Worker(process)
+
+        async def health(_: web.Request) -> web.Response:
+            problem = await health_problem(worker)
+            if not problem and not control_copy_ready(config, host):
+                problem = "This host's etcd member is catching up."
+            body = {"worker": process.name, "pid": os.getpid()}
+            return web.json_response(
+                body | {"problem": problem} if problem else body, status=503 if problem else 200
+            )
+
+        app = web.Application(client_max_size=MAX_BODY_BYTES)
+        app.router.add_get("/healthz", health)
+        model_api.add_routes(app, worker, upstreams, config.token)
+        control_api.add_routes(app, worker, config.token)
+        runner = web.AppRunner(app, handler_cancellation=True, access_log=None)
+        await runner.setup()
+        await web.SockSite(
+            runner, listen(config.listen, config.http_endpoint(host, index)[1]), backlog=4096
+        ).start()
+        async with await serve_peers(config, process.name, process.crew, worker.handle):
+            await run_until_stopped(process, worker.run(), worker.stop)
+
+
+if __name__ == "__main__":
+    config, host, index = arguments()
+    launch(worker_name(host, index), serve(config, host, index))
