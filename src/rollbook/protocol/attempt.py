@@ -44,7 +44,7 @@ class Attempt:
         self._written = False
 
     def stop(self, error: ApiError) -> None:
-        """Give up, unless the reply is being sent: that must run to its outcome while anyone can record it."""
+        """Give up. A send under way runs to its outcome instead, as long as that can be recorded."""
         if self._error or (self._written and not isinstance(error, Fenced | TimelineEnded)):
             return
         self._error = error

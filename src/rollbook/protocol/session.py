@@ -55,8 +55,9 @@ class Session:
                 raise TimelineEnded
             raise ApiError(400, "unknown_timeline", f"The run is in timeline {self.timeline}.")
         self._count += 1
-        # The random part keeps ids apart across clusters, and is what a client cannot guess.
-        id = f"chatcmpl-{self._process.random.getrandbits(64):016x}-{self.incarnation.number:x}-{self._count:x}"
+        unique = f"{self.incarnation.number:x}-{self._count:x}"
+        # The random part keeps ids apart across clusters.
+        id = f"chatcmpl-{self._process.random.getrandbits(64):016x}-{unique}"
         attempt = self.attempts[id] = Attempt(id, request, caller, self.gate, self.ledger, self.timeline)
         self.gate.enter(id)
         self._process.crew.spawn(self._carry(attempt, arrived))
