@@ -1,28 +1,31 @@
 import fcntl
 import os
+import random
 import socket
 import tempfile
 from contextlib import contextmanager
 from pathlib import Path
 
-BLOCK = 1000
-# Below the ephemeral range, so that no outgoing connection takes a port while its owner restarts.
-BLOCKS = range(10_000, 32_000, BLOCK)
+# `rollbook up` may use 1,000 ports, but a small cluster uses only the first few, and the last for its stub.
+# So blocks interleave: one's last port is the one that a later block leaves out. All are below the ephemeral
+# range, so that no outgoing connection takes a port while its owner restarts.
+OFFSETS = [*range(99), 999]
+FIRST_PORTS = range(10_000, 31_000, 100)
 
 
 @contextmanager
 def port_block():
-    """The first of 1,000 free loopback ports, which no other test process gets until this block ends."""
+    """A `--port` for a cluster of up to 99 ports, which no other test process gets until this block ends."""
     locks = Path(tempfile.gettempdir()) / f"rollbook-test-ports-{os.getuid()}"
     locks.mkdir(exist_ok=True)
-    for first in BLOCKS:
+    for first in random.SystemRandom().sample(FIRST_PORTS, len(FIRST_PORTS)):
         with open(locks / str(first), "w") as lock:
             try:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                for port in range(first, first + BLOCK):
-                    socket.create_server(("127.0.0.1", port)).close()
+                for offset in OFFSETS:
+                    socket.create_server(("127.0.0.1", first + offset)).close()
             except OSError:
                 continue
             yield first
             return
-    raise RuntimeError(f"All {len(BLOCKS)} blocks of test ports are taken. Run fewer tests at once.")
+    raise RuntimeError(f"All {len(FIRST_PORTS)} blocks of test ports are taken. Run fewer tests at once.")
