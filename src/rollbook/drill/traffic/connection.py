@@ -89,7 +89,7 @@ class Connection:
                 return self._finish(os.strerror(code))
             self._connecting = self._loop.call_later(CONNECT_TIMEOUT_S, self._finish, "Connect timed out")
         if read:
-            self._loop.add_reader(self._fd, self._read)
+            self._loop.add_reader(self._fd, self._on_readable)
         return self._write()
 
     def _write(self) -> None:
@@ -98,7 +98,7 @@ class Connection:
         except BlockingIOError:
             pass
         except OSError as error:
-            self._read()  # The worker may have answered without reading all of the request.
+            self._take_what_came()  # The worker may have answered without reading all of the request.
             return self._finish(error.strerror)
         else:
             self._stop_connect_timer()
@@ -108,24 +108,30 @@ class Connection:
             self._loop.remove_writer(self._fd)
         return None
 
-    def _read(self) -> None:
+    def _on_readable(self) -> None:
+        error = self._read()
+        if error or self.done:
+            self._finish(error)
+
+    def _read(self) -> str | None:
+        """Parse what the kernel has. Returns why no more will come, if the answer is cut short."""
         while not self.done:
             try:
                 data, stamps, _, _ = self._socket.recvmsg(1 << 16, 64)
             except BlockingIOError:
                 return None
             except OSError as error:
-                return self._finish(error.strerror)
+                return error.strerror
             if not data:
-                return self._finish("Closed by the worker")
+                return "Closed by the worker"
             # The kernel's time, because a busy generator may look long after a reply came.
             seconds, nanoseconds = _TIMESPEC.unpack(stamps[0][2]) if stamps else (time.time(), 0)
             self.response.arrived = seconds + nanoseconds / 1e9
             try:
                 self.response.feed(data)
             except (ValueError, IndexError):
-                return self._finish("Not HTTP")
-        return self._finish(None)
+                return "Not HTTP"
+        return None
 
     def _finish(self, error: str | None) -> None:
         if not self.done:
@@ -172,9 +178,7 @@ class Connection:
         self._socket.close()
 
     def _take_what_came(self) -> None:
-        error, self._on_done = self.error, lambda: None
         self._read()
-        self.error = error  # An end of file that our own shutdown caused is no failure.
         self._unwatch()
 
 
