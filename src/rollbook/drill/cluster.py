@@ -122,9 +122,9 @@ async def _is_healthy(session: aiohttp.ClientSession, url: str) -> bool:
 
 def _free_ports(count: int) -> int:
     """A value for `up --port`, below the ports that the kernel hands to outgoing connections."""
-    for first in random.SystemRandom().sample(range(10_000, 31_000), 100):
+    for first in random.SystemRandom().sample(range(20_000, 31_000), 100):
         with contextlib.suppress(OSError):
             for port in (*range(first, first + count), first + 999):
                 socket.create_server(("127.0.0.1", port)).close()
             return first
-    raise DrillError(f"Found no {count} free ports in a row between 10000 and 32000.")
+    raise DrillError(f"Found no {count} free ports in a row between 20000 and 32000.")
