@@ -25,6 +25,7 @@ PROBE_EVERY_S = 0.5
 SILENT_AFTER_S = 2.0
 ANSWER_LIMIT_S = 35.0  # Longer than any pause.
 MAX_BACKOFF_S = 1.0
+_UNEXPECTED = "unexpected_answer"
 
 
 class _NotNow(Exception):
@@ -173,8 +174,8 @@ async def _read_answer(response: aiohttp.ClientResponse) -> Any:
         case dict() if response.status in (200, 409):
             return answer
         case _:
-            code, message = "unexpected_answer", f"Is {response.url.origin()} a worker? It sent {body[:80]!r}"
-    if response.status >= 500:
+            code, message = _UNEXPECTED, f"Is {response.url.origin()} a worker? It sent {body[:80]!r}"
+    if response.status == 503 or (response.status >= 500 and code == _UNEXPECTED):
         raise _NotNow(f"{message} ({response.status} {code})")
     raise RequestRejected(response.status, str(code), str(message))
 
@@ -182,7 +183,7 @@ async def _read_answer(response: aiohttp.ClientResponse) -> Any:
 async def _read_listing(response: aiohttp.ClientResponse) -> AsyncGenerator[list[Any], None]:
     async with response:
         if response.status != 200:
-            raise RequestRejected(response.status, "unexpected_answer", str(await _read_answer(response)))
+            raise RequestRejected(response.status, _UNEXPECTED, str(await _read_answer(response)))
         count = 0
         async for lines in _lines(response):
             rows: list[Any] = []
