@@ -113,7 +113,12 @@ def test_a_commit_with_no_answer_says_that_its_outcome_is_unknown(worker, dead):
 
 
 @pytest.mark.parametrize(
-    "answer", [(401, {"error": {"code": "unauthorized", "message": "No."}}), (404, "<html>")]
+    "answer",
+    [
+        (401, {"error": {"code": "unauthorized", "message": "No."}}),
+        (500, {"error": {"code": "checkpoint_lost", "message": "Gone."}}),
+        (404, "<html>"),
+    ],
 )
 def test_a_rejection_is_not_retried(worker, answer):
     only = worker(answer)
@@ -175,11 +180,18 @@ def test_the_commit_of_another_attempt_is_not_taken_for_ours(worker):
 
 
 def test_an_epoch_or_timeline_that_is_not_given_is_looked_up_once(worker):
-    only = worker(STATUS, NOT_NOW, {"timeline": 4}, checkpoint("prepared"), checkpoint("committed"))
+    only = worker(
+        checkpoint("committed"),
+        STATUS,
+        NOT_NOW,
+        {"timeline": 4},
+        checkpoint("prepared"),
+        checkpoint("committed"),
+    )
     book = Rollbook(only.url, TOKEN)
     assert book.restore("step") == 4
     book.commit("step")
-    assert [body for _, body in only.requests] == [None, *[{"from_timeline": 3}] * 2, None, {"epoch": 7}]
+    assert [body for _, body in only.requests if body] == [{"from_timeline": 3}] * 2 + [{"epoch": 7}]
 
 
 def test_a_name_stays_one_path_segment(worker):

@@ -68,6 +68,9 @@ class AsyncRollbook(ClientBase):
     async def restore(self, name: str, *, from_timeline: int | None = None) -> int:
         """Start a new timeline from a committed checkpoint, and return its number. Stop the agents first."""
         if from_timeline is None:
+            # A status is only what that worker last heard, and a stale timeline would make this look like
+            # the repeat of an earlier restore. Looking up a checkpoint makes it read the control store.
+            await self.get_checkpoint(name)
             from_timeline = (await self.status()).timeline
         path = f"{_checkpoint(name)}/restore"
         _, answer = await self._transport.request("POST", path, {"from_timeline": from_timeline})
