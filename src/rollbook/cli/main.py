@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from rollbook.cli import checkpoint, demo, drill, node, status, stub, up
+from rollbook.cli import checkpoint, demo, drill, node, recover, status, stub, up
 
 app = typer.Typer(
     name="rollbook",
@@ -40,6 +40,7 @@ app.command()(demo.demo)
 app.command()(up.up)
 app.command()(node.node)
 app.command()(status.status)
+app.command()(recover.recover)
 app.command()(stub.stub)
 app.add_typer(checkpoint.app, name="checkpoint")
 app.add_typer(drill.app, name="drill")

@@ -1,0 +1,72 @@
+"""`rollbook recover`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+if TYPE_CHECKING:
+    from rollbook.config import Config
+
+
+def recover(
+    config: Annotated[Path, typer.Option(metavar="FILE", help="The cluster's TOML file.")],
+    shard: Annotated[
+        list[int] | None, typer.Option(metavar="N", help="Only this shard; repeatable.", show_default="all")
+    ] = None,
+    accept_loss: Annotated[
+        bool, typer.Option("--accept-loss", help="Go ahead. Without this, nothing is changed.")
+    ] = False,
+) -> None:
+    """Restart stalled shards from their best surviving copies, which may lose confirmed calls.
+
+    A shard stalls when two of its three copies are gone, empty or damaged. Bring the hosts back if you
+    can, since that loses nothing. After a recovery, restore a checkpoint: one that the loss touched is
+    refused as `checkpoint_lost`. Exits 1 if any shard is left stalled.
+
+    \b
+    Examples:
+      rollbook recover --config /etc/rollbook.toml
+      rollbook recover --config /etc/rollbook.toml --shard 7 --accept-loss
+    """
+    import asyncio
+
+    from rollbook.config import ConfigError, load
+    from rollbook.protocol.ports import ControlUnavailable
+
+    try:
+        done = asyncio.run(_recover(load(config), shard, accept_loss))
+    except (ConfigError, ControlUnavailable) as error:
+        typer.echo(f"rollbook recover: {error}", err=True)
+        raise typer.Exit(1) from error
+    raise typer.Exit(0 if done else 1)
+
+
+async def _recover(config: "Config", shards: list[int] | None, accept_loss: bool) -> bool:
+    from rollbook.protocol import recovery
+    from rollbook.protocol.waiting import every
+    from rollbook.server.launch import open_process
+
+    async with open_process(config, "operator") as process:
+        await process.view.read()
+        await process.view.refresh()
+        known = range(process.view.run.shards)
+        if any(shard not in known for shard in shards or ()):
+            raise typer.BadParameter(f"The shards are 0 to {known[-1]}.", param_hint="--shard")
+        stalls = [s for s in await every(recovery.find_stall(process, n) for n in shards or known) if s]
+        left = 0
+        for stall in stalls:
+            recovered = bool(stall.survivor and accept_loss and await recovery.recover(process, stall))
+            left += not recovered
+            if recovered:
+                outcome = f"It carries on from the copy on {stall.survivor}, once a second host has that."
+            elif not stall.survivor:
+                outcome = "No host with a copy is running. Start one, with an empty disk if need be."
+            elif accept_loss:
+                outcome = "It changed meanwhile, so it was left alone. Run this again."
+            else:
+                outcome = f"With --accept-loss, it would carry on from the copy on {stall.survivor}."
+            typer.echo(f"Shard {stall.shard} is stalled: {stall.why}. {outcome}")
+        if not stalls:
+            typer.echo("No shard needs recovering.")
+        return not left

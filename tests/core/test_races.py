@@ -1,0 +1,154 @@
+"""The hard races, as transcripts of what reaches one shard."""
+
+import pytest
+from msgspec.structs import replace
+
+from rollbook.core import commands, frames
+from rollbook.core import run as barrier
+from rollbook.core.book import Book
+from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Incarnation, Stamp
+from rollbook.core.commands import ABANDONED, Done
+from rollbook.core.lineage import Fingerprint, Mark
+from rollbook.core.request import CallRequest
+from rollbook.core.rules import Decision
+
+A, B = Incarnation("h0/w0", 2), Incarnation("h1/w0", 3)
+HELD = Stamp(1, held=True)
+
+
+def mark(text):
+    return Mark(text.encode(), b"", b"")
+
+
+class Shard:
+    """A leader's book, and a follower's that sees only the log."""
+
+    def __init__(self):
+        self.book, self.follower = Book(), Book()
+        self.run = barrier.Run("c", ("h0",), 1, serial=3, roster={A.worker: A.number, B.worker: B.number})
+
+    def ask(self, command, sender=A):
+        decision = Decision(self.book, 0)
+        decision.align(self.run)
+        answer = decision.answer(command, sender)
+        for fact in frames.decode(frames.encode(1, 0, 0, decision.facts), 0, 0).facts:
+            self.follower.apply(fact, 0)
+        assert self.follower.branch("r") == self.book.branch("r")
+        return answer
+
+    def change(self, change):
+        self.run = replace(change.run, serial=self.run.serial + 1)
+
+    def arrive(self, attempt, request="q", *, quote=None, retry=False, at=A):
+        fingerprint = Fingerprint(request.encode(), quote and mark(quote))
+        return self.ask(commands.Arrive(attempt, CallRequest("r", fingerprint, retry=retry), 1), at)
+
+    def record(self, attempt, stamp, reply="reply"):
+        return self.ask(commands.Record("r", attempt, commands.Draft(mark(reply), b"", b"row"), stamp))
+
+    def settle(self, attempt, event):
+        self.ask(commands.Settle("r", attempt, event, "test"))
+
+    def send(self, attempt, stamp, outcome, request="q"):
+        self.arrive(attempt, request)
+        assert self.record(attempt, stamp) == Done()
+        self.settle(attempt, outcome)
+
+    def rows(self, scope=None):
+        return self.ask(commands.ListCalls(scope, None, False), B).items
+
+    def fates(self):
+        return {row.id: row.fate for row in self.rows()}
+
+    def checkpoint(self, epoch=1):
+        cut = self.ask(commands.Seal(epoch), B)
+        rows = self.rows(commands.Scope(self.run.timeline, epoch))
+        assert (cut.tally.rows, cut.tally.held) == (len(rows), sum(row.held for row in rows))
+        return {row.id: "held" if row.held else "delivered" for row in rows}
+
+
+@pytest.fixture
+def shard():
+    return Shard()
+
+
+def test_a_cancel_seen_elsewhere_beats_a_later_release(shard):
+    shard.arrive("x")
+    shard.record("x", None)
+    shard.ask(commands.Declare("r", 2, ending="cancelled"), B)
+    assert shard.record("x", HELD) == ABANDONED
+    assert shard.checkpoint() == {}
+
+
+def test_a_release_beats_a_later_cancel(shard):
+    shard.arrive("x")
+    shard.record("x", HELD)
+    shard.ask(commands.Declare("r", 2, ending="cancelled"), B)
+    assert shard.ask(commands.Seal(1)).calls == {"x": "r"}
+    shard.settle("x", TAKEN)
+    assert shard.checkpoint() == {"x": "held"}
+
+
+def test_a_retry_waits_for_a_send_and_then_replays_it_in_its_own_epoch(shard):
+    shard.arrive("x")
+    shard.record("x", HELD)
+    assert shard.arrive("y", retry=True, at=B) == commands.Wait()
+    shard.settle("x", CUT)
+    assert isinstance(shard.arrive("y", retry=True, at=B), commands.Replay)
+    shard.record("y", Stamp(2))
+    shard.settle("y", TAKEN)
+    assert (shard.checkpoint(1), shard.checkpoint(2)) == ({}, {"x": "delivered"})
+
+
+def test_a_quote_after_the_seal_changes_only_later_checkpoints(shard):
+    shard.send("x", HELD, CUT)
+    assert shard.checkpoint(1) == {}
+    shard.arrive("child", "next", quote="reply")
+    assert (shard.checkpoint(1), shard.checkpoint(2)) == ({}, {"x": "delivered"})
+
+
+def test_a_quote_before_the_seal_outranks_the_workers_verdict(shard):
+    shard.send("x", HELD, UNKNOWN)
+    shard.arrive("child", "next", quote="reply")
+    assert shard.checkpoint() == {"x": "held"}
+
+
+def test_an_arrival_that_is_overtaken_by_its_own_withdrawal_makes_no_call(shard):
+    shard.settle("x", UNSENT)
+    assert shard.arrive("x") == ABANDONED
+    assert shard.fates() == {}
+
+
+def test_a_lost_workers_calls_are_in_doubt_only_if_they_had_permission(shard):
+    for attempt, stamp in (("recorded", None), ("permitted", Stamp(1))):
+        shard.arrive(attempt, attempt)
+        shard.record(attempt, stamp)
+    shard.change(barrier.evict(shard.run, A, "died"))
+    assert shard.fates() == {"recorded": "abandoned", "permitted": "in_doubt"}
+
+
+def test_equal_replies_are_ambiguous_unless_one_was_never_sent(shard):
+    shard.send("x", Stamp(1), TAKEN)
+    shard.arrive("unsent")
+    shard.record("unsent", None)
+    shard.arrive("first", "next", quote="reply")
+    shard.record("unsent", Stamp(1))
+    shard.arrive("second", "other", quote="reply")
+    assert [(row.parent.id, row.parent.reason) for row in shard.rows()[2:]] == [
+        ("x", None),
+        (None, "ambiguous"),
+    ]
+
+
+def test_two_equal_owed_calls_each_get_their_own_replay(shard):
+    for attempt in "xy":
+        shard.send(attempt, HELD, TAKEN)
+    shard.checkpoint()
+    shard.change(barrier.restore(shard.run, barrier.Checkpoint("one", "committed", 1, 1)))
+    assert shard.fates() == {"x": "owed", "y": "owed"}
+    for attempt in ("again", "and again"):
+        assert isinstance(shard.arrive(attempt), commands.Replay)
+    for attempt in ("again", "and again"):
+        shard.record(attempt, Stamp(2))
+        shard.settle(attempt, TAKEN)
+    assert shard.checkpoint(2) == {"x": "delivered", "y": "delivered"}
