@@ -18,19 +18,19 @@ class Records:
     def __init__(self, session: Session) -> None:
         self._session = session
         self._ledger = session.ledger
-        self._timeline = session.timeline
+        self.timeline = session.timeline
 
     async def declare(self, word: commands.Declare) -> str:
         """Returns the rollout's state. In a pause, the word acts at once but belongs to the next epoch."""
         word = replace(word, epoch=self._session.gate.open_epoch)
-        answer = await self._ask(self._ledger.shard_of(word.rollout), word, self._timeline)
+        answer = await self._ask(self._ledger.shard_of(word.rollout), word, self.timeline)
         assert isinstance(answer, commands.Declared)
         return answer.state
 
     async def calls(self, rollout: str | None, *, with_data: bool) -> AsyncIterator[list[commands.Row]]:
         query = commands.ListCalls(None, rollout, with_data)
         for shard in [self._ledger.shard_of(rollout)] if rollout else self._ledger.shards:
-            async for page in self._pages(shard, query, self._timeline):
+            async for page in self._pages(shard, query, self.timeline):
                 assert isinstance(page, commands.CallPage)
                 yield page.items
 
@@ -39,14 +39,17 @@ class Records:
     ) -> AsyncIterator[list[commands.Row]]:
         """Raises at the end of any shard whose rows are not the ones that it sealed."""
         query = commands.ListCalls(checkpoint.scope, None, with_data)
-        for shard, cut in enumerate(checkpoint.cuts):
+        for shard in self._ledger.shards:
             seen = Tally()
             async for page in self._pages(shard, query, 0):
                 assert isinstance(page, commands.CallPage)
                 seen = sum((Tally.of(row.id, row.parent, held=row.held) for row in page.items), seen)
                 yield page.items
-            if seen != cut.tally:
-                raise ApiError(500, "checkpoint_lost", f"The rows of shard {shard} do not match its digest.")
+            self._require_sealed(checkpoint, shard, seen)
+
+    def _require_sealed(self, checkpoint: Checkpoint, shard: int, seen: Tally) -> None:
+        if seen != checkpoint.cuts[shard].tally:
+            raise ApiError(500, "checkpoint_lost", f"The rows of shard {shard} do not match its digest.")
 
     async def checkpoint_rollouts(self, checkpoint: Checkpoint) -> AsyncIterator[list[commands.Resumable]]:
         for shard in self._ledger.shards:
@@ -55,11 +58,11 @@ class Records:
                 yield page.items
 
     async def _pages(
-        self, shard: int, query: commands.ListCalls | commands.ListRollouts, timeline: int
-    ) -> AsyncIterator[commands.CallPage | commands.RolloutPage]:
+        self, shard: int, query: commands.PagedQuery, timeline: int
+    ) -> AsyncIterator[commands.Page]:
         while True:
             page = await self._ask(shard, query, timeline)
-            assert isinstance(page, commands.CallPage | commands.RolloutPage)
+            assert isinstance(page, commands.Page)
             yield page
             if not page.cursor:
                 return

@@ -1,0 +1,189 @@
+"""The rule that turns one rollout's calls into training samples.
+
+A call *extends* its verified parent if its prompt starts with the parent's prompt and reply tokens. Those
+links make a forest, and a sample is the path from a root to a leaf. The first child to extend a call is its
+*heir*. A sample trains on its leaf, and on each ancestor that it reaches from there through heirs alone.
+Following heirs down from any call leads to one leaf, so every call is trained on exactly once.
+"""
+
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+from msgspec import Struct
+
+from rollbook.core.commands import Step
+from rollbook.core.errors import ensure
+
+TOKEN_BYTES = 4
+_REPLY_START = range(-16, 4)
+"""Where reasoning opens, from a reply's first token: some templates put `<think>` in the prompt."""
+
+
+class Delta(NamedTuple):
+    """A call's tokens as the ledger stores them. Ids are packed, `TOKEN_BYTES` each."""
+
+    shared: int
+    """The prompt starts with at least this many of the parent's prompt and reply tokens."""
+    prompt: bytes
+    """The rest of the prompt."""
+    reply: bytes
+    logprobs: Sequence[float]
+    weight_version: str | None = None
+
+
+class LeftOut(Struct, frozen=True, omit_defaults=True):
+    call: str
+    reason: str
+    """`superseded`, or the call's fate if that is not `delivered`."""
+    detail: str | None = None
+    """The call that superseded it, or why it is abandoned or in doubt."""
+
+
+class Split(Struct, frozen=True, omit_defaults=True):
+    """Why `call`, the first that a sample trains on, is not trained on together with a parent."""
+
+    reason: Literal["root", "unresolved", "fork", "reasoning_dropped", "reply_rewritten", "prompt_rewritten"]
+    call: str
+    parent: str | None = None
+    token: int | None = None
+    """The first position at which the prompt departs from the parent's tokens."""
+    detail: str | None = None
+
+
+class Span(NamedTuple):
+    """Where a call's reply lies in a sample."""
+
+    call: str
+    start: int
+    end: int
+    trained: bool
+    logprobs: Sequence[float]
+    weight_version: str | None
+
+
+class Sample(NamedTuple):
+    token_ids: bytes
+    spans: list[Span]
+    split: Split
+
+
+def sift(steps: Sequence[Step]) -> tuple[list[Step], list[LeftOut]]:
+    """The calls that belong in samples, and why each of the others does not."""
+    equals: dict[bytes, list[Step]] = defaultdict(list)
+    for step in steps:
+        if step.fate == "delivered":
+            equals[step.request].append(step)
+    best = {request: max(calls, key=lambda s: (s.used, s.delivery)) for request, calls in equals.items()}
+    included, left_out = [], []
+    for step in steps:
+        if step.fate != "delivered":
+            cause = step.cause if step.fate in ("abandoned", "in_doubt") else None
+            left_out.append(LeftOut(step.id, step.fate, cause))
+        elif step.used or best[step.request] is step:
+            included.append(step)
+        else:
+            left_out.append(LeftOut(step.id, "superseded", best[step.request].id))
+    return included, left_out
+
+
+@dataclass(slots=True)
+class _Node:
+    step: Step
+    delta: Delta
+    base: "_Node | None"
+    """The parent, if this prompt is stored as a difference from it."""
+    split: Split | None = None
+    """None for an heir."""
+    extended: "_Node | None" = None
+    has_heir: bool = False
+
+    @property
+    def reply_start(self) -> int:
+        return self.delta.shared + len(self.delta.prompt) // TOKEN_BYTES
+
+    @property
+    def end(self) -> int:
+        return self.reply_start + len(self.delta.reply) // TOKEN_BYTES
+
+    def tokens(self, start: int = 0) -> bytes:
+        """Its prompt and reply from position `start` on."""
+        pieces, end = [], self.end
+        node: _Node | None = self
+        while node and end > start:
+            shared, prompt, reply, *_ = node.delta
+            if end > shared:
+                pieces.append(
+                    (prompt + reply)[max(0, start - shared) * TOKEN_BYTES : (end - shared) * TOKEN_BYTES]
+                )
+            node, end = node.base, min(end, shared)
+        return b"".join(reversed(pieces))
+
+    def run(self) -> Iterator["_Node"]:
+        """This call, and then each that it extends."""
+        node: _Node | None = self
+        while node:
+            yield node
+            node = node.extended
+
+
+class Builder:
+    """Takes the included calls in order of arrival, and gives each sample as soon as it is complete.
+
+    It keeps a call's stored tokens only while a call that is still to come may need them.
+    """
+
+    def __init__(self, included: Sequence[Step]) -> None:
+        self._awaited = Counter(step.parent.id for step in included)
+        self._parents: dict[str, _Node] = {}
+
+    def add(self, step: Step, delta: Delta) -> list[Sample]:
+        parent = self._parents.get(step.parent.id or "")
+        ensure(parent or not step.parent.id, "A delivered call's parent is in no sample")
+        ensure(delta.shared <= (parent.end if parent else 0), "A row shares more tokens than its parent has")
+        node = _Node(step, delta, parent if delta.shared else None)
+        complete = []
+        if not parent:
+            reason = step.parent.reason
+            node.split = Split("root" if step.parent.link == "root" else "unresolved", step.id, detail=reason)
+        else:
+            _attach(node, parent)
+            self._awaited[parent.step.id] -= 1
+            if not self._awaited[parent.step.id]:
+                complete.append(self._parents.pop(parent.step.id))
+        if self._awaited[step.id]:
+            self._parents[step.id] = node
+        else:
+            complete.append(node)
+        return [_sample(leaf) for leaf in complete if not leaf.has_heir]
+
+
+def _attach(node: _Node, parent: _Node) -> None:
+    theirs, ours = parent.tokens(node.delta.shared), node.delta.prompt
+    if ours.startswith(theirs):
+        node.extended = parent
+        node.split = Split("fork", node.step.id, parent.step.id) if parent.has_heir else None
+        parent.has_heir = True
+        return
+    agreed = bisect_left(range(len(theirs)), True, key=lambda size: not ours.startswith(theirs[: size + 1]))
+    token = node.delta.shared + agreed // TOKEN_BYTES
+    node.split = Split("prompt_rewritten", node.step.id, parent.step.id, token)
+    for earlier in parent.run():
+        if earlier.step.reasoned and token - earlier.reply_start in _REPLY_START:
+            node.split = Split("reasoning_dropped", node.step.id, parent.step.id, token, earlier.step.id)
+            return
+        if earlier.reply_start <= token < earlier.end:
+            node.split = Split("reply_rewritten", node.step.id, parent.step.id, token, earlier.step.id)
+            return
+
+
+def _sample(leaf: _Node) -> Sample:
+    spans, split = [], None
+    for node in leaf.run():
+        logprobs, version = node.delta.logprobs, node.delta.weight_version
+        spans.append(Span(node.step.id, node.reply_start, node.end, split is None, logprobs, version))
+        split = split or node.split
+    assert split
+    return Sample(leaf.tokens(), spans[::-1], split)

@@ -1,0 +1,113 @@
+"""Reading what a trainer learns from: rollouts as they end, and the calls that make their samples."""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterator, Sequence
+
+from rollbook.core import commands
+from rollbook.core.commands import Outline, Scope, Step
+from rollbook.core.errors import ApiError
+from rollbook.core.facts import Ended
+from rollbook.core.queries import PAGE_BYTES, PAGE_CALLS
+from rollbook.core.run import Checkpoint
+from rollbook.core.tally import Tally
+from rollbook.protocol import timing
+from rollbook.protocol.records import Records
+from rollbook.protocol.session import Session
+from rollbook.protocol.view import View
+from rollbook.protocol.waiting import every, now
+
+Places = tuple[int, ...]
+"""How far a follower has read in each shard's list of endings."""
+
+
+class Harvest(Records):
+    def __init__(self, session: Session, view: View) -> None:
+        super().__init__(session)
+        self.view = view
+
+    async def require_timeline(self, timeline: int) -> None:
+        if timeline > self.timeline:  # This worker may be the last to hear of a restore.
+            self.timeline = (await self.view.read()).run.timeline
+        if timeline < self.timeline:
+            raise ApiError(
+                410,
+                "timeline_ended",
+                f"A restore ended timeline {timeline}, and may have undone rollouts that were read from it. "
+                "Go back to the trainer's state at the restored checkpoint, and ask for "
+                f"timeline {self.timeline}.",
+            )
+        if timeline > self.timeline:
+            raise ApiError(400, "unknown_timeline", f"The run is in timeline {self.timeline}.")
+
+    async def outline(self, rollout: str) -> AsyncIterator[list[Outline]]:
+        """An agent can have its last reply before the ledger knows, so this waits for sends under way."""
+        query = commands.ListOutlines(None, rollout)
+        deadline, backoff = now() + timing.CLIENT_SILENCE + timing.PEER, 0.005
+        awaited: set[str] | None = None
+        while True:
+            page = await self._ask(self._ledger.shard_of(rollout), query, self.timeline)
+            assert isinstance(page, commands.OutlinePage)
+            sending = {step.id for step in page.items[0].steps if step.sending}
+            awaited = sending if awaited is None else awaited & sending
+            if not awaited or now() > deadline:
+                break
+            await asyncio.sleep(backoff)
+            backoff = min(2 * backoff, timing.PING)
+        yield page.items
+
+    async def outlines(self, checkpoint: Checkpoint | None) -> AsyncIterator[list[Outline]]:
+        """Every rollout of a checkpoint, or of the present timeline."""
+        query = commands.ListOutlines(checkpoint.scope if checkpoint else None, None)
+        for shard in self._ledger.shards:
+            seen = Tally()
+            async for page in self._pages(shard, query, 0 if checkpoint else self.timeline):
+                assert isinstance(page, commands.OutlinePage)
+                if checkpoint:
+                    steps = (step for outline in page.items for step in outline.steps)
+                    seen = sum((Tally.of(step.id, step.parent, held=step.held) for step in steps), seen)
+                yield page.items
+            if checkpoint:
+                self._require_sealed(checkpoint, shard, seen)
+
+    async def rows(self, scope: Scope | None, wanted: Sequence[tuple[str, Step]]) -> AsyncIterator[bytes]:
+        """The stored rows of these (rollout, call) pairs of one shard, in order."""
+        for batch in _batches(wanted):
+            shard, query = self._ledger.shard_of(batch[0][0]), commands.ReadCalls(scope, batch)
+            page = await self._ask(shard, query, 0 if scope else self.timeline)
+            assert isinstance(page, commands.CallPage)
+            if len(page.items) < len(batch):
+                raise ApiError(500, "calls_lost", f"Shard {shard} has lost calls that it had listed.")
+            for row in page.items:
+                assert row.data
+                yield row.data
+
+    async def endings(self, places: Places, wait_s: float) -> tuple[list[tuple[Ended, Places]], Places, bool]:
+        """Rollouts that ended after `places`, each with the places after it; the last places; and whether
+        more are ready. It waits up to `wait_s` for the first."""
+        deadline, lazy = now() + wait_s, False
+        reached, found, more = list(places), list[tuple[Ended, Places]](), False
+        while True:
+            queries = [commands.ListEndings(place, lazy) for place in reached]
+            pages = await every(self._ask(shard, query, self.timeline) for shard, query in enumerate(queries))
+            for shard, page in enumerate(pages):
+                if isinstance(page, commands.EndingPage):
+                    for reached[shard], ended in page.items:
+                        found.append((ended, tuple(reached)))
+                    reached[shard], more = page.next, more or page.more
+            if found or more or now() >= deadline:
+                return found, tuple(reached), more
+            await asyncio.sleep(timing.FOLLOW)
+            lazy = True
+
+
+def _batches(wanted: Sequence[tuple[str, Step]]) -> Iterator[list[tuple[str, str]]]:
+    batch: list[tuple[str, str]] = []
+    size = 0
+    for rollout, step in wanted:
+        batch.append((rollout, step.id))
+        size += step.size
+        if size >= PAGE_BYTES or len(batch) >= PAGE_CALLS:
+            yield batch
+            batch, size = [], 0
+    if batch:
+        yield batch
