@@ -23,6 +23,23 @@ class Host(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     dir: str | None = None
 
 
+class Engine(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """How the workers use the model servers."""
+
+    api_key: Annotated[str, Meta(pattern=r"^[!-~]+\Z")] | None = None
+    update_patience_s: Annotated[float, Meta(gt=0)] = 300
+    """How long a call is retried while the servers abort it or answer 503, as they do in a weight update."""
+    routed_experts: bool = False
+    tokenizer: str | None = None
+    """A Hugging Face model's name, or a folder. It turns token-in mode on."""
+    renderer: str | None = None
+    """A model family that `renderers` knows, or "template". The default goes by the tokenizer's name."""
+
+    def __post_init__(self) -> None:
+        if self.renderer and not self.tokenizer:
+            raise ValueError("`renderer` needs `tokenizer`")
+
+
 class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """A host uses `ports_per_host` ports from its `port` up, starting with one HTTP port per worker."""
 
@@ -42,6 +59,7 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
     """Clusters that share an etcd need different prefixes."""
     rebuild_after_s: Annotated[float, Meta(gt=0)] = 120
     """How long a host may stay away before its copies are rebuilt on other hosts."""
+    engine: Engine = Engine()
 
     def __post_init__(self) -> None:
         if len({host.name for host in self.hosts}) < len(self.hosts):
@@ -53,6 +71,8 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
         for url in (*self.upstreams, *self.etcd):
             if urlsplit(url).scheme not in ("http", "https") or not urlsplit(url).hostname:
                 raise ValueError(f"{url!r} is not an http:// or https:// URL")
+        if self.engine.api_key and any(urlsplit(url).username is not None for url in self.upstreams):
+            raise ValueError("Give the model servers an API key or a password in their URLs, not both")
         self._check_ports()
 
     def _check_ports(self) -> None:
@@ -130,4 +150,7 @@ def load(path: Path) -> Config:
 
     hosts = [replace(host, dir=host.dir and anchored(host.dir)) for host in config.hosts]
     sqlite = config.sqlite and anchored(config.sqlite)
-    return replace(config, hosts=hosts, dir=anchored(config.dir), sqlite=sqlite)
+    engine = config.engine
+    if engine.tokenizer and Path(anchored(engine.tokenizer)).is_dir():
+        engine = replace(engine, tokenizer=anchored(engine.tokenizer))
+    return replace(config, hosts=hosts, dir=anchored(config.dir), sqlite=sqlite, engine=engine)

@@ -23,7 +23,9 @@ def shared_cluster(upstream, tmp_path_factory):
         @cache
         def cluster_with(control):
             directory = tmp_path_factory.mktemp(control) / "run"
-            return stack.enter_context(running_cluster(directory, control=control, upstreams=[upstream.url]))
+            options = ["--update-patience", 2]  # Some tests have a model that aborts for ever.
+            cluster = running_cluster(directory, control=control, upstreams=[upstream.url], options=options)
+            return stack.enter_context(cluster)
 
         yield cluster_with
 

@@ -44,9 +44,9 @@ async def test_aborts_errors_and_dropped_connections_are_retried(start_engine):
 async def test_retries_are_bounded_however_many_servers_there_are(start_engine):
     engines = [await start_engine() for _ in range(6)]
     for engine in engines:
-        engine.script = [answer(finish_reason="abort")]
+        engine.script = [web.Response(status=500)]
     async with Upstreams([engine.url for engine in engines]) as upstreams:
-        with pytest.raises(ApiError, match="aborted") as caught:
+        with pytest.raises(ApiError, match="answered 500") as caught:
             await upstreams.generate("r", b"{}")
     assert caught.value.status == 503 and sum(len(engine.seen) for engine in engines) == 4
 

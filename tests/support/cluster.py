@@ -141,9 +141,9 @@ class Cluster:
 
 
 @contextmanager
-def running_cluster(directory, *, control="sqlite", hosts=3, workers=2, upstreams=()):
+def running_cluster(directory, *, control="sqlite", hosts=3, workers=2, upstreams=(), options=()):
     with port_block() as port:
-        options = ["--port", port, "--control", control, "--hosts", hosts, "--workers", workers]
+        options = ["--port", port, "--control", control, "--hosts", hosts, "--workers", workers, *options]
         cluster = Cluster(directory, [*options, *(f"--upstream={url}" for url in upstreams)])
         try:
             cluster.start()

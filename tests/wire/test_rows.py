@@ -77,7 +77,7 @@ def test_other_spellings_of_an_answer():
     del sglang["prompt_token_ids"]
     decoy = {"kv_transfer_params": {"prompt_token_ids": [9]}} | answer()
     for text in (json.dumps(sglang), json.dumps(decoy), json.dumps(answer(), indent="\t")):
-        assert read_generation(text.encode())[1:] == (b"1,2,3,", [4, 5], [-0.25, -0.25])
+        assert read_generation(text.encode())[1:4] == (b"1,2,3,", [4, 5], [-0.25, -0.25])
 
 
 @pytest.mark.parametrize(

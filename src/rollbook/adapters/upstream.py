@@ -2,17 +2,19 @@
 
 import asyncio
 import logging
+import random
 import socket
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from hashlib import sha256
 from typing import Any, Self, TypeVar
 
 import aiohttp
 
 from rollbook.adapters.client_socket import keep_alive
+from rollbook.config import Engine
 from rollbook.core.errors import ApiError
-from rollbook.wire.engine import Aborted, Generation, read_generation
+from rollbook.wire.engine import Aborted, Failed, Generation, asking_for_experts, read_generation
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -21,8 +23,11 @@ _IDLE_S = 3  # vLLM and SGLang close idle connections after 5 s.
 _CONNECT_S = 5
 _AVOID_S = 5
 _BACK_OFF_S = 0.25
+_LONGEST_BACK_OFF_S = 1.0
 _RETRIES = 3
-"""Servers that refuse a connection do not use these up, so a call gets past any number of dead ones."""
+"""Servers that refuse a connection do not use these up, so a call gets past any number of dead ones. Nor do
+aborts and 503s, which last as long as a weight update does."""
+_DEFAULTS = Engine()
 
 
 class Rejected(ApiError):
@@ -37,16 +42,25 @@ class Rejected(ApiError):
 class Upstreams:
     """Sends each rollout to one server, whose prefix cache then has its history, or else to the next best."""
 
-    def __init__(self, urls: Sequence[str]) -> None:
+    def __init__(
+        self,
+        urls: Sequence[str],
+        settings: Engine = _DEFAULTS,
+        weight_version: Callable[[], str | None] = lambda: None,
+    ) -> None:
+        """`weight_version` gives the one that the trainer last set."""
+        self._settings = settings
+        self._weight_version = weight_version
         self._urls = list(dict.fromkeys(url.rstrip("/") for url in urls))
         self._avoid_until = dict.fromkeys(self._urls, float("-inf"))
 
     async def __aenter__(self) -> Self:
+        key = {"Authorization": f"Bearer {self._settings.api_key}"} if self._settings.api_key else {}
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=_IDLE_S, socket_factory=_new_socket),
             timeout=aiohttp.ClientTimeout(total=None, sock_connect=_CONNECT_S),
             cookie_jar=aiohttp.DummyCookieJar(),
-            headers={"Content-Type": "application/json", "Accept-Encoding": "identity"},
+            headers={"Content-Type": "application/json", "Accept-Encoding": "identity", **key},
         )
         return self
 
@@ -57,47 +71,65 @@ class Upstreams:
         """Rendezvous hashing: the same in every process, and a lost server moves only its own rollouts."""
         return sorted(self._urls, key=lambda url: sha256(f"{rollout} {url}".encode()).digest())
 
-    async def generate(self, rollout: str, body: bytes) -> Generation:
-        """Raises `Rejected`, a 502 or a 503. Cancelling closes the connection, which stops the engine."""
-        return await self._ask(rollout, "POST", "/chat/completions", body, read_generation)
+    async def generate(
+        self, rollout: str, body: bytes, call: str = "", basis: bytes | None = None
+    ) -> Generation:
+        """Answers the chat completion `body` of `call`, whose verified parent has this `basis`.
+
+        Raises `Rejected`, a 502 or a 503. Cancelling closes the connection, which stops the engine.
+        """
+        return await self._generate(rollout, body, chat=True)
+
+    async def _generate(self, rollout: str, body: bytes, *, chat: bool, skip_experts: int = 0) -> Generation:
+        path = "/chat/completions" if chat else "/completions"
+        experts_from = skip_experts if self._settings.routed_experts else None
+        if experts_from is not None:
+            body = asking_for_experts(body, experts_from)
+
+        async def once(url: str) -> Generation:
+            # Read before each try: a carried call keeps the old version, and a retried one starts afresh.
+            version = self._weight_version()
+            answer = await self._exchange("POST", url + path, body)
+            return read_generation(answer, chat=chat, experts_from=experts_from).labelled(version)
+
+        return await self._ask(rollout, once)
 
     async def models(self, rollout: str) -> bytes:
-        return await self._ask(rollout, "GET", "/models", None, bytes)
+        return await self._ask(rollout, lambda url: self._exchange("GET", f"{url}/models", None))
 
-    async def _ask(
-        self, rollout: str, method: str, path: str, body: bytes | None, read: Callable[[bytes], T]
-    ) -> T:
+    async def _ask(self, rollout: str, once: Callable[[str], Awaitable[T]]) -> T:
         now = asyncio.get_running_loop().time
         ranking = self.ranking(rollout)
         tries: Counter[str] = Counter()
-        failures = 0
-        for _ in range(len(ranking) + _RETRIES):
+        failures = unreached = 0
+        waited = 0.0  # Time spent generating is left out, or an abort would end any long generation.
+        while True:
             url = min(ranking, key=lambda url: (self._avoid_until[url] > now(), tries[url]))
             if tries[url]:
-                await asyncio.sleep(_BACK_OFF_S * tries[url])
+                delay = min(_BACK_OFF_S * tries[url], _LONGEST_BACK_OFF_S) * random.uniform(0.75, 1.25)
+                await asyncio.sleep(delay)
+                waited += delay
             tries[url] += 1
             try:
-                return read(await self._exchange(method, url + path, body))
+                return await once(url)
             except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
                 problem = f"could not be reached ({error.strerror or 'timed out'})"
                 if self._avoid_until[url] <= now():
                     log.warning("Model server %r %s", _public(url), problem)
                 self._avoid_until[url] = now() + _AVOID_S
-                continue
+                unreached += 1
             except Aborted:
-                problem = "aborted the generation"
+                problem, unreached = "aborted the generation", 0
             except aiohttp.ClientResponseError as error:
-                problem = f"answered {error.status}"
-            except aiohttp.ClientError as error:
-                problem = f"did not answer ({type(error).__name__})"
-            failures += 1
-            if failures > _RETRIES:
-                break
-        raise ApiError(
-            503,
-            "upstream_unavailable",
-            f"No model server gave a reply in {tries.total()} tries. The last, {_public(url)}, {problem}.",
-        )
+                problem, unreached = f"answered {error.status}", 0
+                failures += error.status != 503
+            except (aiohttp.ClientError, Failed) as error:
+                problem = f"did not finish its answer ({type(error).__name__})"
+                failures += 1
+            impatient = waited >= self._settings.update_patience_s
+            if failures > _RETRIES or unreached >= len(ranking) + _RETRIES or impatient:
+                what = f"No model server gave a reply in {tries.total()} tries."
+                raise ApiError(503, "upstream_unavailable", f"{what} The last, {_public(url)}, {problem}.")
 
     async def _exchange(self, method: str, url: str, body: bytes | None) -> bytes:
         async with self._session.request(method, url, data=body, allow_redirects=False) as response:

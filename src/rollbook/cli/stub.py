@@ -1,6 +1,6 @@
 """`rollbook stub`: the stand-in model server."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 from typer import Option
@@ -25,8 +25,13 @@ def stub(
         float, Option(min=0, max=1, help="Share of replies that call a tool, when tools are offered.")
     ] = 1.0,
     reasoning_rate: Annotated[float, Option(min=0, max=1, help="Share of replies with reasoning.")] = 0.0,
+    engine: Annotated[Literal["vllm", "sglang"], Option(help="Whose interface to imitate.")] = "vllm",
+    routed_experts: Annotated[bool, Option(help="Return the experts that each token went to.")] = False,
+    tokenizer: Annotated[
+        str | None, Option(metavar="NAME_OR_DIR", help="Use a real model's tokens and chat template.")
+    ] = None,
 ) -> None:
-    """Serve a stand-in model with vLLM's interface, deterministic tokens and tunable latency.
+    """Serve a stand-in model like vLLM or SGLang, with deterministic tokens and tunable latency.
 
     \b
     Examples:
@@ -37,7 +42,9 @@ def stub(
     import resource
 
     from rollbook.stub import LogNormal, Model
+    from rollbook.stub.answers import Engine
     from rollbook.stub.server import serve
+    from rollbook.stub.vocabulary import Real, Toy
 
     def distribution(option: str, median: float, p99: float | None) -> LogNormal:
         try:
@@ -50,13 +57,22 @@ def stub(
         seed, latency_s, distribution("--tokens-p99", tokens, tokens_p99), tool_rate, reasoning_rate
     )
 
+    try:
+        imitated = Engine(engine == "sglang", routed_experts, Real(tokenizer) if tokenizer else Toy())
+    except ImportError as error:
+        raise typer.BadParameter(
+            "It needs `pip install 'rollbook[tokens]'`.", param_hint="--tokenizer"
+        ) from error
+    except (OSError, ValueError) as error:
+        raise typer.BadParameter(str(error), param_hint="--tokenizer") from error
+
     # Every generation under way holds a socket, and the usual soft limit is 1,024.
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (10_240 if hard == resource.RLIM_INFINITY else hard, hard))
 
     typer.echo(f"Stub model at http://{f'[{listen}]' if ':' in listen else listen}:{port}/v1", err=True)
     try:
-        serve(model, listen, port, processes)
+        serve(model, imitated, listen, port, processes)
     except OSError as error:
         typer.echo(f"Cannot serve on {listen} port {port}: {error.strerror}", err=True)
         raise typer.Exit(1) from error

@@ -1,5 +1,6 @@
 """`rollbook up`."""
 
+import os
 import shlex
 from contextlib import suppress
 from pathlib import Path
@@ -23,7 +24,7 @@ def up(
         list[str] | None,
         typer.Option(
             metavar="URL",
-            help="Base URL of a vLLM-compatible server, ending in /v1. May be repeated.",
+            help="Base URL of a vLLM or SGLang server, ending in /v1. May be repeated.",
             show_default="start the stub model",
         ),
     ] = None,
@@ -40,11 +41,39 @@ def up(
             show_default="120",
         ),
     ] = None,
+    tokenizer: Annotated[
+        str | None,
+        typer.Option(
+            metavar="NAME_OR_DIR",
+            help="The model's tokenizer. It turns token-in mode on, and '' turns it off again.",
+            show_default=False,
+        ),
+    ] = None,
+    renderer: Annotated[
+        str | None,
+        typer.Option(
+            metavar="NAME",
+            help="The model's family in `renderers`, such as qwen3, or `template` for its chat template.",
+            show_default="by the tokenizer's name",
+        ),
+    ] = None,
+    routed_experts: Annotated[
+        bool | None, typer.Option(help="Record the experts that each token went to.", show_default="no")
+    ] = None,
+    update_patience: Annotated[
+        float | None,
+        typer.Option(
+            metavar="SECONDS",
+            help="How long to retry a call that the model servers abort or answer with 503.",
+            show_default="300",
+        ),
+    ] = None,
 ) -> None:
     """Run a whole cluster on this machine, until SIGINT or SIGTERM.
 
     Once calls can be served, DIR/cluster.json has the token and each host's process group and worker URLs.
     On a used DIR, options that are left out keep their stored values.
+    If the model servers want an API key, put it in the environment variable ROLLBOOK_UPSTREAM_KEY.
 
     \b
     Examples:
@@ -59,7 +88,15 @@ def up(
         stub_arguments = shlex.split(stub_args)
     except ValueError as error:
         raise typer.BadParameter(str(error), param_hint="--stub-args") from error
-    wishes = Wishes(hosts, workers, port, control, tuple(upstream or ()), rebuild_after)
+    given = {
+        "api_key": os.environ.get("ROLLBOOK_UPSTREAM_KEY"),
+        "tokenizer": os.path.abspath(tokenizer) if tokenizer and os.path.isdir(tokenizer) else tokenizer,
+        "renderer": "" if tokenizer == "" and renderer is None else renderer,
+        "routed_experts": routed_experts,
+        "update_patience_s": update_patience,
+    }
+    engine = {key: value for key, value in given.items() if value is not None}
+    wishes = Wishes(hosts, workers, port, control, tuple(upstream or ()), rebuild_after, engine)
     try:
         run_cluster(directory, wishes, stub_arguments, _say)
     except ConfigError as error:

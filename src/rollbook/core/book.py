@@ -5,6 +5,7 @@ It starts as a copy of what the restored checkpoint holds, made when the rollout
 a restore costs the same at any size.
 """
 
+import sys
 from dataclasses import dataclass, field, replace
 
 from rollbook.core import facts
@@ -38,6 +39,7 @@ class Branch:
                 claim=None,
                 has_child=call.id in parents,
                 acked_in=call.acked_in if call.acked_in <= epoch else 0,
+                quoted_in=call.quoted_in if call.quoted_in <= epoch else 0,
                 restored_leaf=call.id not in parents,
             )
             for call in kept
@@ -81,7 +83,10 @@ class Book:
         """The rollouts as they first appeared, for listing in pages."""
         self.unsettled: dict[str, Call] = {}
         """The present timeline's calls that are claimed or in doubt."""
+        self.endings: list[facts.Ended] = []
+        """Those of every timeline, in order, so that a place in this list outlives a restore."""
         self.arrivals = 0
+        self.deliveries = 0
 
     def branch(self, rollout: str, timeline: int = 0) -> Branch:
         """A rollout in `timeline`, by default the present one. An unknown rollout has an empty branch."""
@@ -146,6 +151,7 @@ class Book:
                 call = branch.calls[fact.call]
                 call.mark, call.basis = fact.mark, fact.basis
                 call.stored = Stored(position, fact.size, fact.crc)
+                call.weight_version = fact.weight_version and sys.intern(fact.weight_version)
             case facts.Permitted():
                 claim = branch.calls[fact.call].claim
                 assert claim
@@ -163,6 +169,7 @@ class Book:
                 branch.other_attempts[fact.attempt] = None
             case facts.Ended():
                 branch.ended = fact
+                self.endings.append(fact)
             case facts.Obeyed():
                 self.rollouts[fact.rollout].obeyed += (fact.request_id,)
 
@@ -177,9 +184,12 @@ class Book:
             parent=fact.parent,
             stamp=Stamp(fact.epoch),
             claim=Claim(fact.call, fact.holder),
+            steps=fact.steps,
         )
-        if fact.parent.id:
-            branch.calls[fact.parent.id].has_child = True
+        if quoted := fact.parent.id or fact.quotes:
+            parent = branch.calls[quoted]
+            epoch = max(fact.epoch, self.open_epoch)  # A late quote never changes a sealed checkpoint.
+            parent.has_child, parent.quoted_in = True, min(parent.quoted_in or epoch, epoch)
         if fact.replaces:
             branch.calls[fact.replaces].retried = True
 
@@ -190,6 +200,8 @@ class Book:
             tallies = self.timelines[self.timeline].tallies
             one = Tally.of(call.id, call.parent, held=fact.stamp.held)
             tallies[fact.stamp] = tallies.get(fact.stamp, Tally()) + one
+            self.deliveries += 1
+            call.delivery = self.deliveries
         if fact.state is not call.state:
             call.cause = fact.cause
         call.state, call.stamp = fact.state, fact.stamp

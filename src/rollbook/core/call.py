@@ -122,12 +122,18 @@ class Call:
     claim: Claim | None
     state: State = OPEN
     cause: str = ""
+    steps: bytes = b""
     mark: Mark | None = None
     basis: bytes = b""
     stored: Stored | None = None
+    weight_version: str | None = None
     has_child: bool = False
     acked_in: int = 0
     """The epoch in which the trainer acked it, if it has."""
+    quoted_in: int = 0
+    """The first epoch in which a request quoted it, whatever became of that request."""
+    delivery: int = 0
+    """Its place in the order of the shard's deliveries."""
     retried: bool = False
     """A later call has taken its place."""
     restored_leaf: bool = False

@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from rollbook.core.call import Event, Stamp, Stored
 from rollbook.core.errors import ApiError
-from rollbook.core.facts import Ending
+from rollbook.core.facts import Ended, Ending
 from rollbook.core.lineage import Link, Mark
 from rollbook.core.request import CallRequest
 from rollbook.core.tally import Tally
@@ -28,6 +28,11 @@ class Refused(Message):
 
 
 ABANDONED = Refused(410, "call_abandoned", "A retry of this request, or the trainer, abandoned this call.")
+DISCARDED = Refused(
+    410,
+    "discarded_history",
+    "This history continues a call that a restore discarded. Restore the agent from the same checkpoint.",
+)
 
 
 class Arrive(Message):
@@ -40,6 +45,7 @@ class Arrive(Message):
 
 class Generate(Message):
     basis: bytes | None
+    unresolved: Link | None = None
 
 
 class Replay(Message):
@@ -59,6 +65,8 @@ class Draft(Struct, frozen=True, array_like=True, gc=False):
     """A few dozen bytes that let a child store only what differs from this call. Opaque to the ledger."""
     row: bytes
     """The reply, the new messages and tokens, and the logprobs. Opaque to the ledger."""
+    weight_version: str | None = None
+    """As in the row, so that a listing can show it without reading any."""
 
 
 class Record(Message):
@@ -153,12 +161,22 @@ class Row(Struct, array_like=True, gc=False):
     held: bool
     stored: Stored | None
     data: bytes | None = None
+    weight_version: str | None = None
 
 
 class CallPage(Message):
     items: list[Row]
     """Grouped by rollout, parents first."""
     cursor: Cursor | None
+
+
+class ReadAncestry(Message):
+    """The rows of a call and its verified ancestors, oldest first. Answered by one `CallPage`."""
+
+    rollout: str
+    call: str
+    from_parent: bool = False
+    """Leave out the call itself, which may then still be generating."""
 
 
 class ListRollouts(Message):
@@ -179,6 +197,67 @@ class RolloutPage(Message):
     cursor: Cursor | None
 
 
-Query = ListDoubts | FindCut | ListCalls | ListRollouts
+class ListOutlines(Message):
+    """A checkpoint's rollouts, or the present timeline's, each as of one moment. See `OutlinePage`."""
+
+    scope: Scope | None
+    rollout: str | None
+    cursor: Cursor = (0, 0)
+
+
+class Step(Struct, array_like=True, gc=False):
+    """What the rule for samples must know of a call."""
+
+    id: str
+    parent: Link
+    fate: str
+    cause: str = ""
+    request: bytes = b""
+    delivery: int = 0
+    used: bool = False
+    """It was quoted or acked."""
+    reasoned: bool = False
+    sending: bool = False
+    held: bool = False
+    size: int = 0
+
+
+class Outline(Struct, array_like=True, gc=False):
+    rollout: str
+    ended: Ended | None
+    steps: list[Step]
+    """In order of arrival, so parents come first."""
+
+
+class OutlinePage(Message):
+    items: list[Outline]
+    cursor: Cursor | None
+
+
+class ReadCalls(Message):
+    """The rows of these (rollout, call) pairs, with their data. Answered by one `CallPage`."""
+
+    scope: Scope | None
+    calls: list[tuple[str, str]]
+
+
+class ListEndings(Message):
+    """The present timeline's endings, from place `start` in the shard's list. Answered by `EndingPage`."""
+
+    start: int
+    lazy: bool
+    """With nothing new, answer `Wait`, which costs no log entry and may be out of date."""
+
+
+class EndingPage(Message):
+    items: list[tuple[int, Ended]]
+    """Each with the place that follows it."""
+    next: int
+    more: bool
+
+
+PagedQuery = ListCalls | ListRollouts | ListOutlines
+Query = ListDoubts | FindCut | ReadAncestry | PagedQuery | ReadCalls | ListEndings
+Page = CallPage | RolloutPage | OutlinePage
 Command = Arrive | Record | Settle | Declare | Seal | Query
-Answer = Done | Refused | Generate | Replay | Wait | Declared | Doubts | Cut | CallPage | RolloutPage
+Answer = Done | Refused | Generate | Replay | Wait | Declared | Doubts | Cut | Page | EndingPage

@@ -50,6 +50,10 @@ class Arrived(_Fact, frozen=True, tag=5):
     key: bytes | None
     parent: Link
     replaces: str | None
+    steps: bytes = b""
+    """The fingerprint's, less those that a verified parent accounts for."""
+    quotes: str | None = None
+    """A call that the client named and so has, but which is not the parent because the history changed."""
 
 
 class Claimed(_Fact, frozen=True, tag=6):
@@ -71,6 +75,7 @@ class Recorded(_Fact, frozen=True, tag=7):
     basis: bytes
     size: int
     crc: int
+    weight_version: str | None = None
 
 
 class Permitted(_Fact, frozen=True, tag=8):

@@ -24,17 +24,14 @@ from rollbook.core.call import (
     Stamp,
     next_state,
 )
-from rollbook.core.commands import ABANDONED, Answer, Done, Refused
+from rollbook.core.commands import ABANDONED, DISCARDED, Answer, Done, Refused
+from rollbook.core.divergence import explain
 from rollbook.core.errors import ensure
-from rollbook.core.lineage import Link, Mark, best_matches
+from rollbook.core.lineage import Fingerprint, Link, best_matches
 from rollbook.core.repeats import Action, find_repeat
 from rollbook.core.run import Run
 
-_DISCARDED = Refused(
-    410,
-    "discarded_history",
-    "This history continues a call that a restore discarded. Restore the agent from the same checkpoint.",
-)
+_CANDIDATES_SHOWN = 8
 
 
 class Decision:
@@ -92,9 +89,9 @@ class Decision:
             return self._next_step(request.rollout, attempt)
         if branch.ended:
             return Refused(410, "rollout_ended", f"This rollout was {branch.ended.ending}.")
-        parent = self._parent(request.rollout, request.fingerprint.quote)
-        if not parent:
-            return _DISCARDED
+        parent = self._parent(request.rollout, request.fingerprint)
+        if isinstance(parent, Refused):
+            return parent
 
         replaces = None
         if repeat := find_repeat(request, branch.calls.values()):
@@ -109,29 +106,44 @@ class Decision:
             if action is Action.REPLACE:
                 replaces = earlier.id
 
-        if parent.id:
-            self._prove(branch.calls[parent.id], "quoted")
-        digest = request.fingerprint.request
+        fingerprint = request.fingerprint
+        if quoted := parent.id or fingerprint.follows:
+            self._prove(branch.calls[quoted], "quoted")
         self.add(
             facts.Arrived(
-                request.rollout, attempt, sender, command.epoch, digest, request.key, parent, replaces
+                request.rollout,
+                attempt,
+                sender,
+                command.epoch,
+                fingerprint.request,
+                request.key,
+                parent,
+                replaces,
+                steps=fingerprint.steps[fingerprint.quoted_size if parent.id else 0 :],
+                quotes=None if parent.id else fingerprint.follows,
             )
         )
         return self._next_step(request.rollout, attempt)
 
-    def _parent(self, rollout: str, quote: Mark | None) -> Link | None:
-        """None if the history leads only to calls that a restore discarded."""
-        if not quote:
+    def _parent(self, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
+        if not fingerprint.quote:
             return Link("root")
         calls = self._book.branch(rollout).calls
-        received = [call for call in calls.values() if call.maybe_received]
-        matches = best_matches(quote, received + self._book.discarded(rollout))
+        if fingerprint.follows:
+            named = queries.named(self._book, rollout, fingerprint.follows)
+            if isinstance(named, Refused):
+                return named
+            candidates = [named]
+        else:
+            candidates = [call for call in calls.values() if call.maybe_received]
+            candidates += self._book.discarded(rollout)
+        matches = best_matches(fingerprint.quote, candidates)
         if not matches:
-            return Link("unresolved", reason="no_match")
-        present = [call for call in matches if call.id in calls]
+            return explain(fingerprint, calls.values())
+        present = [call.id for call in matches if call.id in calls]
         if len(present) > 1:
-            return Link("unresolved", reason="ambiguous")
-        return Link("verified", present[0].id) if present else None
+            return Link("unresolved", reason="ambiguous", candidates=tuple(present[-_CANDIDATES_SHOWN:]))
+        return Link("verified", present[0]) if present else DISCARDED
 
     def _claimed(self, rollout: str, attempt: str) -> Call | None:
         """The call that `attempt` has the claim on, unless it has lost it."""
@@ -145,6 +157,8 @@ class Decision:
             return ABANDONED
         if call.stored:
             return commands.Replay(call.stored)
+        if call.parent.link == "unresolved":
+            return commands.Generate(None, unresolved=call.parent)
         parent = self._book.branch(rollout).calls.get(call.parent.id or "")
         return commands.Generate(parent.basis if parent else None)
 
@@ -154,11 +168,8 @@ class Decision:
             return ABANDONED
         if (draft := command.draft) and not call.stored:
             self.row = draft.row
-            self.add(
-                facts.Recorded(
-                    call.rollout, call.id, draft.mark, draft.basis, len(draft.row), crc32(draft.row)
-                )
-            )
+            size, crc, version = len(draft.row), crc32(draft.row), draft.weight_version
+            self.add(facts.Recorded(call.rollout, call.id, draft.mark, draft.basis, size, crc, version))
         if command.stamp and not call.sending:
             ensure(call.stored, "A worker asked to send a reply that is not recorded")
             self.add(facts.Permitted(call.rollout, call.id, command.stamp))

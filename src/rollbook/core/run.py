@@ -17,6 +17,7 @@ Reason = Literal["worker_unreachable", "in_doubt", "pause_limit", "busy", "ledge
 
 MAX_PAUSE_S = 28.0
 _ORIGINS_KEPT = 16
+_REQUESTS_KEPT = 16
 
 _ADVICE: dict[Reason, str] = {
     "worker_unreachable": "Prepare again: a lost worker stops counting within seconds.",
@@ -49,6 +50,8 @@ class Checkpoint(Struct, frozen=True):
     metadata: bytes = b"{}"
     """The trainer's JSON."""
     cuts: tuple[Cut, ...] = ()
+    weight_version: str | None = None
+    """The run's at the commit, so one set during the pause counts."""
     format: Literal[1] = 1
 
     @property
@@ -88,6 +91,9 @@ class Run(Struct, frozen=True):
     origins: tuple[Origin, ...] = ()
     roster: dict[str, int] = {}
     pause: Pause | None = None
+    weight_version: str | None = None
+    weight_requests: tuple[str, ...] = ()
+    """The ids of the latest requests that set it, so that a late repeat does not undo a newer one."""
     format: Literal[1] = 1
 
     def enrols(self, incarnation: Incarnation) -> bool:
@@ -127,6 +133,8 @@ def advance(run: Run, outcome: Checkpoint) -> Change | None:
     pause = run.pause_in(outcome.epoch)
     if not pause:
         return None
+    if outcome.state == "committed":
+        outcome = replace(outcome, weight_version=run.weight_version)
     if outcome.state != "prepared":
         return _end_epoch(run, outcome.doubting(list(pause.checkpoint.doubted)))
     if pause.checkpoint.state == "prepared":
@@ -165,10 +173,18 @@ def restore(run: Run, checkpoint: Checkpoint) -> Change:
     timeline, epoch = run.timeline + 1, run.epoch + 1
     origins = (*run.origins, Origin(timeline, epoch, checkpoint.name, checkpoint.scope))[-_ORIGINS_KEPT:]
     what = f"Checkpoint {checkpoint.name} was restored during the pause."
+    run = replace(run, weight_version=checkpoint.weight_version)
     return Change(
         replace(run, timeline=timeline, epoch=epoch, origins=origins, pause=None),
         run.pause.checkpoint.refused("restored", what) if run.pause else None,
     )
+
+
+def set_weights(run: Run, version: str, request_id: str | None) -> Change | None:
+    if request_id in run.weight_requests or (not request_id and run.weight_version == version):
+        return None
+    requests = (*run.weight_requests, request_id)[-_REQUESTS_KEPT:] if request_id else run.weight_requests
+    return Change(replace(run, weight_version=version, weight_requests=requests))
 
 
 def _end_epoch(run: Run, outcome: Checkpoint) -> Change:

@@ -12,6 +12,7 @@ import aiohttp
 import msgspec
 
 from rollbook.adapters.control import control_copy_ready, open_control
+from rollbook.adapters.rendering import load_format
 from rollbook.config import Config, ConfigError, http_url
 from rollbook.host import machine
 from rollbook.host.local_config import CONFIG_NAME, LOOPBACK, Plan, Wishes, plan
@@ -47,6 +48,8 @@ def run_cluster(
             raise ConfigError(f"--stub-args has no effect: this cluster uses {', '.join(config.upstreams)}.")
         if config.etcd_members():
             machine.find_etcd()
+        if config.engine.tokenizer:  # One download and one clear error, rather than one from each worker.
+            load_format(config.engine.tokenizer, config.engine.renderer)
         ports = [port for host in config.hosts for port in machine.host_ports(config, host.name)]
         ports += [planned.stub_port] if planned.stub_port else []
         machine.require_free_ports(LOOPBACK, ports, "Stop the program that has it, or choose another --port.")
@@ -74,7 +77,10 @@ class _Cluster:
             self._hosts[host.name] = _Part(f"Host {host.name}", [program, "node", *flags], log)
         self._parts = list(self._hosts.values())
         if self._stub_port:
-            command = [program, "stub", "--port", str(self._stub_port), *stub_args]
+            engine = self._config.engine
+            command = [program, "stub", "--port", str(self._stub_port)]
+            command += ["--tokenizer", engine.tokenizer] if engine.tokenizer else []
+            command += ["--routed-experts", *stub_args] if engine.routed_experts else stub_args
             self._parts.insert(0, _Part("The stub model", command, directory / "stub.log"))
 
     async def run(self) -> None:

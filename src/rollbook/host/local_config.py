@@ -1,13 +1,13 @@
 """The configuration of a cluster that `rollbook up` simulates on this machine."""
 
 import secrets
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Any, Literal, TypeVar
 
 import msgspec
 
-from rollbook.config import Config, ConfigError, Host, http_url, load
+from rollbook.config import Config, ConfigError, Engine, Host, http_url, load
 
 LOOPBACK = "127.0.0.1"
 CONFIG_NAME = "rollbook.toml"
@@ -26,6 +26,8 @@ class Wishes:
     control: Literal["etcd", "sqlite"] | None = None
     upstreams: tuple[str, ...] = ()
     rebuild_after_s: float | None = None
+    engine: dict[str, Any] = field(default_factory=dict)
+    """Fields of `Engine`. An empty text takes a stored one away."""
 
 
 @dataclass(frozen=True)
@@ -75,7 +77,7 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
                 f"{hosts} hosts of {workers} workers need {hosts * config.ports_per_host} ports, "
                 f"and `up` has {STUB_OFFSET}"
             )
-        changes = {
+        changes: dict[str, object] = {
             "hosts": [
                 Host(f"h{i}", LOOPBACK, port + i * config.ports_per_host, str(directory / f"h{i}"))
                 for i in range(hosts)
@@ -86,6 +88,8 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
         }
         if wishes.rebuild_after_s is not None:
             changes["rebuild_after_s"] = wishes.rebuild_after_s
+        engine = msgspec.to_builtins(stored.engine if stored else Engine()) | wishes.engine
+        changes["engine"] = {key: value for key, value in engine.items() if value != ""}
         config = msgspec.convert(msgspec.to_builtins(config) | msgspec.to_builtins(changes), Config)
     except (ValueError, msgspec.ValidationError) as error:
         raise ConfigError(f"{error}.") from error

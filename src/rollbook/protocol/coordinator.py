@@ -245,14 +245,23 @@ class Coordinator:
         run = (await self._view.update(write)).run
         if not any((origin.timeline, origin.base) == (start + 1, checkpoint.scope) for origin in run.origins):
             raise ApiError(409, "timeline_changed", f"The run is in timeline {run.timeline}, not {start}.")
-        deadline = now() + timing.REPORT
-        while unaware := await self._announce():
-            if now() > deadline:
-                raise ApiError(503, "worker_unreachable", f"Restored, but {_names(unaware)} may not know it.")
-            await self._view.changed.wait(timing.HEARTBEAT)
+        await self._tell_everyone("Restored")
         # A worker that was dropped without hearing of it gets no further than the shards.
         await every(ledger.ask(shard, commands.ListDoubts(), 0) for shard in ledger.shards)
         return start + 1
+
+    async def set_weights(self, version: str, request_id: str | None) -> str | None:
+        """Returns the run's version, once every worker in the roster labels new calls with it."""
+        reading = await self._view.update(lambda run, _: barrier.set_weights(run, version, request_id))
+        await self._tell_everyone("The version is set")
+        return reading.run.weight_version
+
+    async def _tell_everyone(self, done: str) -> None:
+        deadline = now() + timing.REPORT
+        while unaware := await self._announce():
+            if now() > deadline:
+                raise ApiError(503, "worker_unreachable", f"{done}, but {_names(unaware)} may not know it.")
+            await self._view.changed.wait(timing.HEARTBEAT)
 
     async def _announce(self) -> list[str]:
         """Pass the run's record to every worker. Returns those that did not answer."""

@@ -48,6 +48,7 @@ async def cluster_status(process: Process) -> dict[str, Any]:
         "cluster": run.cluster,
         "epoch": run.epoch,
         "timeline": run.timeline,
+        "weight_version": run.weight_version,
         "pause": pause and {"name": pause.name, "state": pause.state},
         "control": "unavailable" if process.view.problem else "ok",
         "workers": [_worker(name, workers[name]) for name in sorted(workers)],

@@ -5,7 +5,7 @@ import logging
 
 from rollbook.core import run as barrier
 from rollbook.core.call import Incarnation
-from rollbook.core.commands import ABANDONED
+from rollbook.core.commands import ABANDONED, CallPage, ReadAncestry
 from rollbook.core.errors import ApiError
 from rollbook.core.placement import keeper_name
 from rollbook.core.request import CallRequest
@@ -85,15 +85,23 @@ class Worker:
         assert self.session
         return self.session
 
-    async def serve(self, request: CallRequest, caller: Caller) -> None:
+    async def serve(self, request: CallRequest, caller: Caller, waited_s: float = 0.0) -> None:
         """Returns once the reply has been written. Cancelling this says that the client has left."""
-        arrived = now()
+        arrived = now() - waited_s
         attempt = (await self.enrolled()).start(request, caller, arrived)
         try:
             await attempt.answered
         except asyncio.CancelledError:
             attempt.stop(ClientLeft())
             raise
+
+    async def ancestry(self, rollout: str, call: str, *, from_parent: bool = False) -> list[bytes]:
+        """The rows that hold a call's history, oldest first. Raises unless a client may go on from it."""
+        ledger = (session := await self.enrolled()).ledger
+        query = ReadAncestry(rollout, call, from_parent)
+        page = await ledger.ask(ledger.shard_of(rollout), query, session.timeline)
+        assert isinstance(page, CallPage)
+        return [row.data for row in page.items if row.data]
 
     async def stop(self) -> None:
         """Turn calls away, and give the sends under way a moment to be settled, so none is left in doubt."""

@@ -13,12 +13,13 @@ from rollbook.core.errors import ApiError
 from rollbook.core.request import checked_name
 from rollbook.core.run import Checkpoint
 from rollbook.protocol.coordinator import Coordinator, NotReached, committed
+from rollbook.protocol.harvest import Harvest
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.records import Records
 from rollbook.protocol.status import cluster_status
 from rollbook.protocol.worker import Worker
 from rollbook.server import control_forms as forms
-from rollbook.server import metrics
+from rollbook.server import metrics, sample_forms
 from rollbook.server.auth import require_token
 
 Route = Callable[["_Request"], Awaitable[Any]]
@@ -35,12 +36,18 @@ def add_routes(app: web.Application, worker: Worker, token: str) -> None:
         ("GET", checkpoint, _Request.checkpoint),
         ("GET", f"{checkpoint}/calls", _Request.checkpoint_calls),
         ("GET", f"{checkpoint}/rollouts", _Request.checkpoint_rollouts),
+        ("GET", f"{checkpoint}/samples", _Request.samples),
+        ("GET", "/v1/samples", _Request.samples),
+        ("GET", f"{rollout}/samples", _Request.samples),
+        ("GET", "/v1/endings", _Request.endings),
         ("GET", "/v1/calls", _Request.calls),
         ("GET", f"{rollout}/calls", _Request.calls),
         ("POST", f"{rollout}/abandon", _Request.abandon),
         ("POST", f"{rollout}/cancel", _Request.cancel),
         ("POST", f"{rollout}/finish", _Request.finish),
         ("POST", f"{rollout}/ack", _Request.ack),
+        ("POST", "/v1/weights", _Request.set_weights),
+        ("GET", "/v1/weights", _Request.weights),
         ("GET", "/v1/status", _Request.status),
         ("GET", "/metrics", _Request.metrics),
         ("*", "/v1/{rest:.*}", _Request.unknown),
@@ -102,6 +109,9 @@ class _Request:
     async def _records(self) -> Records:
         return Records(await self._worker.enrolled())
 
+    async def _harvest(self) -> Harvest:
+        return Harvest(await self._worker.enrolled(), self._worker.process.view)
+
     async def prepare(self) -> Checkpoint:
         body = await self._body(forms.Prepare)
         return await (await self._coordinator()).prepare(
@@ -144,6 +154,21 @@ class _Request:
         pages = (await self._records()).calls(self._rollout or None, with_data=bool(include))
         return await self._stream(forms.rows_json(pages, include, with_kind=False))
 
+    async def samples(self) -> web.StreamResponse:
+        query = sample_forms.parse(self._http.query, sample_forms.SamplesQuery)
+        checkpoint = committed(await self.checkpoint()) if self._name else None
+        harvest = await self._harvest()
+        await harvest.require_timeline(query.timeline or harvest.timeline)
+        outlines = harvest.outline(self._rollout) if self._rollout else harvest.outlines(checkpoint)
+        scope = checkpoint.scope if checkpoint else None
+        end: dict[str, Any] = {"rollout": self._rollout} if self._rollout else {}
+        return await self._stream(sample_forms.sample_lines(harvest, outlines, scope, query, end), end)
+
+    async def endings(self) -> web.StreamResponse:
+        query = sample_forms.parse(self._http.query, sample_forms.FeedQuery)
+        end: dict[str, Any] = {}
+        return await self._stream(sample_forms.ending_lines(await self._harvest(), query, end), end)
+
     async def abandon(self) -> dict[str, str]:
         return await self._declare(await self._body(forms.Body), abandon=True)
 
@@ -167,6 +192,13 @@ class _Request:
         )
         return {"rollout": self._rollout, "state": state}
 
+    async def set_weights(self) -> dict[str, str | None]:
+        body = await self._body(forms.Weights)
+        return {"version": await (await self._coordinator()).set_weights(str(body.version), body.request_id)}
+
+    async def weights(self) -> dict[str, str | None]:
+        return {"version": (await self._worker.process.view.read()).run.weight_version}
+
     async def status(self) -> dict[str, Any]:
         return await cluster_status(self._worker.process)
 
@@ -177,8 +209,13 @@ class _Request:
         hint = "An agent's base URL ends in /r/ROLLOUT/v1."
         raise ApiError(404, "unknown_url", f"There is no {self._http.method} request at this path. {hint}")
 
-    async def _stream(self, pages: AsyncIterator[Sequence[object]]) -> web.StreamResponse:
-        """A failure before the first page is a status. A later one takes the place of the last line."""
+    async def _stream(
+        self, pages: AsyncIterator[Sequence[object]], end: dict[str, Any] | None = None
+    ) -> web.StreamResponse:
+        """A failure before the first page is a status. A later one takes the place of the last line.
+
+        That line also has whatever is in `end` once the pages have run out.
+        """
         page = await anext(pages, None)
         response = web.StreamResponse(headers={"Content-Type": "application/x-ndjson"})
         await response.prepare(self._http)
@@ -189,7 +226,7 @@ class _Request:
                 await response.write(encoder.encode_lines(page))
                 await asyncio.sleep(0)  # A long listing must not keep calls waiting.
                 page = await anext(pages, None)
-            last = json.encode({"end": True, "count": count})
+            last = json.encode({"end": True, "count": count, **(end or {})})
         except ApiError as error:
             last = forms.error_json(error)
         await response.write_eof(last + b"\n")

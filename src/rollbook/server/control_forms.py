@@ -1,5 +1,6 @@
 """The JSON of the trainer's requests and of their answers."""
 
+from base64 import b64encode
 from collections.abc import AsyncIterator
 from typing import Annotated, Any, TypeVar
 
@@ -9,6 +10,7 @@ from rollbook.core.commands import Row
 from rollbook.core.errors import ApiError
 from rollbook.core.run import MAX_PAUSE_S, Checkpoint, OnDoubt
 from rollbook.wire import rows
+from rollbook.wire.engine_extras import Experts
 from rollbook.wire.jsontext import dumps
 
 MAX_BODY_BYTES = 2**20
@@ -48,6 +50,11 @@ class Ack(Body, kw_only=True):
     call: Id
 
 
+class Weights(Body, kw_only=True):
+    version: Id | int
+    """A step number is kept as its text, which is how engines report one."""
+
+
 B = TypeVar("B", bound=Body)
 
 
@@ -68,15 +75,15 @@ def error_json(error: ApiError) -> bytes:
 
 
 def checkpoint_json(checkpoint: Checkpoint) -> dict[str, Any]:
-    shown = ("name", "state", "epoch", "timeline", "reason", "detail", "counts", "doubted")
+    shown = ("name", "state", "epoch", "timeline", "reason", "detail", "counts", "doubted", "weight_version")
     return {field: getattr(checkpoint, field) for field in shown} | {"metadata": Raw(checkpoint.metadata)}
 
 
 def included(values: list[str]) -> set[str]:
     parts = {part.strip() for value in values for part in value.split(",")} - {""}
-    if not parts <= {"reply", "tokens"}:
+    if not parts <= {"reply", "tokens", "routed_experts"}:
         raise ApiError(
-            400, "invalid_request", "`include` may name `reply` and `tokens`, with a comma between."
+            400, "invalid_request", "`include` may name `reply`, `tokens` and `routed_experts`, with commas."
         )
     return parts
 
@@ -87,6 +94,7 @@ async def rows_json(
     """A row with tokens can be a megabyte, so those come one at a time."""
     rollout = ""
     tokens: dict[str, rows.Tokens] = {}
+    experts: dict[str, Experts | None] = {}
     async for page in pages:
         lines = []
         for row in page:
@@ -94,20 +102,31 @@ async def rows_json(
             lines.append(line)
             if "reply" in include:
                 line["reply"] = Raw(rows.reply_of(row.data)) if row.data else None
+            if row.rollout != rollout:
+                rollout, tokens, experts = row.rollout, {}, {}
+            if "routed_experts" in include:
+                if row.data:
+                    experts[row.id] = rows.routed_experts_of(row.data, experts.get(row.parent.id or ""))
+                line["routed_experts"] = experts_json(experts.get(row.id))
             if "tokens" in include:
-                if row.rollout != rollout:
-                    rollout, tokens = row.rollout, {}
                 if row.data:
                     tokens[row.id] = rows.tokens_of(row.data, tokens.get(row.parent.id or ""))
                 own = tokens.get(row.id, rows.Tokens([], [], []))
                 line |= own._asdict() | {"logprobs": Raw(dumps(own.logprobs))}
+                line["weight_versions"] = rows.weight_versions_of(row.data) if row.data else []
+            if include - {"reply"}:
                 yield lines
                 lines = []
         yield lines
 
 
+def experts_json(experts: Experts | None) -> dict[str, Any] | None:
+    return experts._asdict() | {"data": b64encode(experts.data).decode()} if experts else None
+
+
 def _row_json(row: Row, with_kind: bool) -> dict[str, Any]:
     line = {field: getattr(row, field) for field in ("id", "rollout", "epoch", "worker", "fate", "parent")}
+    line["weight_version"] = row.weight_version
     if row.fate in ("abandoned", "in_doubt"):
         line["cause"] = row.cause
     if with_kind:

@@ -1,12 +1,14 @@
 """The worker process."""
 
 import os
+from functools import partial
 
 from aiohttp import web
 
 from rollbook.adapters.client_socket import listen
 from rollbook.adapters.control import control_copy_ready
 from rollbook.adapters.rpc import serve_peers
+from rollbook.adapters.token_in import TokenIn
 from rollbook.adapters.upstream import Upstreams
 from rollbook.config import Config
 from rollbook.core.placement import worker_name
@@ -18,12 +20,22 @@ from rollbook.server.launch import arguments, launch, open_process, run_until_st
 MAX_BODY_BYTES = 64 * 2**20
 
 
+def _upstreams(config: Config, worker: Worker) -> Upstreams:
+    def weight_version() -> str | None:
+        return worker.process.view.run.weight_version
+
+    if not config.engine.tokenizer:
+        return Upstreams(config.upstreams, config.engine, weight_version)
+    return TokenIn(
+        config.upstreams, config.engine, weight_version, partial(worker.ancestry, from_parent=True)
+    )
+
+
 async def serve(config: Config, host: str, index: int) -> None:
     async with (
         open_process(config, worker_name(host, index)) as process,
-        Upstreams(config.upstreams) as upstreams,
+        _upstreams(config, worker := Worker(process)) as upstreams,
     ):
-        worker = Worker(process)
 
         async def health(_: web.Request) -> web.Response:
             problem = await health_problem(worker)

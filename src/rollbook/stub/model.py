@@ -35,7 +35,10 @@ class Steering(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Request(Struct):
-    messages: Annotated[list[Message], Meta(min_length=1)]
+    """A chat completion has `messages`, and a text completion has `prompt`."""
+
+    messages: list[Message] = []
+    prompt: Annotated[list[Annotated[int, Meta(ge=0)]], Meta(min_length=1)] | None = None
     model: str = "stub"
     tools: list[dict[str, Any]] | None = None
     tool_choice: str | dict[str, Any] | None = None
@@ -44,9 +47,17 @@ class Request(Struct):
     max_completion_tokens: Annotated[int, Meta(ge=1)] | None = None
     n: int | None = None
     stream: bool | None = None
-    logprobs: bool | None = None
+    logprobs: bool | int | None = None
     return_token_ids: bool | None = None
+    return_weight_versions: bool = False
+    return_routed_experts: bool = False
+    routed_experts_start_len: Annotated[int, Meta(ge=0)] = 0
+    routed_experts_prompt_start: Annotated[int, Meta(ge=0)] = 0
     stub: Steering | None = None
+
+    def __post_init__(self) -> None:
+        if bool(self.messages) == bool(self.prompt):
+            raise ValueError("Expected either `messages` or `prompt`, of length >= 1")
 
 
 @dataclass(frozen=True)
@@ -97,7 +108,8 @@ class Model:
             request = msgspec.convert(request, Request)
         steering = request.stub or Steering()
         prompt = template.render_prompt(request.messages, request.tools)
-        rng = random.Random(f"{self.seed}/{request.seed}/{hashlib.sha256(prompt).hexdigest()}")
+        digest = hashlib.sha256(msgspec.json.encode(request.prompt) if request.prompt else prompt).hexdigest()
+        rng = random.Random(f"{self.seed}/{request.seed}/{digest}")
         latency_s = self.latency_s.draw(random.Random(rng.getrandbits(64)))
 
         message = self._compose(request, steering, rng)
@@ -110,12 +122,11 @@ class Model:
             generated = template.render_body(message)
 
         token_ids = template.encode(generated)
-        draws = struct.unpack(f"<{len(token_ids)}I", rng.randbytes(4 * len(token_ids)))
         return Generation(
             message=_wire_form(message),
             finish_reason=steering.finish_reason or finish_reason,
             token_ids=token_ids,
-            logprobs=[-((draw >> 8) + 1) / 2**22 for draw in draws],
+            logprobs=draw_logprobs(rng, len(token_ids)),
             latency_s=latency_s if steering.latency_s is None else steering.latency_s,
             rendered_prompt=prompt,
             rendered_reply=generated,
@@ -140,6 +151,10 @@ class Model:
             reasoning=_sentence(rng, 1 + tokens // 2) if reasons else None,
             tool_calls=[_tool_call(request, rng) for _ in range(calls)],
         )
+
+
+def draw_logprobs(rng: random.Random, count: int) -> list[float]:
+    return [-((draw >> 8) + 1) / 2**22 for draw in struct.unpack(f"<{count}I", rng.randbytes(4 * count))]
 
 
 def _sentence(rng: random.Random, words: int) -> str:

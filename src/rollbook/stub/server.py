@@ -1,20 +1,19 @@
-"""The stub model behind vLLM's HTTP interface."""
+"""The stub model behind the HTTP interface of vLLM or SGLang."""
 
 import asyncio
 import mmap
 import multiprocessing
 import signal
 import socket
-import time
-import uuid
 from typing import Any
 
 import msgspec
 import uvloop
 from aiohttp import web
 
-from rollbook.stub import template
-from rollbook.stub.model import Generation, Model, Request
+from rollbook.stub.answers import CONTEXT_TOKENS, Engine
+from rollbook.stub.model import Model, Request
+from rollbook.stub.updates import Updates
 
 MAX_BODY_BYTES = 64 << 20
 _request_decoder = msgspec.json.Decoder(Request)
@@ -36,16 +35,21 @@ class Counters:
         return {name: sum(self._cells[at :: len(self.NAMES)]) for at, name in enumerate(self.NAMES)}
 
 
-def make_app(model: Model, counters: Counters | None = None) -> web.Application:
+def make_app(
+    model: Model,
+    counters: Counters | None = None,
+    engine: Engine | None = None,
+    updates: Updates | None = None,
+) -> web.Application:
     """Run it with `handler_cancellation=True`, or it will not notice a client leaving."""
-    counts = counters or Counters()
+    counts, engine, updates = counters or Counters(), engine or Engine(), updates or Updates()
 
-    async def chat_completions(http: web.Request) -> web.Response:
+    async def complete(http: web.Request) -> web.Response:
         counts.add("requests")
         counts.add("in_flight")
         outcome = "failed"
         try:
-            response = await _answer(model, http)
+            response = await _answer(model, engine, updates, http)
             if response.status == 200:
                 outcome = "completed"
             return response
@@ -58,7 +62,7 @@ def make_app(model: Model, counters: Counters | None = None) -> web.Application:
 
     async def models(_: web.Request) -> web.Response:
         card = {"id": "stub", "object": "model", "created": 0, "owned_by": "rollbook"}
-        return _json({"object": "list", "data": [card]})
+        return _json({"object": "list", "data": [card | {"max_model_len": CONTEXT_TOKENS}]})
 
     async def stats(_: web.Request) -> web.Response:
         return _json(counts.totals())
@@ -67,88 +71,63 @@ def make_app(model: Model, counters: Counters | None = None) -> web.Application:
         return web.Response()
 
     app = web.Application(client_max_size=MAX_BODY_BYTES)
-    app.router.add_post("/v1/chat/completions", chat_completions)
+    app.router.add_post("/v1/chat/completions", complete)
+    app.router.add_post("/v1/completions", complete)
     app.router.add_get("/v1/models", models)
     app.router.add_get("/stats", stats)
     app.router.add_get("/health", health)
+    updates.add_routes(app, sglang=engine.sglang)
     return app
 
 
-async def _answer(model: Model, http: web.Request) -> web.Response:
+async def _answer(model: Model, engine: Engine, updates: Updates, http: web.Request) -> web.Response:
+    def error(status: int, message: str) -> web.Response:
+        return _json(engine.error(status, message), status)
+
     try:
         request = _request_decoder.decode(await http.read())
-    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-        return _error(400, str(error))
-    if request.stream:
-        return _error(400, "The stub does not stream. Call it through rollbook, which does.")
-    if request.n not in (None, 1):
-        return _error(400, "The stub generates one choice: `n` must be 1.")
-
-    generation = model.generate(request)
-    await asyncio.sleep(generation.latency_s)
-    if request.stub and request.stub.status != 200:
-        return _error(request.stub.status, f"The request asked the stub for status {request.stub.status}.")
-    return _json(_completion(request, generation))
-
-
-def _completion(request: Request, generation: Generation) -> dict[str, Any]:
-    prompt = generation.rendered_prompt
-    prompt_tokens, reply_tokens = len(prompt) // template.TOKEN_BYTES, len(generation.token_ids)
-    choice = {
-        "index": 0,
-        "message": generation.message,
-        "logprobs": {"content": _logprob_entries(generation)} if request.logprobs else None,
-        "finish_reason": generation.finish_reason,
-        "stop_reason": None,
-        "token_ids": generation.token_ids if request.return_token_ids else None,
-    }
-    return {
-        "id": f"chatcmpl-{uuid.uuid4().hex}",
-        "object": "chat.completion",
-        "created": int(time.time()),
-        "model": request.model,
-        "choices": [choice],
-        "usage": {
-            "prompt_tokens": prompt_tokens,
-            "total_tokens": prompt_tokens + reply_tokens,
-            "completion_tokens": reply_tokens,
-        },
-        "prompt_logprobs": None,
-        "prompt_token_ids": msgspec.Raw(template.encode_as_json(prompt))
-        if request.return_token_ids
-        else None,
-    }
-
-
-def _logprob_entries(generation: Generation) -> list[dict[str, Any]]:
-    return [
-        {"token": piece.decode(), "logprob": logprob, "bytes": [*piece], "top_logprobs": ()}
-        for piece, logprob in zip(
-            template.pieces(generation.rendered_reply), generation.logprobs, strict=True
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as problem:
+        return error(400, str(problem))
+    if (http.path == "/v1/completions") != bool(request.prompt):
+        return error(
+            400, "/v1/completions takes a `prompt` of token ids, and the chat route takes `messages`."
         )
-    ]
+    if request.stream:
+        return error(400, "The stub does not stream. Call it through rollbook, which does.")
+    if request.n not in (None, 1):
+        return error(400, "The stub generates one choice: `n` must be 1.")
+    if request.prompt:
+        request.max_tokens = request.max_tokens or 16  # As in both engines.
+        if len(request.prompt) + request.max_tokens > CONTEXT_TOKENS:
+            return error(400, f"This model's maximum context length is {CONTEXT_TOKENS} tokens.")
+    if not await updates.admit():
+        return error(503, "Generation is paused.")
+
+    version, generation = updates.version, model.generate(request)
+    finished = await updates.generate(generation.latency_s)
+    if request.stub and request.stub.status != 200:
+        return error(request.stub.status, f"The request asked the stub for status {request.stub.status}.")
+    sampled = engine.vocabulary.sample(request, generation)
+    if not finished:
+        sampled = sampled._replace(finish_reason="abort")
+    return _json(engine.answer(request, sampled, (version, updates.version)))
 
 
 def _json(body: Any, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(body), status=status, content_type="application/json")
 
 
-def _error(status: int, message: str) -> web.Response:
-    kind = "BadRequestError" if status < 500 else "InternalServerError"
-    return _json({"error": {"message": message, "type": kind, "param": None, "code": status}}, status)
-
-
-def serve(model: Model, listen: str, port: int, processes: int) -> None:
+def serve(model: Model, engine: Engine, listen: str, port: int, processes: int) -> None:
     """Serve until SIGINT or SIGTERM. Raises `OSError` if the port is taken."""
     family = socket.AF_INET6 if ":" in listen else socket.AF_INET
     # Our processes share the port. Without this check, they would share it with another stub too.
     socket.create_server((listen, port), family=family).close()
-    counters = Counters(processes)
+    counters, updates = Counters(processes), Updates()
 
     def run(row: int) -> None:
         counters.row = row
         listener = socket.create_server((listen, port), family=family, reuse_port=processes > 1)
-        uvloop.run(_serve_until_stopped(make_app(model, counters), listener))
+        uvloop.run(_serve_until_stopped(make_app(model, counters, engine, updates), listener))
 
     fork = multiprocessing.get_context("fork")
     for row in range(1, processes):

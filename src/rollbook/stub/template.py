@@ -87,7 +87,7 @@ def render_body(message: Message) -> bytes:
     parts = []
     if reasoning := message.reasoning or message.reasoning_content:
         parts.append(_padded(f"<think>{reasoning}</think>"))
-    parts.append(_padded(_text(message.content)))
+    parts.append(_padded(text_of(message.content)))
     for call in message.tool_calls or ():
         parts.append(_padded(f"<call>{call.function.name}{_arguments(call.function.arguments)}</call>"))
     return b"".join(parts)
@@ -102,7 +102,7 @@ def _padded(text: str) -> bytes:
     return data + _PAD * (-len(data) % TOKEN_BYTES)
 
 
-def _text(content: str | list[dict[str, Any]] | None) -> str:
+def text_of(content: str | list[dict[str, Any]] | None) -> str:
     if isinstance(content, list):
         return "".join(str(part["text"]) if "text" in part else _canonical_json(part) for part in content)
     return content or ""

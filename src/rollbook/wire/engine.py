@@ -1,4 +1,8 @@
-"""An engine's answer to a chat completion, in vLLM's shape or SGLang's."""
+"""An engine's answer, in vLLM's shape or SGLang's.
+
+Each ignores the other's request fields, and no field of their answers means two things. So nothing has to
+know which of them it is talking to.
+"""
 
 import re
 from typing import Annotated, Any, NamedTuple
@@ -6,15 +10,25 @@ from typing import Annotated, Any, NamedTuple
 import msgspec
 
 from rollbook.core.errors import ApiError
+from rollbook.wire.engine_extras import Experts, Span, take_experts, take_spans
 from rollbook.wire.jsontext import dumps, loads
 
 TokenIds = list[Annotated[int, msgspec.Meta(ge=0, lt=2**32)]]
+
+ASK_FOR = {"logprobs": True, "return_token_ids": True, "return_weight_versions": True}
+"""What every chat completion asks of the engine."""
+NOT_THE_CLIENTS = ("routed_experts_start_len", "routed_experts_prompt_start")
+"""A row needs every routed expert that its parent's lacks."""
 
 _PROMPT_IDS = re.compile(rb'"prompt_token_ids"\s*:\s*\[')
 
 
 class Aborted(Exception):
     """The engine gave up part way, as it does for a weight update. It says so with a 200."""
+
+
+class Failed(Exception):
+    """The engine hit an error part way, and says so with a 200."""
 
 
 class Generation(NamedTuple):
@@ -24,26 +38,54 @@ class Generation(NamedTuple):
     """The prompt's token ids, unparsed, each followed by a comma."""
     token_ids: list[int]
     logprobs: list[float]
+    spans: tuple[Span, ...] = ()
+    experts: Experts | None = None
+    """They end at the last token but one, and may lack the first tokens."""
+
+    @property
+    def weight_version(self) -> str | None:
+        """That of the first token, which is the stalest."""
+        return self.spans[0].version if self.spans else None
+
+    def labelled(self, version: str | None) -> "Generation":
+        """With the trainer's `version` wherever the engine named none."""
+        spans = self.spans or (Span(None, 0, len(self.token_ids)),)
+        spans = tuple(Span(span.version or version, span.start, span.end) for span in spans)
+        return self._replace(spans=spans if any(span.version for span in spans) else ())
 
 
 def unusable(why: str, code: str = "bad_upstream_reply") -> ApiError:
     return ApiError(502, code, f"The model server's answer cannot be recorded: {why}.")
 
 
-def read_generation(text: bytes) -> Generation:
-    """Raises `Aborted`, or a 502 if the answer cannot be recorded."""
+def asking_for_experts(body: bytes, skip: int = 0) -> bytes:
+    """vLLM returns them if it was started that way, and SGLang if the request says so too."""
+    fields = b'"return_routed_experts":true,"routed_experts_start_len":%d,"routed_experts_prompt_start":%d'
+    return b"%b,%b}" % (body[:-1], fields % (skip, skip))
+
+
+def read_generation(text: bytes, *, chat: bool = True, experts_from: int | None = None) -> Generation:
+    """Raises `Aborted`, `Failed`, or a 502 if the answer cannot be recorded.
+
+    Without `chat` it is a text completion, and has no message. With `experts_from`, it must have the routed
+    experts from that token on.
+    """
     rest, cut = _cut_prompt_ids(text)
     try:
         completion = loads(rest)
     except (ValueError, RecursionError):
         raise unusable("it is not JSON") from None
     match completion:
-        case {"choices": [{"finish_reason": "abort" | "error"}]}:
+        case {"choices": [{"finish_reason": "abort"}]}:
             raise Aborted
+        case {"choices": [{"finish_reason": "error"}]}:
+            raise Failed
+        case {"choices": [dict() as choice]} if not chat:
+            pass
         case {"choices": [{"message": dict() as message} as choice]}:
             message["role"] = "assistant"
         case _:
-            raise unusable("it is not a chat completion with one choice")
+            raise unusable(f"it is not a {'chat' if chat else 'text'} completion with one choice")
 
     prompt = _take("prompt_token_ids", completion, choice)
     token_ids, sglang_ids = _take("token_ids", choice), _take("response_token_ids", choice)
@@ -63,7 +105,25 @@ def read_generation(text: bytes) -> Generation:
     logprobs = _logprobs(choice)
     if len(logprobs) != len(token_ids):
         raise unusable(f"it has {len(token_ids)} token ids but {len(logprobs)} logprobs")
-    return Generation(completion, cut + b",", token_ids, logprobs)
+    prompt_tokens = cut.count(b",") + 1
+    _check_usage(completion.get("usage"), prompt_tokens=prompt_tokens, completion_tokens=len(token_ids))
+    try:
+        spans = take_spans(completion, choice, len(token_ids))
+        experts = take_experts(completion, choice, prompt_tokens + len(token_ids) - 1 - (experts_from or 0))
+    except ValueError as error:
+        raise unusable(str(error)) from None
+    if experts_from is not None and not experts:
+        raise unusable(
+            "it has no routed experts. Start the server with --enable-return-routed-experts",
+            "no_routed_experts",
+        )
+    return Generation(completion, cut + b",", token_ids, logprobs, spans, experts)
+
+
+def _check_usage(usage: Any, **counted: int) -> None:
+    for key, count in counted.items():
+        if isinstance(usage, dict) and usage.get(key) not in (None, count):
+            raise unusable(f"its `usage.{key}` is {usage[key]!r}, but it has {count} such token ids")
 
 
 def _cut_prompt_ids(text: bytes) -> tuple[bytes, bytes]:
@@ -88,7 +148,8 @@ def _take(key: str, *holders: dict[str, Any]) -> Any:
 
 def _logprobs(choice: dict[str, Any]) -> list[float]:
     try:
-        values = [entry["logprob"] for entry in (choice.get("logprobs") or {}).get("content") or ()]
+        logprobs = choice.get("logprobs") or {}
+        values = logprobs.get("token_logprobs") or [each["logprob"] for each in logprobs.get("content") or ()]
         return [value + 0.0 if type(value) is not float else value for value in values]
     except (AttributeError, KeyError, TypeError, OverflowError):
         raise unusable("its logprobs are not all numbers") from None

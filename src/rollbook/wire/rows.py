@@ -1,11 +1,11 @@
 """A call as the ledger stores it: the reply, and only what the request adds to its parent's.
 
-A row is a version byte and a zstd frame of `_Row` in MessagePack. A basis is a version byte and a list
-of `_Prefix`: places where a child's prompt is likely to stop agreeing with this call's tokens.
+A row is a version byte and a zstd frame of `_Row` in MessagePack. A basis is a version byte and `_Basis`.
 """
 
 import math
 import struct
+from collections.abc import Iterable
 from hashlib import sha256
 from typing import NamedTuple
 
@@ -14,7 +14,9 @@ import zstandard
 from msgspec import Struct, msgpack
 
 from rollbook.core.errors import ensure
+from rollbook.core.samples import Delta
 from rollbook.wire.engine import Generation, TokenIds, unusable
+from rollbook.wire.engine_extras import Experts, Span
 from rollbook.wire.jsontext import dumps, loads, number
 
 _VERSION = b"\x01"
@@ -42,6 +44,10 @@ class _Row(Struct, array_like=True, gc=False):
     token_ids: bytes
     logprobs: bytes
     """Little-endian floats: 32-bit if that loses nothing, else 64-bit."""
+    spans: tuple[Span, ...] = ()
+    shared_experts: int = 0
+    """How many of the parent's rows of routed experts come before `experts`."""
+    experts: Experts | None = None
 
 
 class _Prefix(Struct, array_like=True, gc=False):
@@ -51,16 +57,24 @@ class _Prefix(Struct, array_like=True, gc=False):
     digest: bytes
 
 
+class _Basis(Struct, array_like=True, gc=False):
+    prefixes: list[_Prefix]
+    """Places where a child's prompt is likely to stop agreeing with this call's tokens. The last is all."""
+    layout: str
+    """That of the call's routed experts, or empty if it has none."""
+
+
 _decode_row = msgpack.Decoder(_Row).decode
-_decode_basis = msgpack.Decoder(list[_Prefix]).decode
+_decode_basis = msgpack.Decoder(_Basis).decode
 _decode_ids = msgspec.json.Decoder(TokenIds).decode
 
 
 def pack(request: bytes, reply: bytes, generation: Generation, basis: bytes | None) -> tuple[bytes, bytes]:
     """The call's own basis and its row. `basis` is the verified parent's."""
     prompt = generation.prompt
-    theirs = _decode_basis(_unversioned(basis)) if basis else []
-    whole = prompt + (dumps(generation.token_ids)[1:-1] + b"," if generation.token_ids else b"")
+    parent = _decode_basis(_unversioned(basis)) if basis else _Basis([], "")
+    theirs = parent.prefixes
+    whole = _whole(generation)
     opener = prompt[-12 * _OPENER_TOKENS :].split(b",")[-_OPENER_TOKENS - 1 : -1]
     ours = [len(prompt) - len(opener) - sum(map(len, opener)), len(prompt), len(whole)]
     digests = _digests(whole, [*ours, *(prefix.size for prefix in theirs)])
@@ -72,6 +86,15 @@ def pack(request: bytes, reply: bytes, generation: Generation, basis: bytes | No
     fresh = prompt_ids(prompt[shared.size :])
     length = shared.tokens + len(fresh)
     counts = [length - len(opener), length, length + len(generation.token_ids)]
+    experts, shared_experts = generation.experts, 0
+    layout = experts.layout if experts else ""
+    if experts:
+        # The parent's rows stay, even if new weights would route those tokens otherwise: they sampled it.
+        shared_experts = min(shared.tokens, theirs[-1].tokens - 1) if parent.layout == layout else 0
+        skipped = counts[-1] - 1 - experts.shape[0]
+        if skipped > shared_experts:
+            raise unusable("its routed experts do not continue those of its parent")
+        experts = experts.rows(shared_experts - skipped, experts.shape[0])
     prefixes = [_Prefix(count, size, digests[size]) for count, size in zip(counts, ours, strict=True)]
     row = _Row(
         request,
@@ -80,8 +103,12 @@ def pack(request: bytes, reply: bytes, generation: Generation, basis: bytes | No
         _pack("I", fresh),
         _pack("I", generation.token_ids),
         _pack_floats(generation.logprobs),
+        generation.spans,
+        shared_experts,
+        experts,
     )
-    return _VERSION + msgpack.encode(prefixes), _VERSION + zstandard.compress(msgpack.encode(row), 1)
+    own_basis = msgpack.encode(_Basis(prefixes, layout))
+    return _VERSION + own_basis, _VERSION + zstandard.compress(msgpack.encode(row), 1)
 
 
 def prompt_ids(text: bytes) -> list[int]:
@@ -112,12 +139,68 @@ def tokens_of(row: bytes, parent: Tokens | None) -> Tokens:
     stored = _open(row)
     prompt = (parent.prompt_token_ids + parent.token_ids)[: stored.shared] if parent else []
     ensure(len(prompt) == stored.shared, "A row was read without the tokens of its parent")
-    token_ids = _unpack_ids(stored.token_ids)
+    return Tokens(prompt + _unpack_ids(stored.prompt), _unpack_ids(stored.token_ids), _logprobs(stored))
+
+
+def delta_of(row: bytes) -> Delta:
+    """The tokens as they are stored: still packed, and without those that the parent supplies."""
+    stored = _open(row)
+    weights = [(span.version, span.start, span.end) for span in stored.spans]
+    return Delta(stored.shared, stored.prompt, stored.token_ids, _logprobs(stored), weights)
+
+
+def _logprobs(stored: _Row) -> list[float]:
     code = "f" if len(stored.logprobs) == len(stored.token_ids) else "d"
-    logprobs = list(struct.unpack(f"<{len(token_ids)}{code}", stored.logprobs))
-    if not math.isfinite(sum(logprobs)):
-        logprobs = [number(value) for value in logprobs]
-    return Tokens(prompt + _unpack_ids(stored.prompt), token_ids, logprobs)
+    logprobs = list(struct.unpack(f"<{len(stored.token_ids) // 4}{code}", stored.logprobs))
+    return logprobs if math.isfinite(sum(logprobs)) else [number(value) for value in logprobs]
+
+
+def last_tokens(chain: Iterable[bytes]) -> tuple[list[int], list[int]]:
+    """The prompt and reply tokens of the last of these rows, each of which is the parent of the next."""
+    whole, reply = bytearray(), b""
+    for stored in map(_open, chain):
+        ensure(len(whole) >= 4 * stored.shared, "A row was read without the tokens of its parent")
+        whole[4 * stored.shared :] = stored.prompt + (reply := stored.token_ids)
+    return _unpack_ids(bytes(whole[: len(whole) - len(reply)])), _unpack_ids(reply)
+
+
+def weight_versions_of(row: bytes) -> tuple[Span, ...]:
+    """Which weights sampled which of the reply's tokens. Empty if neither engine nor trainer named any."""
+    return _open(row).spans
+
+
+def weight_version_of(row: bytes) -> str | None:
+    """That of the reply's first token, which is the stalest."""
+    return next((span.version for span in weight_versions_of(row)), None)
+
+
+def routed_experts_of(row: bytes, parent: Experts | None) -> Experts | None:
+    """`parent` is this function's result for the call's verified parent, if it has one."""
+    stored = _open(row)
+    own, shared = stored.experts, stored.shared_experts
+    if not own or not shared:
+        return own
+    ensure(parent and parent.shape[0] >= shared, "A row was read without the routed experts of its parent")
+    assert parent
+    return Experts(own.dtype, (shared + own.shape[0], *own.shape[1:]), parent.rows(0, shared).data + own.data)
+
+
+def tokens_digest(generation: Generation) -> bytes:
+    """Names the sequence of its prompt and reply tokens."""
+    return sha256(_whole(generation)).digest()[:_DIGEST_BYTES]
+
+
+def tokens_digest_of(basis: bytes) -> bytes:
+    """The same, for a recorded call."""
+    return _decode_basis(_unversioned(basis)).prefixes[-1].digest
+
+
+def has_experts(basis: bytes) -> bool:
+    return bool(_decode_basis(_unversioned(basis)).layout)
+
+
+def _whole(generation: Generation) -> bytes:
+    return generation.prompt + (dumps(generation.token_ids)[1:-1] + b"," if generation.token_ids else b"")
 
 
 def _unversioned(data: bytes) -> bytes:

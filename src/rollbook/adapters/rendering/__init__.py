@@ -1,0 +1,39 @@
+"""Between messages and one model's tokens. The libraries are an optional extra, and slow to import."""
+
+from typing import Protocol
+
+from rollbook.config import ConfigError
+from rollbook.wire.engine_tokens import Conversation, Parsed
+
+
+class Format(Protocol):
+    """One thread at a time may use it. A conversation that it cannot render raises `ValueError`."""
+
+    stop_ids: list[int]
+
+    def render(self, conversation: Conversation) -> list[int]:
+        """The whole prompt, ending where the model's reply begins."""
+
+    def extend(self, prompt: list[int], reply: list[int], conversation: Conversation) -> list[int] | None:
+        """The parent's tokens and then the turns after its reply, or None if they cannot be joined."""
+
+    def parse(self, prompt: list[int], reply: list[int], conversation: Conversation) -> Parsed: ...
+
+    def decode(self, tokens: list[int]) -> str: ...
+
+
+def load_format(tokenizer: str, renderer: str | None) -> Format:
+    """Blocks for seconds, and may download. Raises `ConfigError`."""
+    try:
+        from rollbook.adapters.rendering.family import Family, family_of
+
+        if (family := renderer or family_of(tokenizer)) not in (None, "template"):
+            return Family(tokenizer, str(family))
+
+        from rollbook.adapters.rendering.template import Template
+
+        return Template(tokenizer)
+    except ImportError as error:
+        raise ConfigError(f"Token-in mode needs `pip install 'rollbook[tokens]'`: {error}.") from error
+    except Exception as error:  # Between them, the libraries and the hub raise every kind.
+        raise ConfigError(f"Cannot use the tokenizer {tokenizer!r}: {error}") from error

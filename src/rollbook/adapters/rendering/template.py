@@ -1,0 +1,114 @@
+"""Any other model, through its own chat template.
+
+A template renders only whole conversations. To get what follows a reply, it is given a stand-in conversation
+whose reply is a marker, and its text is cut at the end-of-turn token after that marker. So the separators
+and the wrapping of tool results are the template's own, and the history is neither rendered nor tokenised.
+"""
+
+import json
+import re
+import secrets
+from typing import Any
+
+from jinja2 import TemplateError
+from transformers import AutoTokenizer
+
+from rollbook.wire.engine_tokens import Conversation, Message, Parsed, ToolCall
+
+_MARKER = f"marker{secrets.token_hex(8)}"
+_ASKED = {"role": "user", "content": "?"}
+_CALL = re.compile(r"<tool_call>(.*?)</tool_call>", re.DOTALL)
+_TAGS = ("<think>", "</think>", "<tool_call>", "</tool_call>")
+_OPENER_TOKENS = 8
+
+
+class Template:
+    def __init__(self, tokenizer: str) -> None:
+        self._tokenizer: Any = AutoTokenizer.from_pretrained(tokenizer)
+        if not self._tokenizer.chat_template:
+            raise ValueError("it has no chat template. Name its family with `renderer`")
+        added = self._tokenizer.added_tokens_decoder
+        special = {id: token.content for id, token in added.items() if token.special}
+        after = self._text([_ASKED, _stand_in([]), _ASKED]).partition(_MARKER)[2]
+        closer = next((id for id in self._encode(after) if id in special), None)
+        if closer is None:
+            raise ValueError("its chat template ends no turn with a special token")
+        self._closer_id, self._closer = closer, special[closer]
+        self.stop_ids = sorted({closer, self._tokenizer.eos_token_id} - {None})
+        self._hidden = {id for id, text in special.items() if text not in _TAGS} | set(self.stop_ids)
+        self._reads_calls = self._probe_calls()
+
+    def _probe_calls(self) -> bool:
+        """False if the template writes tool calls in a way that `parse` cannot read."""
+        call = {"id": "abcdefghi", "type": "function", "function": {"name": "probed", "arguments": {}}}
+        try:
+            text = self._text([_ASKED, _stand_in([call])])
+        except ValueError:
+            return False
+        return "probed" not in text or any(each.name == "probed" for each in _split_calls(text)[1])
+
+    def _text(self, messages: list[Message], conversation: Conversation | None = None) -> str:
+        options = conversation.options | {"tools": conversation.tools} if conversation else {}
+        options |= {"tokenize": False, "add_generation_prompt": True, "chat_template": None}
+        try:
+            return str(self._tokenizer.apply_chat_template(messages, **options))
+        except TemplateError as error:
+            raise ValueError(str(error)) from error
+
+    def _encode(self, text: str) -> list[int]:
+        return list(self._tokenizer.encode(text, add_special_tokens=False, verbose=False))
+
+    def render(self, conversation: Conversation) -> list[int]:
+        if conversation.may_call and not self._reads_calls:
+            raise ValueError(
+                "its tool calls are not JSON in <tool_call> tags. Name its family with `renderer`"
+            )
+        return self._encode(self._text(conversation.everything(), conversation))
+
+    def extend(self, prompt: list[int], reply: list[int], conversation: Conversation) -> list[int] | None:
+        if conversation.may_call and not self._reads_calls:
+            return None
+        quoted, *new = conversation.since_reply()
+        messages = [*conversation.preamble(), _ASKED, _stand_in(quoted.get("tool_calls", [])), *new]
+        _, marker, after = self._text(messages, conversation).rpartition(_MARKER)
+        if not marker or self._closer not in after:
+            return None
+        tail = self._encode(after[after.index(self._closer) :])
+        # A reply that was cut short, or that stopped on something else, still needs its turn closed.
+        return prompt + reply + (tail[1:] if reply[-1:] == [self._closer_id] else tail)
+
+    def parse(self, prompt: list[int], reply: list[int], conversation: Conversation) -> Parsed:
+        text, reasoning = self.decode([id for id in reply if id not in self._hidden]), None
+        opened = self.decode(prompt[-_OPENER_TOKENS:]).rstrip().endswith("<think>")
+        if opened or text.lstrip().startswith("<think>"):
+            reasoning, _, text = text.lstrip().removeprefix("<think>").partition("</think>")
+            reasoning, text = reasoning.strip("\n"), text.lstrip("\n")
+        content, calls = _split_calls(text) if conversation.may_call else (text, [])
+        return Parsed(content, reasoning, calls)
+
+    def decode(self, tokens: list[int]) -> str:
+        return str(self._tokenizer.decode(tokens, clean_up_tokenization_spaces=False))
+
+
+def _stand_in(calls: list[dict[str, Any]]) -> Message:
+    """Some templates leave out the text of a turn that calls tools, so the arguments are marked too."""
+    marked = [call | {"function": call["function"] | {"arguments": {"a": _MARKER}}} for call in calls]
+    return {"role": "assistant", "content": _MARKER} | ({"tool_calls": marked} if marked else {})
+
+
+def _split_calls(text: str) -> tuple[str, list[ToolCall]]:
+    """The text without its well-formed tool calls, and those."""
+    calls = []
+
+    def take(found: re.Match[str]) -> str:
+        try:
+            call = json.loads(found[1])
+        except ValueError:
+            return found[0]
+        if not isinstance(call, dict) or not isinstance(call.get("name"), str):
+            return found[0]
+        calls.append(ToolCall(call["name"], call.get("arguments")))
+        return ""
+
+    rest = _CALL.sub(take, text)
+    return rest.rstrip() if calls else text, calls

@@ -1,0 +1,119 @@
+"""One generation in the shape that vLLM or SGLang gives it."""
+
+import struct
+import time
+import uuid
+from base64 import b64encode
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
+
+from rollbook.stub.model import Request
+from rollbook.stub.vocabulary import Sampled, Toy, Vocabulary
+
+CONTEXT_TOKENS = 2**21
+_LAYERS, _TOP_K, _EXPERTS = 3, 2, 61
+
+
+def routed_experts(token_ids: Sequence[int]) -> list[list[int]]:
+    """For each token but the last, the experts of all its layers. They follow from its id and its place."""
+    return [
+        [(token + place * (slot + 1)) % _EXPERTS for slot in range(_LAYERS * _TOP_K)]
+        for place, token in enumerate(token_ids[:-1])
+    ]
+
+
+@dataclass(frozen=True)
+class Engine:
+    sglang: bool = False
+    routed_experts: bool = False
+    vocabulary: Vocabulary = field(default_factory=Toy)
+
+    def error(self, status: int, message: str) -> dict[str, Any]:
+        kind = "BadRequestError" if status < 500 else "InternalServerError"
+        error = {"message": message, "type": kind, "param": None, "code": status}
+        return {"object": "error", **error} if self.sglang else {"error": error}
+
+    def answer(self, request: Request, sampled: Sampled, versions: tuple[str, str]) -> dict[str, Any]:
+        """`versions` are those at its start and its end. If they differ, each made half of the tokens."""
+        chat = request.prompt is None
+        prompt_tokens, tokens = sampled.prompt.count(b",") + 1, len(sampled.token_ids)
+        choice = (self._message(request, sampled) if chat else _text(request, sampled)) | {"index": 0}
+        choice["matched_stop" if self.sglang else "stop_reason"] = None
+        answer: dict[str, Any] = {
+            "id": uuid.uuid4().hex if self.sglang else f"{'chat' * chat}cmpl-{uuid.uuid4().hex}",
+            "object": "chat.completion" if chat else "text_completion",
+            "created": int(time.time()),
+            "model": request.model,
+            "choices": [choice],
+            "usage": {
+                "prompt_tokens": prompt_tokens,
+                "total_tokens": prompt_tokens + tokens,
+                "completion_tokens": tokens,
+            },
+        }
+        prompt = msgspec.Raw(sampled.prompt) if request.return_token_ids else None
+        token_ids = sampled.token_ids if request.return_token_ids else None
+        edges = (0, tokens) if versions[0] == versions[1] else (0, tokens // 2, tokens)
+        spans = [
+            {"version": v, "start": a, "end": b} for v, a, b in zip(versions, edges, edges[1:], strict=False)
+        ]
+        if self.sglang:
+            if prompt:
+                choice |= {
+                    "prompt_token_ids": prompt,
+                    "response_token_ids" if chat else "token_ids": token_ids,
+                }
+            answer["metadata"] = {"weight_version": versions[1], "weight_versions": spans}
+            if self.routed_experts and request.return_routed_experts:
+                flat = _experts(sampled, request.routed_experts_start_len)
+                answer["sglext"] = {
+                    "routed_experts": b64encode(struct.pack(f"<{len(flat)}i", *flat)).decode()
+                }
+            return answer
+        choice |= {
+            "token_ids": token_ids,
+            "weight_versions": spans if request.return_weight_versions else None,
+        }
+        (answer if chat else choice).update(prompt_logprobs=None, prompt_token_ids=prompt)
+        if self.routed_experts:
+            choice["routed_experts"] = _npy(_experts(sampled, request.routed_experts_prompt_start))
+        return answer
+
+    def _message(self, request: Request, sampled: Sampled) -> dict[str, Any]:
+        message = dict(sampled.message)
+        if self.sglang:
+            message |= {
+                "content": message["content"] or "",
+                "reasoning_content": message.pop("reasoning", None),
+            }
+        entries = [
+            {"token": piece.decode(), "logprob": logprob, "bytes": [*piece], "top_logprobs": ()}
+            for piece, logprob in zip(sampled.pieces, sampled.logprobs, strict=True)
+        ]
+        logprobs = {"content": entries} if request.logprobs else None
+        return {"message": message, "logprobs": logprobs, "finish_reason": sampled.finish_reason}
+
+
+def _text(request: Request, sampled: Sampled) -> dict[str, Any]:
+    logprobs = {"token_logprobs": sampled.logprobs, "tokens": [piece.decode() for piece in sampled.pieces]}
+    return {
+        "text": sampled.text,
+        "logprobs": None if request.logprobs is None else logprobs,
+        "finish_reason": "stop" if sampled.finish_reason == "tool_calls" else sampled.finish_reason,
+    }
+
+
+def _experts(sampled: Sampled, start: int) -> list[int]:
+    rows = routed_experts(msgspec.json.decode(sampled.prompt) + sampled.token_ids)
+    return [expert for row in rows[start:] for expert in row]
+
+
+def _npy(flat: list[int]) -> str:
+    shape = (len(flat) // (_LAYERS * _TOP_K), _LAYERS, _TOP_K)
+    header = f"{{'descr': '|u1', 'fortran_order': False, 'shape': {shape}, }}".ljust(117) + "\n"
+    return b64encode(
+        b"\x93NUMPY\x01\x00" + struct.pack("<H", len(header)) + header.encode() + bytes(flat)
+    ).decode()

@@ -1,0 +1,109 @@
+"""Weight updates, as a trainer drives them on vLLM or SGLang: pause, set a version, resume."""
+
+import asyncio
+import mmap
+from collections.abc import AsyncIterator
+from contextlib import suppress
+from typing import Any
+
+from aiohttp import web
+
+_POLL_S = 0.01
+_VERSION_BYTES = 200
+# Places in the shared memory.
+_NEW, _FROZEN, _ABORTS, _VERSION = range(4)
+_SERVE, _REFUSE, _QUEUE = range(3)
+
+
+class Updates:
+    """The state is in memory shared across a fork, so that a request to one process pauses them all."""
+
+    def __init__(self) -> None:
+        self._state = mmap.mmap(-1, _VERSION + _VERSION_BYTES)
+        self._running: set[asyncio.Future[bool]] = set()
+        self._set_version("default")
+
+    @property
+    def version(self) -> str:
+        return self._state[_VERSION:].rstrip(b"\0").decode()
+
+    def _set_version(self, version: str) -> None:
+        self._state[_VERSION:] = version.encode().ljust(_VERSION_BYTES, b"\0")
+
+    async def admit(self) -> bool:
+        """False means a 503."""
+        while self._state[_NEW] == _QUEUE:
+            await asyncio.sleep(_POLL_S)
+        return self._state[_NEW] == _SERVE
+
+    async def generate(self, seconds: float) -> bool:
+        """Takes that long, or longer if it is frozen. False means that it was aborted."""
+        loop = asyncio.get_running_loop()
+        finished: asyncio.Future[bool] = loop.create_future()
+        timer = loop.call_later(seconds, _settle, finished, True)
+        self._running.add(finished)
+        try:
+            await finished
+        finally:
+            timer.cancel()
+            self._running.remove(finished)
+        while finished.result() and self._state[_FROZEN]:
+            await asyncio.sleep(_POLL_S)
+        return finished.result()
+
+    async def watch(self, _: web.Application) -> AsyncIterator[None]:
+        async def abort_when_told() -> None:
+            seen = self._state[_ABORTS]
+            while True:
+                await asyncio.sleep(_POLL_S)
+                if seen != (seen := self._state[_ABORTS]):
+                    for finished in self._running:
+                        _settle(finished, False)
+
+        task = asyncio.create_task(abort_when_told())
+        yield
+        task.cancel()
+        with suppress(asyncio.CancelledError):
+            await task
+
+    def add_routes(self, app: web.Application, *, sglang: bool) -> None:
+        modes = ("abort", "retract", "in_place") if sglang else ("abort", "wait", "keep")
+
+        async def pause(http: web.Request) -> web.Response:
+            mode = (await _fields(http) if sglang else http.query).get("mode", "abort")
+            if mode not in modes:
+                raise web.HTTPBadRequest(text=f"`mode` is one of {', '.join(modes)}.")
+            self._state[_FROZEN] = frozen = mode not in ("abort", "wait")
+            self._state[_NEW] = _QUEUE if sglang or frozen else _REFUSE
+            if mode == "abort":
+                self._state[_ABORTS] = (self._state[_ABORTS] + 1) % 256
+                await asyncio.sleep(3 * _POLL_S)  # For every process to see it.
+            return web.json_response({"status": "paused"})
+
+        async def resume(_: web.Request) -> web.Response:
+            self._state[_NEW], self._state[_FROZEN] = _SERVE, False
+            return web.json_response({"status": "resumed"})
+
+        async def update(http: web.Request) -> web.Response:
+            version = (await _fields(http)).get("new_version")
+            if not isinstance(version, str) or not 0 < len(version.encode()) <= _VERSION_BYTES:
+                raise web.HTTPBadRequest(text=f"`new_version` is a text of 1 to {_VERSION_BYTES} bytes.")
+            self._set_version(version)
+            return web.json_response({"success": True, "new_version": version})
+
+        app.router.add_post("/pause_generation" if sglang else "/pause", pause)
+        app.router.add_post("/continue_generation" if sglang else "/resume", resume)
+        app.router.add_post("/update_weight_version", update)
+        app.cleanup_ctx.append(self.watch)
+
+
+def _settle(future: asyncio.Future[bool], result: bool) -> None:
+    if not future.done():
+        future.set_result(result)
+
+
+async def _fields(http: web.Request) -> dict[str, Any]:
+    try:
+        return dict(await http.json()) if http.can_read_body else {}
+    except (TypeError, ValueError):
+        raise web.HTTPBadRequest(text="The body must be a JSON object.") from None

@@ -1,0 +1,98 @@
+"""A generation in tokens: the stub's own toy ones, or a real model's."""
+
+import json
+import random
+from typing import Any, NamedTuple, Protocol
+
+import msgspec
+
+from rollbook.stub import template
+from rollbook.stub.model import Generation, Request, draw_logprobs
+
+
+class Sampled(NamedTuple):
+    prompt: bytes
+    """The JSON of its token ids."""
+    token_ids: list[int]
+    logprobs: list[float]
+    pieces: list[bytes]
+    text: str
+    message: dict[str, Any]
+    finish_reason: str
+
+
+class Vocabulary(Protocol):
+    def sample(self, request: Request, generation: Generation) -> Sampled: ...
+
+
+class Toy:
+    def sample(self, request: Request, generation: Generation) -> Sampled:
+        chat, tokens = request.prompt is None, generation.token_ids
+        return Sampled(
+            template.encode_as_json(generation.rendered_prompt) if chat else _json(request.prompt),
+            tokens,
+            generation.logprobs,
+            template.pieces(generation.rendered_reply),
+            "" if chat else template.decode(tokens).removesuffix(template.END.decode()),
+            generation.message,
+            generation.finish_reason,
+        )
+
+
+class Real:
+    """Like a model that samples, it spells one place in each reply with tokens that encoding would merge."""
+
+    def __init__(self, name: str) -> None:
+        from transformers import AutoTokenizer
+
+        self._tokenizer: Any = AutoTokenizer.from_pretrained(name)
+
+    def sample(self, request: Request, generation: Generation) -> Sampled:
+        message, finish_reason = generation.message, generation.finish_reason
+        text = _written(message)
+        rng = random.Random(text)
+        inside = [at for at in range(1, len(text)) if text[at - 1 : at + 1].isalpha() and _untagged(text, at)]
+        cut = rng.choice(inside or [0])
+        tokens = self._encode(text[:cut]) + self._encode(text[cut:])
+        if finish_reason != "length":
+            tokens.append(self._tokenizer.eos_token_id)
+        limit = request.max_completion_tokens or request.max_tokens
+        if limit and len(tokens) > limit:
+            tokens, finish_reason = tokens[:limit], "length"
+            text = self._tokenizer.decode(tokens)
+            message = {"role": "assistant", "content": text}
+        pieces = [self._tokenizer.decode([token]).encode() for token in tokens]
+        prompt = _json(self._prompt(request))
+        return Sampled(prompt, tokens, draw_logprobs(rng, len(tokens)), pieces, text, message, finish_reason)
+
+    def _prompt(self, request: Request) -> list[int]:
+        if request.prompt is not None:
+            return request.prompt
+        messages = [
+            {key: value for key, value in message.items() if value}
+            | {"content": template.text_of(each.content)}
+            for each, message in zip(request.messages, msgspec.to_builtins(request.messages), strict=True)
+        ]
+        options = {"tools": request.tools, "add_generation_prompt": True, "tokenize": False}
+        return self._encode(self._tokenizer.apply_chat_template(messages, **options))
+
+    def _encode(self, text: str) -> list[int]:
+        return list(self._tokenizer.encode(text, add_special_tokens=False, verbose=False))
+
+
+def _written(message: dict[str, Any]) -> str:
+    """Reasoning and tool calls in the tags that Qwen and Hermes models use."""
+    thought = f"<think>\n{message['reasoning']}\n</think>\n\n" if "reasoning" in message else ""
+    calls = [
+        f'<tool_call>\n{{"name": {json.dumps(f["name"])}, "arguments": {f["arguments"]}}}\n</tool_call>'
+        for f in (call["function"] for call in message.get("tool_calls", ()))
+    ]
+    return thought + "\n".join(filter(None, [message["content"], *calls]))
+
+
+def _untagged(text: str, at: int) -> bool:
+    return text.rfind("<", 0, at) <= text.rfind(">", 0, at)
+
+
+def _json(ids: list[int] | None) -> bytes:
+    return msgspec.json.encode(ids)
