@@ -58,7 +58,7 @@ class Worker:
         self.requests, self.drafts = [], []
         self.error = self.replay = None
 
-    async def serve(self, request, caller):
+    async def serve(self, request, caller, waited_s):
         self.requests.append(request)
         if self.error:
             raise self.error

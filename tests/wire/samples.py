@@ -2,8 +2,9 @@
 
 import json
 
-from rollbook.wire.chat import ChatRequest
+from rollbook.wire.chat_dialect import Chat
 from rollbook.wire.engine import read_generation
+from rollbook.wire.fields import bad_input, read_body
 
 
 def user(content):
@@ -56,8 +57,16 @@ def answer(message=None, prompt=(1, 2, 3), tokens=(4, 5), logprobs=None, **choic
     }
 
 
+def understood(kind, body, earlier=()):
+    """The dialect and the chat request for a body, which may be bytes."""
+    with bad_input():
+        body = read_body(body if isinstance(body, bytes) else json.dumps(body).encode())
+        dialect = kind(body)
+        return dialect, dialect.request(body, earlier)
+
+
 def request(messages, **fields):
-    return ChatRequest(json.dumps({"model": "m", "messages": messages, **fields}).encode())
+    return understood(Chat, {"model": "m", "messages": messages, **fields})[1]
 
 
 def generation(*args, **fields):

@@ -8,8 +8,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from rollbook.core.errors import ApiError
-from rollbook.wire.chat import ChatRequest
-from tests.wire.samples import assistant, call, generation, request, result, user
+from rollbook.wire.chat_dialect import Chat
+from tests.wire.samples import assistant, call, generation, request, result, understood, user
 
 seeded = settings(derandomize=True, deadline=None, max_examples=150, database=None)
 texts = st.text(st.sampled_from('ab T1:"\\\n\x00é😀\ud83d'), max_size=6)
@@ -215,7 +215,7 @@ def test_the_engine_gets_every_other_field_unchanged():
     fields = {"seed": 10**30, "top_p": 1.0, "logit_bias": {"5": float("-inf")}, "vendor": {"b": 1, "a": None}}
     sent = request([user("\ud83d")], stream=True, stream_options={}, logprobs=False, **fields).for_engine
     wanted = {"model": "m", "messages": [user("\ud83d")], "logprobs": True, "return_token_ids": True}
-    assert json.loads(sent) == wanted | fields
+    assert json.loads(sent) == wanted | fields | {"return_weight_versions": True}
     assert b'{"b":1,"a":null}' in sent
 
 
@@ -242,7 +242,7 @@ HI = '"messages": [{"role": "user", "content": "Hi"}]'
 )
 def test_what_cannot_be_recorded_is_refused(body, complaint):
     with pytest.raises(ApiError) as caught:
-        ChatRequest(body.encode("utf-8", "surrogateescape"))
+        understood(Chat, body.encode("utf-8", "surrogateescape"))
     assert caught.value.status == 400 and complaint in caught.value.message
 
 

@@ -13,6 +13,7 @@ import socket
 import struct
 import sys
 import termios
+from contextlib import suppress
 from typing import NamedTuple
 
 from rollbook.core.errors import ensure
@@ -20,7 +21,8 @@ from rollbook.protocol.ports import Presence, Progress
 
 log = logging.getLogger(__name__)
 
-_TCP_INFO = struct.Struct("=B2xB116xQ")  # tcpi_state, tcpi_probes, tcpi_bytes_acked
+_TCP_INFO = struct.Struct("=B2xB20xI92xQ")  # tcpi_state, tcpi_probes, tcpi_unacked, tcpi_bytes_acked
+_PROBES = 30
 _ESTABLISHED, _CLOSE = 1, 7
 _BACKLOG = 65535  # The kernel lowers it to net.core.somaxconn.
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -34,7 +36,7 @@ def listen(address: str, port: int) -> socket.socket:
     sock = socket.socket(family, socket.SOCK_STREAM, socket.IPPROTO_TCP)
     try:
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        keep_alive(sock, every_s=1, count=30)
+        keep_alive(sock, every_s=1, count=_PROBES)
         sock.bind(where)
         sock.listen(_BACKLOG)
     except OSError as error:
@@ -54,6 +56,8 @@ def keep_alive(sock: socket.socket, *, every_s: int, count: int) -> None:
 class _TcpInfo(NamedTuple):
     state: int
     probes: int
+    in_flight: int
+    """Packets sent and not acknowledged."""
     acknowledged: int
     """Bytes, over the connection's whole life."""
 
@@ -109,6 +113,9 @@ class ClientSocket:
         self._size = 0
         self._end = 0
         """The connection's count of acknowledged bytes at which this reply is complete."""
+        self._trailer = b""
+        self.begun = False
+        """Bytes that carry nothing of the reply have gone ahead of it."""
 
     @property
     def written(self) -> bool:
@@ -125,9 +132,25 @@ class ClientSocket:
             sock.detach()
         if info.state != _ESTABLISHED:
             return Presence.GONE
-        return Presence.SILENT if info.probes else Presence.THERE
+        # The kernel sends no probes while data is unacknowledged, so then the data is the probe.
+        return Presence.SILENT if info.probes or (self.begun and info.in_flight) else Presence.THERE
 
-    def write(self, response: bytes) -> bool:
+    def write_aside(self, data: bytes) -> None:
+        """Sends bytes that are no part of a reply, and whose fate therefore decides nothing."""
+        ensure(not self.written, "Bytes were written after a reply")
+        if self._transport is None or self._transport.is_closing():
+            return
+        if not self.begun:  # Otherwise the kernel would retransmit to a vanished client for 15 minutes.
+            sock = self._transport.get_extra_info("socket")
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _PROBES * 1000)
+        self.begun = True
+        self._transport.write(data)
+
+    def write(self, response: bytes, trailer: bytes = b"") -> bool:
+        """`trailer` follows once the client's end has all of `response`. The connection cannot be reused.
+
+        A client that closed with the trailer unread would send a reset in place of its acknowledgement.
+        """
         ensure(not self.written, "A reply was written twice")
         transport = self._transport
         if transport is None or self.presence() is Presence.GONE:
@@ -151,6 +174,7 @@ class ClientSocket:
         if sent < len(response):
             transport.write(memoryview(response)[sent:])
         self._size, self._end = len(response), start + len(response)
+        self._trailer = trailer
         return True
 
     def progress(self) -> Progress:
@@ -166,6 +190,9 @@ class ClientSocket:
             return
         if reset and self.progress().unacknowledged:  # Otherwise it may be serving the next request by now.
             connection.reset()
+        elif self._trailer and not self.progress().unacknowledged:
+            with suppress(OSError):  # The client need not have waited for it.
+                connection.sock.send(self._trailer)
         self._connection = None
         connection.replies -= 1
         if not connection.replies:

@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Struct, field
 
 CheckpointState = Literal["preparing", "prepared", "committed", "refused", "aborted"]
+RolloutState = Literal["live", "cancelled", "finished"]
 Fate = Literal["open", "delivered", "abandoned", "in_doubt", "owed"]
 
 
@@ -39,12 +40,21 @@ class Checkpoint(Record):
     doubted: list[str] = []
     """Rollouts that had a call in doubt."""
     metadata: Any = None
+    weight_version: str | None = None
 
 
 class Parent(Struct):
     link: Literal["root", "verified", "unresolved"]
     id: str | None = None
     reason: str | None = None
+    detail: str | None = None
+    """For `no_match`: how the history differs, first at `turn`, which has this `role`."""
+    turn: int | None = None
+    role: str | None = None
+    after: str | None = None
+    """The last call that is intact before that turn."""
+    candidates: list[str] | None = None
+    """For `ambiguous`: the equal calls."""
 
 
 class Call(Record):
@@ -56,6 +66,7 @@ class Call(Record):
     worker: str | None = None
     kind: Literal["delivered", "held"] | None = None
     """Only in a checkpoint's rows."""
+    weight_version: str | None = None
     reply: dict[str, Any] | None = None
     prompt_token_ids: list[int] | None = None
     token_ids: list[int] | None = None
@@ -70,11 +81,15 @@ class CheckpointRollout(Record):
 
 class Rollout(Record):
     rollout: str
-    state: Literal["live", "cancelled", "finished"]
+    state: RolloutState
 
 
 class Restored(Record):
     timeline: int
+
+
+class WeightVersion(Record):
+    version: str | None
 
 
 class Pause(Struct):

@@ -3,7 +3,16 @@
 from collections.abc import Sequence
 from typing import Literal, Protocol, TypeVar
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
+
+STEP_BYTES = 5
+ROLES = {b"T": "tools", b"s": "system", b"u": "user", b"a": "assistant", b"t": "tool"}
+_LETTERS = {role: letter for letter, role in ROLES.items()}
+
+
+def step(role: str, chain: bytes) -> bytes:
+    """A turn's role, and a little of the hash chain's value after it."""
+    return _LETTERS.get(role, b"?") + chain[: STEP_BYTES - 1]
 
 
 class Mark(Struct, frozen=True, array_like=True, gc=False):
@@ -22,12 +31,29 @@ class Fingerprint(Struct, frozen=True, array_like=True, gc=False):
     """Digest of the whole request in canonical form, `stream` aside. Equal for repeats."""
     quote: Mark | None
     """The history up to and including the last assistant turn, if there is one."""
+    steps: bytes = b""
+    """A `step` for the tools and one for each turn. They only say where a history differs from another."""
+    follows: str | None = None
+    """The call that the client named as the one that it quotes."""
+
+    @property
+    def quoted_size(self) -> int:
+        """How much of `steps` the quote covers."""
+        return (self.steps[::STEP_BYTES].rfind(_LETTERS["assistant"]) + 1) * STEP_BYTES
 
 
 class Link(Struct, frozen=True, gc=False):
     link: Literal["root", "verified", "unresolved"]
     id: str | None = None
     reason: str | None = None
+    # Only an unresolved link has the rest.
+    detail: str | UnsetType = UNSET
+    turn: int | UnsetType = UNSET
+    """The first turn that differs, counting from 1. The tools are turn 0."""
+    role: str | UnsetType = UNSET
+    after: str | UnsetType | None = UNSET
+    """The last call whose request and reply are intact before that turn, if it is known."""
+    candidates: tuple[str, ...] | UnsetType = UNSET
 
 
 class Marked(Protocol):

@@ -30,3 +30,4 @@ class CallRequest(Struct, frozen=True, array_like=True, gc=False):
     """The SDK's retry count is above 0."""
     timeline: int | None = None
     """The timeline named in the URL."""
+    id_prefix: str = "chatcmpl-"

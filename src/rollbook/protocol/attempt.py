@@ -9,6 +9,7 @@ from rollbook.core import commands
 from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Event, Stamp
 from rollbook.core.errors import ApiError
 from rollbook.core.gate import Gate, Phase
+from rollbook.core.lineage import Link
 from rollbook.core.request import CallRequest
 from rollbook.protocol import timing
 from rollbook.protocol.ledger import Fenced, Ledger, TimelineEnded
@@ -18,7 +19,7 @@ from rollbook.protocol.waiting import Signal, fail, now, resolve
 logger = logging.getLogger(__name__)
 
 _CAUSES = {TAKEN: "taken", CUT: "cut_off", UNKNOWN: "client_silent"}
-_TURNED_AWAY = ("rollout_ended", "discarded_history")
+_TURNED_AWAY = ("rollout_ended", "discarded_history", "previous_response_not_found")
 
 
 class ClientLeft(ApiError):
@@ -35,6 +36,7 @@ class Attempt:
         self.answered: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         """Done once the reply has been written, or with the error to answer instead."""
         self.gate_moved = Signal()
+        self.unresolved: Link | None = None
         self._request = request
         self._caller = caller
         self._gate = gate
@@ -97,6 +99,8 @@ class Attempt:
             arrive = commands.Arrive(self.id, self._request, self._gate.open_epoch)
             while isinstance(step := await self._ask(arrive), commands.Wait):
                 await asyncio.sleep(0.02)
+            if isinstance(step, commands.Generate):
+                self.unresolved = step.unresolved
             await self.gate_moved.until(lambda: self._gate.phase(self.id) is not Phase.QUEUED)
             return step
         finally:

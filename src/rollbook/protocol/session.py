@@ -1,6 +1,7 @@
 """One incarnation of a worker: its gate, its pause timer and its open calls."""
 
 import asyncio
+from collections import Counter
 
 from rollbook.core import run as barrier
 from rollbook.core.call import Incarnation
@@ -24,6 +25,8 @@ class Session:
         self.timeline = process.view.run.timeline
         self.attempts: dict[str, Attempt] = {}
         self.settled = Signal()
+        self.unresolved: Counter[tuple[str, str]] = Counter()
+        """Ended calls whose link was unresolved, by its reason and detail."""
         self.expired = 0
         """The last epoch whose pause timer fired here."""
         self._count = 0
@@ -57,7 +60,7 @@ class Session:
         self._count += 1
         unique = f"{self.incarnation.number:x}-{self._count:x}"
         # The random part keeps ids apart across clusters.
-        id = f"chatcmpl-{self._process.random.getrandbits(64):016x}-{unique}"
+        id = f"{request.id_prefix}{self._process.random.getrandbits(64):016x}-{unique}"
         attempt = self.attempts[id] = Attempt(id, request, caller, self.gate, self.ledger, self.timeline)
         self.gate.enter(id)
         self._process.crew.spawn(self._carry(attempt, arrived))
@@ -65,6 +68,8 @@ class Session:
 
     async def _carry(self, attempt: Attempt, arrived: float) -> None:
         self.gate.leave(attempt.id, await attempt.run(arrived))
+        if link := attempt.unresolved:
+            self.unresolved[link.reason or "", link.detail or ""] += 1
         del self.attempts[attempt.id]
         self.settled.fire()
 

@@ -1,56 +1,103 @@
-"""The protocol's `Caller` for a Chat Completions request that came over HTTP."""
+"""The protocol's `Caller` for a model request that came over HTTP, in any dialect."""
 
-from aiohttp import web
+import asyncio
+import time
+
+from aiohttp import HttpVersion11, web
 
 from rollbook.adapters.client_socket import ClientSocket
 from rollbook.adapters.upstream import Upstreams
+from rollbook.core.errors import ApiError
 from rollbook.protocol.ports import Draft, Presence, Progress
 from rollbook.wire import rows
-from rollbook.wire.chat import ChatRequest, events
+from rollbook.wire.chat import ChatRequest
+from rollbook.wire.dialect import Dialect
 from rollbook.wire.jsontext import dumps, loads
 
 _JSON = b"Content-Type: application/json\r\n"
 _EVENTS = b"Content-Type: text/event-stream; charset=utf-8\r\nCache-Control: no-cache\r\n"
+_CHUNKED = b"HTTP/1.1 200 OK\r\nConnection: close\r\n%bTransfer-Encoding: chunked\r\n\r\n" % _EVENTS
+_CHUNK_END = b"\r\n"
+_STREAM_END = _CHUNK_END + b"0\r\n\r\n"
 
 
-class ChatCaller:
-    def __init__(self, http: web.Request, rollout: str, chat: ChatRequest, upstreams: Upstreams) -> None:
+def _chunk(data: bytes) -> bytes:
+    return b"%x\r\n%b" % (len(data), data)
+
+
+class HttpCaller:
+    def __init__(
+        self, http: web.Request, rollout: str, dialect: Dialect, chat: ChatRequest, upstreams: Upstreams
+    ) -> None:
         self.socket = ClientSocket(http.transport)
         self._rollout = rollout
+        self._dialect = dialect
         self._chat = chat
         self._upstreams = upstreams
+        self._can_chunk = http.version >= HttpVersion11
         self._head = b"HTTP/%d.%d 200 OK\r\nConnection: %b\r\n%b" % (
             *http.version,
             b"keep-alive" if http.keep_alive else b"close",
-            _EVENTS if chat.stream else _JSON,
+            _EVENTS if dialect.stream else _JSON,
         )
-        self._response = b""
+        self._call: str | None = None
+        self._reply = self._body = b""
+        self._timer: asyncio.TimerHandle | None = None
 
     async def generate(self, call: str, basis: bytes | None) -> Draft:
-        generation = await self._upstreams.generate(self._rollout, self._chat.for_engine)
+        self._call = call
+        generation = await self._upstreams.generate(self._rollout, self._chat.for_engine, call, basis)
         mark = self._chat.mark(generation)
         reply = dumps(self._chat.reply(call, generation))
         own_basis, row = self._chat.row(reply, generation, basis)
         self._keep(reply)
-        return Draft(mark, own_basis, row)
+        return Draft(mark, own_basis, row, generation.weight_version)
 
     def recall(self, row: bytes) -> None:
-        self._keep(rows.completion_of(row))
+        reply = rows.completion_of(row)
+        self._call = loads(reply)["id"]
+        self._keep(reply)
 
     def _keep(self, reply: bytes) -> None:
-        """Renders it now, so that releasing thousands of held replies costs only their writes.
+        """Renders it now, so that releasing thousands of held replies costs only their writes."""
+        if self._dialect.stream:
+            self._reply, self._body = reply, self._dialect.events(loads(reply))
+        else:
+            self._body = self._dialect.reply(reply)
 
-        A stream has a Content-Length too. A client that stops at `[DONE]` would leave a chunked trailer
-        unread, and its close would then be a reset.
-        """
-        body = events(loads(reply), usage=self._chat.stream_usage) if self._chat.stream else reply
-        self._response = b"%bContent-Length: %d\r\n\r\n%b" % (self._head, len(body), body)
+    def keep_alive(self, every_s: float) -> None:
+        """Until `quieten`, send an event whenever a stream has been silent for this long."""
+        if self._dialect.stream and self._can_chunk:
+            self._timer = asyncio.get_running_loop().call_later(every_s, self._break_silence, every_s)
+
+    def quieten(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+
+    def _break_silence(self, every_s: float) -> None:
+        """A request that is not admitted yet has no id to give, and will get a status of its own in time."""
+        self.keep_alive(every_s)
+        if not self._call or (self.socket.begun and self.presence() is not Presence.THERE):
+            return
+        event = _chunk(self._dialect.keep_alive(self._call, int(time.time()))) + _CHUNK_END
+        self.socket.write_aside(event if self.socket.begun else _CHUNKED + event)
+        if self._reply:  # A dialect may number its events.
+            self._keep(self._reply)
+
+    def fail(self, error: ApiError) -> None:
+        """Ends a stream of keep-alive events, whose status can no longer say that the call failed."""
+        self.socket.write_aside(_chunk(self._dialect.failure(error)) + _STREAM_END)
 
     def presence(self) -> Presence:
         return self.socket.presence()
 
     def write(self) -> bool:
-        return self.socket.write(self._response)
+        """A stream that needed no keep-alive has a Content-Length, and so no trailer to leave unread."""
+        self.quieten()
+        body = self._body
+        if self.socket.begun:
+            return self.socket.write(_chunk(body), _STREAM_END)
+        return self.socket.write(b"%bContent-Length: %d\r\n\r\n%b" % (self._head, len(body), body))
 
     def progress(self) -> Progress:
         return self.socket.progress()

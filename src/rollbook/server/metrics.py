@@ -38,6 +38,12 @@ class _WorkerCollector(Collector):
             if event.ends_claim:
                 ended.add_metric([event.value], gate.outcomes[event])
         yield ended
+        unresolved = CounterMetricFamily(
+            "rollbook_unresolved_links", "Ended calls with no verified parent.", labels=["reason", "detail"]
+        )
+        for labels, count in session.unresolved.items():
+            unresolved.add_metric(labels, count)
+        yield unresolved
 
 
 def response(worker: Worker) -> web.Response:

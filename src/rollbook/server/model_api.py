@@ -1,7 +1,9 @@
 """The routes that agents call."""
 
+import asyncio
 import re
 from collections.abc import Awaitable, Callable
+from functools import partial
 from hashlib import sha256
 from typing import Protocol
 
@@ -13,16 +15,30 @@ from rollbook.core.errors import ApiError
 from rollbook.core.request import CallRequest, checked_name
 from rollbook.protocol.ports import Caller
 from rollbook.server.auth import require_rollout_key
-from rollbook.server.caller import ChatCaller
-from rollbook.wire.chat import ChatRequest, error_body
+from rollbook.server.caller import HttpCaller
+from rollbook.wire.chat import ChatRequest
+from rollbook.wire.chat_dialect import Chat
+from rollbook.wire.dialect import Dialect, engine_error
+from rollbook.wire.fields import bad_input, read_body
+from rollbook.wire.jsontext import dumps
+from rollbook.wire.messages import Messages
+from rollbook.wire.responses import Responses
 
+KEEP_ALIVE_S = 30.0
+"""No pause and no wait for admission lasts this long, so neither costs a call its HTTP status."""
+
+_DIALECTS: dict[str, type[Dialect]] = {"chat/completions": Chat, "responses": Responses, "messages": Messages}
 _CLIENT_GONE = 499
 _POSITIVE = re.compile(r"0*[1-9][0-9]{0,17}")
 
+_Answer = Callable[[web.Request, str, int | None], Awaitable[web.StreamResponse]]
+
 
 class Worker(Protocol):
-    async def serve(self, request: CallRequest, caller: Caller) -> None:
+    async def serve(self, request: CallRequest, caller: Caller, waited_s: float) -> None:
         """Returns once `caller.write()` has succeeded. Cancelling it says that the client left."""
+
+    async def ancestry(self, rollout: str, call: str) -> list[bytes]: ...
 
 
 class _Finished(web.StreamResponse):
@@ -43,11 +59,31 @@ class _Finished(web.StreamResponse):
         pass
 
 
-def add_routes(app: web.Application, worker: Worker, upstreams: Upstreams, token: str) -> None:
+def add_routes(
+    app: web.Application, worker: Worker, upstreams: Upstreams, token: str, keep_alive_s: float = KEEP_ALIVE_S
+) -> None:
     """The app must run with `handler_cancellation=True`, or a client that leaves stops no generation."""
 
-    async def chat_completions(http: web.Request, rollout: str, timeline: int | None) -> web.StreamResponse:
-        chat = ChatRequest(await _read(http))
+    async def understand(
+        kind: type[Dialect], http: web.Request, rollout: str
+    ) -> tuple[Dialect, ChatRequest, float]:
+        """Also returns how long the ledger took, which counts as waiting for admission."""
+        with bad_input():
+            body = read_body(await _read(http))
+            dialect = kind(body)
+        earlier, waited_s = [], 0.0
+        if dialect.follows:
+            now = asyncio.get_running_loop().time
+            asked = now()
+            earlier = await worker.ancestry(rollout, dialect.follows)
+            waited_s = now() - asked
+        with bad_input():
+            return dialect, dialect.request(body, earlier), waited_s
+
+    async def call(
+        kind: type[Dialect], http: web.Request, rollout: str, timeline: int | None
+    ) -> web.StreamResponse:
+        dialect, chat, waited_s = await understand(kind, http, rollout)
         key = http.headers.get("Idempotency-Key")
         request = CallRequest(
             rollout,
@@ -55,15 +91,29 @@ def add_routes(app: web.Application, worker: Worker, upstreams: Upstreams, token
             key=sha256(key.encode("utf-8", "surrogatepass")).digest()[:16] if key else None,
             retry=bool(_POSITIVE.fullmatch(http.headers.get("x-stainless-retry-count", ""))),
             timeline=timeline,
+            id_prefix=kind.id_prefix,
         )
-        caller = ChatCaller(http, rollout, chat, upstreams)
+        caller = HttpCaller(http, rollout, dialect, chat, upstreams)
+        caller.keep_alive(keep_alive_s)
         try:
-            await worker.serve(request, caller)
+            await worker.serve(request, caller, waited_s)
         except ApiError as error:
             if error.status != _CLIENT_GONE and not caller.socket.written:
-                raise
+                if not caller.socket.begun:
+                    raise
+                caller.fail(engine_error(error.status, error.body) if isinstance(error, Rejected) else error)
             return _Finished(keep_alive=False)
-        return _Finished(keep_alive=http.keep_alive)
+        finally:
+            caller.quieten()
+        return _Finished(keep_alive=http.keep_alive and not caller.socket.begun)
+
+    async def count_tokens(http: web.Request, rollout: str, timeline: int | None) -> web.StreamResponse:
+        """Only the engine knows its template, and every engine reports the prompt of a one-token reply."""
+        with bad_input():
+            body = read_body(await _read(http)) | {"max_tokens": 1}
+            chat = Messages(body).request(body)
+        generation = await upstreams.generate(rollout, chat.for_engine)
+        return web.json_response({"input_tokens": generation.prompt.count(b",")})
 
     async def models(http: web.Request, rollout: str, timeline: int | None) -> web.StreamResponse:
         return web.Response(body=await upstreams.models(rollout), content_type="application/json")
@@ -72,31 +122,36 @@ def add_routes(app: web.Application, worker: Worker, upstreams: Upstreams, token
         raise ApiError(
             404,
             "unknown_url",
-            "A rollout's base URL ends in /r/ROLLOUT/v1, and serves POST /chat/completions and GET /models.",
+            "A rollout serves POST /v1/chat/completions, /v1/responses and /v1/messages, and GET /v1/models. "
+            "The base URL ends in /r/ROLLOUT/v1 for OpenAI's clients, and in /r/ROLLOUT for Anthropic's.",
         )
 
     for base in ("/r/{rollout:[^/]+}", "/t/{timeline}/r/{rollout:[^/]+}"):
-        app.router.add_post(f"{base}/v1/chat/completions", _handler(chat_completions, token))
+        for path, kind in _DIALECTS.items():
+            app.router.add_post(f"{base}/v1/{path}", _handler(partial(call, kind), token, kind))
+        app.router.add_post(f"{base}/v1/messages/count_tokens", _handler(count_tokens, token, Messages))
         app.router.add_get(f"{base}/v1/models", _handler(models, token))
         app.router.add_route("*", base + "/{rest:.*}", _handler(unknown, token))
 
 
-def _handler(
-    answer: Callable[[web.Request, str, int | None], Awaitable[web.StreamResponse]], token: str
-) -> Handler:
+def _handler(answer: _Answer, token: str, dialect: type[Dialect] | None = None) -> Handler:
+    """`dialect` shapes the errors. For a route that has none, the client's headers say which it speaks."""
+
     async def handle(http: web.Request) -> web.StreamResponse:
+        kind = dialect or (Messages if "anthropic-version" in http.headers else Chat)
         try:
             rollout = checked_name("rollout", http.match_info["rollout"])
             require_rollout_key(http, token, rollout)
             return await answer(http, rollout, _timeline(http))
         except Rejected as error:
-            return web.Response(status=error.status, body=error.body, headers=error.headers)
+            body = kind.rejection(error.status, error.body)
+            shaped = {} if body is error.body else {"Content-Type": "application/json"}
+            return web.Response(status=error.status, body=body, headers=error.headers | shaped)
         except ApiError as error:
             # Left alone, the SDKs would also retry a 409 or a 502, and spend all retries within 1.5 s.
             hint = {"Retry-After": "1"} if error.status == 503 else {"x-should-retry": "false"}
-            return web.Response(
-                status=error.status, body=error_body(error), content_type="application/json", headers=hint
-            )
+            body = dumps(kind.error(error))
+            return web.Response(status=error.status, body=body, content_type="application/json", headers=hint)
 
     return handle
 

@@ -11,7 +11,7 @@ from typing import Any
 
 from msgspec import Struct
 
-from rollbook.core.lineage import Fingerprint, Mark
+from rollbook.core.lineage import Fingerprint, Mark, step
 from rollbook.wire.jsontext import dumps, respell
 
 _VERSION = b"rollbook canonical form 1"
@@ -83,6 +83,7 @@ class History:
 
     def __init__(self, tools: bytes) -> None:
         self._chain = sha256(_VERSION + _field(b"S", tools))
+        self._steps = [step("tools", self._chain.digest())]
         self._ids = sha256()
         self._thoughts = sha256()
         self._positions: dict[str, int] = {}
@@ -99,11 +100,13 @@ class History:
         else:
             self._feed(turn)
 
-    def fingerprint(self, settings: bytes) -> Fingerprint:
+    def fingerprint(self, settings: bytes, follows: str | None = None) -> Fingerprint:
         """Of a request with the turns so far. `settings` is the spelling of all its other fields."""
         end = self._ending_with()
         digests = end._chain.digest() + end._ids.digest() + end._thoughts.digest()
-        return Fingerprint(sha256(digests + settings).digest(), end._quote)
+        if follows:  # Requests that go on from two equal replies are not repeats of each other.
+            settings += _field(b"F", _utf8(follows))
+        return Fingerprint(sha256(digests + settings).digest(), end._quote, b"".join(end._steps), follows)
 
     def mark(self, reply: Turn) -> Mark:
         """What a later request quotes if it goes on from the turns so far and `reply`."""
@@ -116,6 +119,7 @@ class History:
         vars(end).update(
             vars(self),
             _chain=self._chain.copy(),
+            _steps=self._steps.copy(),
             _ids=self._ids.copy(),
             _thoughts=self._thoughts.copy(),
             _positions=self._positions.copy(),
@@ -158,3 +162,4 @@ class History:
             self._ids.update(_field(b"I", _utf8(call.id)))
             self._positions[call.id] = self._call_count
             self._call_count += 1
+        self._steps.append(step(turn.role, self._chain.digest()))

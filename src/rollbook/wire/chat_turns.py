@@ -1,49 +1,53 @@
 """Chat Completions messages and tools, in canonical form."""
 
+import re
 from functools import lru_cache
 from hashlib import sha256
 from typing import Any
 
 from rollbook.wire.canonical import Attachment, ToolCall, Turn, spelling
+from rollbook.wire.fields import Malformed, string, without_blanks
 from rollbook.wire.jsontext import dumps, loads
 
+# Claude Code starts its system prompt with this. It is for the provider, and may differ in every request.
+_BILLING_LINE = re.compile(r"x-anthropic-billing-header:(?: *[\w-]+=[^;\s]*;?)* *\n*")
 
-class Malformed(ValueError):
-    """Says what is wrong with a message or a tool, as the rest of a sentence about it."""
 
-
-def without_blanks(fields: dict[str, Any]) -> dict[str, Any]:
-    return {key: value for key, value in fields.items() if value not in (None, "", [], {})}
+def without_billing_line(messages: list[Any]) -> list[Any]:
+    """The engine must not see the line either, or no prompt would extend its parent's."""
+    match messages[0]:
+        case {"role": "system" | "developer", "content": str(text)} if line := _BILLING_LINE.match(text):
+            rest: Any = text[line.end() :]
+        case {"role": "system" | "developer", "content": [{"text": str(text)} as first, *rest]} if (
+            line := _BILLING_LINE.match(text)
+        ):
+            if text[line.end() :]:
+                rest = [first | {"text": text[line.end() :]}, *rest]
+        case _:
+            return messages
+    return [messages[0] | {"content": rest}, *messages[1:]] if rest or len(messages) == 1 else messages[1:]
 
 
 def turn_of(message: Any) -> Turn:
     """Keys that no chat template reads (`parsed`, `annotations`, `cache_control`, ...) are left out."""
     if not isinstance(message, dict):
         raise Malformed("must be an object")
-    role = _string(message, "role")
+    role = string(message, "role")
     if not role:
         raise Malformed("needs a `role`")
     content = message.get("content")
     parts, thinking = ((content,), "") if isinstance(content, str) else _blocks(content)
     if role in ("tool", "function"):
-        return Turn("tool", parts, answers=_string(message, "tool_call_id" if role == "tool" else "name"))
-    speaker = _string(message, "name")
+        return Turn("tool", parts, answers=string(message, "tool_call_id" if role == "tool" else "name"))
+    speaker = string(message, "name")
     if role != "assistant":
+        role = "system" if role == "developer" else role
         return Turn(role, (*parts, Attachment("thinking", thinking)) if thinking else parts, speaker)
     for key in ("refusal", "audio"):
         if value := message.get(key):
             parts += (Attachment(key, value),)
-    reasoning = _string(message, "reasoning") or _string(message, "reasoning_content") or thinking
+    reasoning = string(message, "reasoning") or string(message, "reasoning_content") or thinking
     return Turn(role, parts, speaker, reasoning, _calls(message))
-
-
-def _string(fields: dict[str, Any], key: str) -> str:
-    value = fields.get(key)
-    if isinstance(value, str):
-        return value
-    if value is None:
-        return ""
-    raise Malformed(f"has a `{key}` that is not a string")
 
 
 def _blocks(content: Any) -> tuple[tuple[str | Attachment, ...], str]:
@@ -59,12 +63,12 @@ def _blocks(content: Any) -> tuple[tuple[str | Attachment, ...], str]:
             parts.append(block)
         elif not isinstance(block, dict):
             raise Malformed("has a content block that is not an object")
-        elif (kind := _string(block, "type")) in ("text", "input_text", "output_text"):
-            parts.append(_string(block, "text"))
+        elif (kind := string(block, "type")) in ("text", "input_text", "output_text"):
+            parts.append(string(block, "text"))
         elif kind == "thinking":
-            thinking += _string(block, "thinking")
+            thinking += string(block, "thinking")
         elif kind == "refusal":
-            parts.append(Attachment(kind, _string(block, "refusal")))
+            parts.append(Attachment(kind, string(block, "refusal")))
         elif kind == "image_url":
             parts.append(_image(block))
         else:
@@ -96,7 +100,7 @@ def _call(call: Any) -> ToolCall:
     arguments = target.get("arguments", target.get("input"))
     if not isinstance(arguments, str):
         arguments = "" if arguments is None else dumps(arguments).decode()
-    return ToolCall(_string(call, "id"), _string(target, "name"), arguments)
+    return ToolCall(string(call, "id"), string(target, "name"), arguments)
 
 
 def tools_digest(tools: list[Any]) -> bytes:

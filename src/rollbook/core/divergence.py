@@ -1,0 +1,56 @@
+"""Why a history matches no call, and where it first differs. This explains a link and never makes one."""
+
+from collections.abc import Collection
+
+from rollbook.core.call import Call
+from rollbook.core.lineage import ROLES, STEP_BYTES, Fingerprint, Link, Mark, step
+
+
+def explain(fingerprint: Fingerprint, calls: Collection[Call]) -> Link:
+    """The link for a request that has an assistant turn, but no parent among its rollout's `calls`.
+
+    Each step hashes all that came before it, so a step that any call has is a prefix that it shares.
+    """
+    steps = _split(fingerprint.steps[: fingerprint.quoted_size])
+    if not steps or not fingerprint.quote:
+        return Link("unresolved", reason="no_match")
+    others = [call for call in calls if call.request != fingerprint.request]
+    replies: dict[bytes, list[Call]] = {}
+    for call in others:
+        if call.mark:
+            replies.setdefault(step("assistant", call.mark.chain), []).append(call)
+    known = {own for call in others for own in _split(call.steps)}.union(replies)
+    turn = next((at for at, own in enumerate(steps) if own not in known), len(steps) - 1)
+    role = ROLES.get(steps[turn][:1], "other")
+
+    if not others:
+        detail = "no_earlier_call"
+    elif role == "tools":
+        detail = "tools_changed"
+    elif role != "assistant":
+        detail = "turn_changed"
+    elif steps[turn] in replies:
+        detail = _unusable(fingerprint.quote, replies[steps[turn]])
+    elif any(call.maybe_received and call.steps.endswith(steps[turn - 1]) for call in others):
+        detail = "reply_edited"
+    else:
+        detail = "reply_unknown"
+
+    intact = next((replies[own] for own in reversed(steps[:turn]) if own in replies), [])
+    received = [call.id for call in intact if call.maybe_received]
+    after = received[0] if len(received) == 1 else None
+    return Link("unresolved", reason="no_match", detail=detail, turn=turn, role=role, after=after)
+
+
+def _unusable(quote: Mark, equal: list[Call]) -> str:
+    """Why none of these calls is the parent, although each has the very turns that were quoted."""
+    received = [call.mark for call in equal if call.maybe_received and call.mark]
+    if not received:
+        return "reply_never_sent"
+    return (
+        "other_call" if any(quote.reasoning in (b"", m.reasoning) for m in received) else "reasoning_changed"
+    )
+
+
+def _split(steps: bytes) -> list[bytes]:
+    return [steps[at : at + STEP_BYTES] for at in range(0, len(steps), STEP_BYTES)]

@@ -1,0 +1,79 @@
+"""What a dialect is: a way to spell a Chat Completions request, and a way to spell its reply.
+
+The engine, the canonical form and the stored row know only Chat Completions, so a history may go on in
+another dialect, and a replay is rendered from the row in whichever dialect asks for it.
+"""
+
+from abc import ABC, abstractmethod
+from collections.abc import Iterable, Sequence
+from typing import Any, ClassVar
+
+from rollbook.core.errors import ApiError
+from rollbook.wire.chat import ChatRequest
+from rollbook.wire.fields import Json, flag
+from rollbook.wire.jsontext import dumps, loads
+
+
+class Dialect(ABC):
+    """One request's dialect. It keeps only what shapes the reply: thousands wait on the engine at once."""
+
+    id_prefix: ClassVar[str]
+    follows: str | None = None
+    """The call whose history the request names instead of repeating it."""
+
+    def __init__(self, body: Json) -> None:
+        self.stream = flag(body, "stream")
+        self.model = body.get("model")
+
+    @abstractmethod
+    def request(self, body: Json, earlier: Sequence[bytes] = ()) -> ChatRequest:
+        """`earlier` is the rows of `follows` and its ancestors, oldest first."""
+
+    @abstractmethod
+    def reply(self, completion: bytes) -> bytes:
+        """The body for a recorded chat completion."""
+
+    @abstractmethod
+    def events(self, completion: Json) -> bytes:
+        """A recorded chat completion as the whole stream, or as the rest of it after keep-alive events."""
+
+    @abstractmethod
+    def keep_alive(self, call: str, now: int) -> bytes:
+        """An event that says nothing of the reply. A comment would not do: some clients do not count it."""
+
+    @abstractmethod
+    def failure(self, error: ApiError) -> bytes:
+        """The events that end a stream of keep-alive events, such that the SDKs raise."""
+
+    @staticmethod
+    def error(error: ApiError) -> Json:
+        kind = "server_error" if error.status >= 500 else "invalid_request_error"
+        return {"error": {"message": error.message, "type": kind, "param": None, "code": error.code}}
+
+    @classmethod
+    def rejection(cls, status: int, body: bytes) -> bytes:
+        """The body for a model server's 4xx."""
+        return body
+
+
+def engine_error(status: int, body: bytes) -> ApiError:
+    """A model server's 4xx, with its own words, for where its body cannot be passed on."""
+    try:
+        answer = loads(body)
+    except (ValueError, RecursionError):
+        answer = None
+    match answer:
+        case {"error": {"message": str(message)}} | {"error": str(message)} | {"message": str(message)}:
+            return ApiError(status, "upstream_rejected", message)
+    return ApiError(status, "upstream_rejected", body.decode(errors="replace"))
+
+
+def server_sent(events: Iterable[dict[str, Any]], *, named: bool) -> bytes:
+    """With `named`, each event is named after its `type`."""
+    text = b"".join(
+        b"%bdata: %b\n\n" % (b"event: %b\n" % event["type"].encode() if named else b"", dumps(event))
+        for event in events
+    )
+    for character in "\x85\u2028\u2029":  # Clients that use `str.splitlines` would end an event at these.
+        text = text.replace(character.encode(), b"\\u%04x" % ord(character))
+    return text

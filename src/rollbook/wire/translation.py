@@ -1,0 +1,110 @@
+"""What the Responses and Messages dialects share: writing a chat request, and reading a chat completion."""
+
+from typing import Any, NamedTuple
+
+from rollbook.wire.canonical import ToolCall
+from rollbook.wire.chat_turns import turn_of
+from rollbook.wire.fields import Json, without_blanks
+
+# Engines refuse the levels that they do not know.
+_NEAREST_EFFORT = {"minimal": "low", "xhigh": "high", "max": "high"}
+
+
+class Conversation:
+    """Chat messages in the making. The pieces of an assistant's turn become one message, as generated."""
+
+    def __init__(self) -> None:
+        self.messages: list[Json] = []
+
+    def say(self, role: str, parts: list[Json]) -> None:
+        self.messages.append({"role": role, "content": _content(parts)})
+
+    def answer(self, call: str, parts: list[Json]) -> None:
+        self.messages.append({"role": "tool", "tool_call_id": call, "content": _content(parts)})
+
+    def write(self, text: str) -> None:
+        self._assistant()["content"] += text
+
+    def think(self, text: str) -> None:
+        if text:
+            message = self._assistant()  # vLLM and SGLang both read this name.
+            message["reasoning_content"] = message.get("reasoning_content", "") + text
+
+    def call(self, id: str, name: str, arguments: str) -> None:
+        call = {"id": id, "type": "function", "function": {"name": name, "arguments": arguments}}
+        self._assistant().setdefault("tool_calls", []).append(call)
+
+    def _assistant(self) -> Json:
+        if not self.messages or self.messages[-1]["role"] != "assistant":
+            self.messages.append({"role": "assistant", "content": ""})
+        return self.messages[-1]
+
+
+def _content(parts: list[Json]) -> str | list[Json]:
+    if len(parts) == 1 and parts[0]["type"] == "text":
+        return str(parts[0]["text"])
+    return parts or ""
+
+
+def text_part(text: str) -> Json:
+    return {"type": "text", "text": text}
+
+
+def image_part(url: str, detail: str = "") -> Json:
+    return {"type": "image_url", "image_url": {"url": url} | ({"detail": detail} if detail else {})}
+
+
+def function_tool(name: str, description: str, parameters: Json, strict: Any = None) -> Json:
+    fields = {"name": name, "description": description, "parameters": parameters, "strict": strict or None}
+    return {"type": "function", "function": without_blanks(fields)}
+
+
+def named_choice(name: str) -> Json:
+    return {"type": "function", "function": {"name": name}}
+
+
+def effort(level: str) -> str:
+    return _NEAREST_EFFORT.get(level, level)
+
+
+def chat_body(body: Json, own_fields: frozenset[str], translated: Json) -> Json:
+    """Fields that are not the dialect's own, such as `top_k` or `seed`, pass through to the engine."""
+    chat = {key: value for key, value in body.items() if key not in own_fields} | without_blanks(translated)
+    if "tools" not in chat:  # Engines refuse these without tools.
+        chat.pop("tool_choice", None)
+        chat.pop("parallel_tool_calls", None)
+    return chat
+
+
+class Reply(NamedTuple):
+    id: str
+    model: Any
+    created: Any
+    reasoning: str
+    text: str | None
+    """None if the reply is only tool calls. An empty reply has text, so that a client can quote it."""
+    calls: tuple[ToolCall, ...]
+    choice: Json
+    input_tokens: int
+    cached_tokens: int
+    output_tokens: int
+    reasoning_tokens: int
+
+
+def reply_of(completion: Json) -> Reply:
+    choice, usage = completion["choices"][0], completion.get("usage") or {}
+    turn = turn_of(choice["message"])
+    text = "".join(part for part in turn.parts if isinstance(part, str))
+    return Reply(
+        completion["id"],
+        completion.get("model"),
+        completion.get("created", 0),
+        turn.reasoning,
+        text if text or not turn.calls else None,
+        turn.calls,
+        choice,
+        usage.get("prompt_tokens") or 0,
+        (usage.get("prompt_tokens_details") or {}).get("cached_tokens") or 0,
+        usage.get("completion_tokens") or 0,
+        (usage.get("completion_tokens_details") or usage).get("reasoning_tokens") or 0,
+    )
