@@ -31,7 +31,8 @@ class Delta(NamedTuple):
     """The rest of the prompt."""
     reply: bytes
     logprobs: Sequence[float]
-    weight_version: str | None = None
+    weights: Sequence[tuple[str | None, int, int]] = ()
+    """Each weight version, with the range of the reply's tokens that it generated."""
 
 
 class LeftOut(Struct, frozen=True, omit_defaults=True):
@@ -60,8 +61,7 @@ class Span(NamedTuple):
     start: int
     end: int
     trained: bool
-    logprobs: Sequence[float]
-    weight_version: str | None
+    delta: Delta
 
 
 class Sample(NamedTuple):
@@ -139,6 +139,9 @@ class Builder:
         self._awaited = Counter(step.parent.id for step in included)
         self._parents: dict[str, _Node] = {}
 
+    def awaits_child_of(self, call: str) -> bool:
+        return call in self._parents
+
     def add(self, step: Step, delta: Delta) -> list[Sample]:
         parent = self._parents.get(step.parent.id or "")
         ensure(parent or not step.parent.id, "A delivered call's parent is in no sample")
@@ -182,8 +185,7 @@ def _attach(node: _Node, parent: _Node) -> None:
 def _sample(leaf: _Node) -> Sample:
     spans, split = [], None
     for node in leaf.run():
-        logprobs, version = node.delta.logprobs, node.delta.weight_version
-        spans.append(Span(node.step.id, node.reply_start, node.end, split is None, logprobs, version))
+        spans.append(Span(node.step.id, node.reply_start, node.end, split is None, node.delta))
         split = split or node.split
     assert split
     return Sample(leaf.tokens(), spans[::-1], split)

@@ -38,6 +38,9 @@ FRESH_PERMISSION = 2.0
 """An older permission is asked for again. It is below `WORKER_SILENCE`, so that a worker that was frozen
 for long enough to be fenced finds that out before it sends."""
 
+FOLLOW = 0.1
+"""How often a worker asks the shards for ended rollouts, while a trainer waits for one."""
+
 # Checkpoints
 REPORT_REPLY = 0.5
 """A worker reports within this long even if it has unsettled sends, and is asked again."""

@@ -8,13 +8,15 @@ from typing import Annotated, Any, Literal, TypeVar
 
 from msgspec import Meta, MsgspecError, Raw, Struct, convert
 
-from rollbook.core.commands import Outline, Scope
+from rollbook.core.commands import Outline, Scope, Step
 from rollbook.core.errors import ApiError
 from rollbook.core.facts import Ended
 from rollbook.core.run import Run
-from rollbook.core.samples import TOKEN_BYTES, Builder, Sample, sift
+from rollbook.core.samples import TOKEN_BYTES, Builder, Sample, Span, sift
 from rollbook.protocol.harvest import Harvest, Places
+from rollbook.server.control_forms import experts_json
 from rollbook.wire import rows
+from rollbook.wire.engine_extras import Experts
 from rollbook.wire.jsontext import dumps
 
 MAX_WAIT_S = 25
@@ -27,6 +29,7 @@ class Query(Struct, forbid_unknown_fields=True):
 
 class SamplesQuery(Query):
     state: Literal["live", "cancelled", "finished"] | None = None
+    include: Literal["routed_experts"] | None = None
 
 
 class FeedQuery(Query):
@@ -48,7 +51,7 @@ async def sample_lines(
     harvest: Harvest,
     outlines: AsyncIterator[list[Outline]],
     scope: Scope | None,
-    state: str | None,
+    query: SamplesQuery,
     end: dict[str, Any],
 ) -> Lines:
     """One sample at a time, since each can be megabytes. The totals go in `end`."""
@@ -56,20 +59,33 @@ async def sample_lines(
     end |= {"timeline": scope.timeline if scope else harvest.timeline}
     end |= {"split_counts": splits, "left_out_counts": omissions}
     async for page in outlines:
-        chosen = [(o, *sift(o.steps)) for o in page if state in (None, _state(o.ended))]
+        chosen = [(o, *sift(o.steps)) for o in page if query.state in (None, _state(o.ended))]
         stored = harvest.rows(scope, [(o.rollout, step) for o, included, _ in chosen for step in included])
         for outline, included, left_out in chosen:
             about = _rollout_json(outline.rollout, outline.ended) | {"left_out": left_out}
             omissions.update(call.reason for call in left_out)
             if end.get("rollout") == outline.rollout:
                 end |= about
-            builder = Builder(included)
-            for step in included:
-                for sample in builder.add(step, rows.delta_of(await anext(stored))):
-                    splits[sample.split.reason] += 1
-                    yield [about | _sample_json(sample)]
-                await asyncio.sleep(0)
+            async for line in _build(included, stored, with_experts=bool(query.include)):
+                splits[line["split"].reason] += 1
+                yield [about | line]
         yield []
+
+
+async def _build(
+    included: list[Step], stored: AsyncIterator[bytes], *, with_experts: bool
+) -> AsyncIterator[dict[str, Any]]:
+    builder = Builder(included)
+    experts: dict[str, Experts | None] = {}
+    for step in included:
+        row = await anext(stored)
+        if with_experts:
+            experts[step.id] = rows.routed_experts_of(row, experts.get(step.parent.id or ""))
+        for sample in builder.add(step, rows.delta_of(row)):
+            extra = {"routed_experts": experts_json(experts[sample.spans[-1].call])} if with_experts else {}
+            yield _sample_json(sample) | extra
+        experts = {call: kept for call, kept in experts.items() if builder.awaits_child_of(call)}
+        await asyncio.sleep(0)
 
 
 def _state(ended: Ended | None) -> str:
@@ -87,18 +103,27 @@ def _sample_json(sample: Sample) -> dict[str, Any]:
     for span in sample.spans:
         if span.trained and span.end > span.start:
             mask += b"0," * (span.start - at), b"1," * (span.end - span.start)
-            logprobs += b"0.0," * (span.start - at), dumps(span.logprobs)[1:-1], b","
+            logprobs += b"0.0," * (span.start - at), dumps(span.delta.logprobs)[1:-1], b","
             at = span.end
     length = len(sample.token_ids) // TOKEN_BYTES
-    shown = ("call", "start", "end", "trained", "weight_version")
     return {
         "calls": [span.call for span in sample.spans],
         "split": sample.split,
-        "spans": [{field: getattr(span, field) for field in shown} for span in sample.spans],
+        "spans": [_span_json(span) for span in sample.spans],
+        "weight_versions": [
+            {"version": version, "start": span.start + start, "end": span.start + end}
+            for span in sample.spans
+            for version, start, end in span.delta.weights
+        ],
         "token_ids": struct.unpack(f"<{length}I", sample.token_ids),
         "loss_mask": Raw(b"[%b]" % b"".join([*mask, b"0," * (length - at)])[:-1]),
         "logprobs": Raw(b"[%b]" % b"".join([*logprobs, b"0.0," * (length - at)])[:-1]),
     }
+
+
+def _span_json(span: Span) -> dict[str, Any]:
+    shown = {field: getattr(span, field) for field in ("call", "start", "end", "trained")}
+    return shown | {"weight_version": span.delta.weights[0][0] if span.delta.weights else None}
 
 
 async def ending_lines(harvest: Harvest, query: FeedQuery, end: dict[str, Any]) -> Lines:
