@@ -13,6 +13,8 @@ if TYPE_CHECKING:
         RequestRejected,
         Rollbook,
         RollbookError,
+        Sample,
+        TimelineEnded,
         Unavailable,
     )
 
@@ -23,6 +25,8 @@ __all__ = [
     "RequestRejected",
     "Rollbook",
     "RollbookError",
+    "Sample",
+    "TimelineEnded",
     "Unavailable",
 ]
 

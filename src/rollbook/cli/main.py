@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from rollbook.cli import checkpoint, demo, drill, node, recover, status, stub, up
+from rollbook.cli import checkpoint, demo, drill, export, node, recover, status, stub, up
 
 app = typer.Typer(
     name="rollbook",
@@ -40,6 +40,7 @@ app.command()(demo.demo)
 app.command()(up.up)
 app.command()(node.node)
 app.command()(status.status)
+app.command()(export.export)
 app.command()(recover.recover)
 app.command()(stub.stub)
 app.add_typer(checkpoint.app, name="checkpoint")

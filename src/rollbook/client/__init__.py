@@ -7,9 +7,11 @@ from rollbook.client.errors import (
     IncompleteListing,
     RequestRejected,
     RollbookError,
+    TimelineEnded,
     Unavailable,
 )
 from rollbook.client.records import Call, Checkpoint, CheckpointRollout, Rollout, Status
+from rollbook.client.samples import EndedRollout, Sample
 
 __all__ = [
     "AsyncRollbook",
@@ -18,11 +20,14 @@ __all__ = [
     "Checkpoint",
     "CheckpointRefused",
     "CheckpointRollout",
+    "EndedRollout",
     "IncompleteListing",
     "RequestRejected",
     "Rollbook",
     "RollbookError",
     "Rollout",
+    "Sample",
     "Status",
+    "TimelineEnded",
     "Unavailable",
 ]

@@ -1,7 +1,7 @@
 """The trainer's client. All of its logic is here; the blocking client runs this one."""
 
 import uuid
-from functools import cached_property
+from functools import cached_property, partial
 from types import TracebackType
 from typing import Any, Literal, Self
 from urllib.parse import quote
@@ -10,7 +10,18 @@ import msgspec
 
 from rollbook.client.base import ClientBase
 from rollbook.client.errors import CheckpointRefused, RollbookError, Unavailable
-from rollbook.client.records import Call, Checkpoint, CheckpointRollout, Restored, Rollout, Status
+from rollbook.client.follow import Feed, query
+from rollbook.client.records import (
+    Call,
+    Checkpoint,
+    CheckpointRollout,
+    Restored,
+    Rollout,
+    RolloutState,
+    Status,
+    WeightVersion,
+)
+from rollbook.client.samples import Sample
 from rollbook.client.transport import Listing, Transport, parse
 
 OnDoubt = Literal["refuse", "cancel"]
@@ -98,6 +109,47 @@ class AsyncRollbook(ClientBase):
         prefix = "/v1" if rollout is None else _rollout(rollout)
         return Listing(self._transport, f"{prefix}/calls{_include(reply, tokens)}", Call)
 
+    async def samples(
+        self, rollout: str, *, timeline: int | None = None, routed_experts: bool = False
+    ) -> list[Sample]:
+        """The rollout's samples. With `timeline`, raises `TimelineEnded` once the run has been restored."""
+        samples, _ = await self._transport.whole(_samples(rollout, timeline, routed_experts), Sample)
+        return samples
+
+    def all_samples(
+        self,
+        *,
+        checkpoint: str | None = None,
+        state: RolloutState | None = None,
+        routed_experts: bool = False,
+    ) -> Listing[Sample]:
+        """The samples of a committed checkpoint, or of the run. `state` keeps only those rollouts."""
+        prefix = "/v1" if checkpoint is None else _checkpoint(checkpoint)
+        options = query(state=state, include="routed_experts" if routed_experts else None)
+        return Listing(self._transport, f"{prefix}/samples{options}", Sample)
+
+    def follow(
+        self,
+        cursor: str | None = None,
+        *,
+        timeline: int | None = None,
+        wait: bool = True,
+        routed_experts: bool = False,
+    ) -> Feed:
+        """Each rollout as it ends, once, with its samples: from the run's first, or after `cursor`.
+
+        Without `wait` it stops when it has caught up. A restore raises `TimelineEnded`. To go on, give the
+        cursor that was saved with the restored checkpoint, and the new `timeline`.
+        """
+        wait_s = self._timeout_s / 4 if wait else 0
+        return Feed(self._transport, cursor, timeline, wait_s, partial(_samples, experts=routed_experts))
+
+    async def set_weights(self, version: str | int, *, request_id: str | None = None) -> str | None:
+        """Label the calls admitted from now on, unless their engine names a version. Returns the run's."""
+        body = {"version": version, "request_id": request_id or uuid.uuid4().hex}
+        _, answer = await self._transport.request("POST", "/v1/weights", body)
+        return parse(WeightVersion, answer).version
+
     async def abandon(self, rollout: str, *, request_id: str | None = None) -> Rollout:
         """Declare that the rollout's unsent and in-doubt calls reached no client. It may go on."""
         return await self._tell(rollout, "abandon", {"request_id": request_id or uuid.uuid4().hex})
@@ -181,6 +233,11 @@ def _checkpoint(name: str) -> str:
 
 def _rollout(rollout: str) -> str:
     return f"/v1/rollouts/{_segment(rollout, 'rollout id')}"
+
+
+def _samples(rollout: str, timeline: int | None, experts: bool) -> str:
+    options = query(timeline=timeline, include="routed_experts" if experts else None)
+    return f"{_rollout(rollout)}/samples{options}"
 
 
 def _segment(text: str, what: str) -> str:

@@ -14,7 +14,7 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from rollbook.client.asynchronous import AsyncRollbook, Attempt
 from rollbook.client.base import ClientBase
-from rollbook.client.transport import Listing, R
+from rollbook.client.transport import Rows
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -60,13 +60,13 @@ def _blocking(
 
 
 def _iterating(
-    method: Callable[Concatenate[AsyncRollbook, P], Listing[R]],
-) -> Callable[Concatenate["Rollbook", P], Iterator[R]]:
+    method: Callable[Concatenate[AsyncRollbook, P], Rows[T]],
+) -> Callable[Concatenate["Rollbook", P], Iterator[T]]:
     @functools.wraps(method)
-    def rows(self: "Rollbook", /, *args: P.args, **kwargs: P.kwargs) -> Iterator[R]:
+    def rows(self: "Rollbook", /, *args: P.args, **kwargs: P.kwargs) -> Iterator[T]:
         batches = method(self._async, *args, **kwargs).batches()
 
-        async def more() -> list[R] | None:
+        async def more() -> list[T] | None:
             return await anext(batches, None)
 
         with _private_loop() as loop:
@@ -114,6 +114,10 @@ class Rollbook(ClientBase):
     checkpoint_calls = _iterating(AsyncRollbook.checkpoint_calls)
     checkpoint_rollouts = _iterating(AsyncRollbook.checkpoint_rollouts)
     calls = _iterating(AsyncRollbook.calls)
+    samples = _blocking(AsyncRollbook.samples)
+    all_samples = _iterating(AsyncRollbook.all_samples)
+    follow = _iterating(AsyncRollbook.follow)
+    set_weights = _blocking(AsyncRollbook.set_weights)
     abandon = _blocking(AsyncRollbook.abandon)
     cancel = _blocking(AsyncRollbook.cancel)
     finish = _blocking(AsyncRollbook.finish)

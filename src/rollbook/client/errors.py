@@ -20,6 +20,10 @@ class RequestRejected(RollbookError):
         return f"{self.message} ({self.status} {self.code})"
 
 
+class TimelineEnded(RequestRejected):
+    """The run was restored, so rollouts that were read from the earlier timeline may have been undone."""
+
+
 class Unavailable(RollbookError):
     """No worker gave an answer in time. The request may have taken effect, and is safe to repeat."""
 

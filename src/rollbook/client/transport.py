@@ -5,21 +5,34 @@ it may move between event loops, threads and processes.
 """
 
 import asyncio
+import json
 import time
+from abc import ABC, abstractmethod
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from contextlib import aclosing
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, Protocol, Self, TypeVar
 
 import aiohttp
 import msgspec
 from yarl import URL
 
 from rollbook.client.cluster import Cluster
-from rollbook.client.errors import IncompleteListing, RequestRejected, RollbookError, Unavailable
-from rollbook.client.records import Record
+from rollbook.client.errors import (
+    IncompleteListing,
+    RequestRejected,
+    RollbookError,
+    TimelineEnded,
+    Unavailable,
+)
+
+
+class Parsed(Protocol):
+    @classmethod
+    def from_json(cls, value: Any) -> Self: ...
+
 
 T = TypeVar("T")
-R = TypeVar("R", bound=Record)
+R = TypeVar("R", bound=Parsed)
 
 PROBE_EVERY_S = 0.5
 SILENT_AFTER_S = 2.0
@@ -52,11 +65,24 @@ class Transport:
         async with _session() as session:
             return await self._fail_over(session, f"{method} {path}", ask)
 
+    async def whole(self, path: str, row: type[R]) -> tuple[list[R], dict[str, Any]]:
+        """A listing's rows and its last line. One that breaks off is read afresh from another worker."""
+
+        async def read(worker: str) -> tuple[list[R], dict[str, Any]]:
+            end: dict[str, Any] = {}
+            async with aclosing(
+                _read_listing(await self._send(session, "GET", worker + path, None), end)
+            ) as batches:
+                return [parse(row, each) async for batch in batches for each in batch], end
+
+        async with _session() as session:
+            return await self._fail_over(session, f"GET {path}", read)
+
     async def stream(self, path: str) -> AsyncGenerator[list[Any], None]:
         """A listing's rows, in batches. It fails over only until the first: two listings cannot be joined."""
 
         async def begin(worker: str) -> tuple[list[Any], AsyncGenerator[list[Any], None]]:
-            batches = _read_listing(await self._send(session, "GET", worker + path, None))
+            batches = _read_listing(await self._send(session, "GET", worker + path, None), {})
             return await anext(batches, []), batches
 
         async with _session() as session:
@@ -102,7 +128,18 @@ class Transport:
         )
 
 
-class Listing(Generic[R]):
+class Rows(ABC, Generic[T]):
+    @abstractmethod
+    def batches(self) -> AsyncGenerator[list[T], None]: ...
+
+    async def __aiter__(self) -> AsyncIterator[T]:
+        async with aclosing(self.batches()) as batches:
+            async for batch in batches:
+                for row in batch:
+                    yield row
+
+
+class Listing(Rows[R]):
     """Rows that stream from the cluster. Iterating raises unless every one of them arrives."""
 
     def __init__(self, transport: Transport, path: str, row: type[R]) -> None:
@@ -114,12 +151,6 @@ class Listing(Generic[R]):
         async with aclosing(self._transport.stream(self._path)) as batches:
             async for batch in batches:
                 yield [parse(self._row, row) for row in batch]
-
-    async def __aiter__(self) -> AsyncIterator[R]:
-        async with aclosing(self.batches()) as batches:
-            async for batch in batches:
-                for row in batch:
-                    yield row
 
 
 def parse(record: type[R], value: Any) -> R:
@@ -177,10 +208,14 @@ async def _read_answer(response: aiohttp.ClientResponse) -> Any:
             code, message = _UNEXPECTED, f"Is {response.url.origin()} a worker? It sent {body[:80]!r}"
     if response.status == 503 or (response.status >= 500 and code == _UNEXPECTED):
         raise _NotNow(f"{message} ({response.status} {code})")
-    raise RequestRejected(response.status, str(code), str(message))
+    rejection = TimelineEnded if code == "timeline_ended" else RequestRejected
+    raise rejection(response.status, str(code), str(message))
 
 
-async def _read_listing(response: aiohttp.ClientResponse) -> AsyncGenerator[list[Any], None]:
+async def _read_listing(
+    response: aiohttp.ClientResponse, end: dict[str, Any]
+) -> AsyncGenerator[list[Any], None]:
+    """The last line's fields go in `end`."""
     async with response:
         if response.status != 200:
             raise RequestRejected(response.status, _UNEXPECTED, str(await _read_answer(response)))
@@ -189,7 +224,8 @@ async def _read_listing(response: aiohttp.ClientResponse) -> AsyncGenerator[list
             rows: list[Any] = []
             for line in lines:
                 match _decode_line(line):
-                    case {"end": True, "count": promised}:
+                    case {"end": True, "count": promised} as last:
+                        end.update(last)
                         if promised != count + len(rows):
                             raise _NotNow(f"it gave {count + len(rows)} rows, and counted {promised}")
                         yield rows
@@ -220,7 +256,11 @@ async def _lines(response: aiohttp.ClientResponse) -> AsyncIterator[list[bytes]]
 def _decode_line(line: bytes) -> Any:
     try:
         return msgspec.json.decode(line)
-    except (msgspec.DecodeError, UnicodeError) as error:
+    except ValueError:
+        pass
+    try:  # Several times slower, but it takes an infinite logprob and a lone surrogate.
+        return json.loads(line)
+    except ValueError as error:
         raise _NotNow(f"it sent a broken line, {line[:80]!r}") from error
 
 

@@ -1,0 +1,103 @@
+"""`rollbook export`: a run's or a checkpoint's samples, or its calls, as a file."""
+
+import signal
+import sys
+import time
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Annotated, Any, BinaryIO
+
+import typer
+from typer import Argument, Option
+
+from rollbook.cli.connect import Config, Dir, Exit, Timeout, Urls, connect, fail
+
+SUFFIXES = (".parquet", ".jsonl", ".ndjson")
+TIMEOUT_S = 30.0
+
+
+def export(
+    file: Annotated[
+        Path, Argument(metavar="FILE", help="Ends in .parquet or .jsonl, which sets the format.")
+    ],
+    checkpoint: Annotated[
+        str | None,
+        Option(metavar="NAME", help="A committed checkpoint.", show_default="the run as it is now"),
+    ] = None,
+    finished: Annotated[bool, Option("--finished", help="Only the samples of finished rollouts.")] = False,
+    calls: Annotated[bool, Option("--calls", help="A row for each call, in place of the samples.")] = False,
+    force: Annotated[bool, Option("--force", help="Replace FILE if it exists.")] = False,
+    directory: Dir = None,
+    config: Config = None,
+    urls: Urls = None,
+    timeout: Timeout = TIMEOUT_S,
+) -> None:
+    """Write training samples as Parquet or JSON Lines. FILE appears only once it is complete.
+
+    \b
+    Examples:
+      rollbook export samples.parquet --dir run --finished
+      rollbook export step-120.jsonl --dir run --checkpoint step-120 --calls
+    """
+    if file.suffix.lower() not in SUFFIXES:
+        fail(f"The name {file} must end in .parquet or .jsonl, which sets the format.", Exit.USAGE)
+    if finished and calls:
+        fail("--finished chooses among samples, so it does not go with --calls.", Exit.USAGE)
+    if file.is_dir() or (file.exists() and not force):
+        fail(f"{file} exists. Choose another name, or add --force to replace a file.", Exit.USAGE)
+
+    from rollbook.client import export as files
+
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # So that the partial file goes.
+    with connect(directory, config, urls, timeout, as_json=False) as book:
+        if calls:
+            listed = (
+                book.calls(reply=True, tokens=True)
+                if checkpoint is None
+                else book.checkpoint_calls(checkpoint, reply=True, tokens=True)
+            )
+            rows, schema = map(files.call_row, listed), files.CALLS
+        else:
+            samples = book.all_samples(checkpoint=checkpoint, state="finished" if finished else None)
+            rows, schema = map(files.sample_row, samples), files.SAMPLES
+        progress = _Progress("calls" if calls else "samples")
+        try:
+            with files.whole_or_absent(file) as out:
+                if file.suffix.lower() == ".parquet":
+                    files.write_parquet(out, progress.watch(rows, out), schema)
+                else:
+                    files.write_json_lines(out, progress.watch(rows, out))
+                size = out.tell()
+        except OSError as error:
+            fail(f"Cannot write {file}: {error.strerror or error}.", Exit.FAILED)
+        typer.echo(f"Wrote {file}: {progress.describe(size)}")
+
+
+class _Progress:
+    """One line that is rewritten on a terminal. A log gets a new one every few seconds."""
+
+    def __init__(self, noun: str) -> None:
+        self._noun = noun
+        self._rows = self._rollouts = 0
+        self._started = time.monotonic()
+
+    def describe(self, size: int) -> str:
+        seconds = time.monotonic() - self._started
+        rows = f"{self._rows:,} {self._noun} of {self._rollouts:,} rollouts"
+        return f"{rows}, {size / 1e6:,.1f} MB, {seconds:.1f} s"
+
+    def watch(self, rows: Iterable[dict[str, Any]], out: BinaryIO) -> Iterator[dict[str, Any]]:
+        live = sys.stderr.isatty()
+        due, rollout = 0.0, None
+        try:
+            for row in rows:
+                self._rows += 1
+                self._rollouts += row["rollout"] != rollout  # A rollout's rows come together.
+                rollout = row["rollout"]
+                if time.monotonic() >= due:
+                    due = time.monotonic() + (0.2 if live else 5)
+                    typer.echo("\r" * live + f"Exporting: {self.describe(out.tell())}", err=True, nl=not live)
+                yield row
+        finally:
+            if live:
+                typer.echo("\r\x1b[K", err=True, nl=False)

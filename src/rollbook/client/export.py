@@ -1,0 +1,106 @@
+"""Writing samples or calls to a file, a few at a time.
+
+Both formats have the same columns, and each column has one type. Readers of JSON Lines guess the types from
+the first lines, so a missing text is "" rather than null, and free-form values are JSON texts.
+"""
+
+import json
+import os
+import uuid
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, BinaryIO
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from rollbook.client.records import Call
+from rollbook.client.samples import Sample
+
+Row = dict[str, Any]
+
+GROUP_TOKENS = 2**20
+GROUP_ROWS = 4096
+"""A row group is written once it has this many tokens or rows. That is all that is ever in memory."""
+
+_TEXT, _INT, _IDS, _LOGPROBS = pa.string(), pa.int64(), pa.list_(pa.int64()), pa.list_(pa.float64())
+
+
+def _fields(**types: pa.DataType) -> list["pa.Field[Any]"]:
+    return [pa.field(name, kind) for name, kind in types.items()]
+
+
+_SPAN = pa.struct(_fields(call=_TEXT, start=_INT, end=_INT, trained=pa.bool_(), weight_version=_TEXT))
+SAMPLES = pa.schema(
+    _fields(rollout=_TEXT, state=_TEXT, metadata=_TEXT, calls=pa.list_(_TEXT))
+    + _fields(token_ids=_IDS, loss_mask=pa.list_(pa.uint8()), logprobs=_LOGPROBS, spans=pa.list_(_SPAN))
+    + _fields(weight_versions=_TEXT, split=_TEXT, left_out=_TEXT)
+)
+CALLS = pa.schema(
+    _fields(id=_TEXT, rollout=_TEXT, epoch=_INT, worker=_TEXT, fate=_TEXT, kind=_TEXT, weight_version=_TEXT)
+    + _fields(parent_link=_TEXT, parent_id=_TEXT, parent_reason=_TEXT, reply=_TEXT)
+    + _fields(prompt_token_ids=_IDS, token_ids=_IDS, logprobs=_LOGPROBS)
+)
+
+
+def sample_row(sample: Sample) -> Row:
+    row = {name: getattr(sample, name) for name in SAMPLES.names}
+    for name in "metadata", "weight_versions", "split", "left_out":
+        row[name] = json.dumps(msgspec.to_builtins(row[name]))
+    row["spans"] = [
+        msgspec.structs.asdict(span) | {"weight_version": span.weight_version or ""} for span in sample.spans
+    ]
+    return row
+
+
+def call_row(call: Call) -> Row:
+    row = call.as_json() | {
+        f"parent_{key}": value for key, value in msgspec.structs.asdict(call.parent).items()
+    }
+    row = {name: "" if row.get(name) is None else row[name] for name in CALLS.names}
+    return row | {
+        "reply": json.dumps(call.reply),
+        "prompt_token_ids": np.array(call.prompt_token_ids, np.int64),
+        "token_ids": np.array(call.token_ids, np.int64),
+        "logprobs": np.array(call.logprobs, np.float64),
+    }
+
+
+def write_json_lines(file: BinaryIO, rows: Iterable[Row]) -> None:
+    for row in rows:
+        if np.isfinite(row["logprobs"]).all():
+            file.write(msgspec.json.encode(row, enc_hook=np.ndarray.tolist))
+        else:  # msgspec would write null for an infinity.
+            file.write(json.dumps(row, default=np.ndarray.tolist, separators=(",", ":")).encode())
+        file.write(b"\n")
+
+
+def write_parquet(file: BinaryIO, rows: Iterable[Row], schema: pa.Schema) -> None:
+    with pq.ParquetWriter(file, schema, compression="zstd") as writer:
+        group: list[Row] = []
+        tokens = 0
+        for row in rows:
+            group.append(row)
+            tokens += len(row["token_ids"]) + len(row.get("prompt_token_ids", ()))
+            if tokens >= GROUP_TOKENS or len(group) >= GROUP_ROWS:
+                writer.write_table(pa.Table.from_pylist(group, schema))
+                group, tokens = [], 0
+        if group:
+            writer.write_table(pa.Table.from_pylist(group, schema))
+
+
+@contextmanager
+def whole_or_absent(path: Path) -> Iterator[BinaryIO]:
+    """A file that takes the name `path` only once the block has ended well and its bytes are on disk."""
+    partial = path.with_name(f".{uuid.uuid4().hex[:12]}.partial")
+    try:
+        with open(partial, "xb") as file:
+            yield file
+            file.flush()
+            os.fsync(file.fileno())
+        partial.replace(path)
+    finally:
+        partial.unlink(missing_ok=True)

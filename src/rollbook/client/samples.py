@@ -1,0 +1,123 @@
+"""Training samples as NumPy arrays. NumPy is loaded with the first of them."""
+
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, Any, Self
+
+import msgspec
+from msgspec import Struct
+
+from rollbook.client.records import Rollout, RolloutState
+
+if TYPE_CHECKING:
+    import numpy as np
+    from numpy.typing import NDArray
+
+
+class Span(Struct):
+    """A call's reply is `token_ids[start:end]`. If it is not `trained` here, it is in another sample."""
+
+    call: str
+    start: int
+    end: int
+    trained: bool
+    weight_version: str | None = None
+    """That of the reply's first token."""
+
+
+class Weights(Struct):
+    """These weights generated `token_ids[start:end]`."""
+
+    version: str | None
+    start: int
+    end: int
+
+
+class Split(Struct, omit_defaults=True):
+    """Why `call`, the first that a sample trains on, is not trained on together with a parent."""
+
+    reason: str
+    call: str
+    parent: str | None = None
+    token: int | None = None
+    detail: str | None = None
+
+
+class LeftOut(Struct, omit_defaults=True):
+    """A call that is in none of its rollout's samples."""
+
+    call: str
+    reason: str
+    detail: str | None = None
+
+
+@dataclass(eq=False, slots=True)
+class Sample:
+    rollout: str
+    state: RolloutState
+    metadata: Any
+    """What `finish` was given."""
+    calls: list[str]
+    token_ids: "NDArray[np.int64]"
+    loss_mask: "NDArray[np.uint8]"
+    logprobs: "NDArray[np.float64]"
+    """0 wherever `loss_mask` is."""
+    spans: list[Span]
+    weight_versions: list[Weights]
+    split: Split
+    left_out: list[LeftOut]
+    routed_experts: "NDArray[np.integer[Any]] | None" = None
+    """If they were asked for and recorded: a row for each token but the last."""
+
+    @classmethod
+    def from_json(cls, value: Any) -> Self:
+        import numpy as np
+
+        line = msgspec.convert(value, _Line)
+        arrays: dict[str, Any] = {
+            "token_ids": np.array(line.token_ids, np.int64),
+            "loss_mask": np.array(line.loss_mask, np.uint8),
+            "logprobs": np.array(line.logprobs, np.float64),
+        }
+        if experts := line.routed_experts:
+            data = experts.data
+            arrays["routed_experts"] = np.frombuffer(data, experts.dtype).reshape(experts.shape)
+        return cls(**msgspec.structs.asdict(line) | arrays)
+
+
+class _Experts(Struct):
+    dtype: str
+    shape: list[int]
+    data: bytearray
+
+
+class _Line(Struct):
+    rollout: str
+    state: RolloutState
+    metadata: Any
+    calls: list[str]
+    token_ids: list[int]
+    loss_mask: list[int]
+    logprobs: list[float]
+    spans: list[Span]
+    weight_versions: list[Weights]
+    split: Split
+    left_out: list[LeftOut]
+    routed_experts: _Experts | None = None
+
+
+class Ending(Rollout):
+    metadata: Any
+    timeline: int
+    cursor: str
+
+
+@dataclass(eq=False, slots=True)
+class EndedRollout:
+    rollout: str
+    state: RolloutState
+    metadata: Any
+    timeline: int
+    cursor: str
+    """Give it to `follow` to go on after this rollout."""
+    samples: list[Sample] = field(repr=False)
+    left_out: list[LeftOut]

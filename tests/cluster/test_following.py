@@ -1,0 +1,92 @@
+"""The Python client's samples, and following rollouts as they end."""
+
+import asyncio
+from itertools import islice
+
+import numpy as np
+import pytest
+
+from rollbook import AsyncRollbook, Rollbook, TimelineEnded
+from rollbook.core.queries import PAGE_ENDINGS
+
+
+def finished(scene, count):
+    agents = scene.agents(count)
+    for n, agent in enumerate(agents):
+        agent.tell("finish", last_call=agent.ask().id, metadata={"reward": n}).ok()
+    return {agent.rollout for agent in agents}
+
+
+def caught_up(scene, book):
+    finished(scene, 1)
+    return list(book.follow(wait=False))[-1].cursor
+
+
+def test_samples_are_arrays_that_carry_their_weight_versions(scene):
+    book, agent = Rollbook.from_dir(scene.cluster.dir), scene.agent()
+    made = []
+    for version in 7, "step-8":
+        assert book.set_weights(version) == str(version)
+        agent.turn()
+        made.append(scene.upstream.generations[agent.messages[-2]["content"]])
+    [sample] = book.samples(agent.rollout)
+    assert [a.dtype for a in (sample.token_ids, sample.loss_mask, sample.logprobs)] == [
+        np.int64,
+        np.uint8,
+        float,
+    ]
+    assert sample.token_ids[sample.loss_mask == 1].tolist() == made[0].token_ids + made[1].token_ids
+    assert sample.logprobs[sample.loss_mask == 1].tolist() == made[0].logprobs + made[1].logprobs
+    assert [span.weight_version for span in sample.spans] == ["7", "step-8"]
+    ranges = [
+        (each.version, sample.token_ids[each.start : each.end].tolist()) for each in sample.weight_versions
+    ]
+    assert ranges == [("7", made[0].token_ids), ("step-8", made[1].token_ids)]
+
+
+async def test_a_waiting_follower_gets_a_rollout_that_ends_later(scene):
+    cursor = caught_up(scene, Rollbook.from_dir(scene.cluster.dir))
+    following = asyncio.ensure_future(anext(aiter(AsyncRollbook.from_dir(scene.cluster.dir).follow(cursor))))
+    agent = scene.agent()
+    unused, call = await asyncio.to_thread(lambda: (agent.delivered().id, agent.ask().id))
+    assert not following.done()
+    agent.tell("finish", last_call=call, metadata={"reward": 1}).ok()
+    ended = await following
+    assert (ended.rollout, ended.state, ended.metadata) == (agent.rollout, "finished", {"reward": 1})
+    assert [sample.calls for sample in ended.samples] == [[call]]
+    assert [(each.call, each.reason) for each in ended.left_out] == [(unused, "superseded")]
+
+
+def test_a_backlog_of_several_pages_is_read_once(own_scene):
+    book = Rollbook.from_dir(own_scene.cluster.dir)
+    names = [f"r{n}" for n in range(7 * PAGE_ENDINGS)]  # There are six shards.
+    for name in names:
+        own_scene.cluster.post(f"/v1/rollouts/{name}/cancel").ok()
+    assert sorted(each.rollout for each in book.follow(wait=False)) == sorted(names)
+
+
+def test_a_follower_outlives_the_host_that_it_reads_from(own_scene):
+    cluster = own_scene.cluster
+    rollouts = finished(own_scene, 20)
+    feed = Rollbook.from_dir(cluster.dir).follow()
+    seen = list(islice(feed, 3))
+    cluster.hosts[0].kill()
+    rollouts |= finished(own_scene, 10)
+    seen += islice(feed, 27)
+    assert {each.rollout for each in seen} == rollouts
+    assert all(len(each.samples) == 1 for each in seen)
+    assert list(Rollbook.from_dir(cluster.dir).follow(seen[-1].cursor, wait=False)) == []
+
+
+def test_a_restore_stops_a_follower_until_it_names_the_new_timeline(scene):
+    book, checkpoint = Rollbook.from_dir(scene.cluster.dir), scene.checkpoint()
+    saved = caught_up(scene, book)
+    kept = finished(scene, 2)
+    checkpoint.take()
+    finished(scene, 2)
+    feed = book.follow(saved)
+    assert len(list(islice(feed, 4))) == 4
+    timeline = book.restore(checkpoint.name)
+    with pytest.raises(TimelineEnded, match=f"ask for timeline {timeline}"):
+        next(feed)
+    assert {each.rollout for each in book.follow(saved, timeline=timeline, wait=False)} == kept
