@@ -1,0 +1,46 @@
+"""examples/training_loop.py, run as its docstring says."""
+
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+from rollbook import Rollbook
+from tests.support.cluster import running_cluster
+
+EXAMPLE = Path(__file__).parents[2] / "examples" / "training_loop.py"
+
+
+def train(cluster, *options, status=0):
+    done = subprocess.run([sys.executable, EXAMPLE, cluster.dir, *options], capture_output=True, text=True)
+    assert done.returncode == status, done.stdout + done.stderr
+    return done.stdout.splitlines()
+
+
+def samples(cluster):
+    """All but the calls' ids, which are never the same twice."""
+    return sorted(
+        (
+            (sample.rollout, sample.state, sample.metadata),
+            [array.tolist() for array in (sample.token_ids, sample.loss_mask, sample.logprobs)],
+            [(span.start, span.end, span.weight_version) for span in sample.spans],
+        )
+        for sample in Rollbook.from_dir(cluster.dir).all_samples()
+    )
+
+
+def test_a_run_that_crashes_twice_ends_as_one_that_never_did(tmp_path):
+    with running_cluster(tmp_path / "steady", workers=1) as cluster:
+        result, expected = train(cluster)[-1], samples(cluster)
+    assert len(expected) == 24
+    assert all([version for *_, version in spans] == [about[0][4]] * 4 for about, _, spans in expected)
+
+    with running_cluster(tmp_path / "crashing", workers=1) as cluster:
+        assert train(cluster, "--crash-in-step=2", status=-signal.SIGKILL)[-1] == "crashing"
+        assert (
+            train(cluster, "--crash-in-step=3", status=-signal.SIGKILL)[0]
+            == "restored step-2.1 as timeline 2"
+        )
+        lines = train(cluster)
+        assert (lines[0], lines[-1]) == ("restored step-3.2 as timeline 3", result)
+        assert samples(cluster) == expected
