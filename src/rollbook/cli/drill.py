@@ -15,6 +15,7 @@ from rollbook.cli.output import plain, print_json, print_table
 if TYPE_CHECKING:
     from rollbook.client.cluster import Cluster
     from rollbook.drill.report import Report
+    from rollbook.drill.settings import Phase
 
 app = typer.Typer(
     help="Play agents and trainer against a cluster, and check the five promises.",
@@ -27,6 +28,12 @@ Workers = Annotated[int | None, Option(min=1, help="Workers on each host.")]
 Control = Annotated[Literal["sqlite", "etcd"] | None, Option(help="The control store.")]
 Seed = Annotated[int | None, Option(help="Decides the traffic and the faults.")]
 Processes = Annotated[int | None, Option(min=1, max=256, help="Processes of the generator, and of the stub.")]
+Phases = Annotated[
+    list[str] | None,
+    Option(
+        "--phase", metavar="PHASE", help="When a fault of the matrix strikes; repeatable.", show_default="all"
+    ),
+]
 Json = Annotated[bool, Option("--json", help="Print the results as one JSON object.")]
 
 
@@ -52,6 +59,7 @@ def run(
     play: Annotated[float | None, Option(min=0, help="Seconds of calls between steps.")] = None,
     drain: Annotated[float | None, Option(min=0, max=28, help="`drain_s` of each prepare.")] = None,
     hold: Annotated[float | None, Option(min=0, max=28, help="Seconds that each snapshot takes.")] = None,
+    phase: Phases = None,
     directory: Annotated[
         Path | None, Option("--dir", metavar="DIR", help="Drive the cluster of `rollbook up --dir DIR`.")
     ] = None,
@@ -78,7 +86,7 @@ def run(
 
     from msgspec.structs import replace as changed
 
-    from rollbook.drill.scenarios import SCENARIOS
+    from rollbook.drill.catalogue import SCENARIOS
     from rollbook.drill.session import perform
 
     if name not in SCENARIOS:
@@ -91,6 +99,7 @@ def run(
         scenario.settings,
         profile=changed(scenario.settings.profile, **shape),
         outside_faults=outside_faults,
+        phases=checked_phases(phase),
         **_given(hosts=hosts, workers=workers, control=control, seed=seed, stub_seed=stub_seed),
         **_given(processes=processes, checkpoints=checkpoints, restores=restores),
         **_given(play_s=play, drain_s=drain, hold_s=hold),
@@ -102,7 +111,7 @@ def run(
 @app.command("list")
 def list_scenarios() -> None:
     """List the scenarios."""
-    from rollbook.drill.scenarios import SCENARIOS
+    from rollbook.drill.catalogue import SCENARIOS
 
     print_table(
         ("SCENARIO", "WHAT HAPPENS"), ((name, each.script.__doc__) for name, each in SCENARIOS.items())
@@ -180,6 +189,14 @@ def conclude(report: "Report", *, as_json: bool = False, figures: bool = True) -
             print(plain(line))
     if not report.passed:
         raise typer.Exit(Exit.FAILED)
+
+
+def checked_phases(names: list[str] | None) -> "tuple[Phase, ...]":
+    from rollbook.drill.settings import PHASES
+
+    if unknown := [name for name in names or () if name not in PHASES]:
+        fail(f"No phase is named {unknown[0]!r}. There are: {', '.join(PHASES)}.", Exit.USAGE)
+    return tuple(phase for phase in PHASES if not names or phase in names)
 
 
 def _target(directory: Path | None, config: Path | None, urls: list[str] | None) -> "Cluster | None":

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from rollbook.cli import checkpoint, demo, drill, node, recover, status, stub, up
+from rollbook.cli import checkpoint, demo, drill, matrix, node, recover, status, stub, up
 
 app = typer.Typer(
     name="rollbook",
@@ -44,6 +44,7 @@ app.command()(recover.recover)
 app.command()(stub.stub)
 app.add_typer(checkpoint.app, name="checkpoint")
 app.add_typer(drill.app, name="drill")
+drill.app.command()(matrix.matrix)
 
 
 def main() -> None:

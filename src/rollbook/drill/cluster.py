@@ -1,6 +1,7 @@
 """A cluster that the drill starts with `rollbook up`, and so may harm."""
 
 import asyncio
+import atexit
 import contextlib
 import os
 import random
@@ -17,6 +18,7 @@ from msgspec import Struct
 
 from rollbook.drill import processes
 from rollbook.drill.errors import DrillError
+from rollbook.drill.matrix.disks import shim_environment
 from rollbook.drill.settings import Settings
 from rollbook.host.process import child
 
@@ -64,6 +66,7 @@ class LocalCluster:
                     f"--workers={settings.workers}",
                     f"--control={settings.control}",
                 ),
+                f"--rebuild-after={settings.rebuild_after_s}",
                 f"--stub-args=--processes {settings.process_count} --seed {settings.stub_seed}",
             ]
         )
@@ -108,8 +111,9 @@ class LocalCluster:
                     await asyncio.sleep(0.1)
 
     async def _spawn(self, command: list[str]) -> asyncio.subprocess.Process:
+        env = os.environ | shim_environment(self.directory) if self._settings.disk_shim else None
         with self._log.open("ab") as log:
-            starting = child(command, grace_s=STOP_GRACE_S, own_group=True, stdout=log, stderr=log)
+            starting = child(command, grace_s=STOP_GRACE_S, own_group=True, stdout=log, stderr=log, env=env)
             return await self._children.enter_async_context(starting)
 
 
@@ -122,9 +126,13 @@ async def _is_healthy(session: aiohttp.ClientSession, url: str) -> bool:
 
 def _free_ports(count: int) -> int:
     """A value for `up --port`, below the ports that the kernel hands to outgoing connections."""
-    for first in random.SystemRandom().sample(range(20_000, 31_000), 100):
-        with contextlib.suppress(OSError):
+    for first in random.SystemRandom().sample(range(20_000, 31_000, 100), 100):
+        with contextlib.suppress(OSError), contextlib.ExitStack() as claims:
+            # Until this process ends, so that no other drill takes them while a host is starting or dead.
+            for block in range(first, first + count, 100):
+                claims.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0rollbook-drill-ports-{block}")
             for port in (*range(first, first + count), first + 999):
                 socket.create_server(("127.0.0.1", port)).close()
+            atexit.register(claims.pop_all().close)
             return first
     raise DrillError(f"Found no {count} free ports in a row between 20000 and 32000.")

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from rollbook.drill.checks import History
 from rollbook.drill.checks.refused import reopening_s
 from rollbook.drill.record import Attempt, Pause
+from rollbook.drill.recovery import Recovery
 
 
 @dataclass
@@ -57,6 +58,7 @@ class Figures:
     errors_by_worker: dict[str, int]
     in_doubt_s: Spread
     doubts_settled_by: dict[str, int]
+    recoveries: list[Recovery]
 
 
 def measure(history: History) -> Figures:
@@ -83,6 +85,7 @@ def measure(history: History) -> Figures:
         errors_by_worker=dict(Counter(attempt.worker for attempt in failed).most_common()),
         in_doubt_s=Spread.of([doubt.gone - doubt.seen for doubt in record.doubts]),
         doubts_settled_by=dict(Counter(str(doubt.settled_by) for doubt in record.doubts)),
+        recoveries=[Recovery.of(history, strike) for strike in record.strikes],
     )
 
 

@@ -107,6 +107,20 @@ class Fault(Struct, tag=True):
     """URLs of the workers that could not run or be reached, so that nobody could answer their calls."""
 
 
+class Strike(Struct, tag=True):
+    """One round of the fault matrix, from its fault until the cluster was whole again."""
+
+    phase: str
+    victims: list[str]
+    """URLs of the workers that it took away."""
+    quiet_s: float
+    """How long the trainer then left the gate open."""
+    at: float = 0.0
+    until: float = 0.0
+    committed_after_s: float | None = None
+    """Until a checkpoint begun after it had committed, less that one's hold, if the trainer tried at once."""
+
+
 class Doubt(Struct, tag=True):
     rollout: str
     call: str
@@ -157,7 +171,7 @@ class End(Struct, tag=True):
     """Why the scenario stopped early."""
 
 
-Event = Attempt | Start | Pause | Restore | Fault | Doubt | Listing | Catalogue | End
+Event = Attempt | Start | Pause | Restore | Fault | Strike | Doubt | Listing | Catalogue | End
 
 
 def digest(*values: Any) -> str:
@@ -195,6 +209,7 @@ class Record:
     pauses: list[Pause] = field(default_factory=list)
     restores: list[Restore] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
+    strikes: list[Strike] = field(default_factory=list)
     doubts: list[Doubt] = field(default_factory=list)
     listings: list[Listing] = field(default_factory=list)
     catalogues: list[Catalogue] = field(default_factory=list)
@@ -215,6 +230,7 @@ def load(directory: Path) -> Record:
         Pause: record.pauses,
         Restore: record.restores,
         Fault: record.faults,
+        Strike: record.strikes,
         Doubt: record.doubts,
         Listing: record.listings,
         Catalogue: record.catalogues,

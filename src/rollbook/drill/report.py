@@ -62,6 +62,8 @@ class Report:
             yield f"checkpoint     {_describe(pause)}"
         for seconds in figures.restore_s:
             yield f"restore        {_ms(seconds)}"
+        for recovery in figures.recoveries:
+            yield f"struck         {recovery.describe()}"
 
     def verdict_lines(self) -> Iterator[str]:
         for number, verdict in enumerate(self.verdicts, 1):

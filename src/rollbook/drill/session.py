@@ -30,7 +30,7 @@ def perform(scenario: Scenario, out: Path | None = None, target: Cluster | None 
         await runner.run(scenario, directory, say, target)
         finished = True
 
-    directory = _claim(out or Path(tempfile.mkdtemp(prefix="rollbook-drill-")))
+    directory = claim_directory(out)
     with contextlib.ExitStack() as clean_up:
         if not out:
             clean_up.callback(shutil.rmtree, directory, ignore_errors=True)
@@ -44,7 +44,8 @@ def perform(scenario: Scenario, out: Path | None = None, target: Cluster | None 
         return report
 
 
-def _claim(out: Path) -> Path:
+def claim_directory(out: Path | None) -> Path:
+    out = out or Path(tempfile.mkdtemp(prefix="rollbook-drill-"))
     try:
         out.mkdir(parents=True, exist_ok=True)
         if any(out.iterdir()):

@@ -1,10 +1,19 @@
 """Everything that decides a run."""
 
-from typing import Literal
+from typing import Literal, get_args
 
 from msgspec import Struct
 
 from rollbook.drill.traffic.profile import Profile
+
+Phase = Literal["open", "preparing", "prepared", "committing", "restoring"]
+PHASES: tuple[Phase, ...] = get_args(Phase)
+
+
+class Proxy(Struct, frozen=True):
+    program: Literal["nginx", "haproxy"]
+    hides: bool = False
+    """It keeps its connection to the worker when the client has gone."""
 
 
 class Settings(Struct, frozen=True):
@@ -18,6 +27,11 @@ class Settings(Struct, frozen=True):
     workers: int = 2
     control: Literal["sqlite", "etcd"] = "sqlite"
     stub_seed: int = 0
+    proxy: Proxy | None = None
+    """Between the agents and the workers."""
+    rebuild_after_s: float = 120
+    disk_shim: bool = False
+    """Start the keepers with disks that can be made to misbehave."""
 
     checkpoints: int = 2
     restores: int = 1
@@ -29,6 +43,8 @@ class Settings(Struct, frozen=True):
     leave: float = 0.2
     """The share of the clients waiting at a close that give up during the pause."""
     outside_faults: bool = False
+    phases: tuple[Phase, ...] = PHASES
+    """When a scenario of the fault matrix strikes."""
 
     @property
     def process_count(self) -> int:

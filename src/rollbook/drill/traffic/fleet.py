@@ -21,12 +21,18 @@ class Fleet:
     def __init__(self, processes: list[Process]) -> None:
         self._processes = processes
         self._turn = asyncio.Lock()
+        self.playing = False
 
     async def start(self) -> None:
+        self.playing = True
         await self._order("start")
 
     async def stop(self) -> None:
+        self.playing = False
         await self._order("stop")
+
+    async def route(self, workers: Sequence[str]) -> None:
+        await self._order("route", workers=workers)
 
     async def snapshot(self, name: str) -> None:
         await self._order("snapshot", name=name)

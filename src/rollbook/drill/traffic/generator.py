@@ -69,6 +69,10 @@ class Generator:
         for exchange in list(self._harness.lingering):
             self._harness.drop(exchange)
 
+    async def route(self, workers: list[str]) -> None:
+        """Send new requests only to these, as a load balancer would once its health checks had failed."""
+        self._harness.workers = workers
+
     async def snapshot(self, name: str) -> None:
         self._snapshots[name] = [agent.episode for agent in self._agents]
 

@@ -1,0 +1,54 @@
+"""Makes a keeper's disk misbehave. The drill puts this folder on the PYTHONPATH of its own cluster.
+
+Under $ROLLBOOK_DRILL_DISKS/HOST, the file `fault` holds `full`, `failing` or the seconds that a sync takes.
+Beside it, `LOG.synced` holds how much of that log a power cut would leave.
+"""
+
+import errno
+import os
+import sys
+import time
+from pathlib import Path
+
+_pwrite, _fdatasync = os.pwrite, os.fdatasync
+
+
+class Disk:
+    def __init__(self, folder: Path) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        self._folder = folder
+
+    def _read(self, name: str) -> str:
+        try:
+            return (self._folder / name).read_text()
+        except FileNotFoundError:
+            return ""
+
+    def pwrite(self, fd: int, data: bytes, at: int) -> int:
+        if self._read("fault") == "full":
+            _pwrite(fd, data[: len(data) // 2], at)
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        return _pwrite(fd, data, at)
+
+    def fdatasync(self, fd: int) -> None:
+        mark, size = Path(f"/proc/self/fd/{fd}").readlink().name + ".synced", os.fstat(fd).st_size
+        began = time.monotonic()
+        while (fault := self._read("fault")) not in ("", "full", "failing"):
+            if time.monotonic() - began > float(fault):
+                break
+            time.sleep(0.005)
+        if fault == "failing":
+            # As on Linux, what was not synced is lost although the file keeps its size.
+            synced = min(size, int(self._read(mark) or 0))
+            _pwrite(fd, bytes(size - synced), synced)
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        _fdatasync(fd)
+        draft = self._folder / f"{mark}.new"
+        draft.write_text(str(size))
+        draft.replace(self._folder / mark)
+
+
+if "rollbook.server.keeper" in sys.orig_argv:
+    _host = sys.orig_argv[sys.orig_argv.index("--host") + 1]
+    _disk = Disk(Path(os.environ["ROLLBOOK_DRILL_DISKS"], _host))
+    vars(os).update(pwrite=_disk.pwrite, fdatasync=_disk.fdatasync)

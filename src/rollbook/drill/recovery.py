@@ -1,0 +1,55 @@
+"""What each strike of the fault matrix cost the calls that it did not hit."""
+
+from collections import Counter
+from dataclasses import dataclass
+
+from rollbook.drill.checks import History
+from rollbook.drill.record import Strike
+
+
+@dataclass
+class Recovery:
+    phase: str
+    errors_elsewhere: dict[str, int]
+    added_wait_s: float | None
+    """The worst, among calls on other workers that met no pause. Only where the gate stayed open."""
+    committed_after_s: float | None
+    in_doubt_s: list[float]
+    """For each call that it left in doubt."""
+
+    @classmethod
+    def of(cls, history: History, strike: Strike) -> "Recovery":
+        spared = [
+            attempt
+            for attempt in history.record.attempts
+            if attempt.worker not in strike.victims
+            and attempt.sent < strike.until
+            and strike.at < attempt.ended
+        ]
+        waits = [
+            (attempt.arrived if attempt.taken else attempt.ended) - attempt.sent - attempt.latency_s
+            for attempt in spared
+            if attempt.sent < strike.at + strike.quiet_s
+            and attempt.left in (None, "stopped")
+            and not history.meets_pause(attempt)
+        ]
+        errors = Counter(a.error for a in spared if a.error and not a.left and a.role != "stale")
+        doubts = [each for each in history.record.doubts if strike.at < each.seen < strike.until]
+        return cls(
+            strike.phase,
+            dict(errors),
+            max(waits, default=None) if strike.quiet_s else None,
+            strike.committed_after_s,
+            [doubt.gone - doubt.seen for doubt in doubts],
+        )
+
+    def describe(self) -> str:
+        parts = [
+            f"{sum(self.errors_elsewhere.values())} errors elsewhere",
+            f"{len(self.in_doubt_s)} in doubt",
+        ]
+        if self.added_wait_s is not None:
+            parts.append(f"added wait {self.added_wait_s:.2f} s at most")
+        if self.committed_after_s is not None:
+            parts.append(f"committed again after {self.committed_after_s:.2f} s")
+        return f"while {self.phase}: {', '.join(parts)}"
