@@ -22,9 +22,7 @@ class Recovery:
         spared = [
             attempt
             for attempt in history.record.attempts
-            if attempt.worker not in strike.victims
-            and attempt.sent < strike.until
-            and strike.at < attempt.ended
+            if attempt.worker not in strike.victims and strike.at < attempt.ended < strike.until
         ]
         waits = [
             (attempt.arrived if attempt.taken else attempt.ended) - attempt.sent - attempt.latency_s

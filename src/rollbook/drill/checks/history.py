@@ -84,7 +84,9 @@ class History:
         A client sees only its total time. Take off the generation, and any pause that began well after the
         request and so could only hold its reply.
         """
-        end = attempt.arrived if attempt.status and not attempt.left else attempt.ended
+        # A client that left in the middle of a stream has a status, and was still waiting.
+        answered = attempt.status and (not attempt.left or attempt.call or attempt.status != 200)
+        end = attempt.arrived if answered else attempt.ended
         ready = attempt.sent + attempt.latency_s
         held_s = sum(
             max(0.0, min(end, pause.ended, pause.began + LONGEST_WAIT_S) - max(ready, pause.began))

@@ -20,6 +20,8 @@ CONNECT_TIMEOUT_S = 3.0
 IDLE_S = 5.0
 _SO_ATTACH_FILTER, _SO_TIMESTAMPNS = 26, 35
 _TIMESPEC = struct.Struct("ll")
+_LAST_DATA_MS = struct.Struct("52xI")  # tcpi_last_data_recv
+_TICK_S = 0.01
 _DROP_EVERYTHING = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))  # BPF: return 0.
 
 
@@ -72,6 +74,7 @@ class Connection:
         self._fd = self._socket.fileno()
         self._address: tuple[str, int] | None = address
         self._unsent = memoryview(b"")
+        self._deaf = False
         self._connecting: asyncio.TimerHandle | None = None
         self._on_done: Callable[[], None] = lambda: None
         self.response = Response()
@@ -83,6 +86,7 @@ class Connection:
 
     def send(self, request: bytes, on_done: Callable[[], None], *, read: bool = True) -> None:
         self.response, self._unsent, self._on_done = Response(), memoryview(request), on_done
+        self._deaf = not read
         if self._address:
             code, self._address = self._socket.connect_ex(self._address), None
             if code not in (0, errno.EINPROGRESS):
@@ -127,11 +131,18 @@ class Connection:
             # The kernel's time, because a busy generator may look long after a reply came.
             seconds, nanoseconds = _TIMESPEC.unpack(stamps[0][2]) if stamps else (time.time(), 0)
             self.response.arrived = seconds + nanoseconds / 1e9
+            if self._deaf:
+                self.response.arrived = min(self.response.arrived, self._no_data_since())
             try:
                 self.response.feed(data)
             except (ValueError, IndexError):
                 return "Not HTTP"
         return None
+
+    def _no_data_since(self) -> float:
+        """A FIN overwrites the time stamp of data that is still unread, but not this coarser clock."""
+        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_MS.size)
+        return time.time() - int(_LAST_DATA_MS.unpack(info)[0]) / 1000 + _TICK_S
 
     def _finish(self, error: str | None) -> None:
         if not self.done:
