@@ -1,11 +1,13 @@
 """The cluster's state as its processes report it. It is for people and probes: nothing is decided by it."""
 
+import asyncio
 from typing import Any
 
 from rollbook.core.gate import Phase
-from rollbook.core.placement import COPIES, Placement, keeper_name
+from rollbook.core.placement import COPIES, Placement, keeper_name, worker_name
 from rollbook.protocol import timing
 from rollbook.protocol.messages import CopyState, Inspect, KeeperState, Observe, WorkerState
+from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import ask, every
 from rollbook.protocol.worker import Worker
@@ -27,7 +29,12 @@ async def health_problem(worker: Worker) -> str | None:
     return None
 
 
-async def cluster_status(process: Process) -> dict[str, Any]:
+async def cluster_status(process: Process, workers_per_host: int) -> dict[str, Any]:
+    control = "ok"
+    try:  # A trainer takes `from_timeline` from here, so it must not lag.
+        await asyncio.wait_for(process.view.refresh(), timing.PING_REPLY)
+    except (ControlUnavailable, TimeoutError):
+        control = "unavailable"
     run, network = process.view.run, process.network
     replies = await every(
         [
@@ -42,6 +49,7 @@ async def cluster_status(process: Process) -> dict[str, Any]:
         for copy in reply.copies
     }
     workers = dict(zip(run.roster, replies[len(run.hosts) :], strict=True))
+    expected = [worker_name(host, index) for host in run.hosts for index in range(workers_per_host)]
     doubts = {call: rollout for copy in copies.values() for call, rollout in copy.in_doubt.items()}
     pause = run.pause and run.pause.checkpoint
     return {
@@ -49,8 +57,8 @@ async def cluster_status(process: Process) -> dict[str, Any]:
         "epoch": run.epoch,
         "timeline": run.timeline,
         "pause": pause and {"name": pause.name, "state": pause.state},
-        "control": "unavailable" if process.view.problem else "ok",
-        "workers": [_worker(name, workers[name]) for name in sorted(workers)],
+        "control": control,
+        "workers": [_worker(name, workers.get(name)) for name in dict.fromkeys([*expected, *workers])],
         "shards": [
             _shard(shard, placement, copies, min(COPIES, len(run.hosts)))
             for shard, placement in enumerate(process.view.placements)

@@ -8,6 +8,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from msgspec import json
 
+from rollbook.config import Config
 from rollbook.core.commands import Declare
 from rollbook.core.errors import ApiError
 from rollbook.core.request import checked_name
@@ -24,7 +25,7 @@ from rollbook.server.auth import require_token
 Route = Callable[["_Request"], Awaitable[Any]]
 
 
-def add_routes(app: web.Application, worker: Worker, token: str) -> None:
+def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
     checkpoint, rollout = "/v1/checkpoints/{checkpoint}", "/v1/rollouts/{rollout}"
     routes: list[tuple[str, str, Route]] = [
         ("POST", f"{checkpoint}/prepare", _Request.prepare),
@@ -46,14 +47,14 @@ def add_routes(app: web.Application, worker: Worker, token: str) -> None:
         ("*", "/v1/{rest:.*}", _Request.unknown),
     ]
     for method, path, route in routes:
-        app.router.add_route(method, path, _handler(route, worker, token))
+        app.router.add_route(method, path, _handler(route, worker, config))
 
 
-def _handler(route: Route, worker: Worker, token: str) -> Handler:
+def _handler(route: Route, worker: Worker, config: Config) -> Handler:
     async def respond(http: web.Request) -> web.StreamResponse:
         try:
-            require_token(http, token)
-            answer = await route(_Request(http, worker))
+            require_token(http, config.token)
+            answer = await route(_Request(http, worker, config))
             return answer if isinstance(answer, web.StreamResponse) else _json(200, answer)
         except NotReached as missed:
             return _json(409, missed.checkpoint)
@@ -82,9 +83,10 @@ def _error(error: ApiError) -> web.Response:
 
 
 class _Request:
-    def __init__(self, http: web.Request, worker: Worker) -> None:
+    def __init__(self, http: web.Request, worker: Worker, config: Config) -> None:
         self._http = http
         self._worker = worker
+        self._config = config
         names = {kind: checked_name(kind, name) for kind, name in http.match_info.items() if kind != "rest"}
         self._name = names.get("checkpoint", "")
         self._rollout = names.get("rollout", "")
@@ -168,7 +170,7 @@ class _Request:
         return {"rollout": self._rollout, "state": state}
 
     async def status(self) -> dict[str, Any]:
-        return await cluster_status(self._worker.process)
+        return await cluster_status(self._worker.process, self._config.workers)
 
     async def metrics(self) -> web.Response:
         return metrics.response(self._worker)

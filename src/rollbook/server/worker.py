@@ -37,7 +37,7 @@ async def serve(config: Config, host: str, index: int) -> None:
         app = web.Application(client_max_size=MAX_BODY_BYTES)
         app.router.add_get("/healthz", health)
         model_api.add_routes(app, worker, upstreams, config.token)
-        control_api.add_routes(app, worker, config.token)
+        control_api.add_routes(app, worker, config)
         runner = web.AppRunner(app, handler_cancellation=True, access_log=None)
         await runner.setup()
         await web.SockSite(
