@@ -57,16 +57,16 @@ class Fleet:
 
     async def _order(self, name: str, /, **arguments: Any) -> list[Any]:
         # Shielded: an answer left unread by a cancelled caller would be taken for the next order's.
-        return await asyncio.shield(self._exchange((name, arguments)))
-
-    async def _exchange(self, order: object) -> list[Any]:
-        async with self._turn:
-            for process in self._processes:
-                _write(process, order)
-            lines = [await process.stdout.readline() for process in self._processes if process.stdout]
+        lines = await asyncio.shield(self._exchange((name, arguments)))
         if not all(lines):
             raise DrillError("A process of the load generator died. Its error is printed above.")
         return [msgspec.json.decode(line) for line in lines]
+
+    async def _exchange(self, order: object) -> list[bytes]:
+        async with self._turn:
+            for process in self._processes:
+                _write(process, order)
+            return [await process.stdout.readline() for process in self._processes if process.stdout]
 
 
 def _write(process: Process, value: object) -> None:
