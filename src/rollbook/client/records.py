@@ -111,6 +111,9 @@ class Status(Record):
     epoch: int
     timeline: int
     control: str
+    control_problem: str | None = None
+    silent_hosts: list[str] = []
+    """Those whose keeper does not answer."""
     pause: Pause | None = None
     workers: list[WorkerStatus] = []
     shards: list[ShardStatus] = []
@@ -118,7 +121,9 @@ class Status(Record):
 
     def problems(self) -> list[str]:
         """What is wrong with the cluster now. Empty when all is well."""
-        found = [] if self.control == "ok" else [f"the control store is {self.control}"]
+        why = f": {self.control_problem}" if self.control_problem else ""
+        found = [] if self.control == "ok" else [f"the control store is {self.control}{why}"]
+        found += [f"the keeper of host {host} does not answer" for host in self.silent_hosts]
         found += [f"worker {worker.name} is missing" for worker in self.workers if worker.state == "missing"]
         found += [f"shard {shard.shard}: {shard.problem}" for shard in self.shards if shard.problem]
         found += [f"call {doubt.call} of rollout {doubt.rollout} is in doubt" for doubt in self.in_doubt]

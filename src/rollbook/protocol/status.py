@@ -30,11 +30,11 @@ async def health_problem(worker: Worker) -> str | None:
 
 
 async def cluster_status(process: Process, workers_per_host: int) -> dict[str, Any]:
-    control = "ok"
+    problem = None
     try:  # A trainer takes `from_timeline` from here, so it must not lag.
         await asyncio.wait_for(process.view.refresh(), timing.PING_REPLY)
-    except (ControlUnavailable, TimeoutError):
-        control = "unavailable"
+    except (ControlUnavailable, TimeoutError) as error:
+        problem = str(error) or process.view.problem or "It did not answer in time."
     run, network = process.view.run, process.network
     replies = await every(
         [
@@ -57,7 +57,11 @@ async def cluster_status(process: Process, workers_per_host: int) -> dict[str, A
         "epoch": run.epoch,
         "timeline": run.timeline,
         "pause": pause and {"name": pause.name, "state": pause.state},
-        "control": control,
+        "control": "unavailable" if problem else "ok",
+        "control_problem": problem,
+        "silent_hosts": [
+            h for h, r in zip(run.hosts, replies, strict=False) if not isinstance(r, KeeperState)
+        ],
         "workers": [_worker(name, workers.get(name)) for name in dict.fromkeys([*expected, *workers])],
         "shards": [
             _shard(shard, placement, copies, min(COPIES, len(run.hosts)))
