@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from rollbook.cli import checkpoint, demo, drill, matrix, node, recover, status, stub, up
+from rollbook.cli import checkpoint, demo, drill, matrix, node, recover, simulate, status, stub, up
 
 app = typer.Typer(
     name="rollbook",
@@ -42,6 +42,7 @@ app.command()(node.node)
 app.command()(status.status)
 app.command()(recover.recover)
 app.command()(stub.stub)
+app.command()(simulate.simulate)
 app.add_typer(checkpoint.app, name="checkpoint")
 app.add_typer(drill.app, name="drill")
 drill.app.command()(matrix.matrix)

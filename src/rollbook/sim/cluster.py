@@ -1,0 +1,154 @@
+"""Hosts and their processes: the real keeper and worker, each on its own loop, and their supervision."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+from random import Random
+from typing import Any
+
+from rollbook.core.placement import COPIES, host_of, keeper_name, worker_name
+from rollbook.protocol.keeper import Keeper
+from rollbook.protocol.process import Process
+from rollbook.protocol.view import View
+from rollbook.protocol.waiting import Crew
+from rollbook.protocol.worker import Worker
+from rollbook.sim.control import Client, Store
+from rollbook.sim.disk import Drive, Mount
+from rollbook.sim.loop import Loop
+from rollbook.sim.network import Endpoint, Network
+from rollbook.sim.world import World
+
+
+@dataclass(eq=False)
+class Life:
+    """A process, from its start to its death."""
+
+    endpoint: Endpoint
+    program: Keeper | Worker
+    on_death: dict[object, Callable[[], None]] = field(default_factory=dict)
+
+    @property
+    def loop(self) -> Loop:
+        return self.endpoint.loop
+
+
+class Cluster:
+    def __init__(self, world: World) -> None:
+        self._world = world
+        shape = world.shape
+        self.hosts = tuple(f"h{index}" for index in range(shape.hosts))
+        self.workers = [worker_name(host, index) for host in self.hosts for index in range(shape.workers)]
+        self.processes = [*map(keeper_name, self.hosts), *self.workers]
+        self.network = Network(world)
+        self.store = Store(world)
+        self.confirmed: dict[int, bytearray] = {}
+        """The longest prefix of each shard's log that any copy has called confirmed."""
+        self.drives = {host: Drive(world, host, self.confirmed) for host in self.hosts}
+        self.lives: dict[str, Life] = {}
+        self._rates = {host: 1 + shape.clock_skew * world.random.uniform(-1, 1) for host in self.hosts}
+
+    def on(self, host: str) -> list[str]:
+        return [name for name in self.processes if host_of(name) == host]
+
+    def start(self, name: str) -> None:
+        world, host = self._world, host_of(name)
+        if name in self.lives or host in self.network.dark:
+            return
+        world.note(name, "starts")
+        loop = Loop(world.scheduler, self._rates[host], world.random.uniform(0, 1000))
+        endpoint = Endpoint(self.network, name, host, loop, Crew())
+        random = Random(world.random.getrandbits(64))
+        process = Process(name, endpoint, View(Client(self.store, name, loop), random), random, endpoint.crew)
+        if name in self.workers:
+            life = Life(endpoint, Worker(process))
+        else:
+            mount, shape = Mount(self.drives[host], loop), world.shape
+            keeper = Keeper(process, mount, self.hosts, shape.rebuild_after_s, shape.shards)
+            life = Life(endpoint, keeper, {mount: mount.crash})
+        endpoint.handle = life.program.handle
+        self.lives[name], self.network.listening[name] = life, endpoint
+        loop.create_task(self._supervise(name, life))
+
+    async def _supervise(self, name: str, life: Life) -> None:
+        world = self._world
+        try:
+            await life.program.run()
+        except Exception as error:
+            if not isinstance(error, OSError) or not self.drives[host_of(name)].ever_faulty:
+                world.crashed(name, error)
+            world.note(name, "stops: %r", error)
+            world.counts["keeper.stopped_by_disk"] += 1
+            self.kill(name)
+            world.scheduler.after(world.random.uniform(0.2, 1), self.start, name)
+
+    def kill(self, name: str) -> None:
+        if life := self.lives.pop(name, None):
+            self._world.note(name, "dies")
+            life.loop.kill()
+            self.network.close(life.endpoint)
+            for tell in list(life.on_death.values()):
+                tell()
+
+    def keeper(self, host: str) -> Keeper | None:
+        life = self.lives.get(keeper_name(host))
+        return life.program if life and isinstance(life.program, Keeper) and life.program.booted else None
+
+    def caught_up(self, host: str) -> bool:
+        """Whether this host's disk again holds all that is expected of it."""
+        keeper = self.keeper(host)
+        if not keeper or len(self.store.placements) < self._world.shape.shards:
+            return False
+        replicas = [keeper.replicas.get(s) for s, p in self.store.placements.items() if host in p.members]
+        return all(each and each.current and each.log.durable == each.log.end for each in replicas)
+
+    def problem(self) -> str | None:
+        """What keeps the running hosts from full health."""
+        running = [host for host in self.hosts if host not in self.network.dark]
+        for shard in range(self._world.shape.shards):
+            placement = self.store.placements.get(shard)
+            if not placement or not placement.floor:
+                return f"shard {shard} does not exist"
+            voters = [host for host in placement.voters if host in running]
+            if len(voters) < min(COPIES, len(running)):
+                return f"shard {shard} has only the voters {voters}"
+            for host in voters:
+                if problem := self._copy_problem(host, shard):
+                    return f"the copy of shard {shard} on {host} is not ready: {problem}"
+        for name in self.workers:
+            life = self.lives.get(name)
+            session = life.program.session if life and isinstance(life.program, Worker) else None
+            if host_of(name) in running and not (session and self.store.run.enrols(session.incarnation)):
+                return f"{name} has not joined"
+        return None
+
+    def _copy_problem(self, host: str, shard: int) -> str | None:
+        keeper = self.keeper(host)
+        if not keeper or shard not in keeper.replicas:
+            return "it is not open"
+        outer = asyncio.get_running_loop()
+        loop: Any = self.lives[keeper_name(host)].loop
+        asyncio._set_running_loop(loop)  # It measures silences by its own clock.
+        try:
+            return keeper.replicas[shard].problem
+        finally:
+            asyncio._set_running_loop(outer)
+
+    def pick_worker(self) -> str:
+        """As a load balancer would, which mostly knows who is up."""
+        random = self._world.random
+        running = [name for name in self.workers if name in self.lives]
+        return random.choice(running if running and random.random() < 0.9 else self.workers)
+
+    def run_on(self, name: str, work: Callable[[Worker], Awaitable[object]]) -> asyncio.Task[Any] | None:
+        """Start handling an HTTP request, unless that worker is down."""
+        life = self.lives.get(name)
+        if not life or not isinstance(worker := life.program, Worker):
+            return None
+
+        async def handle() -> None:
+            try:
+                await work(worker)
+            except Exception as error:
+                self._world.crashed(name, error)
+
+        return life.loop.create_task(handle())

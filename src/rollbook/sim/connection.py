@@ -1,0 +1,215 @@
+"""One model request: the engine that answers it, and both ends of its TCP connection.
+
+The worker's end learns of the client's end only after a delay, or not at all.
+"""
+
+import asyncio
+from collections.abc import Callable
+from hashlib import blake2b
+
+from rollbook.core.commands import Draft
+from rollbook.core.errors import ApiError
+from rollbook.core.lineage import Fingerprint, Mark
+from rollbook.core.placement import host_of
+from rollbook.core.request import CallRequest
+from rollbook.protocol.ports import Presence, Progress
+from rollbook.protocol.waiting import resolve
+from rollbook.protocol.worker import Worker
+from rollbook.sim.cluster import Cluster, Life
+from rollbook.sim.history import NEVER, Exchange, Generated
+from rollbook.sim.oracle import live
+from rollbook.sim.world import World
+
+_REPLY_BYTES = 4
+_KEEP_ALIVE_S = 1.0
+
+
+def digest(*parts: bytes) -> bytes:
+    return blake2b(b"|".join(parts), digest_size=6).digest()
+
+
+class Connection:
+    """The protocol's `Caller`, and the agent's socket."""
+
+    def __init__(self, world: World, cluster: Cluster, exchange: Exchange, *, pinned: bool) -> None:
+        self._world = world
+        self._cluster = cluster
+        self._after = world.scheduler.after
+        self.exchange = exchange
+        self.pinned = pinned
+        """The timeline is in the URL."""
+        self.over: asyncio.Future[None] = world.loop.create_future()
+        """The agent has a reply or an error, or has left."""
+        self.at_step: dict[str, Callable[[], object]] = {}
+        self.never_reads = False
+        self._life: Life | None = None
+        self._handler: asyncio.Task[None] | None = None
+        self._waiting_since: float | None = None
+        self._closed = False
+        self._gone = False
+        """The worker's kernel knows that the client has closed."""
+        self._refused = False
+        """The worker's kernel has had a reset."""
+        self._reset = False
+        self._unacknowledged = _REPLY_BYTES
+        self._after(world.latency(), self._arrive)
+
+    # The agent's end
+
+    def leave(self, how: str) -> None:
+        """`close`, `reset`, go `silent`, or give up `hidden` behind a proxy that keeps the connection."""
+        self._note("leaves: %s", how)
+        resolve(self.over)
+        if how == "silent":
+            self.exchange.silent_at = min(self.exchange.silent_at, self._world.now + _KEEP_ALIVE_S)
+        elif how != "hidden" and not self._closed:
+            self._closed = True
+            self._after(self._world.latency(), self._hear_close, how == "reset")
+
+    def _receive(self, left: int) -> None:
+        world, exchange = self._world, self.exchange
+        if self._reset or exchange.silent_at < NEVER or (self.never_reads and not self._closed):
+            return
+        if self._closed:
+            self._after(world.latency(), self._hear_close, True)
+        elif left:
+            self._after(world.latency(), self._hear_ack, left)
+            self._after(world.random.uniform(0.01, 0.4), self._receive, left - 1)
+        else:
+            exchange.taken_at, exchange.read = world.now, not self.over.done()
+            self._note("has the reply" if exchange.read else "is answered, but the agent has left")
+            resolve(self.over)
+            if world.tends("lost_ack", 0.08):
+                self.leave(world.random.choice(("silent", "reset")))
+            else:
+                self._after(world.latency(), self._hear_ack, 0)
+
+    def _end(self, error: str) -> None:
+        if not self.over.done() and self.exchange.written_at == NEVER:
+            self._note("fails: %s", error)
+            self.exchange.error = error
+        resolve(self.over)
+
+    # The worker's end
+
+    def _arrive(self) -> None:
+        name = self.exchange.worker
+        self._life = self._cluster.lives.get(name)
+        self._handler = self._cluster.run_on(name, self._serve)
+        if self._life:
+            self._life.on_death[self] = self._lose_worker
+        else:
+            self._after(self._world.latency(), self._end, "connection")
+
+    async def _serve(self, worker: Worker) -> None:
+        exchange, prompt = self.exchange, self.exchange.prompt
+        assert self._life
+        exchange.arrived_at, self._waiting_since = self._world.now, self._life.loop.time_awake()
+        fingerprint = Fingerprint(prompt.digest, prompt.quote)
+        timeline = exchange.timeline if self.pinned else None
+        try:
+            await worker.serve(
+                CallRequest(prompt.rollout, fingerprint, prompt.key, exchange.marked, timeline), self
+            )
+        except ApiError as error:
+            live.check_error(self._world, exchange, error)
+            self._after(self._world.latency(), self._end, error.code)
+        finally:
+            self._stop_waiting()
+
+    def _stop_waiting(self) -> None:
+        if self._life and self._waiting_since is not None:
+            live.check_wait(self._world, self.exchange, self._life.loop.time_awake() - self._waiting_since)
+        self._waiting_since = None
+
+    def _lose_worker(self) -> None:
+        """A dead process's kernel may still send what it was given. A host with no power says nothing."""
+        world = self._world
+        self._stop_waiting()
+        self._reset |= world.chance(0.5)
+        dark = host_of(self.exchange.worker) in self._cluster.network.dark
+        self._after(world.random.uniform(1, 4) if dark else 3 * world.latency(), self._end, "connection")
+
+    def _hear_close(self, reset: bool) -> None:
+        self._gone = True
+        self._refused |= reset
+        if self._life and self._handler:  # The event loop finds out later than the kernel.
+            self._life.loop.call_later(self._world.about(0.003), self._handler.cancel)
+
+    def _hear_ack(self, left: int) -> None:
+        if not self._refused:
+            self._unacknowledged = min(self._unacknowledged, left)
+
+    def _step(self, name: str) -> None:
+        self._world.moment(name, self.exchange.worker)
+        if action := self.at_step.pop(name, None):
+            action()
+
+    def _admit(self, call: str, *, replay: bool) -> None:
+        self._stop_waiting()
+        self.exchange.admitted_at, self.exchange.call, self.exchange.replay = self._world.now, call, replay
+        self._note("is replayed" if replay else "reaches the model")
+        self._step("admitted")
+
+    async def generate(self, call: str, basis: bytes | None) -> Draft:
+        world, prompt = self._world, self.exchange.prompt
+        self._admit(call, replay=False)
+        name = call.encode()
+        equal = "equal_replies" in world.habits and prompt.digest[0] % 2
+        ids = digest(prompt.quote.ids if prompt.quote else b"", b"" if prompt.digest[1] % 2 else name)
+        mark = Mark(digest(prompt.digest, b"" if equal else name), ids, b"")
+        row = b"<%b>%b" % (name, world.random.randbytes(world.random.randrange(60)))
+        world.history.calls[call] = Generated(self.exchange, mark, row)
+        live.check_basis(world, self.exchange, basis)
+        await asyncio.sleep(world.about(world.shape.generate_s))
+        if world.tends("model_errors", 0.05):
+            raise ApiError(503, "model_failed", "The engine failed.")
+        return Draft(mark, name, row)
+
+    def recall(self, row: bytes) -> None:
+        self._admit(row[1 : row.find(b">")].decode(errors="replace"), replay=True)
+        self._world.counts["call.replayed"] += 1
+        live.check_replay(self._world, self.exchange, row)
+
+    def presence(self) -> Presence:
+        world, exchange = self._world, self.exchange
+        if self._gone:
+            return Presence.GONE
+        if world.now > exchange.silent_at or world.chance(0.01):  # Or a probe is on its way.
+            return Presence.SILENT
+        self._step("ready" if exchange.ready_at == NEVER else "released")
+        if exchange.ready_at == NEVER:
+            assert self._life and isinstance(self._life.program, Worker)
+            session = self._life.program.session
+            exchange.ready_at, exchange.sender = world.now, session.incarnation if session else None
+        return Presence.THERE
+
+    def write(self) -> bool:
+        world = self._world
+        if self._gone:
+            return False
+        self._note("is written")
+        live.check_write(world, self.exchange, self._cluster.drives.values())
+        self.exchange.written_at = world.now
+        pieces = _REPLY_BYTES if world.tends("slow_reader", 0.05) else 1
+        self._after(world.latency(), self._receive, pieces - 1)
+        self._step("written")
+        return True
+
+    def progress(self) -> Progress:
+        if not self._unacknowledged or self._refused:
+            self.exchange.seen = "cut" if self._unacknowledged else "taken"
+        return Progress(self._unacknowledged, self._refused)
+
+    def release(self, *, reset: bool) -> bool:
+        self._world.counts[f"send.{self.exchange.seen or 'unknown'}"] += 1
+        self._note("is settled as %s", self.exchange.seen)
+        if reset:
+            self._reset = True
+            self._after(self._world.latency(), self._end, "connection")
+        self._step("settled")
+        return False
+
+    def _note(self, text: str, *args: object) -> None:
+        if self._world.tracing:
+            self._world.note("client", f"%s at %s {text}", self.exchange, self.exchange.worker, *args)

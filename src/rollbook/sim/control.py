@@ -1,0 +1,150 @@
+"""A linearizable control store that is slow, absent or cut off, and whose failed writes may still land."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Callable, Mapping
+from typing import Any, TypeVar
+
+from msgspec import msgpack
+
+from rollbook.core.call import Incarnation
+from rollbook.core.placement import Placement
+from rollbook.core.run import Run
+from rollbook.protocol.ports import ControlUnavailable, Snapshot, Versioned
+from rollbook.protocol.waiting import fail, resolve
+from rollbook.sim.history import Pause
+from rollbook.sim.loop import Loop
+from rollbook.sim.world import World
+
+T = TypeVar("T")
+_TIMEOUT_S = 1.5
+_WATCH_S = 5.0
+
+
+class Store:
+    def __init__(self, world: World) -> None:
+        self.world = world
+        self.cut_off: Counter[str] = Counter()
+        """Processes that cannot reach it."""
+        self.slowness_s = 0.0
+        self.flakiness = 0.0
+        self.run = Run("", (), 0, serial=0)
+        self.placements: dict[int, Placement] = {}
+        self._revision = 0
+        self._items: dict[str, Versioned] = {}
+        self._watches: dict[asyncio.Future[None], str] = {}
+
+    def delay(self) -> float:
+        return self.world.latency() + (self.world.about(self.slowness_s) if self.slowness_s else 0)
+
+    def read(self, prefixes: tuple[str, ...]) -> Snapshot:
+        return Snapshot(self._revision, {k: v for k, v in self._items.items() if k.startswith(prefixes)})
+
+    def swap(self, expect: Mapping[str, int], put: Mapping[str, bytes | None]) -> int | None:
+        if any((self._items[k].version if k in self._items else 0) != v for k, v in expect.items()):
+            return None
+        self._revision += 1
+        for key, value in put.items():
+            if value is None:
+                self._items.pop(key, None)
+            else:
+                self._items[key] = Versioned(value, self._revision)
+                self._witness(key, value)
+        for watch, prefix in list(self._watches.items()):
+            if any(key.startswith(prefix) for key in put):
+                del self._watches[watch]
+                self.world.scheduler.after(self.delay(), resolve, watch)
+        return self._revision
+
+    def watch(self, prefix: str, after: int, changed: asyncio.Future[None]) -> None:
+        if any(item.version > after and key.startswith(prefix) for key, item in self._items.items()):
+            self.world.scheduler.after(self.delay(), resolve, changed)
+        else:
+            self._watches[changed] = prefix
+
+    def _witness(self, key: str, value: bytes) -> None:
+        if key == "live/run":
+            self._witness_run(msgpack.decode(value, type=Run))
+        elif key.startswith("live/shard/"):
+            shard, new = int(key.rpartition("/")[2]), msgpack.decode(value, type=Placement)
+            self.world.note("control", "shard %d: %s", shard, new)
+            if old := self.placements.get(shard):
+                self.world.counts["shard.takeover"] += new.term > old.term
+                self.world.counts["shard.voter_dropped"] += len(new.voters) < len(old.voters)
+                self.world.counts["shard.copy_moved"] += not set(new.members) <= set(old.members)
+            self.placements[shard] = new
+
+    def _witness_run(self, run: Run) -> None:
+        world, history, old = self.world, self.world.history, self.run
+        pause = run.pause
+        state = pause and f"{pause.checkpoint.name} {pause.checkpoint.state}"
+        world.note(
+            "control", "epoch %d, timeline %d, %s, pause %s", run.epoch, run.timeline, run.roster, state
+        )
+        for worker, number in old.roster.items():
+            if run.roster.get(worker) != number:
+                history.left_roster[Incarnation(worker, number)] = world.now
+                world.counts["worker.fenced"] += 1
+        if old.pause and run.epoch != old.epoch:
+            history.pauses[old.epoch].ended_at = world.now
+        if pause and run.epoch not in history.pauses:
+            name = pause.checkpoint.name
+            history.pauses[run.epoch] = Pause(name, run.timeline, pause.limit_s, world.now, run.roster)
+        self.run = run
+
+
+class Client:
+    """One life of a process's `ControlStore`."""
+
+    def __init__(self, store: Store, process: str, loop: Loop) -> None:
+        self._store = store
+        self._world = store.world
+        self._process = process
+        self._loop = loop
+
+    async def read(self, *prefixes: str) -> Snapshot:
+        return await self._request(lambda: self._store.read(prefixes))
+
+    async def swap(self, expect: Mapping[str, int], put: Mapping[str, bytes | None]) -> int | None:
+        self._world.moment("control write", self._process)
+        return await self._request(lambda: self._store.swap(expect, put))
+
+    async def wait(self, prefix: str, after: int) -> None:
+        changed = self._loop.create_future()
+        self._store.watch(prefix, after, changed)
+        timer = self._world.scheduler.after(_WATCH_S, resolve, changed)
+        await changed
+        timer.cancel()
+
+    async def _request(self, act: Callable[[], T]) -> T:
+        world, store, answer = self._world, self._store, self._loop.create_future()
+        after = world.scheduler.after
+        unlucky = store.flakiness and world.chance(store.flakiness)
+
+        def arrive() -> None:
+            result = act()
+            if not unlucky and not store.cut_off[self._process]:
+                after(store.delay(), _give, answer, result)
+
+        if unlucky:  # It is lost, or lands unanswered, perhaps long after its sender gave up.
+            world.counts["control.lost_answer"] += 1
+            if world.chance(0.75):
+                after(world.about(world.random.choice((0.002, 0.3, 3))), arrive)
+        elif not store.cut_off[self._process]:
+            after(store.delay(), arrive)
+        quick = (unlucky or store.cut_off[self._process]) and world.chance(0.5)
+        timer = after(0.05 if quick else _TIMEOUT_S, _give_up, answer)
+        try:
+            result: T = await answer
+            return result
+        finally:
+            timer.cancel()
+
+
+def _give(answer: asyncio.Future[Any], result: object) -> None:
+    if not answer.done():
+        answer.set_result(result)
+
+
+def _give_up(answer: asyncio.Future[Any]) -> None:
+    fail(answer, ControlUnavailable("no answer"))

@@ -1,0 +1,91 @@
+"""Damage to what disks hold, rationed to what the design tolerates: one bad disk until it has caught up."""
+
+from rollbook.core.placement import keeper_name
+from rollbook.sim.cluster import Cluster, Life
+from rollbook.sim.disk import File
+from rollbook.sim.world import World
+
+
+class Vandal:
+    def __init__(self, world: World, cluster: Cluster) -> None:
+        self._world = world
+        self._cluster = cluster
+        self._bad: dict[str, Life | None] = {}
+        """Each host with a bad disk, and the keeper that was running at the time and cannot know it."""
+        self._backups: dict[str, list[dict[int, File]]] = {host: [{}] for host in cluster.hosts}
+        self._wrecked = False
+
+    def look_around(self) -> None:
+        """Take backups, to bring back as old disks later."""
+        if "old_disk" in self._world.shape.faults:
+            for host, drive in self._cluster.drives.items():
+                self._backups[host].append({shard: file.copy() for shard, file in drive.files.items()})
+
+    def _still_bad(self) -> list[str]:
+        cluster = self._cluster
+        self._bad = {
+            host: unaware
+            for host, unaware in self._bad.items()
+            if cluster.lives.get(keeper_name(host)) is unaware or not cluster.caught_up(host)
+        }
+        return list(self._bad)
+
+    def may_damage(self, host: str) -> bool:
+        return len(self._cluster.hosts) > 1 and not self._wrecked and self._still_bad() in ([], [host])
+
+    def excuses_stall(self) -> bool:
+        """Whether some shard has two copies that a keeper cannot tell from lost ones."""
+        cluster, bad = self._cluster, self._still_bad()
+        for shard, placement in cluster.store.placements.items():
+            files = [cluster.drives[host].files.get(shard) for host in placement.voters if host not in bad]
+            if len(files) < len(placement.voters) and any(not f or not f.data or f.holed for f in files):
+                return True
+        return self._wrecked and bool(bad)
+
+    def rotting(self) -> list[str]:
+        """The keepers that run on a flipped bit which they have not met yet."""
+        lives = self._cluster.lives
+        return [keeper_name(h) for h, life in self._bad.items() if life and lives.get(keeper_name(h)) is life]
+
+    def _mark(self, host: str) -> None:
+        self._bad[host] = self._cluster.lives.get(keeper_name(host))
+        self._cluster.drives[host].ever_faulty = True
+
+    def empty(self, host: str) -> None:
+        self._mark(host)
+        self._cluster.drives[host].swap_for({})
+
+    def age(self, host: str) -> None:
+        self._mark(host)
+        backup = self._world.random.choice(self._backups[host][-4:])
+        self._cluster.drives[host].swap_for({shard: file.copy() for shard, file in backup.items()})
+
+    def flip(self, host: str) -> None:
+        self._mark(host)
+        for file in self._cluster.drives[host].files.values():
+            size = len(file.data)
+            self._flip(file, max(0, size - 300) if self._world.chance(0.4) else 0, size)
+
+    def _flip(self, file: File, start: int, end: int) -> None:
+        if start < end:
+            at = self._world.random.randrange(start, end)
+            file.flips[at] = 1 << self._world.random.randrange(8)
+            self._world.note("fault", "a bit flips at %d of %d", at, len(file.data))
+
+    def disaster_victims(self) -> list[str]:
+        """Two hosts or more, or the only one. None if a disk is bad already in a way that nothing shows."""
+        hosts, random = self._cluster.hosts, self._world.random
+        return (
+            [] if self._still_bad() else random.sample(hosts, random.randint(min(2, len(hosts)), len(hosts)))
+        )
+
+    def wreck(self, host: str) -> None:
+        """Damage that shows: the disk is empty, or is corrupt at a place that its later frames vouch for."""
+        self._wrecked = True
+        files = self._cluster.drives[host].files.values()
+        if self._world.chance(0.5) or not all(file.confirmed for file in files):
+            self.empty(host)
+        else:
+            self._mark(host)
+            for file in files:
+                self._flip(file, 0, file.confirmed)

@@ -1,0 +1,161 @@
+"""Disks that are slow, fill up, fail to sync, tear writes, rot, and come back old or empty."""
+
+import asyncio
+import errno
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any
+
+from rollbook.core import frames
+from rollbook.protocol.waiting import resolve
+from rollbook.sim.loop import Loop
+from rollbook.sim.world import World
+
+
+@dataclass(eq=False)
+class File:
+    data: bytearray = field(default_factory=bytearray)
+    """What is durable, as it was written."""
+    flips: dict[int, int] = field(default_factory=dict)
+    """Bits that read back wrong."""
+    confirmed: int = 0
+    """How much of it the frames in it say is confirmed."""
+    holed: bool = False
+    """A torn write left sound frames beyond a gap, which can look like damage."""
+
+    def copy(self) -> "File":
+        return File(bytearray(self.data), dict(self.flips), self.confirmed, self.holed)
+
+    def read(self, start: int, length: int) -> bytes:
+        data = self.data[start : start + length]
+        for at, bit in self.flips.items():
+            if 0 <= at - start < len(data):
+                data[at - start] ^= bit
+        return bytes(data)
+
+    def put(self, start: int, data: bytes) -> None:
+        self.data += bytes(max(0, start - len(self.data)))
+        self.data[start : start + len(data)] = data
+
+    def cut(self, size: int) -> None:
+        del self.data[size:]
+        self.flips = {at: bit for at, bit in self.flips.items() if at < size}
+        self.confirmed, self.holed = min(self.confirmed, size), False
+
+
+class Drive:
+    """One host's storage, which outlives its keeper."""
+
+    def __init__(self, world: World, host: str, confirmed: dict[int, bytearray]) -> None:
+        self.world = world
+        self.host = host
+        self.files: dict[int, File] = {}
+        self.destroyed: list[File] = []
+        """What it held before it was swapped for an old or an empty one."""
+        self.slowness_s = 0.0
+        self.error = 0
+        self.ever_faulty = False
+        self._confirmed = confirmed
+
+    def synced(self, row: bytes) -> bool:
+        return any(row in file.data for file in (*self.files.values(), *self.destroyed))
+
+    def swap_for(self, files: dict[int, File]) -> None:
+        self.destroyed += self.files.values()
+        self.files = files
+
+    def check_agreement(self, shard: int, file: File, confirmed: int) -> None:
+        """What any copy ever calls confirmed must be the same bytes in every copy that does."""
+        known, start = self._confirmed.setdefault(shard, bytearray()), file.confirmed
+        common = min(confirmed, len(known))
+        if file.data[start:common] != known[start:common]:
+            self.world.fail(
+                "agreement", f"{self.host} confirms other bytes of shard {shard} before {common}."
+            )
+        known += file.data[len(known) : confirmed]
+        file.confirmed = max(start, confirmed)
+
+
+class Mount:
+    """A drive as one life of a keeper uses it. It is that keeper's `Disk`."""
+
+    def __init__(self, drive: Drive, loop: Loop) -> None:
+        self.drive = drive
+        self._loop = loop
+        self._unfinished: dict[asyncio.Future[None], Callable[[], object]] = {}
+
+    def shards(self) -> list[int]:
+        return list(self.drive.files)
+
+    async def open(self, shard: int) -> "OpenFile":
+        await self.perform(1, lambda: self.drive.files.setdefault(shard, File()))
+        return OpenFile(self, shard, self.drive.files[shard])
+
+    async def remove(self, shard: int) -> None:
+        self.drive.world.counts["disk.copy_removed"] += 1
+        await self.perform(1, lambda: self.drive.files.pop(shard, None))
+
+    async def perform(
+        self, cost: float, whole: Callable[[], Any], partly: Callable[[], object] | None = None
+    ) -> None:
+        """Do `whole` after a while. If the keeper dies first, do `partly`, by default all or nothing."""
+        world, done = self.drive.world, self._loop.create_future()
+        self._unfinished[done] = partly or (lambda: world.chance(0.5) and whole())
+
+        def finish() -> None:
+            if self._unfinished.pop(done, None):
+                whole()
+                resolve(done)
+
+        world.scheduler.after(cost * world.about(world.shape.sync_s + self.drive.slowness_s), finish)
+        await done
+
+    def crash(self) -> None:
+        for partly in self._unfinished.values():
+            partly()
+        self._unfinished.clear()
+
+
+class OpenFile:
+    def __init__(self, mount: Mount, shard: int, file: File) -> None:
+        self._mount = mount
+        self._drive = mount.drive
+        self._world = mount.drive.world
+        self._shard = shard
+        self._file = file
+
+    async def size(self) -> int:
+        await self._mount.perform(0.02, bool)
+        return len(self._file.data)
+
+    async def read(self, start: int, length: int) -> bytes:
+        await self._mount.perform(0.02, bool)
+        return self._file.read(start, length)
+
+    async def write(self, start: int, data: bytes) -> None:
+        self._world.moment("disk write", f"{self._drive.host}/k")
+        if code := self._drive.error:
+            await self._mount.perform(1, lambda: self._tear(start, data))
+            raise OSError(code, errno.errorcode[code])
+        await self._mount.perform(1, lambda: self._sync(start, data), lambda: self._tear(start, data))
+
+    async def truncate(self, size: int) -> None:
+        self._world.counts["disk.truncated"] += 1
+        self._world.note(self._drive.host, "truncates shard %d to %d", self._shard, size)
+        self._world.moment("disk truncate", f"{self._drive.host}/k")
+        await self._mount.perform(1, lambda: self._file.cut(size))
+
+    def _sync(self, start: int, data: bytes) -> None:
+        self._file.put(start, data)
+        self._drive.check_agreement(self._shard, self._file, frames.split(data, start)[-1].confirmed)
+
+    def _tear(self, start: int, data: bytes) -> None:
+        """Any part of an unfinished write may have reached the disk, in any order."""
+        random = self._world.random
+        low, high = sorted(random.randrange(len(data) + 1) for _ in range(2))
+        holed = data[:low] + bytes(high - low) + data[high:]
+        kept = random.choice([b"", data, data[:high], holed, data[:low] + random.randbytes(high - low)])
+        self._world.counts["disk.torn_write"] += kept not in (b"", data)
+        self._world.note(self._drive.host, "tears shard %d at %d..%d", self._shard, start, start + len(data))
+        self._file.holed = kept is holed and kept != data
+        self._file.put(start, kept)

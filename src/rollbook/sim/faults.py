@@ -1,0 +1,228 @@
+"""Faults. Each starts at a random time or lies in wait for a step of the protocol, and later ends."""
+
+import asyncio
+import errno
+from collections.abc import Callable, Sequence
+from functools import partial
+from itertools import product
+
+from rollbook.core.placement import host_of, keeper_name
+from rollbook.protocol.worker import Worker
+from rollbook.sim.cluster import Cluster
+from rollbook.sim.damage import Vandal
+from rollbook.sim.world import World
+
+Undo = Callable[[], object]
+
+_MOMENTS = (
+    *("admitted", "ready", "released", "written", "settled", "disk write", "disk truncate", "control write"),
+    *("Arrive", "Record", "Settle", "Seal", "Declare", "Poll", "Survey", "Follow", "Fetch", "Append"),
+    *("Record answered", "Record answered", "Poll answered", "Seal answered", "Survey answered"),
+    *("Append answered", "ListDoubts answered", "FindCut answered"),
+)
+_DURATIONS_S = ((0.02, 0.4), (0.4, 2.5), (0.4, 2.5), (3, 9))
+
+
+def _each(undos: Sequence[Undo]) -> Undo:
+    return lambda: [undo() for undo in undos]
+
+
+class Faults:
+    """Each public method but `run` and `heal` is a fault, aimed at one process. It returns how to end it."""
+
+    def __init__(self, world: World, cluster: Cluster) -> None:
+        self._world = world
+        self._cluster = cluster
+        self._network = cluster.network
+        self._store = cluster.store
+        self.vandal = Vandal(world, cluster)
+        self._active: dict[Undo, str] = {}
+        self._healed = False
+
+    async def run(self) -> None:
+        world, shape = self._world, self._world.shape
+        if shape.weather == "disaster":
+            world.scheduler.after(
+                world.random.uniform(0.2, 0.9) * shape.duration_s, self._strike, "disaster", ""
+            )
+        while shape.faults:
+            await asyncio.sleep(world.about(shape.fault_gap_s))
+            self.vandal.look_around()
+            kind = world.random.choice(shape.faults)
+            if world.chance(0.5):
+                world.traps[world.random.choice(_MOMENTS)] = partial(self._ambush, kind)
+            else:
+                self._strike(kind, world.random.choice(self._cluster.processes))
+
+    def heal(self) -> None:
+        self._healed = True
+        self._world.note("fault", "everything heals")
+        for undo in list(self._active):
+            self._end(undo)
+        for name in self.vandal.rotting():
+            self._cluster.kill(name)
+        for name in self._cluster.processes:
+            self._cluster.start(name)
+
+    def _ambush(self, kind: str, name: str) -> None:
+        if life := self._cluster.lives.get(name):
+            self._world.counts["fault.aimed"] += 1
+            life.loop.interrupt(self._world.random.choice((1, 1, 2, 3, 5)), partial(self._strike, kind, name))
+
+    def _strike(self, kind: str, name: str) -> None:
+        world = self._world
+        if self._healed:
+            return
+        what = f"{kind} {name}"
+        world.note("fault", "%s", what)
+        if undo := getattr(self, kind)(name):
+            world.counts[f"fault.{kind}"] += 1
+            self._active[undo] = what
+            seconds = world.random.uniform(*world.random.choice(_DURATIONS_S))
+            long = world.shape.duration_s > 30 and world.chance(0.1)
+            world.scheduler.after(world.random.uniform(10, 45) if long else seconds, self._end, undo)
+
+    def _end(self, undo: Undo) -> None:
+        if what := self._active.pop(undo, None):
+            self._world.note("fault", "end of %s", what)
+            undo()
+
+    # Processes
+
+    def crash(self, *names: str) -> Undo:
+        for name in names:
+            self._cluster.kill(name)
+        return _each([partial(self._cluster.start, name) for name in names])
+
+    def freeze(self, *names: str) -> Undo:
+        loops = [self._cluster.lives[name].loop for name in names if name in self._cluster.lives]
+        for loop in loops:
+            loop.freeze()
+        return _each([loop.thaw for loop in loops])
+
+    def stop(self, name: str) -> Undo | None:
+        """A graceful restart."""
+
+        async def restart(worker: Worker) -> None:
+            await worker.stop()
+            self._world.scheduler.after(0.1, self.crash(name))
+
+        return (lambda: None) if self._cluster.run_on(name, restart) else None
+
+    def host_crash(self, name: str) -> Undo:
+        return self.crash(*self._cluster.on(host_of(name)))
+
+    def host_freeze(self, name: str) -> Undo:
+        return self.freeze(*self._cluster.on(host_of(name)))
+
+    def host_off(self, name: str) -> Undo:
+        self._network.dark.add(host_of(name))
+        return _each([partial(self._network.dark.discard, host_of(name)), self.host_crash(name)])
+
+    def power_cut(self, _: str) -> Undo:
+        for host in self._cluster.hosts:
+            undo = self.host_off(host)
+            self._active[undo] = f"power_cut {host}"
+            self._world.scheduler.after(self._world.random.uniform(0.05, 1.5), self._end, undo)
+        return lambda: None
+
+    # The network
+
+    def _cut(self, links: list[tuple[str, str]]) -> Undo:
+        self._network.cuts.update(links)
+        return lambda: self._network.cuts.subtract(links)
+
+    def _links(self, name: str) -> list[tuple[str, str]]:
+        """From the host of `name`, perhaps with a second one, to all the others or some."""
+        world, cluster = self._world, self._cluster
+        near = [host_of(name)] + ([world.random.choice(cluster.hosts)] if world.chance(0.25) else [])
+        far = [host for host in cluster.hosts if host not in near]
+        far = world.random.sample(far, 1) if far and world.chance(0.3) else far
+        return [link for a, b in product(near, far) for link in product(cluster.on(a), cluster.on(b))]
+
+    def isolate(self, name: str) -> Undo:
+        """A process, or its whole host, reaches nothing but clients."""
+        inside = self._cluster.on(host_of(name)) if self._world.chance(0.6) else [name]
+        links = list(product(inside, [other for other in self._cluster.processes if other not in inside]))
+        return _each([self._cut(links + [(b, a) for a, b in links]), self._cut_from_control(inside)])
+
+    def partition(self, name: str) -> Undo:
+        links = self._links(name)
+        return self._cut(links + [(b, a) for a, b in links])
+
+    def one_way(self, name: str) -> Undo:
+        links = self._links(name)
+        return self._cut(links if self._world.chance(0.5) else [(b, a) for a, b in links])
+
+    def _set(self, target: object, setting: str, *choices: float) -> Undo:
+        setattr(target, setting, self._world.random.choice(choices))
+        return lambda: setattr(target, setting, 0)
+
+    def lossy(self, _: str) -> Undo:
+        return self._set(self._network, "loss", 0.02, 0.1, 0.4)
+
+    def delays(self, _: str) -> Undo:
+        """Messages are also repeated, and so reordered."""
+        return self._set(self._network, "delays", 0.05, 0.2, 0.6)
+
+    # The control store
+
+    def _cut_from_control(self, names: list[str]) -> Undo:
+        self._store.cut_off.update(names)
+        return lambda: self._store.cut_off.subtract(names)
+
+    def control_down(self, _: str) -> Undo:
+        return self._cut_from_control(self._cluster.processes)
+
+    def control_cut(self, name: str) -> Undo:
+        return self._cut_from_control(self._cluster.on(host_of(name)) if self._world.chance(0.6) else [name])
+
+    def control_slow(self, _: str) -> Undo:
+        return self._set(self._store, "slowness_s", 0.02, 0.15, 0.7)
+
+    def control_flaky(self, _: str) -> Undo:
+        return self._set(self._store, "flakiness", 0.1, 0.3, 0.6)
+
+    # Disks
+
+    def slow_disk(self, name: str) -> Undo:
+        return self._set(self._cluster.drives[host_of(name)], "slowness_s", 0.1, 0.5, 2)
+
+    def _break_disk(self, name: str, code: int) -> Undo:
+        drive = self._cluster.drives[host_of(name)]
+        drive.ever_faulty = True
+        return self._set(drive, "error", code)
+
+    def full_disk(self, name: str) -> Undo:
+        return self._break_disk(name, errno.ENOSPC)
+
+    def failing_sync(self, name: str) -> Undo:
+        return self._break_disk(name, errno.EIO)
+
+    def _damage(self, name: str, spoil: Callable[[str], None], *, restart: bool = True) -> Undo | None:
+        host = host_of(name)
+        if not self.vandal.may_damage(host):
+            self._world.note("fault", "not now: another disk is bad")
+            return None
+        if not restart:
+            spoil(host)
+            return lambda: None
+        undo = self.power_cut(name) if self._world.chance(0.2) else self.crash(keeper_name(host))
+        spoil(host)
+        return undo
+
+    def empty_disk(self, name: str) -> Undo | None:
+        return self._damage(name, self.vandal.empty)
+
+    def old_disk(self, name: str) -> Undo | None:
+        return self._damage(name, self.vandal.age)
+
+    def flipped_bit(self, name: str) -> Undo | None:
+        return self._damage(name, self.vandal.flip, restart=self._world.chance(0.6))
+
+    def disaster(self, _: str) -> Undo | None:
+        hosts = self.vandal.disaster_victims()
+        undo = self.crash(*map(keeper_name, hosts))
+        for host in hosts:
+            self.vandal.wreck(host)
+        return undo if hosts else None

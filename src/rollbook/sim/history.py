@@ -1,0 +1,118 @@
+"""What clients and trainers saw, for the oracle to judge. What has not happened has the time `NEVER`."""
+
+from dataclasses import dataclass, field
+from math import inf as NEVER
+from typing import Literal, NamedTuple
+
+from rollbook.core.call import Incarnation
+from rollbook.core.commands import Resumable, Row
+from rollbook.core.lineage import Mark
+from rollbook.core.run import Checkpoint
+
+__all__ = ["NEVER", "Exchange", "Generated", "History", "Listing", "Pause", "Prompt", "Start", "Word"]
+
+
+class Prompt(NamedTuple):
+    """An agent's next request, which is all the state that it has."""
+
+    rollout: str
+    digest: bytes
+    key: bytes | None
+    quote: Mark | None = None
+    parent: str | None = None
+    """The call whose reply it really continues. None beside a quote means that the history was edited."""
+
+
+@dataclass(slots=True)
+class Exchange:
+    """One HTTP request."""
+
+    number: int
+    prompt: Prompt
+    timeline: int
+    marked: bool
+    worker: str
+    sent_at: float
+    arrived_at: float = NEVER
+    admitted_at: float = NEVER
+    """When it reached the model, or its replay was read."""
+    call: str = ""
+    replay: bool = False
+    ready_at: float = NEVER
+    """When the worker had the reply and first found the client there."""
+    sender: Incarnation | None = None
+    written_at: float = NEVER
+    taken_at: float = NEVER
+    """When the client's end of the connection had the whole reply."""
+    read: bool = False
+    """The agent itself got it."""
+    seen: Literal["taken", "cut"] | None = None
+    """What the worker's socket showed of that."""
+    silent_at: float = NEVER
+    """When a keep-alive probe would first show that the client has vanished."""
+    error: str | None = None
+
+    def __str__(self) -> str:
+        return f"request {self.number} of {self.prompt.rollout}" + (f" ({self.call})" if self.call else "")
+
+
+class Generated(NamedTuple):
+    exchange: Exchange
+    mark: Mark
+    row: bytes
+
+
+@dataclass(slots=True)
+class Word:
+    """An ack, abandon, cancel or finish, however often it was repeated."""
+
+    kind: str
+    rollout: str
+    ack: str | None
+    timeline: int
+    asked_at: float
+    answered_at: float = NEVER
+
+
+@dataclass(slots=True)
+class Pause:
+    """One attempt at a checkpoint. Its start, end and roster are as the control store recorded them."""
+
+    name: str
+    timeline: int
+    limit_s: float
+    began_at: float
+    roster: dict[str, int]
+    prepared_at: float = NEVER
+    commit_asked_at: float = NEVER
+    ended_at: float = NEVER
+    committed: Checkpoint | None = None
+    rows: dict[str, Row] | None = None
+    rollouts: dict[str, Resumable] | None = None
+
+
+class Start(NamedTuple):
+    """The restore that started a timeline."""
+
+    base: Pause
+    answered_at: float
+
+
+class Listing(NamedTuple):
+    timeline: int
+    rows: list[Row]
+
+
+@dataclass
+class History:
+    exchanges: list[Exchange] = field(default_factory=list)
+    calls: dict[str, Generated] = field(default_factory=dict)
+    words: list[Word] = field(default_factory=list)
+    pauses: dict[int, Pause] = field(default_factory=dict)
+    starts: dict[int, Start] = field(default_factory=dict)
+    listings: list[Listing] = field(default_factory=list)
+    final: Listing | None = None
+    """Every row, read once nothing was moving."""
+    cancelling_since: float = NEVER
+    """When a trainer first prepared with `on_doubt=cancel`."""
+    left_roster: dict[Incarnation, float] = field(default_factory=dict)

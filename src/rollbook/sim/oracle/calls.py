@@ -1,0 +1,119 @@
+"""Rows are durable and rightly linked, restores are continuous, and abandoned calls stay out."""
+
+from collections import Counter
+
+from rollbook.core.commands import Row
+from rollbook.sim.history import NEVER, Exchange, Listing
+from rollbook.sim.oracle.evidence import Evidence, Violation
+
+
+def check_rows(evidence: Evidence) -> None:
+    history = evidence.history
+    equals = Counter((made.exchange.prompt.rollout, made.mark.chain) for made in history.calls.values())
+    read = [
+        Listing(pause.timeline, list(pause.rows.values())) for pause in history.pauses.values() if pause.rows
+    ]
+    for timeline, rows in history.listings + read:
+        for row in rows:
+            made = history.calls.get(row.id)
+            if not evidence.belongs(row.id, timeline):
+                raise Violation("continuous", f"Timeline {timeline} lists {row.id}, which was discarded.")
+            if row.data is not None and (not made or row.data != made.row):
+                raise Violation("durable", f"The row of {row.id} is not what the model made.")
+            if made:
+                quote = made.exchange.prompt.quote
+                _check_parent(
+                    evidence, row, made.exchange, bool(quote and equals[row.rollout, quote.chain] > 1)
+                )
+
+
+def _check_parent(evidence: Evidence, row: Row, exchange: Exchange, has_equals: bool) -> None:
+    link, prompt = row.parent, exchange.prompt
+    present = bool(prompt.parent and evidence.belongs(prompt.parent, exchange.timeline))
+    if link.link == "root" or not prompt.quote:
+        right = link.link == "root" and not prompt.quote
+    elif link.link == "unresolved":
+        right = has_equals or not prompt.parent
+    else:
+        # If a restore took the true parent, a call with the same request and reply is the one candidate.
+        right = bool(link.id and evidence.belongs(link.id, exchange.timeline))
+        right &= link.id == prompt.parent or (has_equals and not present)
+    if not right:
+        raise Violation("parent", f"{exchange} continues {prompt.parent}, but its link is {link}.")
+
+
+def check_final(evidence: Evidence) -> None:
+    """Once all is quiet, the ledger has every reply that a client took, and knows which those are."""
+    if not evidence.history.final:
+        return
+    timeline, listed = evidence.history.final
+    rows, inherited = {row.id: row for row in listed}, evidence.inherited(timeline) or {}
+    for call in inherited:
+        if call not in rows or not rows[call].data:
+            raise Violation("continuous", f"{call} was restored, and is not listed.")
+    for exchange in evidence.written:
+        row = rows.get(exchange.call)
+        if exchange.timeline == timeline and not (row and row.data):
+            raise Violation("durable", f"The reply to {exchange} was sent, and is not in the ledger.")
+        due = exchange.timeline == timeline and evidence.delivered(exchange, NEVER)
+        if row and due and row.fate != "delivered":
+            raise Violation("fate", f"The reply to {exchange} was taken, but is {row.fate}.")
+    for row in listed:
+        restored = row.id in inherited and not inherited[row.id].held
+        taken = restored or any(each.taken_at < NEVER for each in evidence.by_call[timeline, row.id])
+        if row.fate == "open" or (row.fate == "delivered" and not taken):
+            raise Violation("fate", f"{row.id} is {row.fate}, though no client has it or waits for it.")
+
+
+def check_restores(evidence: Evidence) -> None:
+    history = evidence.history
+    for exchange in history.exchanges:
+        timeline, parent = exchange.timeline, exchange.prompt.parent
+        if exchange.replay and not evidence.belongs(exchange.call, timeline):
+            raise Violation("continuous", f"{exchange} was a replay of a discarded call.")
+        turned_away = exchange.error == "discarded_history" and evidence.inherited(timeline) is not None
+        if turned_away and (not parent or evidence.belongs(parent, timeline)):
+            raise Violation("continuous", f"{exchange} was wrongly told that {parent} is discarded.")
+        successor = history.starts.get(timeline + 1)
+        if exchange.error == "timeline_ended" and history.final and history.final.timeline == timeline:
+            raise Violation("continuous", f"{exchange} was told that the present timeline has ended.")
+        if successor and successor.answered_at < exchange.ready_at and exchange.written_at < NEVER:
+            raise Violation("continuous", f"{exchange} was answered after its timeline had ended.")
+    for timeline in history.starts:
+        for row in (evidence.inherited(timeline) or {}).values():
+            if row.held:
+                _check_owed(evidence, timeline, row)
+
+
+def _equals(evidence: Evidence, timeline: int, exchange: Exchange) -> list[Exchange]:
+    others = evidence.by_rollout[timeline, exchange.prompt.rollout]
+    return [other for other in others if other.prompt.digest == exchange.prompt.digest]
+
+
+def _check_owed(evidence: Evidence, timeline: int, row: Row) -> None:
+    """The restored agent asks again for its held reply. Generating afresh would make the row a phantom."""
+    repeats = _equals(evidence, timeline, evidence.history.calls[row.id].exchange)
+    if not repeats or not (first := repeats[0]).call or first.replay:
+        return
+    if all(other.sent_at > first.admitted_at for other in repeats[1:]):
+        raise Violation("owed", f"{first} was generated afresh, though {row.id} was owed to it.")
+
+
+def check_evictions(evidence: Evidence) -> None:
+    """A retry, or the trainer's word, keeps a call out even if its connection looks alive."""
+    pauses = [pause for pause in evidence.history.pauses.values() if pause.committed]
+    for exchange in evidence.written:
+        rivals = [other for other in _equals(evidence, exchange.timeline, exchange) if other is not exchange]
+        if len(rivals) == 1 and (retry := rivals[0]).marked and retry.prompt == exchange.prompt:
+            replaced = exchange.admitted_at < retry.sent_at and retry.admitted_at < exchange.written_at
+            if replaced and not retry.replay and not exchange.replay:
+                raise Violation("abandoned", f"{exchange} was answered after {retry} had taken its place.")
+        for word in evidence.words[exchange.timeline, exchange.prompt.rollout]:
+            covered = word.kind in ("cancel", "finish") or exchange.admitted_at < word.asked_at
+            unsent = word.answered_at < exchange.ready_at or any(
+                pause.prepared_at < word.answered_at < pause.commit_asked_at <= exchange.written_at
+                and not evidence.unsure(exchange, NEVER)
+                for pause in pauses
+            )
+            if word.kind != "ack" and covered and unsent:
+                raise Violation("abandoned", f"{exchange} was answered after the trainer's {word.kind}.")

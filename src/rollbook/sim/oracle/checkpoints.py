@@ -1,0 +1,106 @@
+"""A checkpoint is exact, and its pause is silent."""
+
+from rollbook.core.commands import Row
+from rollbook.sim.history import NEVER, Exchange, Pause
+from rollbook.sim.oracle.evidence import Evidence, Violation
+
+_STALE_SEND_S = 2.0
+"""How long after it is fenced a worker that does not know it may still start a send."""
+
+
+def check_silence(evidence: Evidence, pause: Pause) -> None:
+    """From the answer to `prepare` until the reopening, no reply reaches a client."""
+    start, end = pause.prepared_at, pause.commit_asked_at
+    if not pause.committed:
+        end = min(end, pause.ended_at, pause.began_at + pause.limit_s / (1 + evidence.clock_skew))
+    for exchange in evidence.written:
+        fenced = exchange.sender and evidence.history.left_roster.get(exchange.sender, NEVER) < pause.began_at
+        moved = start < exchange.written_at < end or start < exchange.taken_at < end
+        if moved and not evidence.denied(exchange, start):
+            raise Violation("silence", f"The reply to {exchange} was sent while {pause.name} was prepared.")
+        released = pause.committed and exchange.ready_at < end <= exchange.written_at
+        if released and exchange.silent_at < end and not fenced:
+            raise Violation("exact", f"{exchange} was released, though its client had vanished.")
+        if fenced and exchange.written_at > start + _STALE_SEND_S / (1 - evidence.clock_skew):
+            raise Violation(
+                "silence", f"A worker answered {exchange} long after {pause.name} went on without it."
+            )
+
+
+def check_rows(evidence: Evidence, pause: Pause) -> None:
+    rows, inherited = pause.rows, evidence.inherited(pause.timeline)
+    if rows is None or inherited is None or not pause.committed:
+        return
+    counts, held = pause.committed.counts, sum(row.held for row in rows.values())
+    if (counts.delivered, counts.held) != (len(rows) - held, held):
+        raise Violation(
+            "exact", f"{pause.name} has {len(rows)} rows, {held} of them held, but says {counts}."
+        )
+    for row in rows.values():
+        _check_no_phantom(evidence, pause, row, inherited)
+        if row.parent.id and row.parent.id not in rows:
+            raise Violation("exact", f"{pause.name} holds {row.id} without its parent.")
+    for row in inherited.values():
+        if not row.held and (row.id not in rows or rows[row.id].held):
+            raise Violation("continuous", f"{pause.name} lacks {row.id}, which its timeline began with.")
+    for exchange in evidence.history.exchanges:
+        if exchange.timeline == pause.timeline:
+            _check_no_orphan(evidence, pause, exchange, rows)
+    for word in evidence.history.words:
+        acked = word.ack and word.timeline == pause.timeline and word.answered_at < pause.began_at
+        if acked and word.ack not in rows:
+            raise Violation("exact", f"{pause.name} lacks {word.ack}, which was acked before it.")
+
+
+def _check_no_phantom(evidence: Evidence, pause: Pause, row: Row, inherited: dict[str, Row]) -> None:
+    if row.id in inherited and not inherited[row.id].held:
+        return
+    sends = [each for each in evidence.by_call[pause.timeline, row.id] if each.taken_at < pause.ended_at]
+    if not sends:
+        raise Violation("exact", f"{pause.name} holds {row.id}, which no client took.")
+    if not row.held and not any(each.written_at <= pause.prepared_at for each in sends):
+        raise Violation("exact", f"{pause.name} has {row.id} as delivered, but it was sent after the close.")
+    released = [each for each in sends if each.written_at >= pause.commit_asked_at]
+    if row.held and not any(each.arrived_at <= pause.prepared_at for each in released):
+        raise Violation("exact", f"{pause.name} has {row.id} as held, but it was not held at the reopening.")
+
+
+def _check_no_orphan(evidence: Evidence, pause: Pause, exchange: Exchange, rows: dict[str, Row]) -> None:
+    row = rows.get(exchange.call)
+    if exchange.taken_at < NEVER and exchange.ready_at < pause.commit_asked_at:
+        early = exchange.written_at <= pause.prepared_at
+        due = exchange.seen != "cut" and not evidence.denied(exchange, pause.ended_at)
+        if due and (not row or (early and row.held)):
+            when = "before the close" if early else "at the reopening"
+            raise Violation("exact", f"{pause.name} lacks the reply to {exchange}, which was taken {when}.")
+
+
+def check_rollouts(evidence: Evidence, pause: Pause) -> None:
+    """It lists the rollouts that had not ended before its close."""
+    if pause.rows is None or pause.rollouts is None:
+        return
+    calls: dict[str, list[Row]] = {}
+    for row in pause.rows.values():
+        calls.setdefault(row.rollout, []).append(row)
+    for rollout, rows in calls.items():
+        listed = pause.rollouts.get(rollout)
+        must_end, may_end = _ended(evidence, pause, rollout)
+        if listed and must_end:
+            raise Violation("rollouts", f"{pause.name} resumes {rollout}, which had ended.")
+        if not listed and not may_end:
+            raise Violation("rollouts", f"{pause.name} does not resume {rollout}, which had not ended.")
+        if listed and (listed.last_call, listed.held) != (rows[-1].id, [row.id for row in rows if row.held]):
+            raise Violation("rollouts", f"{pause.name} resumes {listed}, against its own rows.")
+
+
+def _ended(evidence: Evidence, pause: Pause, rollout: str) -> tuple[bool, bool]:
+    """Whether the rollout must have ended in this checkpoint, and whether it may have."""
+    history, key = evidence.history, (pause.timeline, rollout)
+    endings = [word for word in evidence.words[key] if word.kind in ("cancel", "finish")]
+    must = any(word.answered_at < pause.began_at for word in endings)
+    may = any(word.asked_at < pause.prepared_at for word in endings)
+    if history.cancelling_since < pause.ended_at:
+        may |= any(evidence.unsure(exchange, pause.ended_at) for exchange in evidence.by_rollout[key])
+    start = history.starts.get(pause.timeline)
+    before = _ended(evidence, start.base, rollout) if start else (False, pause.timeline > 1)
+    return must or before[0], may or before[1]

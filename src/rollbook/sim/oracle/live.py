@@ -1,0 +1,81 @@
+"""Checks that are made at the moment that a client or a trainer sees something."""
+
+from collections.abc import Iterable
+
+from rollbook.core.commands import Resumable, Row
+from rollbook.core.errors import ApiError
+from rollbook.core.run import Checkpoint
+from rollbook.sim.disk import Drive
+from rollbook.sim.history import NEVER, Exchange, Pause
+from rollbook.sim.world import World
+
+_MAX_WAIT_S = 30
+_CLIENTS_OWN_DOING = ("client_left", "call_abandoned", "rollout_ended", "discarded_history", "timeline_ended")
+
+
+def check_write(world: World, exchange: Exchange, drives: Iterable[Drive]) -> None:
+    if exchange.written_at != NEVER:
+        world.fail("exact", f"The reply to {exchange} was written twice.")
+    row = world.history.calls[exchange.call].row
+    holders = [drive.host for drive in drives if drive.synced(row)]
+    if len(holders) < min(2, world.shape.hosts):
+        world.fail("durable", f"The reply to {exchange} was sent while it was synced only on {holders}.")
+
+
+def check_wait(world: World, exchange: Exchange, waited_s: float) -> None:
+    world.counts["call.waited_over_20_s"] += waited_s > 20
+    if waited_s > _MAX_WAIT_S:
+        world.fail("wait", f"{exchange} waited {waited_s:.2f} s for the model.")
+
+
+def check_basis(world: World, exchange: Exchange, basis: bytes | None) -> None:
+    """A row is stored as a difference from its basis, so that must be a call with the quoted history."""
+    parent, quote = basis and world.history.calls.get(basis.decode()), exchange.prompt.quote
+    if basis and not (parent and quote and parent.mark.chain == quote.chain):
+        world.fail("parent", f"{exchange} was built on {basis!r}, which it does not quote.")
+
+
+def check_replay(world: World, exchange: Exchange, row: bytes) -> None:
+    made = world.history.calls.get(exchange.call)
+    if not made or made.row != row:
+        world.fail("durable", f"{exchange} was given a reply that no model made: {row!r}.")
+    elif made.exchange.prompt[:2] != exchange.prompt[:2]:
+        world.fail("replay", f"{exchange} was given the reply to another request.")
+
+
+def check_error(world: World, exchange: Exchange, error: ApiError) -> None:
+    world.counts[f"error.{error.code}"] += 1
+    if error.code in _CLIENTS_OWN_DOING:
+        return
+    if world.shape.weather == "calm" or error.status not in (499, 503):
+        world.fail("error", f"{exchange} got {error.status} {error.code}: {error.message}")
+
+
+def check_control_error(world: World, what: str, error: ApiError) -> None:
+    if error.code not in ("rollout_ended", "timeline_ended") and (
+        world.shape.weather == "calm" or error.status != 503
+    ):
+        world.fail("error", f"{what} got {error.status} {error.code}: {error.message}")
+
+
+def check_answer(world: World, checkpoint: Checkpoint) -> None:
+    if checkpoint.state == "refused" and world.shape.weather == "calm":
+        world.fail("refusal", f"{checkpoint.name} was refused with no fault: {checkpoint.detail}")
+    if checkpoint.state != "committed":
+        return
+    pause = world.history.pauses[checkpoint.epoch]
+    if pause.commit_asked_at == NEVER:
+        world.fail("exact", f"{checkpoint.name} is committed, and nobody asked for that.")
+    if pause.committed not in (None, checkpoint):
+        world.fail("immutable", f"{checkpoint.name} was {pause.committed}, and is now {checkpoint}.")
+    pause.committed = checkpoint
+
+
+def check_reading(world: World, pause: Pause, rows: list[Row], rollouts: list[Resumable]) -> None:
+    by_id, by_rollout = {row.id: row for row in rows}, {each.rollout: each for each in rollouts}
+    if (len(by_id), len(by_rollout)) != (len(rows), len(rollouts)):
+        world.fail("exact", f"{pause.name} lists something twice.")
+    if pause.rows is not None and (pause.rows, pause.rollouts) != (by_id, by_rollout):
+        changed = [row for row in rows if pause.rows.get(row.id) != row] or rollouts
+        world.fail("immutable", f"{pause.name} reads differently the second time: {changed}.")
+    pause.rows, pause.rollouts = by_id, by_rollout

@@ -1,0 +1,20 @@
+"""Every check of a finished history."""
+
+from rollbook.sim.oracle import calls, checkpoints
+from rollbook.sim.oracle.evidence import Evidence, Violation
+from rollbook.sim.world import World
+
+
+def judge(world: World) -> None:
+    evidence = Evidence(world.history, world.shape.clock_skew)
+    try:
+        for pause in world.history.pauses.values():
+            checkpoints.check_silence(evidence, pause)
+            checkpoints.check_rows(evidence, pause)
+            checkpoints.check_rollouts(evidence, pause)
+        calls.check_rows(evidence)
+        calls.check_restores(evidence)
+        calls.check_evictions(evidence)
+        calls.check_final(evidence)
+    except Violation as violation:
+        world.fail(violation.check, str(violation))

@@ -1,0 +1,96 @@
+"""Bugs to plant in the protocol, to show that the simulator catches them. The protocol has no hooks for this.
+
+Each one rewrites one expression in one function, for the length of a run. If that function has changed so
+that the expression is gone, planting fails loudly.
+"""
+
+import inspect
+import textwrap
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import cache
+from types import CodeType
+from typing import Any, NamedTuple
+
+from rollbook.core import queries, repeats, run, takeover
+from rollbook.core.book import Book, Branch
+from rollbook.core.gate import Gate
+from rollbook.core.rules import Decision
+from rollbook.protocol import membership
+from rollbook.protocol.attempt import Attempt
+from rollbook.protocol.coordinator import Coordinator
+from rollbook.protocol.leader import Leader
+from rollbook.protocol.replica import Replica
+from rollbook.protocol.session import Session
+
+
+class Plant(NamedTuple):
+    function: Any
+    right: str
+    wrong: str
+
+
+PLANTS = {
+    # Replication
+    "send_before_fsync": Plant(Leader.durable, "self._log.durable if", "self._log.end if"),
+    "ack_before_fsync": Plant(
+        Replica._append, "Appended(log.end, log.durable)", "Appended(log.end, log.end)"
+    ),
+    "one_copy_commit": Plant(
+        Leader._count, "self.confirmed = ends[self._quorum - 1]", "self.confirmed = ends[0]"
+    ),
+    "no_term_fence": Plant(Replica.fence, "if self.leader:", "if False:"),
+    "trusted_old_disk": Plant(Replica.__init__, "self.current = term == 0", "self.current = True"),
+    "trusted_empty_disks": Plant(takeover.choose_log, "if placement.floor and", "if False and"),
+    "conflicting_tail_kept": Plant(takeover.common_prefix, "if same < len(terms)", "if False"),
+    "unsafe_voter_drop": Plant(membership._all_have, "max(leader.confirmed, leader.opening)", "0"),
+    # Sending
+    "no_worker_fence": Plant(Decision.align, "not run.enrols(call.claim.holder)", "False"),
+    "lost_send_guessed": Plant(Decision.align, "UNKNOWN if call.sending", "CUT if call.sending"),
+    "written_means_delivered": Plant(
+        Attempt._outcome, "TAKEN if not progress.unacknowledged", "TAKEN if True"
+    ),
+    "no_second_probe": Plant(Attempt._check_presence, "is not Presence.THERE", "is Presence.GONE"),
+    "no_second_permission": Plant(
+        Attempt._write_reply, "_record(draft, None)", "_record(draft, Stamp(self._gate.epoch, True))"
+    ),
+    "stale_permission": Plant(Attempt._permission, "now() - asked < timing.FRESH_PERMISSION", "True"),
+    "retry_evicts_nothing": Plant(Decision._arrive, 'self._evict(earlier, "retried")', "pass"),
+    # The barrier
+    "replies_not_held": Plant(Gate.ready, "if self.closed:", "if False:"),
+    "admission_not_closed": Plant(Gate.enter, "if self.closed", "if False"),
+    "vote_after_timer": Plant(Coordinator._poll_workers, '("timer", "decided")', '("decided",)'),
+    "no_pause_timer": Plant(Session._expire, 'self._reopen(epoch, "timer")', "return"),
+    "no_admission_limit": Plant(Attempt._admission, "arrived + timing.ADMISSION", "arrived + 999"),
+    "lost_worker_ignored": Plant(run.evict, "if not run.pause:", "if True:"),
+    "seal_ignores_doubt": Plant(queries.undecided, "call.state is IN_DOUBT and", "False and"),
+    "late_evidence": Plant(Book.apply, "max(self.open_epoch, fact.epoch + 1)", "self.open_epoch"),
+    # Restores and lineage
+    "no_owed_replay": Plant(repeats._action, "in (OPEN, DROPPED)", "in (OPEN, DROPPED, OWED)"),
+    "restore_keeps_later_calls": Plant(
+        Branch.restored, "call.in_checkpoint(epoch)", "call.state is DELIVERED"
+    ),
+    "parent_guessed": Plant(Decision._parent, "if len(present) > 1:", "if False:"),
+}
+
+
+@contextmanager
+def planted(name: str) -> Iterator[None]:
+    function = PLANTS[name].function
+    sound, function.__code__ = function.__code__, _faulty_code(name)
+    try:
+        yield
+    finally:
+        function.__code__ = sound
+
+
+@cache
+def _faulty_code(name: str) -> CodeType:
+    function, right, wrong = PLANTS[name]
+    source = textwrap.dedent(inspect.getsource(function))
+    if right not in source:
+        raise LookupError(f"Cannot plant {name}: {function.__qualname__} no longer has `{right}`.")
+    made: dict[str, Any] = {}
+    exec(compile(source.replace(right, wrong), f"<{name}>", "exec"), dict(function.__globals__), made)
+    code: CodeType = made[function.__name__].__code__
+    return code

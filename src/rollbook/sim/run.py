@@ -1,0 +1,81 @@
+"""Running one seed."""
+
+import gc
+import logging
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from typing import NamedTuple
+from unittest.mock import patch
+
+from rollbook.core import queries
+from rollbook.protocol import election, log
+from rollbook.sim.plants import planted
+from rollbook.sim.story import Story
+from rollbook.sim.world import Failure, World
+
+_SMALL_BUFFERS = (
+    (log, "CHUNK_BYTES", 700),
+    (election, "CHUNK_BYTES", 700),
+    (log, "TAIL_BYTES", 300),
+    (log, "MAX_UNSYNCED_BYTES", 20_000),
+    (queries, "PAGE_CALLS", 25),
+)
+
+
+class Outcome(NamedTuple):
+    seed: int
+    failure: Failure | None
+    counts: Counter[str]
+    trace: list[str]
+
+
+def simulate(seed: int, *, plant: str | None = None, tracing: bool = False) -> Outcome:
+    """The same seed gives the same run, with or without tracing."""
+    world = World(seed, tracing=tracing)
+    world.note("seed", "%d: %s", seed, world.shape)
+    with ExitStack() as stack:
+        stack.enter_context(_logs_traced(world))
+        stack.enter_context(_no_collection())
+        if plant:
+            stack.enter_context(planted(plant))
+        for module, name, size in _SMALL_BUFFERS if world.shape.small_buffers else ():
+            stack.enter_context(patch.object(module, name, size))
+        world.spawn(Story(world).run())
+        try:
+            world.scheduler.run()
+        except Exception as error:
+            world.crashed("a callback", error)
+    world.counts[f"run.{world.shape.weather}"] += 1
+    world.counts["run.virtual_s"] += round(world.now)
+    world.counts["run.callbacks"] += world.scheduler.steps
+    world.counts["call.requests"] += len(world.history.exchanges)
+    return Outcome(seed, world.failure, +world.counts, world.trace)
+
+
+@contextmanager
+def _no_collection() -> Iterator[None]:
+    """Nearly everything that a run makes lives until its end."""
+    enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if enabled:
+            gc.enable()
+
+
+@contextmanager
+def _logs_traced(world: World) -> Iterator[None]:
+    class Tracer(logging.Handler):
+        def emit(self, record: logging.LogRecord) -> None:
+            world.note("log", "%s", record.getMessage())
+
+    logger = logging.getLogger("rollbook.protocol")
+    level = logger.level
+    logger.setLevel(logging.INFO if world.tracing else logging.CRITICAL)
+    try:
+        with patch.object(logger, "handlers", [Tracer()]), patch.object(logger, "propagate", False):
+            yield
+    finally:
+        logger.setLevel(level)

@@ -1,0 +1,84 @@
+"""What a seed decides before its run starts. Each seed turns on its own few kinds of trouble."""
+
+from dataclasses import dataclass
+from random import Random
+from typing import Literal
+
+Weather = Literal["calm", "faulty", "disaster"]
+
+PROCESS_FAULTS = ("crash", "freeze", "stop", "host_crash", "host_freeze", "host_off", "power_cut")
+NETWORK_FAULTS = ("isolate", "partition", "one_way", "lossy", "delays")
+CONTROL_FAULTS = ("control_down", "control_cut", "control_slow", "control_flaky")
+DISK_FAULTS = ("slow_disk", "full_disk", "failing_sync", "empty_disk", "old_disk", "flipped_bit")
+
+# Clients and trainers do these on a good day too, and none of them may cost a refusal or an error.
+HABITS = (
+    *("close", "reset", "hidden", "unmarked", "keys", "forks", "equal_replies", "rewritten_ids", "edits"),
+    *("slow_reader", "pinned", "abort", "restore", "words", "drain"),
+)
+BAD_HABITS = (
+    *("silent", "never_reads", "lost_ack", "model_errors"),
+    *("walk_away", "rival", "lost_answers", "cancel_doubts"),
+)
+
+
+@dataclass(frozen=True)
+class Shape:
+    weather: Weather
+    """`calm` has no fault. `disaster` damages more disks at once than the design tolerates."""
+    hosts: int
+    workers: int
+    shards: int
+    agents: int
+    duration_s: float
+    faults: tuple[str, ...]
+    habits: tuple[str, ...]
+    fault_gap_s: float
+    pause_limit_s: float
+    think_s: float
+    generate_s: float
+    latency_s: float
+    sync_s: float
+    lag_s: float
+    clock_skew: float
+    rebuild_after_s: float
+    small_buffers: bool
+    """Pages, chunks and the cached tail are tiny, so that short logs take the paths of long ones."""
+    loses_host: bool
+    """After healing, one host is lost for good, and the rest must carry on."""
+
+    @staticmethod
+    def draw(random: Random) -> "Shape":
+        def some(names: tuple[str, ...], share: float) -> tuple[str, ...]:
+            return tuple(name for name in names if random.random() < share)
+
+        weathers: list[Weather] = ["calm", "faulty", "disaster"]
+        weather = random.choices(weathers, [8, 86, 6])[0]
+        calm = weather == "calm"
+        hosts = random.choices([1, 2, 3, 4, 5], [4, 5, 56, 28, 7])[0]
+        long = random.random() < 0.02
+        every_fault = PROCESS_FAULTS + NETWORK_FAULTS + CONTROL_FAULTS + DISK_FAULTS
+        faults = some(every_fault, random.choice([0.1, 0.25, 0.6])) or (random.choice(every_fault),)
+        duration_s = random.uniform(35, 60) if long else random.uniform(2, 6 if calm else 14)
+        pace = duration_s / 8
+        return Shape(
+            weather=weather,
+            hosts=hosts,
+            workers=2 if hosts < 4 and random.random() < 0.3 else 1,
+            shards=random.choices([1, 2, 3, 4], [55, 33, 8, 4])[0],
+            agents=random.randint(2, 7),
+            duration_s=duration_s,
+            faults=() if calm else faults,
+            habits=some(HABITS, 0.55) + (() if calm else some(BAD_HABITS, 0.35)),
+            fault_gap_s=random.choice([0.4, 1, 2.5]) * max(1, pace / 2),
+            pause_limit_s=28 if long or calm else random.choice([0.3, 1, 2, 5]),
+            think_s=random.choice([0.1, 0.3, 0.6]) * pace,
+            generate_s=random.choice([0.05, 0.2, 0.5]) * pace,
+            latency_s=random.choice([0.0002, 0.002, 0.01]),
+            sync_s=random.choice([0.0005, 0.004, 0.02]),
+            lag_s=random.choice([0, 0, 0.0005, 0.003]),
+            clock_skew=0 if calm else random.choice([0, 0.01, 0.15]),
+            rebuild_after_s=random.choice([0.5, 2.5, 6]),
+            small_buffers=random.random() < 0.4,
+            loses_host=weather == "faulty" and hosts >= 3 and random.random() < 0.06,
+        )

@@ -1,0 +1,144 @@
+"""The course of one run: start, trouble, healing, a demand for progress, and the audit."""
+
+import asyncio
+
+from rollbook.core.placement import host_of
+from rollbook.sim.agents import Fleet
+from rollbook.sim.cluster import Cluster
+from rollbook.sim.faults import Faults
+from rollbook.sim.history import Listing
+from rollbook.sim.oracle.verdict import judge
+from rollbook.sim.requests import Requests
+from rollbook.sim.trainer import Trainer
+from rollbook.sim.world import World
+
+_RECOVERY_S = 90.0
+"""Room for a pause that a late request began, and for every timeout to run out in turn."""
+_STALL_S = 8.0
+
+
+class Story:
+    def __init__(self, world: World) -> None:
+        self._world = world
+        self._cluster = Cluster(world)
+        self._faults = Faults(world, self._cluster)
+        self._fleet = Fleet(world, self._cluster)
+        self._requests = Requests(world, self._cluster)
+        self._trainer = Trainer(world, self._requests, self._fleet)
+        self._goal = ""
+
+    async def run(self) -> None:
+        world, shape = self._world, self._world.shape
+        for name in self._cluster.processes:
+            world.scheduler.after(world.about(0.02), self._cluster.start, name)
+        if shape.weather == "calm" or world.chance(0.9):
+            deadline = world.loop.call_later(_RECOVERY_S, self._give_up)
+            await self._health()
+            deadline.cancel()
+
+        trouble = world.spawn(self._faults.run())
+        self._fleet.fill()
+        self._trainer.start()
+        await asyncio.sleep(shape.duration_s)
+        trouble.cancel()
+        world.habits.clear()
+        self._faults.heal()
+
+        world.loop.call_later(_STALL_S, self._accept_stall)
+        deadline = world.loop.call_later(_RECOVERY_S, self._give_up)
+        self._goal = "the trainer is not answered"
+        await self._trainer.stop()
+        await self._health()
+        if shape.loses_host:
+            deadline.cancel()
+            world.loop.call_later(_RECOVERY_S, self._give_up)
+            await self._lose_host()
+        await self._progress()
+        await self._audit()
+        self._end()
+
+    def _accept_stall(self) -> None:
+        counts = self._world.counts
+        if self._cluster.problem() and self._faults.vandal.excuses_stall():
+            counts["stall.disaster" if counts["fault.disaster"] else "stall.bad_disk_and_torn_write"] += 1
+            self._end()
+
+    def _give_up(self) -> None:
+        self._world.fail("progress", f"With every fault healed, {self._goal}.")
+
+    def _end(self) -> None:
+        judge(self._world)
+        self._world.scheduler.stopped = True
+
+    async def _health(self) -> None:
+        while problem := self._cluster.problem():
+            self._goal = problem
+            await asyncio.sleep(0.1)
+
+    async def _lose_host(self) -> None:
+        world = self._world
+        await asyncio.sleep(_STALL_S / 2)  # What the faults delayed has yet to land.
+        await self._health()
+        host = world.random.choice(self._cluster.hosts)
+        world.note("fault", "%s is lost for good", host)
+        world.counts["fault.host_lost"] += 1
+        self._faults.host_off(host)
+        self._fleet.stop()
+        await self._health()
+
+    async def _progress(self) -> None:
+        """Every worker serves a call, each continuing the last, and a checkpoint commits."""
+        fleet, dark = self._fleet, self._cluster.network.dark
+        fleet.stop()
+        prompt = fleet.first_prompt()
+        for worker in self._cluster.workers:
+            marked = False
+            while host_of(worker) not in dark:
+                self._goal = f"{worker} serves no call"
+                connection = fleet.send(prompt, fleet.timeline, worker, marked=marked, pinned=False)
+                await connection.over
+                if connection.exchange.read:
+                    prompt = fleet.next_prompt(connection.exchange)
+                    break
+                if connection.exchange.error == "rollout_ended":
+                    prompt = fleet.first_prompt()
+                marked = True
+                await asyncio.sleep(0.2)
+        self._goal = "no checkpoint commits"
+        while (checkpoint := await self._trainer.checkpoint()).state != "committed":
+            self._goal = f"no checkpoint commits: {checkpoint.detail}"
+            await asyncio.sleep(0.2)
+
+    async def _audit(self) -> None:
+        world, requests = self._world, self._requests
+        self._goal = "the ledger cannot be read"
+        listed = {each.epoch for each in await requests.checkpoints() if each.state == "committed"}
+        for epoch, pause in list(world.history.pauses.items()):
+            if pause.committed and epoch not in listed:
+                world.fail("immutable", f"{pause.name} was committed, and is no longer listed so.")
+            elif pause.committed:
+                await requests.read_checkpoint(pause)
+                world.counts["checkpoint.held_rows"] += pause.committed.counts.held
+                world.counts["checkpoint.carried_calls"] += pause.committed.counts.carried
+        while any(row.fate in ("open", "in_doubt") for row in await requests.calls(None)):
+            self._goal = "a call stays open or in doubt"
+            await asyncio.sleep(0.3)
+            await self._trainer.checkpoint()
+        world.history.final = Listing(requests.timeline, world.history.listings[-1].rows)
+        for row in world.history.final.rows:
+            world.counts[f"row.{row.fate}"] += 1
+            world.counts[f"parent.{row.parent.reason or row.parent.link}"] += 1
+        while lagging := self._lagging_copy():
+            self._goal = lagging
+            await asyncio.sleep(0.1)
+
+    def _lagging_copy(self) -> str | None:
+        cluster = self._cluster
+        for shard, confirmed in cluster.confirmed.items():
+            for host in cluster.store.placements[shard].voters:
+                file = cluster.drives[host].files.get(shard)
+                if host not in cluster.network.dark and not (
+                    file and file.read(0, len(confirmed)) == confirmed
+                ):
+                    return f"the copy of shard {shard} on {host} differs from what was confirmed"
+        return None

@@ -1,0 +1,152 @@
+"""The trainer: it checkpoints, restores and ends rollouts, and on a bad day walks away or has a rival."""
+
+import asyncio
+from typing import Any
+
+from rollbook.core.run import Checkpoint, OnDoubt
+from rollbook.sim.agents import Fleet
+from rollbook.sim.history import Prompt, Start
+from rollbook.sim.requests import Requests
+from rollbook.sim.world import World
+
+
+class Trainer:
+    def __init__(self, world: World, requests: Requests, fleet: Fleet) -> None:
+        self._world = world
+        self._requests = requests
+        self._fleet = fleet
+        self._snapshots: dict[int, list[Prompt]] = {}
+        self._round = 0
+        self._busy = True
+        self._main: asyncio.Task[Any] | None = None
+        self._others: list[asyncio.Task[Any]] = []
+
+    def start(self) -> None:
+        world = self._world
+        self._main = world.spawn(self._train())
+        if "words" in world.habits:
+            self._others.append(world.spawn(self._manage_rollouts()))
+        if "rival" in world.habits:
+            self._others.append(world.spawn(self._meddle()))
+
+    async def stop(self) -> None:
+        """Returns once the checkpoint or restore under way has been seen through."""
+        self._busy = False
+        for task in self._others:
+            task.cancel()
+        if self._main:
+            await self._main
+
+    async def _train(self) -> None:
+        world = self._world
+        while self._busy:
+            await asyncio.sleep(0 if world.chance(0.15) else world.about(world.shape.duration_s / 12))
+            if self._busy:
+                await self.checkpoint()
+            restorable = [epoch for epoch in self._snapshots if world.history.pauses[epoch].committed]
+            if restorable and world.chance(0.3):
+                await self._requests.read_checkpoint(world.history.pauses[world.random.choice(restorable)])
+            if restorable and world.tends("restore", 0.3):
+                await self._restore(restorable[-1] if world.chance(0.7) else world.random.choice(restorable))
+
+    async def checkpoint(self) -> Checkpoint:
+        world, requests, limit_s = self._world, self._requests, self._world.shape.pause_limit_s
+        self._round += 1
+        name = f"c{self._round}"
+        on_doubt: OnDoubt = "cancel" if world.tends("cancel_doubts", 0.6) else "refuse"
+        drain_s = world.random.uniform(0, 0.3) if world.tends("drain", 0.3) else 0
+        checkpoint = await requests.prepare(name, drain_s, limit_s, on_doubt)
+        if checkpoint.state == "prepared":
+            checkpoint = await self._use_pause(checkpoint)
+        world.counts[
+            f"checkpoint.{checkpoint.state}" + (f".{checkpoint.reason}" if checkpoint.reason else "")
+        ] += 1
+        if checkpoint.state == "refused":
+            self._round -= world.chance(0.3)  # A refused name may be prepared again.
+            await self.settle_doubts(checkpoint)
+            await asyncio.sleep(0.1)
+        return checkpoint
+
+    async def _use_pause(self, prepared: Checkpoint) -> Checkpoint:
+        world, shape = self._world, self._world.shape
+        await asyncio.sleep(min(world.about(shape.generate_s / 2), 10) if self._busy else 0)
+        self._snapshots[prepared.epoch] = self._fleet.snapshot()
+        mean_s = 1.5 if world.chance(0.1) else shape.generate_s / 2
+        await asyncio.sleep(min(world.about(mean_s), 10) if self._busy else 0)
+        if world.tends("walk_away", 0.25):
+            if world.chance(0.4):
+                return prepared
+            began_at = world.history.pauses[prepared.epoch].began_at
+            await asyncio.sleep(began_at + shape.pause_limit_s + world.random.uniform(-0.05, 0.1) - world.now)
+        if world.tends("abort", 0.15):
+            return await self._requests.abort(prepared.name, prepared.epoch)
+        return await self._requests.commit(prepared.name, prepared.epoch)
+
+    async def settle_doubts(self, refused: Checkpoint) -> None:
+        """Do as the refusal advises: ack what the agents have, and abandon the rest."""
+        requests = self._requests
+        for rollout in refused.doubted:
+            doubts = [row.id for row in await requests.calls(rollout) if row.fate == "in_doubt"]
+            read = self._read_calls(rollout)
+            for call in doubts:
+                if call in read:
+                    await requests.declare("ack", rollout, call)
+            if any(call not in read for call in doubts):
+                await requests.declare("abandon", rollout)
+
+    def _read_calls(self, rollout: str) -> list[str]:
+        return [
+            exchange.call
+            for exchange in self._world.history.exchanges
+            if exchange.read
+            and (exchange.prompt.rollout, exchange.timeline) == (rollout, self._requests.timeline)
+        ]
+
+    async def _restore(self, epoch: int) -> None:
+        world, fleet, base = self._world, self._fleet, self._world.history.pauses[epoch]
+        stale = fleet.snapshot()
+        fleet.stop(spare_pinned=world.chance(0.5))
+        await asyncio.sleep(0.05)
+        fleet.timeline = await self._requests.restore(base.name)
+        world.history.starts[fleet.timeline] = Start(base, world.now)
+        world.counts["trainer.restore"] += 1
+        if not self._busy:
+            return
+        for prompt in self._snapshots[epoch]:
+            fleet.launch(prompt)
+        for prompt in stale:  # A sandbox that was not put back continues a call that may be gone.
+            made = world.history.calls.get(prompt.parent or "")
+            later = made and made.exchange.admitted_at > base.prepared_at
+            if later and "equal_replies" not in world.habits and world.chance(0.2):
+                fleet.launch(prompt)
+        fleet.fill()
+
+    async def _manage_rollouts(self) -> None:
+        world, requests = self._world, self._requests
+        while True:
+            await asyncio.sleep(world.about(world.shape.duration_s / 8))
+            if not self._fleet.agents or not requests.timeline:
+                continue
+            rollout = world.random.choice(self._fleet.agents).prompt.rollout
+            kind = world.random.choice(("abandon", "cancel", "finish", "ack", "list"))
+            read = self._read_calls(rollout)
+            if kind == "list":
+                await requests.calls(rollout if world.chance(0.7) else None)
+            elif kind in ("abandon", "cancel"):
+                await requests.declare(kind, rollout)
+            elif read:
+                await requests.declare(kind, rollout, read[-1])
+
+    async def _meddle(self) -> None:
+        """A second trainer, which uses the first one's checkpoint name as often as its own."""
+        world, requests, rounds = self._world, self._requests, 0
+        while True:
+            await asyncio.sleep(world.about(world.shape.duration_s / 8))
+            rounds += 1
+            name = f"c{self._round}" if world.chance(0.6) else f"rival{rounds}"
+            checkpoint = await requests.prepare(name, 0, world.shape.pause_limit_s, "refuse")
+            if checkpoint.state == "prepared":
+                await asyncio.sleep(world.about(0.1))
+                # It never commits the other's attempt, whose snapshots may not be done.
+                finish = requests.commit if name.startswith("rival") and world.chance(0.7) else requests.abort
+                await finish(name, checkpoint.epoch)
