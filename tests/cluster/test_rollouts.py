@@ -79,16 +79,18 @@ def test_a_checkpoint_may_cancel_the_rollouts_in_doubt(scene):
     assert doubted.ask().status == 410
 
 
-def test_a_client_that_stops_reading_leaves_its_call_in_doubt(scene):
+def test_a_client_that_stops_reading_is_cut_off_and_holds_up_no_checkpoint(scene):
     agent = scene.agent()
-    _, call = agent.being_sent()
-    agent.wait_for_fate(call, "in_doubt")
-    assert scene.checkpoint().prepare().json["reason"] == "in_doubt"
+    exchange, call = agent.being_sent()
+    assert scene.checkpoint().take().kinds() == {}
+    assert agent.fates() == {call: "abandoned"}
+    with pytest.raises(ConnectionResetError):
+        exchange.answer()
 
 
 def test_a_prepare_never_guesses_at_a_reply_that_is_stuck_on_its_way(scene):
     agent, checkpoint = scene.agent(), scene.checkpoint()
-    agent.being_sent()
+    agent.being_sent()[0].vanish_while_reading()
     refusal = checkpoint.prepare()
     assert (refusal.status, refusal.json["reason"], refusal.json["doubted"]) == (
         409,

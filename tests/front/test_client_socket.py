@@ -160,7 +160,7 @@ async def test_after_a_reset_a_client_that_comes_back_gets_nothing(client, trans
     reply = ClientSocket(transport)
     deafen(client)
     assert reply.write(b"reply") and reply.progress() == (5, False)
-    reply.release(reset=True)
+    assert not reply.release(reset=True)  # Those bytes left, so it may have them.
     client.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
     client.send(b"still there?")
     block_until(client, select.POLLIN)
@@ -175,6 +175,16 @@ async def test_a_reset_ends_a_transport_that_was_still_flushing(client, transpor
     transport.close()
     reply.release(reset=True)
     await until(lambda: theirs.fileno() == -1)
+    with pytest.raises(ConnectionResetError):
+        await take(client, len(LARGE))
+
+
+@connected
+async def test_a_client_with_no_room_for_the_end_of_a_reply_is_known_to_lack_it(client, transport):
+    reply, theirs = ClientSocket(transport), transport.get_extra_info("socket")
+    assert reply.write(LARGE)
+    await until(lambda: theirs.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 8)[4])  # Probing for room.
+    assert reply.release(reset=True)
     with pytest.raises(ConnectionResetError):
         await take(client, len(LARGE))
 

@@ -1,5 +1,6 @@
 """Plain HTTP with no retries and no pooling, so that a test sees exactly what the server did."""
 
+import ctypes
 import http.client
 import json
 import select
@@ -9,6 +10,9 @@ from dataclasses import dataclass
 from urllib.parse import urlsplit
 
 from tests.support.waiting import PATIENCE_S
+
+_SO_ATTACH_FILTER, _SO_DETACH_FILTER = 26, 27
+_DROP_EVERYTHING = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))  # BPF: return 0.
 
 
 @dataclass
@@ -86,6 +90,27 @@ class Exchange:
 
     def close(self):
         self._connection.close()
+
+    def vanish(self):
+        """Ignores every packet, like a machine that is frozen or gone."""
+        program = struct.pack("HP", 1, ctypes.addressof(_DROP_EVERYTHING))
+        self._socket.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, program)
+
+    def vanish_while_reading(self):
+        """Makes room for more of a stuck reply, so that some is sent and never acknowledged."""
+        self.vanish()
+        self._socket.recv(2**16)
+
+    def reappear(self):
+        self._socket.setsockopt(socket.SOL_SOCKET, _SO_DETACH_FILTER, 0)
+
+    def unanswered_probes(self):
+        """The keep-alive probes that the kernel at the other end has sent since it last heard from us."""
+        ends = [
+            f"0100007F:{port:04X}" for _, port in (self._socket.getpeername(), self._socket.getsockname())
+        ]
+        with open("/proc/net/tcp") as table:
+            return next((int(row[8]) for row in map(str.split, table) if row[1:3] == ends), 0)
 
     def reset(self):
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))

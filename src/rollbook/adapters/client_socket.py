@@ -23,6 +23,8 @@ log = logging.getLogger(__name__)
 _TCP_INFO = struct.Struct("=B2xB116xQ")  # tcpi_state, tcpi_probes, tcpi_bytes_acked
 _ESTABLISHED, _CLOSE = 1, 7
 _BACKLOG = 65535  # The kernel lowers it to net.core.somaxconn.
+_SIOCOUTQNSD, _SO_ATTACH_FILTER = 0x894B, 26
+_DROP_EVERYTHING = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))  # BPF: return 0.
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -62,6 +64,10 @@ def _tcp_info(sock: socket.socket) -> _TcpInfo:
     return _TcpInfo(*_TCP_INFO.unpack(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)))
 
 
+def _bytes_in(sock: socket.socket, queue: int) -> int:
+    return int(struct.unpack("i", fcntl.ioctl(sock, queue, bytes(4)))[0])
+
+
 class _Connection:
     """A second descriptor for a connection, shared by its unsettled replies, which outlives the transport."""
 
@@ -77,10 +83,25 @@ class _Connection:
             return self._final, self._final.acknowledged
         info = _tcp_info(self.sock)
         while True:  # Until no acknowledgement lands between the two readings.
-            (queued,) = struct.unpack("i", fcntl.ioctl(self.sock, termios.TIOCOUTQ, bytes(4)))
+            queued = _bytes_in(self.sock, termios.TIOCOUTQ)
             before, info = info, _tcp_info(self.sock)
             if before.acknowledged == info.acknowledged:
                 return info, info.acknowledged + queued + self.transport.get_write_buffer_size()
+
+    def stall(self) -> bool:
+        """Hear no more from the client, and say whether it has no room for what is left to send.
+
+        With nothing in flight, only word from the client that it has room again could send the rest.
+        """
+        if self._final:
+            return False
+        program = struct.pack("HP", 1, ctypes.addressof(_DROP_EVERYTHING))
+        try:
+            self.sock.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, program)
+        except OSError as error:
+            log.warning("Could not tell whether a client that stopped reading has its reply: %s", error)
+            return False
+        return 0 < _bytes_in(self.sock, termios.TIOCOUTQ) == _bytes_in(self.sock, _SIOCOUTQNSD)
 
     def reset(self) -> None:
         """Connecting to AF_UNSPEC empties the send queue and sends RST now, whoever has the socket open.
@@ -160,14 +181,16 @@ class ClientSocket:
         missing = min(self._size, max(0, self._end - info.acknowledged))
         return Progress(missing, closed=info.state == _CLOSE or reachable < self._end)
 
-    def release(self, *, reset: bool) -> None:
-        connection = self._connection
+    def release(self, *, reset: bool) -> bool:
+        connection, withheld = self._connection, False
         if connection is None:
-            return
+            return withheld
         if reset and self.progress().unacknowledged:  # Otherwise it may be serving the next request by now.
+            withheld = connection.stall() and self.progress().unacknowledged > 0
             connection.reset()
         self._connection = None
         connection.replies -= 1
         if not connection.replies:
             del _unsettled[connection.transport]
             connection.sock.close()
+        return withheld

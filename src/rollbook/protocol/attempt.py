@@ -153,8 +153,8 @@ class Attempt:
                 break
             await asyncio.sleep(delay)
             delay = min(2 * delay, 0.016)
-        self._caller.release(reset=bool(progress.unacknowledged))
-        return TAKEN if not progress.unacknowledged else CUT if progress.closed else UNKNOWN
+        withheld = self._caller.release(reset=bool(progress.unacknowledged))
+        return TAKEN if not progress.unacknowledged else CUT if progress.closed or withheld else UNKNOWN
 
     async def _ask(
         self, command: commands.Command, patience: float = timing.LEDGER_PATIENCE

@@ -126,5 +126,8 @@ class Caller(Protocol):
     def progress(self) -> Progress:
         """How the reply has fared since `write`, even if the connection has closed or been reused."""
 
-    def release(self, *, reset: bool) -> None:
-        """No more `progress` calls follow. With `reset`, what is unsent must never reach the client."""
+    def release(self, *, reset: bool) -> bool:
+        """No more `progress` calls follow. With `reset`, what is unsent must never reach the client.
+
+        Returns True only if the end of the reply never left this machine, so that the client cannot have it.
+        """

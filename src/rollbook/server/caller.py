@@ -55,5 +55,5 @@ class ChatCaller:
     def progress(self) -> Progress:
         return self.socket.progress()
 
-    def release(self, *, reset: bool) -> None:
-        self.socket.release(reset=reset)
+    def release(self, *, reset: bool) -> bool:
+        return self.socket.release(reset=reset)
