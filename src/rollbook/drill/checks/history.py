@@ -87,6 +87,8 @@ class History:
         # A client that left in the middle of a stream has a status, and was still waiting.
         answered = attempt.status and (not attempt.left or attempt.call or attempt.status != 200)
         end = attempt.arrived if answered else attempt.ended
+        if attempt.left == "silent":
+            end = attempt.gave_up  # Its socket lingers, but can see no answer.
         ready = attempt.sent + attempt.latency_s
         held_s = sum(
             max(0.0, min(end, pause.ended, pause.began + LONGEST_WAIT_S) - max(ready, pause.began))
