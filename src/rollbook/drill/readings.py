@@ -32,9 +32,8 @@ class Readings:
         self._prefix, self._book, self._writer = f"{run}-", book, writer
 
     async def checkpoint(self, name: str, timeline: int) -> None:
-        listing = await self._read(
-            "checkpoint", timeline, lambda: self._book.checkpoint_calls(name, reply=True)
-        )
+        """Without replies, which every checkpoint would list again. The audits have them."""
+        listing = await self._read("checkpoint", timeline, lambda: self._book.checkpoint_calls(name))
         listing.checkpoint = name
         self._writer.write(listing)
 
@@ -51,6 +50,10 @@ class Readings:
                 row.fate not in ("open", "in_doubt") for row in listing.rows
             ):
                 return self._writer.write(listing)
+
+    async def audit_in_pause(self, timeline: int) -> None:
+        """The ledger while no reply flows, for a timeline that will end before its clients stop."""
+        self._writer.write(await self._read("audit", timeline, lambda: self._book.calls(reply=True)))
 
     async def tokens(self, timeline: int, rollouts: list[str]) -> None:
         """A rollout's rows can have megabytes of token ids, so only a few are read."""

@@ -15,6 +15,7 @@ from rollbook.client.cluster import Cluster
 from rollbook.drill import record
 from rollbook.drill.cluster import LocalCluster
 from rollbook.drill.errors import DrillError
+from rollbook.drill.races.proxies import running_proxy
 from rollbook.drill.record import End, Start, Writer
 from rollbook.drill.scenarios import Scenario
 from rollbook.drill.traffic.fleet import open_fleet
@@ -90,12 +91,16 @@ async def _stage(
             timeline = (await book.status()).timeline
         except RollbookError as error:
             raise DrillError(str(error)) from error
+        workers = list(target.urls)
+        if settings.proxy:
+            proxy = running_proxy(settings.proxy, directory / "proxy", workers)
+            workers = [await stack.enter_async_context(proxy)]
         setup = Setup(
             run=f"drill{secrets.token_hex(2 if cluster else 4)}",
             seed=settings.seed,
             stub_seed=settings.stub_seed,
             profile=settings.profile,
-            workers=list(target.urls),
+            workers=workers,
             token=target.token,
             timeline=timeline,
             directory=str(directory),

@@ -4,6 +4,7 @@ import asyncio
 import random
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Literal
 
 import msgspec
@@ -45,7 +46,7 @@ class Trainer:
         self.doubts = Doubts(run, book, fleet, writer)
         self.committed: list[Pause] = []
         self._cluster, self._tasks = cluster, tasks
-        self._readings = Readings(run, book, writer)
+        self.readings = Readings(run, book, writer)
         self._first_readings: list[asyncio.Task[None]] = []
         self._tries = 0
 
@@ -74,10 +75,13 @@ class Trainer:
         preparing: Action = _nothing,
         prepared: Action = _nothing,
         committing: Action = _nothing,
+        prepare: Callable[[str], Awaitable[Checkpoint]] | None = None,
+        decide: Callable[[str, int], Awaitable[Checkpoint]] | None = None,
     ) -> Pause:
         """Prepare, snapshot the agents while some give up, and commit (or abort, if that is expected).
 
         Each action starts with the phase that it is named for. The hold lasts at least until `prepared` ends.
+        `prepare(name)` and `decide(name, epoch)` take the place of those requests, so that they can be raced.
         """
         settings = self.settings
         drain_s = settings.drain_s if drain_s is None else drain_s
@@ -91,15 +95,16 @@ class Trainer:
 
         async with asyncio.TaskGroup() as beside:
             beside.create_task(self._run(preparing))
-            found = await _outcome(lambda: self.book.prepare(name, drain_s=drain_s, pause_limit_s=limit_s))
+            close = prepare or partial(self.book.prepare, drain_s=drain_s, pause_limit_s=limit_s)
+            found = await outcome(lambda: close(name))
             if found.state == "prepared":
                 pause.prepared, epoch = time.time(), found.epoch
                 await asyncio.gather(self.fleet.snapshot(name), asyncio.sleep(hold_s), prepared(self))
                 await self.fleet.leave(settings.leave / 10, 0.05, ways)  # These race the reopening.
                 pause.released = time.time()
                 beside.create_task(self._run(committing))
-                decide = self.book.abort if expect == "aborted" else self.book.commit
-                found = await _outcome(lambda: decide(name, epoch=epoch))
+                usual = self.book.abort if expect == "aborted" else self.book.commit
+                found = await outcome(lambda: decide(name, epoch) if decide else usual(name, epoch=epoch))
             pause.ended = time.time()
 
         pause.state, pause.reason, pause.detail = found.state, found.reason, found.detail
@@ -131,9 +136,15 @@ class Trainer:
         began = time.time()
         async with asyncio.TaskGroup() as beside:
             beside.create_task(self._run(restoring))
-            self.timeline = await insist(lambda: self.book.restore(name, from_timeline=self.timeline))
-            self.writer.write(Restore(name, self.timeline, began, time.time()))
-        await self._readings.restored(self.timeline)
+            timeline = await insist(lambda: self.book.restore(name, from_timeline=self.timeline))
+            restore = Restore(name, timeline, began, time.time())
+        await self.follow(restore)
+
+    async def follow(self, restore: Restore) -> None:
+        """Record a restore of the ledger, and put the stopped agents back as they were."""
+        name, self.timeline = restore.checkpoint, restore.timeline
+        self.writer.write(restore)
+        await self.readings.restored(self.timeline)
         await self.fleet.restore(name, self.timeline)
         self.say(f"Restored {name} and its agents, as timeline {self.timeline}")
 
@@ -144,26 +155,26 @@ class Trainer:
     async def audit(self) -> None:
         """Stop the agents, and record the ledger of this timeline."""
         await self.stop_agents()
-        await self._readings.audit(self.timeline)
-        await self._readings.tokens(self.timeline, await self.fleet.token_samples())
+        await self.readings.audit(self.timeline)
+        await self.readings.tokens(self.timeline, await self.fleet.token_samples())
 
     async def finish(self) -> None:
         """Audit, and read every checkpoint a second time."""
         self.say("Reading back the ledger and the checkpoints")
         await self.audit()
         for pause in self.committed:
-            await self._readings.checkpoint(pause.name, pause.timeline)
-        await self._readings.catalogue()
+            await self.readings.checkpoint(pause.name, pause.timeline)
+        await self.readings.catalogue()
 
     async def _run(self, action: Action) -> None:
         await action(self)
 
     async def _read_soon(self, pause: Pause) -> None:
         await asyncio.sleep(2)  # So that listing the rows is no part of the stall that is measured.
-        await self._readings.checkpoint(pause.name, pause.timeline)
+        await self.readings.checkpoint(pause.name, pause.timeline)
 
 
-async def _outcome(ask: Callable[[], Awaitable[Checkpoint]]) -> Checkpoint:
+async def outcome(ask: Callable[[], Awaitable[Checkpoint]]) -> Checkpoint:
     try:
         return await insist(ask)
     except CheckpointRefused as refusal:

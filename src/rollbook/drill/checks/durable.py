@@ -1,5 +1,6 @@
 """Promise 2. Every reply that a client took is in the ledger, whole, whatever died since."""
 
+import math
 from collections import defaultdict
 
 from rollbook.drill.checks.history import History
@@ -15,7 +16,11 @@ def check(history: History) -> Verdict:
 
 
 def _check_timeline(history: History, timeline: int, verdict: Verdict) -> None:
-    taken = [attempt for attempt in history.attempts[timeline] if attempt.taken]
+    # A reply that races a restore is discarded by it, or is in a checkpoint and is judged there.
+    ended = min(
+        (each.began for each in history.record.restores if each.timeline > timeline), default=math.inf
+    )
+    taken = [attempt for attempt in history.attempts[timeline] if attempt.taken and attempt.arrived < ended]
     rows = history.audit(timeline)
     if rows is None:
         if taken:
@@ -47,10 +52,10 @@ def _check_contents(history: History, verdict: Verdict) -> None:
         if attempt.tokens:
             tokens[attempt.call].add(attempt.tokens)
 
-    for listing in history.record.listings:
+    for listing in history.listings("audit", "restore", "tokens"):
         for row in listing.rows:
             receipt = history.first_receipt.get(row.id)
-            if not receipt:
+            if not receipt or (row.fate == "open" and not row.reply and listing.at < receipt.arrived):
                 continue
             if receipt.taken and (row.rollout, row.reply) != (receipt.rollout, receipt.reply):
                 verdict.violate("altered reply", f"{row} is not {history.describe(receipt)}")

@@ -5,6 +5,7 @@ A client cannot see the close, only that it lies between `began` and `prepared`.
 """
 
 from rollbook.drill.checks.history import History
+from rollbook.drill.checks.proxied import Proxied
 from rollbook.drill.checks.verdict import Verdict
 from rollbook.drill.record import Attempt, Pause, Row
 
@@ -31,6 +32,7 @@ class _Cut:
         self._rows = history.checkpoints[pause.name]
         self._base = history.base(pause.timeline)
         self._receipts = history.receipts[pause.timeline]
+        self._proxied = Proxied(history, pause.timeline)
 
     def check(self) -> None:
         self._verdict.count("checkpoints")
@@ -49,6 +51,13 @@ class _Cut:
 
     def _check_belongs(self, row: Row) -> None:
         if row.id in self._base and self._base[row.id].kind == "delivered":
+            return
+        due = self._prepared if row.kind == "delivered" else self._pause.ended
+        timely = any(
+            got.sent < self._prepared and got.arrived < due for got in self._receipts.get(row.id, ())
+        )
+        if not timely and self._proxied.excuses(row, before=due):
+            self._verdict.count("rows that a proxy took for a client that had left")
             return
         if row.id not in self._receipts:
             self._verdict.violate("phantom", f"{self._pause.name} has {row}, which reached no client")
@@ -164,9 +173,14 @@ def _check_ledger(history: History, verdict: Verdict) -> None:
     """The next checkpoint would hold whatever the ledger calls delivered."""
     for listing in history.listings("audit"):
         receipts, base = history.receipts[listing.timeline], history.base(listing.timeline)
+        proxied = Proxied(history, listing.timeline)
         for row in listing.rows:
             restored = row.id in base and base[row.id].kind == "delivered"
-            if row.fate == "delivered" and row.id not in receipts and not restored:
+            if row.fate != "delivered" or row.id in receipts or restored:
+                continue
+            if proxied.excuses(row):
+                verdict.count("delivered to a proxy only")
+            else:
                 verdict.violate("phantom", f"timeline {listing.timeline} has {row}, which reached no client")
 
 

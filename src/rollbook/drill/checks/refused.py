@@ -1,5 +1,7 @@
 """Promise 5. A checkpoint that cannot be known is refused, the gate reopens, and no call waits over 30 s."""
 
+from itertools import pairwise
+
 from rollbook.drill.checks.history import LONGEST_WAIT_S, History
 from rollbook.drill.checks.verdict import Verdict
 from rollbook.drill.record import Attempt, Pause
@@ -20,6 +22,8 @@ def check(history: History) -> Verdict:
                     "slow to reopen", f"{pause.name} stayed closed {delay_s:.1f} s longer than it had to"
                 )
     _check_catalogues(history, verdict)
+    for first, second in pairwise(history.committed):
+        _check_admitted_between(history, first, second, verdict)
     for attempt in history.record.attempts:
         if history.wait_s(attempt) <= LONGEST_WAIT_S:
             verdict.count("waits within 30 s")
@@ -67,6 +71,21 @@ def reopening_s(history: History, pause: Pause) -> float | None:
         if attempt.call and attempt.sent + attempt.latency_s < due < attempt.arrived
     )
     return first - due if (first := min(arrivals, default=None)) else None
+
+
+def _check_admitted_between(history: History, first: Pause, second: Pause, verdict: Verdict) -> None:
+    """A call that one pause queued is admitted as it ends, so the next holds it if it is long enough."""
+    slack_s = history.slack_s(first.began, second.ended)
+    if slack_s is None or not (first.prepared and first.released and second.released):
+        return
+    for attempt in history.attempts[second.timeline]:
+        queued = first.prepared < attempt.sent < first.released - slack_s
+        ready = first.ended + attempt.latency_s + slack_s < second.released
+        if queued and ready and attempt.taken and attempt.arrived > second.released:
+            if attempt.call in history.checkpoints.get(second.name, ()):
+                verdict.count("queued by one pause and held by the next")
+            else:
+                verdict.violate("waited through two pauses", history.describe(attempt))
 
 
 def _check_catalogues(history: History, verdict: Verdict) -> None:

@@ -102,7 +102,7 @@ class Agent:
             return "timeout", latency_s + PATIENCE_S
         way = rng.choice(self._profile.ways)
         if way == "deaf":
-            return way, latency_s + rng.uniform(0.1, 1)
+            return way, latency_s + rng.uniform(0.1, self._profile.deaf_s)
         # A third leave just as the reply is being recorded and sent.
         return way, latency_s + rng.uniform(0, 0.02) if rng.random() < 1 / 3 else rng.uniform(0, latency_s)
 

@@ -50,7 +50,8 @@ class Harness:
         connection, done = self.pool.take(worker, reuse=False), asyncio.Event()
         try:
             connection.send(post(worker, path, self.token, [msgspec.json.encode(body)]), done.set)
-            await asyncio.wait_for(done.wait(), 10)
+            async with asyncio.timeout(10):  # Not `wait_for`, which in 3.11 can swallow a cancellation.
+                await done.wait()
         except TimeoutError:
             return None
         finally:
@@ -81,9 +82,12 @@ class Exchange:
         stream = rng.random() < profile.stream
         key = hmac.new(harness.token.encode(), episode.rollout.encode(), "sha256").hexdigest()
         headers = f"x-stainless-retry-count: {retry}\r\n" + keyed * f"Idempotency-Key: {request.key}\r\n"
-        path = f"/r/{episode.rollout}/v1/chat/completions"
+        path = profile.pinned * f"/t/{harness.timeline}" + f"/r/{episode.rollout}/v1/chat/completions"
         data = post(worker, path, key, request.parts(stream=stream), headers)
-        self.connection = harness.pool.take(worker, reuse=self._keep_alive)
+        narrow = profile.narrow and not read
+        self.connection = harness.pool.take(worker, reuse=self._keep_alive and not narrow)
+        if narrow:
+            self.connection.narrow()
         self.attempt = Attempt(
             rollout=episode.rollout,
             timeline=harness.timeline,

@@ -32,6 +32,12 @@ class Profile(Struct, frozen=True):
     leave: float = 0.02
     """The share of requests whose client gives up by itself, pause or no pause."""
     ways: tuple[Way, ...] = ("close", "reset", "timeout", "retry", "cancel", "deaf")
+    deaf_s: float = 1
+    """The longest that a client that never reads stays, once its reply is due."""
+    narrow: bool = False
+    """Such a client's kernel takes only a few KB."""
+    pinned: bool = False
+    """Calls name their timeline in the URL."""
     token_sample: float = 0.01
 
     @property
