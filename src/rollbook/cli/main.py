@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from rollbook.cli import checkpoint, demo, drill, export, node, recover, status, stub, up
+from rollbook.cli import checkpoint, demo, drill, export, matrix, node, recover, simulate, status, stub, up
 
 app = typer.Typer(
     name="rollbook",
@@ -43,8 +43,10 @@ app.command()(status.status)
 app.command()(export.export)
 app.command()(recover.recover)
 app.command()(stub.stub)
+app.command()(simulate.simulate)
 app.add_typer(checkpoint.app, name="checkpoint")
 app.add_typer(drill.app, name="drill")
+drill.app.command()(matrix.matrix)
 
 
 def main() -> None:

@@ -21,12 +21,18 @@ class Fleet:
     def __init__(self, processes: list[Process]) -> None:
         self._processes = processes
         self._turn = asyncio.Lock()
+        self.playing = False
 
     async def start(self) -> None:
+        self.playing = True
         await self._order("start")
 
     async def stop(self) -> None:
+        self.playing = False
         await self._order("stop")
+
+    async def route(self, workers: Sequence[str]) -> None:
+        await self._order("route", workers=workers)
 
     async def snapshot(self, name: str) -> None:
         await self._order("snapshot", name=name)
@@ -51,16 +57,16 @@ class Fleet:
 
     async def _order(self, name: str, /, **arguments: Any) -> list[Any]:
         # Shielded: an answer left unread by a cancelled caller would be taken for the next order's.
-        return await asyncio.shield(self._exchange((name, arguments)))
-
-    async def _exchange(self, order: object) -> list[Any]:
-        async with self._turn:
-            for process in self._processes:
-                _write(process, order)
-            lines = [await process.stdout.readline() for process in self._processes if process.stdout]
+        lines = await asyncio.shield(self._exchange((name, arguments)))
         if not all(lines):
             raise DrillError("A process of the load generator died. Its error is printed above.")
         return [msgspec.json.decode(line) for line in lines]
+
+    async def _exchange(self, order: object) -> list[bytes]:
+        async with self._turn:
+            for process in self._processes:
+                _write(process, order)
+            return [await process.stdout.readline() for process in self._processes if process.stdout]
 
 
 def _write(process: Process, value: object) -> None:
