@@ -4,8 +4,9 @@ import json
 from functools import lru_cache
 from typing import Any
 
-from renderers import ToolCallParseStatus, config_from_name, create_renderer, load_tokenizer
+from renderers import ToolCallParseStatus, config_from_name, create_renderer
 from renderers.base import MODEL_RENDERER_MAP
+from renderers.tokenizer import load_tokenizer
 
 from rollbook.wire.engine_tokens import Conversation, Parsed, ToolCall
 

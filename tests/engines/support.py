@@ -1,0 +1,104 @@
+"""A cluster in front of a stub that imitates one of the engines."""
+
+import asyncio
+import base64
+import json
+from collections import defaultdict
+from contextlib import contextmanager
+from types import SimpleNamespace
+
+import numpy
+from aiohttp import web
+
+from rollbook.stub import LogNormal, Model
+from rollbook.stub.answers import Engine
+from rollbook.stub.server import make_app
+from rollbook.stub.updates import Updates
+from tests.support.cluster import running_cluster
+from tests.support.http import fetch
+from tests.support.scene import Scene
+from tests.support.threaded import serving
+
+SMOL = "HuggingFaceTB/SmolLM2-135M-Instruct"
+ENGINES = ["vllm", "sglang"]
+
+
+class Gpu(Updates):
+    """Generations that end when a test says so."""
+
+    endless = busy = False
+    started = 0
+
+    async def generate(self, seconds):
+        self.started += 1
+        while self.busy:
+            await asyncio.sleep(0.01)
+        return await super().generate(86_400 if self.endless else seconds)
+
+
+class Served:
+    """Keeps each request, by its `user`. It can hold answers back."""
+
+    def __init__(self, name):
+        self.name, self.root, self.gpu = name, None, Gpu()
+        self.requests = defaultdict(list)
+        self.stalled = set()
+
+    @web.middleware
+    async def watch(self, request, handler):
+        if not request.path.endswith("completions"):
+            return await handler(request)
+        body = await request.json()
+        rollout = body.get("user")
+        self.requests[rollout].append(body)
+        response = await handler(request)
+        while rollout in self.stalled:
+            await asyncio.sleep(0.01)
+        return response
+
+    def pause(self, *, keep=False):
+        if self.name == "vllm":
+            fetch("POST", f"{self.root}/pause?mode={'keep' if keep else 'abort'}").ok()
+        else:
+            fetch("POST", f"{self.root}/pause_generation", {"mode": "in_place" if keep else "abort"}).ok()
+
+    def resume(self):
+        fetch("POST", self.root + ("/resume" if self.name == "vllm" else "/continue_generation")).ok()
+
+    def label(self, version):
+        fetch("POST", f"{self.root}/update_weight_version", {"new_version": version}).ok()
+
+
+@contextmanager
+def running_engine(name, **settings):
+    served = Served(name)
+    app = make_app(
+        Model(latency_s=LogNormal(0, 0)), engine=Engine(name == "sglang", **settings), updates=served.gpu
+    )
+    app.middlewares.append(served.watch)
+    with serving(app) as served.root:
+        served.url = f"{served.root}/v1"
+        yield served
+
+
+@contextmanager
+def running_scene(directory, name, *options, **settings):
+    """Two workers, so that `Agent` puts each call on another one than its parent's."""
+    with (
+        running_engine(name, **settings) as engine,
+        running_cluster(directory / "run", hosts=1, upstreams=[engine.url], options=options) as cluster,
+    ):
+        scene = Scene(cluster, engine)
+        yield scene
+        scene.hang_up()
+
+
+def samples(agent):
+    lines = agent.cluster.get(f"/v1/rollouts/{agent.rollout}/samples").body.splitlines()
+    return [SimpleNamespace(**json.loads(line)) for line in lines[:-1]]
+
+
+def experts(shown):
+    """A listed `routed_experts`, with the layers of each token in one list."""
+    array = numpy.frombuffer(base64.b64decode(shown["data"]), shown["dtype"]).reshape(shown["shape"])
+    return array.reshape(len(array), -1).tolist()

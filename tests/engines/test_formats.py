@@ -1,0 +1,134 @@
+"""The join between a parent's tokens and new turns, judged against a full render."""
+
+import json
+
+import pytest
+from transformers import AutoTokenizer
+
+from rollbook.adapters.rendering import load_format
+from rollbook.config import ConfigError
+from rollbook.wire.engine_tokens import Conversation, Parsed, ToolCall
+from tests.engines.support import SMOL
+from tests.wire.samples import assistant, call, result, user
+
+TOOLS = [{"type": "function", "function": {"name": "run", "parameters": {"type": "object"}}}]
+SYSTEM = {"role": "system", "content": "Be brief."}
+# Consecutive tool results share one turn, which is where a join most easily goes wrong.
+WITH_TOOLS = """\
+{% if tools %}<|im_start|>system
+{{ tools | tojson }}<|im_end|>
+{% endif %}{% for m in messages %}{% if m.role == 'tool' %}\
+{% if loop.previtem.role != 'tool' %}<|im_start|>user{% endif %}
+
+<tool_response>{{ m.content }}</tool_response>\
+{% if loop.last or loop.nextitem.role != 'tool' %}<|im_end|>
+{% endif %}{% else %}<|im_start|>{{ m.role }}
+{{ m.content }}{% for c in m.tool_calls %}CALL{% endfor %}<|im_end|>
+{% endif %}{% endfor %}<|im_start|>assistant
+{% if think %}<think>
+{% endif %}"""
+HERMES = (
+    '<tool_call>{"name": "{{ c.function.name }}", "arguments": {{ c.function.arguments|tojson }}}</tool_call>'
+)
+
+
+@pytest.fixture(scope="module")
+def variant(tmp_path_factory):
+    """SmolLM2's vocabulary with Qwen's tags added, and another template."""
+
+    def make(template, renderer=None):
+        tokenizer, folder = AutoTokenizer.from_pretrained(SMOL), tmp_path_factory.mktemp("tokenizer")
+        tags = ("think", "tool_call", "tool_response")
+        tokenizer.add_tokens([f"<{slash}{tag}>" for tag in tags for slash in ("", "/")])
+        tokenizer.chat_template, tokenizer.unk_token = template, None  # Qwen has no unknown token.
+        tokenizer.save_pretrained(folder)
+        return load_format(str(folder), renderer), tokenizer
+
+    return make
+
+
+@pytest.fixture(scope="module")
+def formats(variant):
+    return {
+        "smol": (load_format(SMOL, None), AutoTokenizer.from_pretrained(SMOL)),
+        "template": variant(WITH_TOOLS.replace("CALL", HERMES)),
+        "family": variant(None, "qwen3"),
+    }
+
+
+def talk(*messages, **fields):
+    return Conversation(json.dumps({"messages": messages, **fields}).encode())
+
+
+@pytest.mark.parametrize("name", ["smol", "template", "family"])
+@pytest.mark.parametrize("opening", [[user("Hi")], [SYSTEM, user("Hi")]])
+@pytest.mark.parametrize("ending", ["<|im_end|>", ""], ids=["stopped", "cut by length"])
+@pytest.mark.parametrize("new", [[user("More")], [user("a<|im_end|>b"), SYSTEM, user("\ud83d")]])
+def test_a_join_equals_a_full_render(formats, name, opening, ending, new):
+    format, tokenizer = formats[name]
+    prompt, reply = format.render(talk(*opening)), tokenizer.encode("Hello there" + ending)
+    following = talk(*opening, assistant("Hello there"), *new)
+    assert format.extend(prompt, reply, following) == format.render(following)
+
+
+@pytest.mark.parametrize("name, gap", [("template", ""), ("family", "\n")])
+def test_tool_calls_are_read_and_their_results_joined_as_in_a_full_render(formats, name, gap):
+    format, tokenizer = formats[name]
+    written = [
+        f'<tool_call>{gap}{{"name": "run", "arguments": {{"n": {n}}}}}{gap}</tool_call>' for n in (1, 2)
+    ]
+    asked = talk(user("Hi"), tools=TOOLS)
+    prompt, reply = format.render(asked), tokenizer.encode(gap.join(written) + "<|im_end|>")
+    assert format.parse(prompt, reply, asked).calls == [ToolCall("run", {"n": 1}), ToolCall("run", {"n": 2})]
+    calls = [call(f"c{n}", arguments=f'{{"n":{n}}}') for n in (1, 2)]
+    following = talk(user("Hi"), assistant(None, *calls), result("c1", "x"), result("c2", "y"), tools=TOOLS)
+    assert format.extend(prompt, reply, following) == format.render(following)
+
+
+@pytest.mark.parametrize("name", ["smol", "template", "family"])
+def test_reasoning_is_read_and_stays_in_the_next_prompt_though_the_client_drops_it(formats, name):
+    format, tokenizer = formats[name]
+    asked = talk(user("Hi"))
+    prompt, reply = format.render(asked), tokenizer.encode("<think>\nHm.\n</think>\n\nYes.<|im_end|>")
+    assert format.parse(prompt, reply, asked) == Parsed("Yes.", "Hm.", [])
+    joined = format.extend(prompt, reply, talk(user("Hi"), assistant("Yes."), user("Sure?")))
+    assert joined[: len(prompt + reply)] == prompt + reply
+
+
+def test_reasoning_that_the_prompt_opened_and_the_limit_cut(formats):
+    format, tokenizer = formats["template"]
+    asked = talk(user("Hi"), chat_template_kwargs={"think": True})
+    assert format.parse(format.render(asked), tokenizer.encode("Let me"), asked) == Parsed("", "Let me", [])
+
+
+@pytest.mark.parametrize("name", ["template", "family"])
+def test_a_broken_tool_call_reaches_the_agent_as_text(formats, name):
+    format, tokenizer = formats[name]
+    asked = talk(user("Hi"), tools=TOOLS)
+    reply = tokenizer.encode('<tool_call>{"name": "run", oops</tool_call><|im_end|>')
+    parsed = format.parse(format.render(asked), reply, asked)
+    assert "oops" in parsed.content and not parsed.calls
+
+
+def test_a_reply_that_stopped_on_another_token_still_gets_its_turn_closed(formats):
+    format, tokenizer = formats["smol"]
+    joined = format.extend(
+        [], tokenizer.encode("A<|endoftext|>"), talk(user("Hi"), assistant("A"), user("B"))
+    )
+    assert format.decode(joined).startswith("A<|endoftext|><|im_end|>\n<|im_start|>user\nB<|im_end|>")
+
+
+def test_tool_calls_in_an_unknown_notation_are_refused_not_served_as_text(variant):
+    format, _ = variant(WITH_TOOLS.replace("CALL", "[{{ c.function.name }}()]"))
+    assert format.render(talk(user("Hi")))
+    with pytest.raises(ValueError, match="renderer"):
+        format.render(talk(user("Hi"), tools=TOOLS))
+
+
+def test_a_tokenizer_that_cannot_be_used_says_why(variant, tmp_path):
+    with pytest.raises(ConfigError, match="no chat template"):
+        variant(None)
+    with pytest.raises(ConfigError, match="qwen99"):
+        load_format(SMOL, "qwen99")
+    with pytest.raises(ConfigError, match=tmp_path.name):
+        load_format(str(tmp_path), None)

@@ -1,0 +1,123 @@
+"""Token-in mode on a real cluster, with a real tokenizer and replies that do not survive being re-encoded."""
+
+import pytest
+from transformers import AutoTokenizer
+
+from rollbook.stub import routed_experts
+from rollbook.stub.vocabulary import Real
+from tests.engines.support import ENGINES, SMOL, experts, running_scene, samples
+from tests.engines.test_formats import TOOLS
+
+TURNS = 8
+
+
+@pytest.fixture(scope="module")
+def tokenizer():
+    return AutoTokenizer.from_pretrained(SMOL)
+
+
+@pytest.fixture(scope="module", params=ENGINES)
+def scene(request, tmp_path_factory):
+    directory, options = tmp_path_factory.mktemp(request.param), ["--tokenizer", SMOL, "--routed-experts"]
+    with running_scene(
+        directory, request.param, *options, vocabulary=Real(SMOL), routed_experts=True
+    ) as scene:
+        yield scene
+
+
+def rows_of(agent):
+    return list(agent.rows("?include=reply,tokens,routed_experts").values())
+
+
+def full_render(tokenizer, messages):
+    return tokenizer.apply_chat_template(messages, add_generation_prompt=True, tokenize=False)
+
+
+def test_without_it_retokenising_splits_a_rollout(tmp_path, tokenizer):
+    with running_scene(tmp_path, "vllm", vocabulary=Real(SMOL)) as scene:
+        agent = scene.agent()
+        for _ in range(TURNS):
+            agent.turn()
+        *earlier, _ = rows = rows_of(agent)
+        changed = [r for r in earlier if tokenizer.encode(tokenizer.decode(r["token_ids"])) != r["token_ids"]]
+        assert {row["parent"]["link"] for row in rows[1:]} == {"verified"}
+        assert len(samples(agent)) == 1 + len(changed) > 2
+
+
+@pytest.mark.parametrize("sticky", [True, False], ids=["from the cache", "from the ledger"])
+def test_with_it_a_rollout_is_one_sample(scene, tokenizer, sticky):
+    agent, asked = scene.agent(), []
+    for _ in range(TURNS):
+        asked.append(agent.messages)
+        agent.turn(at=scene.cluster.workers[0 if sticky else len(asked) % 2])
+    rows = rows_of(agent)
+    [sample] = samples(agent)
+    assert sample.calls == [row["id"] for row in rows]
+    assert tokenizer.encode(tokenizer.decode(sample.token_ids)) != sample.token_ids
+    assert sum(sample.loss_mask) == sum(len(row["token_ids"]) for row in rows) > 16 * TURNS
+    for row, messages, sent in zip(rows, asked, scene.upstream.requests[agent.rollout], strict=True):
+        assert row["prompt_token_ids"] == sent["prompt"]
+        assert tokenizer.decode(sent["prompt"]) == full_render(tokenizer, messages)
+        assert experts(row["routed_experts"]) == routed_experts(row["prompt_token_ids"] + row["token_ids"])
+    before = rows[-2]["prompt_token_ids"] + rows[-2]["token_ids"]
+    assert sent["routed_experts_start_len"] == sent["routed_experts_prompt_start"] == len(before) - 1
+
+
+def test_tools_dropped_reasoning_and_a_cut_reply_do_not_split_it(scene, tokenizer):
+    agent = scene.agent(tools=TOOLS)
+    answer = agent.delivered(stub={"text": "Looking.", "tool_calls": 2, "reasoning": True})
+    choice, message = answer.json["choices"][0], answer.message
+    assert (choice["finish_reason"], message["content"]) == ("tool_calls", "Looking.")
+    assert message["reasoning_content"] and len({call["id"] for call in message["tool_calls"]}) == 2
+    agent.take(answer)
+    del agent.messages[1]["reasoning_content"]
+    cut = agent.delivered(max_completion_tokens=5, logprobs=True)
+    assert cut.json["choices"][0]["finish_reason"] == "length"
+    agent.take(cut)
+    agent.turn()
+    [sample] = samples(agent)
+    assert [each["logprob"] for each in cut.json["choices"][0]["logprobs"]["content"]] == rows_of(agent)[1][
+        "logprobs"
+    ]
+    text = tokenizer.decode(sample.token_ids)
+    assert "</tool_call><|im_end|>\n<|im_start|>tool\ndone<|im_end|>\n<|im_start|>tool\ndone" in text
+    assert f"{cut.message['content']}<|im_end|>\n<|im_start|>user\nGo on." in text
+
+
+def test_a_changed_history_is_rendered_as_the_client_sent_it(scene, tokenizer):
+    agent = scene.agent()
+    agent.turn(), agent.turn()
+    agent.messages[2] = {"role": "user", "content": "[pruned]"}
+    messages, call = agent.messages, agent.turn()
+    assert agent.link(call)[0] == "unresolved"
+    assert rows_of(agent)[-1]["prompt_token_ids"] == tokenizer.encode(full_render(tokenizer, messages))
+
+
+def test_forks_and_a_restored_rollout_go_on_from_the_right_tokens(scene):
+    agent = scene.agent()
+    root = agent.turn()
+    fork, saved = agent.snapshot(), agent.snapshot()
+    checkpoint = scene.checkpoint().take()
+    agent.turn()
+    checkpoint.restore().ok()
+    calls = [saved.turn(seed=1), saved.turn()], [fork.turn(seed=2), fork.turn()]
+    assert sorted(sample.calls for sample in samples(agent)) == sorted([root, *each] for each in calls)
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"tools": TOOLS, "tool_choice": "required"},
+        {"messages": [{"role": "user", "content": [{"type": "image_url", "image_url": {"url": "data:,"}}]}]},
+    ],
+)
+def test_what_token_ids_cannot_say_goes_to_the_chat_endpoint(scene, fields):
+    agent = scene.agent()
+    agent.delivered(**fields)
+    [sent] = scene.upstream.requests[agent.rollout]
+    assert "prompt" not in sent and fields.items() <= sent.items()
+
+
+def test_another_models_tokenizer_is_noticed(tmp_path):
+    with running_scene(tmp_path, "vllm", "--tokenizer", SMOL) as scene:
+        assert scene.agent().ask().error == (502, "wrong_tokenizer")

@@ -1,0 +1,156 @@
+"""Weight versions, weight updates and routed experts on a real cluster, in front of either engine."""
+
+import pytest
+
+from rollbook.stub import routed_experts
+from tests.engines.support import ENGINES, experts, running_scene
+from tests.support.waiting import until
+
+
+@pytest.fixture(scope="module", params=ENGINES)
+def shared(request, tmp_path_factory):
+    directory = tmp_path_factory.mktemp(request.param)
+    with running_scene(directory, request.param, "--routed-experts", routed_experts=True) as scene:
+        yield scene
+
+
+@pytest.fixture
+def scene(shared):
+    yield shared
+    shared.hang_up()
+    shared.upstream.gpu.busy = shared.upstream.gpu.endless = False
+    shared.upstream.resume()
+    shared.upstream.label("default")
+    shared.leave_cluster_idle()
+
+
+def publish(scene, version, **body):
+    return scene.cluster.post("/v1/weights", version=version, **body).ok()["version"]
+
+
+def current(scene):
+    return scene.cluster.get("/v1/weights").ok()["version"]
+
+
+def start_generating(agent):
+    before, exchange = agent.upstream.gpu.started, agent.send()
+    until(lambda: agent.upstream.gpu.started > before, "the generation to start")
+    return exchange
+
+
+def version_of(agent, answer):
+    call = answer.id
+    shown, stored = agent.rows()[call], agent.rows("?include=tokens")[call]
+    assert shown["weight_version"] == stored["weight_versions"][0]["version"]
+    return shown["weight_version"]
+
+
+def test_every_worker_has_the_version_once_it_is_set(scene):
+    agent = scene.agent()
+    for step in range(3):
+        assert publish(scene, step) == current(scene) == str(step)
+        for worker in scene.cluster.workers:
+            assert version_of(agent, agent.delivered(at=worker, seed=step)) == str(step)
+
+
+def test_a_late_repeat_does_not_undo_a_newer_version(scene):
+    publish(scene, "old", request_id="first")
+    publish(scene, "new", request_id="second")
+    assert publish(scene, "old", request_id="first") == current(scene) == "new"
+
+
+@pytest.mark.parametrize("body", [{}, {"version": ""}, {"version": None}, {"version": "v" * 201}, {"v": "1"}])
+def test_a_bad_version_changes_nothing(scene, body):
+    publish(scene, "good")
+    assert scene.cluster.post("/v1/weights", **body).error == (400, "invalid_request")
+    assert current(scene) == "good"
+
+
+def test_the_engines_own_version_wins(scene):
+    agent = scene.agent()
+    publish(scene, "trainer's")
+    scene.upstream.label("engine's")
+    answer = agent.delivered()
+    assert version_of(agent, answer) == "engine's"
+    assert b"engine's" not in answer.body
+
+
+def test_a_carried_call_keeps_the_old_version_and_a_queued_one_gets_the_new(scene):
+    carried, queued = scene.agents(2)
+    checkpoint = scene.checkpoint()
+    publish(scene, "before")
+    first = carried.generating()
+    checkpoint.prepare().ok()
+    second = queued.send()
+    scene.cluster.wait_for_calls("queued", 1)
+    publish(scene, "during")
+    assert checkpoint.commit().ok()["weight_version"] == "during"
+    carried.let_generate()
+    assert (version_of(carried, first.answer()), version_of(queued, second.answer())) == ("before", "during")
+
+
+def test_a_restore_brings_the_checkpoints_version_back(scene):
+    agent = scene.agent()
+    publish(scene, "saved")
+    before = agent.turn()
+    checkpoint = scene.checkpoint().take()
+    publish(scene, "lost")
+    checkpoint.restore().ok()
+    assert current(scene) == scene.cluster.status()["weight_version"] == "saved"
+    assert version_of(agent, agent.delivered()) == agent.rows()[before]["weight_version"] == "saved"
+
+
+def test_an_update_costs_no_call_and_its_retry_has_the_new_version(scene):
+    agent, engine = scene.agent(), scene.upstream
+    publish(scene, "before")
+    engine.gpu.endless = True
+    exchange = start_generating(agent)
+    engine.pause()
+    engine.gpu.endless = False
+    # vLLM turns retries away, more often than an error would be retried. SGLang keeps one waiting.
+    until(lambda: agent.generated >= (6 if engine.name == "vllm" else 2), "retries")
+    engine.label("after")
+    engine.resume()
+    answer = exchange.answer()
+    assert answer.ok()["choices"][0]["finish_reason"] == "stop"
+    assert version_of(agent, answer) == "after"
+    agent.wait_for_fates("delivered")
+
+
+def test_retries_end_when_the_client_leaves(scene):
+    agent = scene.agent(stub={"finish_reason": "abort"})
+    exchange = agent.send()
+    until(lambda: agent.generated >= 2, "a retry")
+    exchange.close()
+    agent.wait_for_fates("abandoned")
+    scene.cluster.wait_for_calls("generating", 0)
+
+
+def test_a_reply_that_spans_an_update_says_which_tokens_had_which_weights(scene):
+    agent, engine = scene.agent(stub={"tokens": 10}), scene.upstream
+    engine.label("v1")
+    engine.gpu.busy = True
+    exchange = start_generating(agent)
+    engine.pause(keep=True)
+    engine.gpu.busy = False
+    engine.label("v2")
+    engine.resume()
+    answer = exchange.answer()
+    assert version_of(agent, answer) == "v1"
+    spans = agent.rows("?include=tokens")[answer.id]["weight_versions"]
+    assert spans == [{"version": "v1", "start": 0, "end": 5}, {"version": "v2", "start": 5, "end": 10}]
+    assert agent.generated == 1
+
+
+def test_routed_experts_come_back_whole_for_every_call(scene):
+    agent = scene.agent(routed_experts_start_len=2, routed_experts_prompt_start=2)
+    agent.turn()
+    agent.turn(stub={"reasoning": True})
+    for key in "reasoning", "reasoning_content":  # The next prompt then shares only part of its parent's.
+        agent.messages[-2].pop(key, None)
+    agent.turn()
+    assert b"routed_experts" not in agent.delivered().body
+    rows = agent.rows("?include=tokens,routed_experts").values()
+    assert [row["parent"]["link"] for row in rows] == ["root", "verified", "verified", "verified"]
+    for row in rows:
+        assert experts(row["routed_experts"]) == routed_experts(row["prompt_token_ids"] + row["token_ids"])
