@@ -71,11 +71,8 @@ def call_row(call: Call) -> Row:
 
 def write_json_lines(file: BinaryIO, rows: Iterable[Row]) -> None:
     for row in rows:
-        if np.isfinite(row["logprobs"]).all():
-            file.write(msgspec.json.encode(row, enc_hook=np.ndarray.tolist))
-        else:  # msgspec would write null for an infinity.
-            file.write(json.dumps(row, default=np.ndarray.tolist, separators=(",", ":")).encode())
-        file.write(b"\n")
+        finite = {"logprobs": np.maximum(row["logprobs"], np.finfo(np.float64).min)}  # JSON has no infinity.
+        file.write(msgspec.json.encode(row | finite, enc_hook=np.ndarray.tolist) + b"\n")
 
 
 def write_parquet(file: BinaryIO, rows: Iterable[Row], schema: pa.Schema) -> None:
