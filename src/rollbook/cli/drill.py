@@ -69,6 +69,9 @@ def run(
     outside_faults: Annotated[
         bool, Option("--outside-faults", help="Something else harms the cluster: ride out refusals.")
     ] = False,
+    all_samples: Annotated[
+        bool, Option("--all-samples", help="Check every rollout's samples, even in a large run.")
+    ] = False,
     as_json: Json = False,
 ) -> None:
     """Run a scenario, and exit 0 only if every promise was tested and held.
@@ -99,6 +102,7 @@ def run(
         scenario.settings,
         profile=changed(scenario.settings.profile, **shape),
         outside_faults=outside_faults,
+        all_samples=all_samples,
         phases=checked_phases(phase),
         **_given(hosts=hosts, workers=workers, control=control, seed=seed, stub_seed=stub_seed),
         **_given(processes=processes, checkpoints=checkpoints, restores=restores),

@@ -40,7 +40,7 @@ class Readings:
     async def restored(self, timeline: int) -> None:
         self._writer.write(await self._read("restore", timeline, lambda: self._book.calls(reply=True)))
 
-    async def audit(self, timeline: int) -> None:
+    async def audit(self, timeline: int) -> Listing:
         """The ledger, once the calls of the clients that have just stopped are settled."""
         deadline = time.monotonic() + SETTLING_S
         while True:
@@ -49,7 +49,8 @@ class Readings:
             if time.monotonic() > deadline or all(
                 row.fate not in ("open", "in_doubt") for row in listing.rows
             ):
-                return self._writer.write(listing)
+                self._writer.write(listing)
+                return listing
 
     async def audit_in_pause(self, timeline: int) -> None:
         """The ledger while no reply flows, for a timeline that will end before its clients stop."""

@@ -158,6 +158,31 @@ class Listing(Struct, tag=True):
     """Rows of rollouts that are not this drill's, which are left out."""
 
 
+class TrainedRun(Struct, frozen=True, array_like=True):
+    """A stretch of ones in a loss mask, and a digest of its logprobs."""
+
+    start: int
+    end: int
+    logprobs: str
+
+
+class SampleDigest(Struct):
+    calls: list[str]
+    tokens: str
+    trained: list[TrainedRun]
+    well_formed: bool
+    """Its arrays are equally long, its mask is zeros and ones, and its logprobs are 0 wherever that is."""
+
+
+class Samples(Struct, tag=True):
+    """By rollout, just after an audit."""
+
+    timeline: int
+    at: float
+    rollouts: dict[str, list[SampleDigest]]
+    unread: int
+
+
 class Catalogue(Struct, tag=True):
     """The state of each checkpoint, by name, as the cluster lists them."""
 
@@ -171,7 +196,7 @@ class End(Struct, tag=True):
     """Why the scenario stopped early."""
 
 
-Event = Attempt | Start | Pause | Restore | Fault | Strike | Doubt | Listing | Catalogue | End
+Event = Attempt | Start | Pause | Restore | Fault | Strike | Doubt | Listing | Samples | Catalogue | End
 
 
 def digest(*values: Any) -> str:
@@ -212,6 +237,7 @@ class Record:
     strikes: list[Strike] = field(default_factory=list)
     doubts: list[Doubt] = field(default_factory=list)
     listings: list[Listing] = field(default_factory=list)
+    samples: list[Samples] = field(default_factory=list)
     catalogues: list[Catalogue] = field(default_factory=list)
 
 
@@ -233,6 +259,7 @@ def load(directory: Path) -> Record:
         Strike: record.strikes,
         Doubt: record.doubts,
         Listing: record.listings,
+        Samples: record.samples,
         Catalogue: record.catalogues,
     }
     for event in events[1:]:

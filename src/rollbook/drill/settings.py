@@ -43,6 +43,8 @@ class Settings(Struct, frozen=True):
     leave: float = 0.2
     """The share of the clients waiting at a close that give up during the pause."""
     outside_faults: bool = False
+    all_samples: bool = False
+    """Check every rollout's samples, however long that takes."""
     phases: tuple[Phase, ...] = PHASES
     """When a scenario of the fault matrix strikes."""
 

@@ -15,6 +15,7 @@ from rollbook.drill.doubts import Doubts
 from rollbook.drill.errors import DrillError
 from rollbook.drill.readings import PATIENCE_S, Readings, insist
 from rollbook.drill.record import Pause, Restore, Writer
+from rollbook.drill.samples import read_samples
 from rollbook.drill.settings import Settings
 from rollbook.drill.traffic.fleet import Fleet
 
@@ -155,7 +156,8 @@ class Trainer:
     async def audit(self) -> None:
         """Stop the agents, and record the ledger of this timeline."""
         await self.stop_agents()
-        await self.readings.audit(self.timeline)
+        audited = await self.readings.audit(self.timeline)
+        self.writer.write(await read_samples(self.book, self.timeline, audited.rows, self.settings))
         await self.readings.tokens(self.timeline, await self.fleet.token_samples())
 
     async def finish(self) -> None:

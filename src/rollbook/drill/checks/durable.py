@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 
+from rollbook.drill.checks import samples
 from rollbook.drill.checks.history import History
 from rollbook.drill.checks.verdict import Verdict
 
@@ -12,6 +13,7 @@ def check(history: History) -> Verdict:
     for timeline in list(history.attempts):
         _check_timeline(history, timeline, verdict)
     _check_contents(history, verdict)
+    samples.check(history, verdict)
     return verdict
 
 

@@ -1,0 +1,39 @@
+"""Copies the cluster's samples into the record, as digests. It reads only the fields that every client may
+rely on, so the check does not lean on what the cluster says about its own spans."""
+
+import time
+from collections import Counter
+from functools import partial
+
+from rollbook.client import AsyncRollbook, Sample
+from rollbook.drill.readings import insist
+from rollbook.drill.record import Row, SampleDigest, Samples, TrainedRun, digest
+from rollbook.drill.settings import Settings
+
+MOST_KB = 1_000_000
+"""The check sends every request to the stub model again. Beyond this much of them, it takes an even share of
+the rollouts, unless the settings ask for all."""
+
+
+async def read_samples(book: AsyncRollbook, timeline: int, rows: list[Row], settings: Settings) -> Samples:
+    calls = Counter(row.rollout for row in rows)
+    total_kb = len(rows) * (settings.profile.first_kb + settings.profile.last_kb) / 2
+    chosen = sorted(calls)[:: 1 if settings.all_samples else 1 + int(total_kb / MOST_KB)]
+    found = Samples(timeline, time.time(), {}, unread=len(calls) - len(chosen))
+    for rollout in chosen:
+        found.rollouts[rollout] = [digest_of(each) for each in await insist(partial(book.samples, rollout))]
+    return found
+
+
+def digest_of(sample: Sample) -> SampleDigest:
+    import numpy as np
+
+    mask, logprobs = sample.loss_mask, sample.logprobs
+    sound = len(sample.token_ids) == len(mask) == len(logprobs) and bool((mask <= 1).all())
+    edges = np.flatnonzero(np.diff(mask != 0, prepend=False, append=False)).reshape(-1, 2).tolist()
+    return SampleDigest(
+        sample.calls,
+        digest(sample.token_ids.tolist()),
+        [TrainedRun(start, end, digest(logprobs[start:end].tolist())) for start, end in edges],
+        well_formed=sound and not logprobs[mask == 0].any(),
+    )

@@ -1,0 +1,129 @@
+"""The drill's check of samples must fail on doctored ones."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from rollbook.client import Sample
+from rollbook.drill import record as records
+from rollbook.drill.checks import History, Verdict, samples
+from rollbook.drill.report import Report
+from rollbook.drill.samples import digest_of
+
+LIES = []
+
+
+def lie(violation):
+    def register(doctor):
+        LIES.append(pytest.param(doctor, violation, id=doctor.__name__))
+
+    return register
+
+
+def lone_sample(record):
+    """The list of a rollout that has one sample, of several calls."""
+    return next(
+        each for each in record.samples[0].rollouts.values() if len(each) == 1 and len(each[0].calls) > 2
+    )
+
+
+def forked(record):
+    return next(
+        each
+        for reading in record.samples
+        for each in reading.rollouts.values()
+        if len(each) == 2 and each[0].calls[0] == each[1].calls[0]
+    )
+
+
+@lie("altered sample tokens")
+def gives_other_tokens(record):
+    lone_sample(record)[0].tokens = records.digest([1, 2, 3])
+
+
+@lie("altered mask or logprobs")
+def shifts_the_mask_by_one(record):
+    runs = lone_sample(record)[0].trained
+    runs[1] = replace(runs[1], start=runs[1].start - 1, end=runs[1].end - 1)
+
+
+@lie("altered mask or logprobs")
+def gives_one_call_the_logprobs_of_another(record):
+    runs = lone_sample(record)[0].trained
+    runs[1] = replace(runs[1], logprobs=runs[0].logprobs)
+
+
+@lie("not trained on exactly once")
+def masks_a_reply(record):
+    lone_sample(record)[0].trained.pop()
+
+
+@lie("not trained on exactly once")
+def trains_twice_on_what_a_fork_shares(record):
+    first, second = sorted(forked(record), key=lambda sample: sample.trained[0].start)
+    second.trained.insert(0, first.trained[0])
+
+
+@lie("sample is no longest run")
+def starts_a_sample_late(record):
+    del lone_sample(record)[0].calls[0]
+
+
+@lie("sample is no longest run")
+def repeats_a_sample_with_its_mask_cleared(record):
+    found = lone_sample(record)
+    found.append(replace(found[0], trained=[]))
+
+
+@lie("call in no sample")
+def drops_a_sample(record):
+    lone_sample(record).clear()
+
+
+@lie("undelivered call in a sample")
+def trains_on_an_abandoned_call(record):
+    reading = record.samples[0]
+    rows = History(record).audit(reading.timeline).values()
+    row = next(row for row in rows if row.fate == "abandoned" and reading.rollouts[row.rollout])
+    reading.rollouts[row.rollout][0].calls.append(row.id)
+
+
+@lie("dead branch in a sample")
+def keeps_a_reply_that_no_agent_read(record):
+    """The ledger gains a twin of a call, as a retry would leave, and a sample trains on it."""
+    history, found = History(record), lone_sample(record)
+    *before, call = found[0].calls
+    audit = [each for each in history.listings("audit") if each.timeline == record.samples[0].timeline][-1]
+    audit.rows.append(replace(history.audit(audit.timeline)[call], id="twin"))
+    record.attempts.append(replace(history.first_receipt[call], call="twin", taken=False))
+    found.append(replace(found[0], calls=[*before, "twin"], trained=found[0].trained[-1:]))
+
+
+@pytest.mark.parametrize(("doctor", "violation"), LIES)
+def test_a_cluster_that(real_run, doctor, violation):
+    record = records.load(real_run)
+    doctor(record)
+    report = Report.of(record)
+    assert violation in report.verdicts[1].violations
+    assert not report.passed
+
+
+def test_every_sample_of_a_real_run_is_checked_and_right(real_run):
+    record, verdict = records.load(real_run), Verdict("Samples", needs="samples checked")
+    samples.check(History(record), verdict)
+    assert verdict.outcome == "held", verdict.examples
+    served = sum(len(found) for reading in record.samples for found in reading.rollouts.values())
+    assert verdict.counts["samples checked"] == served
+    assert [reading.unread for reading in record.samples] == [0, 0]
+
+
+@pytest.mark.parametrize("array", ["token_ids", "loss_mask", "logprobs"])
+@pytest.mark.parametrize("position", range(5))
+def test_the_record_notices_any_one_changed_value(array, position):
+    arrays = np.arange(5), np.array([0, 1, 1, 0, 1], np.uint8), np.array([0, -1.5, -2, 0, -3])
+    sample = Sample("r", "live", {}, ["c"], *arrays, [], [], None, [])
+    changed = getattr(sample, array).copy()
+    changed[position] += 1
+    assert digest_of(dataclasses.replace(sample, **{array: changed})) != digest_of(sample)
