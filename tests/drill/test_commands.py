@@ -54,6 +54,13 @@ def test_the_official_sdk_works():
     assert json.loads(done.stdout)["passed"]
 
 
+def test_the_promises_hold_in_every_dialect():
+    small = ["--rollouts=45", "--play=3", "--hold=2", "--workers=1", "--latency=0.2", "--think=0.2"]
+    done = rollbook("drill", "run", "dialects", *small, "--json")
+    assert done.returncode == 0, done.stdout + done.stderr
+    assert json.loads(done.stdout)["passed"]
+
+
 def test_a_record_is_checked_again(real_run):
     done = rollbook("drill", "check", real_run, "--json")
     report = json.loads(done.stdout)

@@ -33,6 +33,15 @@ def unacknowledged(server):
     return struct.unpack("i", fcntl.ioctl(server, termios.TIOCOUTQ, b"\0\0\0\0"))[0]
 
 
+def test_a_stream_that_was_kept_alive_is_whole_at_its_last_event():
+    response = Response()
+    head = b"HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n"
+    for byte in head + b"a\r\ndata: {}\n\n\r\ne\r\ndata: [DONE]\n\n":
+        assert not response.whole
+        response.feed(bytes([byte]))
+    assert (response.whole, response.body) == (True, b"data: {}\n\ndata: [DONE]\n\n")
+
+
 @pytest.mark.parametrize("answer", [ANSWER, CHUNKED])
 def test_an_answer_is_whole_at_its_last_byte_and_no_sooner(answer):
     response = Response()

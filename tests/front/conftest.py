@@ -57,6 +57,10 @@ class Worker:
     def __init__(self):
         self.requests, self.drafts = [], []
         self.error = self.replay = None
+        self.gate = asyncio.Event()
+        """Replies are held while this is clear."""
+        self.gate.set()
+        self.late_error = self.caller = self.settling = None
 
     async def serve(self, request, caller, waited_s):
         self.requests.append(request)
@@ -66,12 +70,22 @@ class Worker:
             caller.recall(self.replay)
         else:
             self.drafts.append(await caller.generate(f"call-{len(self.requests)}", None))
+        self.caller = caller
+        await self.gate.wait()
+        if self.late_error:
+            raise self.late_error
         await asyncio.create_task(self.send(caller))
 
     async def send(self, caller):
         if not caller.write():
             raise ApiError(499, "client_gone", "The client left.")
+        self.settling = asyncio.create_task(self.settle(caller))
+
+    async def settle(self, caller):
+        while (progress := caller.progress()).unacknowledged and not progress.closed:
+            await asyncio.sleep(0.001)
         caller.release(reset=False)
+        return progress
 
 
 @pytest.fixture
@@ -89,11 +103,16 @@ async def start_engine():
 
 
 @pytest.fixture
-async def front(start_engine):
+def keep_alive_s():
+    return 3600
+
+
+@pytest.fixture
+async def front(start_engine, keep_alive_s):
     engine, worker, token = await start_engine(), Worker(), "the-cluster-token"
     app = web.Application(client_max_size=2**20)
     async with Upstreams([engine.url]) as upstreams:
-        add_routes(app, worker, upstreams, token)
+        add_routes(app, worker, upstreams, token, keep_alive_s)
         async with serving(app) as port:
             url = f"http://127.0.0.1:{port}"
             async with aiohttp.ClientSession(url) as http:

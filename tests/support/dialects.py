@@ -1,7 +1,7 @@
 """Each dialect from the client's side, written apart from the server's translation.
 
-A test keeps its history as chat messages. `body` spells them in a dialect, and `heard` turns a reply, streamed
-or not, back into its id and a chat message.
+A test keeps its history as chat messages. `body` spells them in a dialect, and `heard` turns a reply,
+streamed or not, back into its id and a chat message.
 """
 
 import json
@@ -150,6 +150,13 @@ streamed_or_not = pytest.mark.parametrize("streamed", [False, True], ids=["whole
 
 class _Spoken(Exchange):
     """Its answer reads like a chat completion. `raw` is what came."""
+
+    @property
+    def socket(self):
+        return self._socket
+
+    def read(self):
+        return super().answer().body
 
     def answer(self):
         answer = super().answer()

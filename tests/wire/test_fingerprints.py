@@ -211,10 +211,10 @@ def test_the_request_digest_covers_settings_but_not_streaming():
     assert len({digest(**fields) for fields in distinct}) == len(distinct)
 
 
-def test_the_engine_gets_every_other_field_unchanged():
+def test_the_engine_gets_every_other_field_unchanged_but_for_lone_surrogates():
     fields = {"seed": 10**30, "top_p": 1.0, "logit_bias": {"5": float("-inf")}, "vendor": {"b": 1, "a": None}}
-    sent = request([user("\ud83d")], stream=True, stream_options={}, logprobs=False, **fields).for_engine
-    wanted = {"model": "m", "messages": [user("\ud83d")], "logprobs": True, "return_token_ids": True}
+    sent = request([user("😀\ud83d")], stream=True, stream_options={}, logprobs=False, **fields).for_engine
+    wanted = {"model": "m", "messages": [user("😀\ufffd")], "logprobs": True, "return_token_ids": True}
     assert json.loads(sent) == wanted | fields | {"return_weight_versions": True}
     assert b'{"b":1,"a":null}' in sent
 

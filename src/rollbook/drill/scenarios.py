@@ -63,6 +63,17 @@ async def lineage(trainer: Trainer) -> None:
     await steady(trainer)
 
 
+_POLYGLOT = Profile(
+    rollouts=300, first_kb=10, last_kb=60, latency_s=4, think_s=1, stream=0.6, translated=2 / 3
+)
+
+
+@scenario("dialects", Settings(_POLYGLOT, play_s=40, hold_s=15))
+async def dialects(trainer: Trainer) -> None:
+    """A third of the rollouts in each dialect, with some streams slow enough to need keep-alive events."""
+    await steady(trainer)
+
+
 @scenario("refusals", SMALL)
 async def refusals(trainer: Trainer) -> None:
     """A worker killed mid-prepare, another during the snapshot, a trainer that walks away, and an abort."""

@@ -8,11 +8,11 @@ from rollbook.wire.canonical import History, spelling
 from rollbook.wire.chat_turns import tools_digest, turn_of, without_billing_line
 from rollbook.wire.engine import ASK_FOR, NOT_THE_CLIENTS, Generation, unusable
 from rollbook.wire.fields import Json, Malformed, flag, invalid, without_blanks
-from rollbook.wire.jsontext import dumps, loads
+from rollbook.wire.jsontext import dumps, dumps_for_tokenizer, loads
 
 _INSTRUCTED = "rollbook_instructions"
 """A key of the stored request only."""
-_NOT_FOR_ENGINE = ("stream", "stream_options", _INSTRUCTED)
+_NOT_FOR_ENGINE = ("stream", "stream_options", _INSTRUCTED, *NOT_THE_CLIENTS)
 _IN_HISTORY = ("messages", "tools", "functions")
 _SAME_AS_ABSENT: Json = {
     "n": 1,
@@ -63,7 +63,7 @@ class ChatRequest:
 
         settings = {key: value for key, value in body.items() if key not in _IN_HISTORY}
         self.fingerprint = self._history.fingerprint(_settings_spelling(settings), follows)
-        self.for_engine = dumps(body | ASK_FOR)
+        self._whole, self.for_engine = dumps_for_tokenizer(body | ASK_FOR)
         self._since_parent = dumps(settings | {"messages": messages[quoted:]}) if quoted else b""
 
     def reply(self, call: str, generation: Generation) -> Json:
@@ -86,7 +86,7 @@ class ChatRequest:
 
     def row(self, reply: bytes, generation: Generation, basis: bytes | None) -> tuple[bytes, bytes]:
         """The call's own basis and its row. `basis` is the verified parent's."""
-        request = self.for_engine if basis is None else self._since_parent
+        request = self._whole if basis is None else self._since_parent
         if self._instructed:
             request = b'{"%b":true,%b' % (_INSTRUCTED.encode(), request[1:])
         return rows.pack(request, reply, generation, basis)

@@ -7,6 +7,7 @@ Texts and values that hold either go through the standard library instead.
 
 import json
 import math
+import re
 from typing import Any
 
 import msgspec
@@ -27,6 +28,7 @@ def _plain_number(text: str) -> float | int:
     return int(value) if value.is_integer() else value
 
 
+_SURROGATE = re.compile("[\ud800-\udfff]")
 _decode = msgspec.json.Decoder().decode
 _decode_plainly = msgspec.json.Decoder(float_hook=_plain_number).decode
 _encode = msgspec.json.Encoder().encode
@@ -47,6 +49,16 @@ def dumps(value: Any) -> bytes:
         return _encode(value)
     except (UnicodeEncodeError, TypeError):
         return json.dumps(value, separators=(",", ":")).encode()
+
+
+def dumps_for_tokenizer(value: Any) -> tuple[bytes, bytes]:
+    """`dumps(value)`, and the same with U+FFFD for each lone surrogate, which makes a tokenizer raise."""
+    try:
+        text = _encode(value)
+    except (UnicodeEncodeError, TypeError):
+        loose = json.dumps(value, separators=(",", ":"), ensure_ascii=False)
+        return dumps(value), _SURROGATE.sub("\ufffd", loose).encode()
+    return text, text
 
 
 def respell(text: bytes | str) -> bytes:

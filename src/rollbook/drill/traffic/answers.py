@@ -15,9 +15,9 @@ def read_answer(response: Response) -> Reply | str:
             return _read_events(bytes(response.body))
         body = msgspec.json.decode(response.body)
         if response.status != 200:
-            return f"{response.status} {_code(body)}"
+            return f"{response.status} {error_code(body)}"
         message = body["choices"][0]["message"]
-        return _reply(body["id"], message.get("content"), message.get("tool_calls"))
+        return reply_from(body["id"], message.get("content"), message.get("tool_calls"))
     except (msgspec.DecodeError, LookupError, TypeError, AttributeError):
         return f"{response.status} malformed"
 
@@ -28,7 +28,7 @@ def _read_events(body: bytes) -> Reply | str:
     tools: dict[int, dict[str, Any]] = {}
     for chunk in (msgspec.json.decode(event) for event in events if event != b"[DONE]"):
         if "error" in chunk:
-            return f"stream {_code(chunk)}"
+            return f"stream {error_code(chunk)}"
         call = chunk["id"]
         for choice in chunk["choices"]:
             content += choice["delta"].get("content") or ""
@@ -39,13 +39,13 @@ def _read_events(body: bytes) -> Reply | str:
                 )
                 for name in ("name", "arguments"):
                     tool["function"][name] += part["function"].get(name) or ""
-    return _reply(call, content, list(tools.values())) if events[-1] == b"[DONE]" else "200 malformed"
+    return reply_from(call, content, list(tools.values())) if events[-1] == b"[DONE]" else "200 malformed"
 
 
-def _reply(call: str, content: str | None, tool_calls: list[dict[str, Any]] | None) -> Reply:
+def reply_from(call: str, content: str | None, tool_calls: list[dict[str, Any]] | None) -> Reply:
     message: dict[str, Any] = {"role": "assistant", "content": content}
     return Reply(call, message | {"tool_calls": tool_calls} if tool_calls else message)
 
 
-def _code(body: Any) -> str:
+def error_code(body: Any) -> str:
     return str(body["error"].get("code") or body["error"].get("type"))

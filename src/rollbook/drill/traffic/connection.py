@@ -9,6 +9,7 @@ import contextlib
 import ctypes
 import errno
 import os
+import re
 import socket
 import struct
 import time
@@ -22,6 +23,7 @@ _SO_ATTACH_FILTER, _SO_TIMESTAMPNS = 26, 35
 _TIMESPEC = struct.Struct("ll")
 _LAST_DATA_MS = struct.Struct("52xI")  # tcpi_last_data_recv
 _TICK_S = 0.01
+_END = re.compile(rb"^(data: \[DONE\]|event: response\.completed|event: message_stop)$", re.MULTILINE)
 _DROP_EVERYTHING = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))  # BPF: return 0.
 
 
@@ -56,6 +58,11 @@ class Response:
         while not self.whole and (start := self._unparsed.find(b"\r\n") + 2) > 1:
             size = int(self._unparsed[: start - 2].split(b";")[0], 16)
             if len(self._unparsed) < start + size + 2:
+                # A worker sends the framing that follows a reply only once the reply has been acknowledged.
+                last = self._unparsed[start : start + size]
+                if len(last) == size and self.headers.get("connection") == "close" and _END.search(last):
+                    self.body += last
+                    self.whole = True
                 return
             self.body += self._unparsed[start : start + size]
             del self._unparsed[: start + size + 2]

@@ -11,8 +11,8 @@ import msgspec
 
 from rollbook import stub
 from rollbook.drill.record import Attempt, Writer, reply_digest, tokens_digest
-from rollbook.drill.traffic.answers import read_answer
 from rollbook.drill.traffic.connection import Pool, post
+from rollbook.drill.traffic.dialects import dialect_of
 from rollbook.drill.traffic.episode import Episode, Reply, Request, Script
 from rollbook.drill.traffic.profile import Profile
 
@@ -77,13 +77,14 @@ class Exchange:
     ) -> None:
         profile = harness.profile
         self._harness, self._request, self._on_done = harness, request, on_done
+        self._dialect = dialect_of(episode.rollout, profile.translated)
         self._keep_alive = rng.random() < profile.keep_alive
         self._sampled = rng.random() < profile.token_sample or not harness.token_samples
         stream = rng.random() < profile.stream
         key = hmac.new(harness.token.encode(), episode.rollout.encode(), "sha256").hexdigest()
         headers = f"x-stainless-retry-count: {retry}\r\n" + keyed * f"Idempotency-Key: {request.key}\r\n"
-        path = profile.pinned * f"/t/{harness.timeline}" + f"/r/{episode.rollout}/v1/chat/completions"
-        data = post(worker, path, key, request.parts(stream=stream), headers)
+        path = profile.pinned * f"/t/{harness.timeline}" + f"/r/{episode.rollout}/v1/{self._dialect.path}"
+        data = post(worker, path, key, self._dialect.spell(request.parts(stream=stream)), headers)
         narrow = profile.narrow and not read
         self.connection = harness.pool.take(worker, reuse=self._keep_alive and not narrow)
         if narrow:
@@ -139,7 +140,7 @@ class Exchange:
     def _note_answer(self) -> Reply | None:
         attempt, response = self.attempt, self.connection.response
         attempt.ended, attempt.arrived, attempt.status = time.time(), response.arrived, response.status
-        answer = read_answer(response) if response.whole else self.connection.error
+        answer = self._dialect.read(response) if response.whole else self.connection.error
         if not isinstance(answer, Reply):
             attempt.error = answer
             return None

@@ -26,6 +26,8 @@ class Profile(Struct, frozen=True):
     busy: float = 0.002
     """The share of rollouts that never think, and whose generations are 20 times quicker."""
     stream: float = 0.3
+    translated: float = 0.0
+    """The share of rollouts that speak Responses or Messages."""
     keep_alive: float = 0.7
     resample: float = 0.02
     fork: float = 0.02

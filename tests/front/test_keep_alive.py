@@ -1,0 +1,147 @@
+"""Streams that outlast the keep-alive interval, which is shortened here."""
+
+import asyncio
+import json
+import socket
+
+import pytest
+
+from rollbook.adapters.upstream import Rejected
+from rollbook.core.errors import ApiError
+from rollbook.protocol.ports import Presence
+from tests.front.test_client_socket import deafen, until
+from tests.support.dialects import Responses, events_in, every_dialect
+from tests.support.sdks import ERRORS, sdk_for
+from tests.wire.samples import answer, assistant, call, user
+
+REPLY = assistant("Secret text.", call("secret-id", arguments='{"secret": 1}'), reasoning="Secret thought.")
+
+
+@pytest.fixture
+def keep_alive_s():
+    return 0.01
+
+
+@pytest.fixture(autouse=True)
+def holding(front):
+    front.engine.script = [answer(REPLY)]
+    front.worker.gate.clear()
+
+
+async def kept_alive(front):
+    await until(lambda: front.worker.caller and front.worker.caller.socket.begun)
+
+
+class Client:
+    """Reads nothing unless told to."""
+
+    def __init__(self, front, dialect, *, stream=True):
+        body = json.dumps({"model": "m", "stream": stream, **dialect.body([user("Hi")])})
+        head = f"POST /r/a/v1/{dialect.path} HTTP/1.1\r\nHost: h\r\nx-api-key: {front.token}\r\n"
+        self.sock = socket.create_connection(("127.0.0.1", front.port))
+        self.sock.sendall(f"{head}Content-Length: {len(body)}\r\n\r\n{body}".encode())
+        self.sock.setblocking(False)
+        self.got = b""
+
+    async def read_until(self, done):
+        while not done(self.got):
+            data = await asyncio.get_running_loop().sock_recv(self.sock, 2**16)
+            assert data, self.got
+            self.got += data
+
+
+@every_dialect
+async def test_keep_alives_are_events_that_say_nothing_of_the_reply(front, dialect):
+    client = Client(front, dialect)
+    with client.sock:
+        await kept_alive(front)
+        await client.read_until(lambda got: got.count(b"\n\n\r\n") >= 4)
+        assert client.got.startswith(b"HTTP/1.1 200") and b"secret" not in client.got.lower()
+        assert len(events_in(client.got)) >= 4
+        front.worker.gate.set()
+        await client.read_until(lambda got: got.endswith(b"\r\n0\r\n\r\n"))
+        assert not await asyncio.get_running_loop().sock_recv(client.sock, 1)
+    id, message = dialect.heard(client.got, streamed=True)
+    assert (id, message["content"], message["reasoning"]) == ("call-1", "Secret text.", "Secret thought.")
+
+
+@every_dialect
+async def test_an_sdk_assembles_the_reply_that_follows_them(front, dialect):
+    async with sdk_for(dialect, f"{front.url}/r/a", front.token) as sdk:
+        asking = asyncio.create_task(sdk.ask([user("Hi")], True))
+        await kept_alive(front)
+        front.worker.gate.set()
+        id, text, echo = await asking
+        assert (id, text) == ("call-1", "Secret text.")
+        assert not (await front.worker.settling).unacknowledged
+        await sdk.ask([user("Hi"), *echo], False)
+    assert front.worker.requests[1].fingerprint.quote == front.worker.drafts[0].mark
+
+
+@every_dialect
+@pytest.mark.parametrize(
+    "error",
+    [
+        ApiError(503, "x", "Why not."),
+        ApiError(410, "x", "Why not."),
+        Rejected(429, b'{"message":"Why not."}', {}),
+    ],
+    ids=lambda error: str(error.status),
+)
+async def test_an_error_after_the_headers_makes_the_sdk_raise(front, dialect, error):
+    front.worker.late_error = error
+    async with sdk_for(dialect, f"{front.url}/r/a", front.token) as sdk:
+        asking = asyncio.create_task(sdk.ask([user("Hi")], True))
+        await kept_alive(front)
+        front.worker.gate.set()
+        with pytest.raises(ERRORS, match="Why not"):
+            await asking
+
+
+@pytest.mark.parametrize("status, code", [(503, "server_error"), (410, "invalid_prompt")])
+async def test_a_failed_response_says_whether_to_try_again(front, status, code):
+    front.worker.late_error = ApiError(status, "x", "Why not.")
+    client = Client(front, Responses)
+    with client.sock:
+        await kept_alive(front)
+        front.worker.gate.set()
+        await client.read_until(lambda got: got.endswith(b"\r\n0\r\n\r\n"))
+    last = events_in(client.got)[-1]
+    assert (last["type"], last["response"]["error"]["code"]) == ("response.failed", code)
+
+
+@every_dialect
+async def test_a_client_that_leaves_at_the_last_event_has_taken_the_reply(front, dialect):
+    """It reads a byte at a time, so it leaves unread whatever was sent after that event."""
+    last = {"chat": b"[DONE]", "responses": b"event: response.completed", "messages": b"event: message_stop"}
+    client = Client(front, dialect)
+    with client.sock:
+        await kept_alive(front)
+        client.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)  # As on a real network.
+        front.worker.gate.set()
+        while not (last[dialect.name] in client.got and client.got.endswith(b"\n\n")):
+            client.got += await asyncio.get_running_loop().sock_recv(client.sock, 1)
+    assert not (await front.worker.settling).unacknowledged
+
+
+async def test_a_client_that_vanishes_among_keep_alives_is_silent(front):
+    client = Client(front, Responses)
+    with client.sock:
+        await kept_alive(front)
+        await until(lambda: front.worker.caller.presence() is Presence.THERE)
+        deafen(client.sock)
+        await until(lambda: front.worker.caller.presence() is Presence.SILENT)
+        for _ in range(20):
+            await asyncio.sleep(0.01)
+            assert front.worker.caller.presence() is Presence.SILENT
+
+
+@every_dialect
+async def test_a_call_that_is_not_streamed_keeps_its_status(front, dialect):
+    front.worker.late_error = ApiError(503, "x", "Why not.")
+    client, streaming = Client(front, dialect, stream=False), Client(front, dialect)
+    with client.sock, streaming.sock:
+        await streaming.read_until(lambda got: got.count(b"data: ") >= 3)
+        front.worker.gate.set()
+        await client.read_until(bool)
+    assert client.got.startswith(b"HTTP/1.1 503")
