@@ -17,11 +17,11 @@ row exists, and a pause would find calls that are half delivered.
 We buffer. Nobody watches a rollout's tokens arrive. It also lets us call the engine without streaming: by their
 source, SGLang refuses `return_token_ids` on a stream, and neither engine streams routed experts.
 
-The cost is silence. Node's `fetch` gives up after 300 s without a byte (run), and we send no keep-alive events yet.
+The cost is silence. Node's `fetch` gives up after 300 s without a byte (run), hence [keep-alive events](keep-alives.md).
 
 Two details come from running the SDKs. Node's keeps only the last piece of `reasoning_content`, so each field is
 sent whole. A client that stops at `[DONE]` leaves a chunked trailer unread, and closing with unread bytes sends a
-reset, so a stream has a Content-Length like any other reply.
+reset, so a stream that needed no keep-alive has a Content-Length like any other reply.
 
 ## Knowing that it arrived
 

@@ -41,6 +41,35 @@ These were argued, and each is held by a test in `tests/wire/test_fingerprints.p
 msgspec rejects lone surrogates and `-Infinity`, and writes an infinity as `null` without complaint. Such texts go
 through the standard library, and infinities are parsed to a subclass of float that msgspec refuses to write.
 
+## Other dialects
+
+Responses and Messages are translated to chat messages before they are hashed. The alternative, a mapping from each
+dialect to turns beside its translation for the engine, could let the hash and the prompt disagree. This way the test
+for spelling is simple: what the model is never shown cannot make another history. Reading a 130 KB request took 0.53 ms
+as chat, 0.58 ms as Messages and 0.70 ms as Responses (medians of 7 runs, on a heavily loaded machine).
+
+- **The billing line is removed from the prompt too.** Leaving it out of the hash alone would verify the link, and no
+  prompt would extend its parent's tokens. It is matched as `key=value;` pairs, because proxies join system blocks
+  with no newline.
+- **Session ids** (`metadata`, `prompt_cache_key`) **are dropped** from those dialects' requests. A restored agent with a
+  new session id must still get its replay.
+- **`developer` is `system`**, as Responses sends it to templates that know only the second.
+- **Arguments that are no JSON object are wrapped** for Messages, and unwrapped when echoed. `{}` would have lost the
+  link, and shown the model a call that it never made.
+- **A lone surrogate reaches the engine as U+FFFD.** We first passed it on. The stub refused it, and Hugging Face's
+  `tokenizers` raises `TypeError` on one (run). The hash and the row keep the original.
+
+## Saying where a history differs
+
+Comparing texts would mean reading a rollout's rows for each unresolved call. Instead a request carries five bytes a
+turn: its role, and the start of the chain's value after it. A verified call keeps only those after its parent's reply.
+Each value hashes all that came before, so the first one that no call has is the first turn that differs. That search
+runs only for unresolved links, and a collision could misplace the explanation but never make a link. Computing the
+values for 61 turns took 0.04 ms.
+
+Our first version blamed the wrong turn when a made-up assistant turn followed a new tool result: the result was the
+first turn that nobody had, though nothing was wrong with it. Turns after a reply that has no child are now taken as new.
+
 ## Rows
 
 Requests resend everything, so a row keeps only the messages and prompt tokens that its parent lacks. Parsing 32,000
