@@ -8,6 +8,7 @@ import os
 import random
 import sys
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -29,21 +30,26 @@ def measure(label, options, upstreams, fields, turns, result_chars, *, sticky=Tr
         tempfile.TemporaryDirectory() as folder,
         running_cluster(Path(folder) / "run", hosts=1, upstreams=upstreams, options=options) as cluster,
     ):
-        agents, rng = Scene(cluster, SimpleNamespace()).agents(ROLLOUTS, **fields), random.Random(0)
+        agents = Scene(cluster, SimpleNamespace()).agents(ROLLOUTS, **fields)
         pids = [health(worker)["pid"] for worker in cluster.workers]
-        before = cpu_s(pids)
-        for seed, agent in enumerate(agents):
+
+        def play(seed, agent):
+            rng = random.Random(seed)
             for turn in range(turns):
                 agent.take(agent.ask(at=cluster.workers[0 if sticky else turn % 2], seed=100 * seed + turn))
                 start = rng.randrange(len(SOURCE) - result_chars)
                 agent.messages[-1] = {"role": "user", "content": SOURCE[start : start + result_chars]}
+
+        before = cpu_s(pids)
+        with ThreadPoolExecutor(ROLLOUTS) as pool:
+            list(pool.map(play, range(ROLLOUTS), agents))
         per_call_ms = 1000 * (cpu_s(pids) - before) / (ROLLOUTS * turns)
         resident = int(Path(f"/proc/{pids[0]}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE")
         found = [samples(agent) for agent in agents]
         tokens = sum(len(sample.token_ids) for each in found for sample in each)
         print(
-            f"{label}: {sum(map(len, found)) / ROLLOUTS:.2f} samples and {tokens // ROLLOUTS} tokens a rollout, "
-            f"{per_call_ms:.1f} ms of worker CPU a call, {resident >> 20} MiB a worker",
+            f"{label}: {sum(map(len, found)) / ROLLOUTS:.2f} samples and {tokens // ROLLOUTS} tokens "
+            f"a rollout, {per_call_ms:.1f} ms of worker CPU a call, {resident >> 20} MiB a worker",
             flush=True,
         )
 
@@ -55,7 +61,8 @@ def main(url=None, model=None):
         plain, load = ["--stub-args", f"--tokenizer {SMOL} --latency 0 --tokens 100"], ([], {}, 33, 3500)
     measure("chat", plain, *load)
     measure("token-in", [*plain, "--tokenizer", SMOL], *load)
-    measure("token-in, never the parent's worker", [*plain, "--tokenizer", SMOL], *load, sticky=False)
+    if not url:
+        measure("token-in, never the parent's worker", [*plain, "--tokenizer", SMOL], *load, sticky=False)
 
 
 if __name__ == "__main__":

@@ -69,7 +69,7 @@ def test_usage_must_agree_with_the_ids(key):
     completion = answer()
     completion["usage"][key] += 1
     with pytest.raises(ApiError, match=f"usage.{key}") as caught:
-        read(completion)
+        rows.pack(b"{}", b"{}", read(completion), None)
     assert caught.value.status == 502
 
 

@@ -7,6 +7,7 @@ from transformers import AutoTokenizer
 
 from rollbook.adapters.rendering import load_format
 from rollbook.config import ConfigError
+from rollbook.wire.engine import Generation
 from rollbook.wire.engine_tokens import Conversation, Parsed, ToolCall
 from tests.engines.support import SMOL
 from tests.wire.samples import assistant, call, result, user
@@ -132,3 +133,10 @@ def test_a_tokenizer_that_cannot_be_used_says_why(variant, tmp_path):
         load_format(SMOL, "qwen99")
     with pytest.raises(ConfigError, match=tmp_path.name):
         load_format(str(tmp_path), None)
+
+
+def test_a_stop_string_is_cut_from_the_text_but_not_from_the_tokens():
+    choice = {"text": "One", "finish_reason": "stop", "stop_reason": " two"}
+    made = Generation({"choices": [choice]}, b"1,", [7, 8], [-1.0, -2.0])
+    served = talk(user("Count"), stop=" two").as_chat(made, Parsed("One two", None, []), "chatcmpl-1")
+    assert (served.completion["choices"][0]["message"]["content"], served.token_ids) == ("One", [7, 8])

@@ -1,5 +1,6 @@
 """Token-in mode on a real cluster, with a real tokenizer and replies that do not survive being re-encoded."""
 
+import anthropic
 import pytest
 from transformers import AutoTokenizer
 
@@ -121,3 +122,14 @@ def test_what_token_ids_cannot_say_goes_to_the_chat_endpoint(scene, fields):
 def test_another_models_tokenizer_is_noticed(tmp_path):
     with running_scene(tmp_path, "vllm", "--tokenizer", SMOL) as scene:
         assert scene.agent().ask().error == (502, "wrong_tokenizer")
+
+
+def test_another_dialect_streamed_is_one_sample_too(scene):
+    agent = scene.agent()
+    url = f"{scene.cluster.next_worker()}/r/{agent.rollout}"
+    with anthropic.Anthropic(base_url=url, api_key=scene.cluster.token) as client:
+        for _ in range(3):
+            with client.messages.stream(model="stub", max_tokens=999, messages=agent.messages) as stream:
+                reply = {"role": "assistant", "content": stream.get_final_message().content}
+            agent.messages += [reply, {"role": "user", "content": "Go on."}]
+    assert [len(sample.calls) for sample in samples(agent)] == [3]

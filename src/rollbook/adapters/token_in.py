@@ -1,6 +1,7 @@
 """Token-in mode: the engine gets the parent's exact tokens and the new turns, so nothing is re-tokenised."""
 
 import asyncio
+import gc
 from array import array
 from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -52,6 +53,7 @@ class TokenIn(Upstreams):
     async def __aenter__(self) -> Self:
         assert self._settings.tokenizer
         self._format = await asyncio.to_thread(load_format, self._settings.tokenizer, self._settings.renderer)
+        gc.freeze()  # Or every full collection would walk those libraries, with the event loop stopped.
         return await super().__aenter__()
 
     async def __aexit__(self, *_: object) -> None:

@@ -105,11 +105,12 @@ def read_generation(text: bytes, *, chat: bool = True, experts_from: int | None 
     logprobs = _logprobs(choice)
     if len(logprobs) != len(token_ids):
         raise unusable(f"it has {len(token_ids)} token ids but {len(logprobs)} logprobs")
-    prompt_tokens = cut.count(b",") + 1
-    _check_usage(completion.get("usage"), prompt_tokens=prompt_tokens, completion_tokens=len(token_ids))
+    check_usage(completion, "completion_tokens", len(token_ids))
     try:
         spans = take_spans(completion, choice, len(token_ids))
-        experts = take_experts(completion, choice, prompt_tokens + len(token_ids) - 1 - (experts_from or 0))
+        experts = take_experts(
+            completion, choice, lambda: cut.count(b",") + len(token_ids) - (experts_from or 0)
+        )
     except ValueError as error:
         raise unusable(str(error)) from None
     if experts_from is not None and not experts:
@@ -120,10 +121,10 @@ def read_generation(text: bytes, *, chat: bool = True, experts_from: int | None 
     return Generation(completion, cut + b",", token_ids, logprobs, spans, experts)
 
 
-def _check_usage(usage: Any, **counted: int) -> None:
-    for key, count in counted.items():
-        if isinstance(usage, dict) and usage.get(key) not in (None, count):
-            raise unusable(f"its `usage.{key}` is {usage[key]!r}, but it has {count} such token ids")
+def check_usage(completion: dict[str, Any], key: str, count: int) -> None:
+    """The prompt's count is checked when the row is packed, which knows it without scanning the ids."""
+    if isinstance(usage := completion.get("usage"), dict) and usage.get(key) not in (None, count):
+        raise unusable(f"its `usage.{key}` is {usage[key]!r}, but it has {count} such token ids")
 
 
 def _cut_prompt_ids(text: bytes) -> tuple[bytes, bytes]:

@@ -6,6 +6,7 @@ Each function removes what it reads from the answer, which the client and the st
 import binascii
 import math
 import re
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import msgspec
@@ -61,14 +62,17 @@ def take_spans(completion: dict[str, Any], choice: dict[str, Any], tokens: int) 
     return tuple(Span(None, s.start, s.end) if s.version == _UNLABELLED else s for s in spans)
 
 
-def take_experts(completion: dict[str, Any], choice: dict[str, Any], rows: int) -> Experts | None:
-    """`rows` is how many there should be. Raises `ValueError`."""
+def take_experts(
+    completion: dict[str, Any], choice: dict[str, Any], count: Callable[[], int]
+) -> Experts | None:
+    """`count` gives how many rows there should be, which takes a scan. Raises `ValueError`."""
     npy, flat = choice.pop("routed_experts", None), None
     for holder in (completion.get("sglext"), choice.get("meta_info")):
         if isinstance(holder, dict):
             flat = holder.pop("routed_experts", None) or flat
     if not npy and not flat:
         return None
+    rows = count()
     try:
         data = binascii.a2b_base64(npy or flat or "", strict_mode=True)
     except (TypeError, ValueError):

@@ -15,7 +15,7 @@ from msgspec import Struct, msgpack
 
 from rollbook.core.errors import ensure
 from rollbook.core.samples import Delta
-from rollbook.wire.engine import Generation, TokenIds, unusable
+from rollbook.wire.engine import Generation, TokenIds, check_usage, unusable
 from rollbook.wire.engine_extras import Experts, Span
 from rollbook.wire.jsontext import dumps, loads, number
 
@@ -85,6 +85,7 @@ def pack(request: bytes, reply: bytes, generation: Generation, basis: bytes | No
             shared = prefix
     fresh = prompt_ids(prompt[shared.size :])
     length = shared.tokens + len(fresh)
+    check_usage(generation.completion, "prompt_tokens", length)
     counts = [length - len(opener), length, length + len(generation.token_ids)]
     experts, shared_experts = generation.experts, 0
     layout = experts.layout if experts else ""

@@ -1,9 +1,17 @@
 """Between messages and one model's tokens. The libraries are an optional extra, and slow to import."""
 
+import os
 from typing import Protocol
 
 from rollbook.config import ConfigError
 from rollbook.wire.engine_tokens import Conversation, Parsed
+
+# Each of a host's workers would otherwise start two threads a core, and advise installing PyTorch.
+_QUIET = {
+    "TOKENIZERS_PARALLELISM": "false",
+    "OPENBLAS_NUM_THREADS": "1",
+    "TRANSFORMERS_NO_ADVISORY_WARNINGS": "1",
+}
 
 
 class Format(Protocol):
@@ -24,6 +32,7 @@ class Format(Protocol):
 
 def load_format(tokenizer: str, renderer: str | None) -> Format:
     """Blocks for seconds, and may download. Raises `ConfigError`."""
+    os.environ.update(_QUIET | dict(os.environ))
     try:
         from rollbook.adapters.rendering.family import Family, family_of
 
