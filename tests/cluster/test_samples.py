@@ -1,9 +1,11 @@
 """Samples over HTTP, token for token against what the model generated."""
 
 import json
+import time
 
 import pytest
 
+from rollbook.protocol import timing
 from tests.support.scene import RETRY
 
 
@@ -157,6 +159,7 @@ def test_delivery_decides_and_not_arrival(scene):
     agent = scene.agent()
     slow, arrived_first = agent.being_sent()
     arrived_last = agent.delivered().id
+    time.sleep(4 * timing.DELAYED_ACK)  # Any sooner, and the reply might only have been acknowledged late.
     assert slow.answer().id == arrived_first
     assert (runs(agent), reasons(agent)) == ([[arrived_first]], {arrived_last: "superseded"})
 

@@ -9,7 +9,18 @@ import sys
 from dataclasses import dataclass, field, replace
 
 from rollbook.core import facts
-from rollbook.core.call import CUT_OFF, DELIVERED, IN_DOUBT, OWED, TAKEN, Call, Claim, Stamp, Stored
+from rollbook.core.call import (
+    CUT_OFF,
+    DELIVERED,
+    IN_DOUBT,
+    OWED,
+    TAKEN,
+    TAKEN_SLOWLY,
+    Call,
+    Claim,
+    Stamp,
+    Stored,
+)
 from rollbook.core.errors import ensure
 from rollbook.core.tally import Tally
 
@@ -86,7 +97,8 @@ class Book:
         self.endings: list[facts.Ended] = []
         """Those of every timeline, in order, so that a place in this list outlives a restore."""
         self.arrivals = 0
-        self.deliveries = 0
+        self.ticks = 0
+        """Counts permissions and deliveries, to put them in one order."""
 
     def branch(self, rollout: str, timeline: int = 0) -> Branch:
         """A rollout in `timeline`, by default the present one. An unknown rollout has an empty branch."""
@@ -155,7 +167,8 @@ class Book:
             case facts.Permitted():
                 claim = branch.calls[fact.call].claim
                 assert claim
-                claim.stamp = fact.stamp
+                self.ticks += 1
+                claim.stamp, claim.permitted = fact.stamp, self.ticks
             case facts.Moved():
                 self._move(branch.calls[fact.call], fact)
             case facts.Claimed():
@@ -200,8 +213,11 @@ class Book:
             tallies = self.timelines[self.timeline].tallies
             one = Tally.of(call.id, call.parent, held=fact.stamp.held)
             tallies[fact.stamp] = tallies.get(fact.stamp, Tally()) + one
-            self.deliveries += 1
-            call.delivery = self.deliveries
+            # A client can have a reply, ask again and get the next one before its kernel acknowledges the
+            # first. So a delivery dates from its permission, unless the reply was seen to be held up.
+            self.ticks += 1
+            at_once = fact.event is TAKEN and fact.cause != TAKEN_SLOWLY
+            call.delivery = call.claim.permitted if call.claim and at_once else self.ticks
         if fact.state is not call.state:
             call.cause = fact.cause
         call.state, call.stamp = fact.state, fact.stamp

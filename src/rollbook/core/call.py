@@ -55,6 +55,9 @@ class Event(Enum):
 OPEN, DELIVERED, DROPPED, CUT_OFF, IN_DOUBT, OWED = State
 UNSENT, TAKEN, CUT, UNKNOWN, PROVEN, DENIED = Event
 
+TAKEN_SLOWLY = "taken_slowly"
+"""The cause of `TAKEN` when the reply was on its way for longer than a delayed acknowledgement explains."""
+
 # fmt: off
 _LIFE: dict[State, tuple[State | None, ...]] = {
     #           UNSENT     TAKEN      CUT        UNKNOWN    PROVEN     DENIED
@@ -107,6 +110,8 @@ class Claim:
     attempt: str
     holder: Incarnation
     stamp: Stamp | None = None
+    permitted: int = 0
+    """The shard's `ticks` when it got the stamp."""
 
 
 @dataclass(slots=True)
@@ -133,7 +138,7 @@ class Call:
     quoted_in: int = 0
     """The first epoch in which a request quoted it, whatever became of that request."""
     delivery: int = 0
-    """Its place in the order of the shard's deliveries."""
+    """The shard's `ticks` when its client got it, as nearly as that can be known."""
     retried: bool = False
     """A later call has taken its place."""
     restored_leaf: bool = False

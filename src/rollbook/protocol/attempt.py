@@ -6,7 +6,7 @@ import math
 from contextlib import suppress
 
 from rollbook.core import commands
-from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Event, Stamp
+from rollbook.core.call import CUT, TAKEN, TAKEN_SLOWLY, UNKNOWN, UNSENT, Event, Stamp
 from rollbook.core.errors import ApiError
 from rollbook.core.gate import Gate, Phase
 from rollbook.core.lineage import Link
@@ -44,6 +44,7 @@ class Attempt:
         self._error: ApiError | None = None
         self._interruptible: asyncio.Task[object] | None = None
         self._written = False
+        self._held_up = False
 
     def stop(self, error: ApiError) -> None:
         """Give up. A send under way runs to its outcome instead, as long as that can be recorded."""
@@ -69,6 +70,8 @@ class Attempt:
         self._interruptible = None
         outcome = await self._outcome() if self._written else UNSENT
         cause = self._error.code if self._error else _CAUSES[outcome]
+        if outcome is TAKEN and self._held_up:
+            cause = TAKEN_SLOWLY
         with suppress(Fenced, TimelineEnded):  # The shard settles it then, without us.
             await self._ask(commands.Settle(self._request.rollout, self.id, outcome, cause), math.inf)
         return None if cause in _TURNED_AWAY else outcome
@@ -147,8 +150,9 @@ class Attempt:
         """Watch the socket until the client's end has taken the whole reply, or never will."""
         stamp = self._gate.stamp(self.id)
         assert stamp
-        left, deadline, delay = math.inf, 0.0, 0.001
+        left, deadline, delay, written = math.inf, 0.0, 0.001, now()
         while (progress := self._caller.progress()).unacknowledged and not progress.closed:
+            self._held_up = now() > written + timing.DELAYED_ACK
             # A slow reader may take as long as it likes, unless a checkpoint is waiting for it.
             awaited = self._gate.open_epoch > stamp.epoch
             if progress.unacknowledged < left and (not awaited or not deadline):

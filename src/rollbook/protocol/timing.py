@@ -34,6 +34,8 @@ ADMISSION = 29.5
 PROBE = 1.3
 """Long enough for a second keep-alive probe, in case the first was lost."""
 CLIENT_SILENCE = 3.0
+DELAYED_ACK = 0.25
+"""Longer than a client's kernel waits to acknowledge what it has."""
 FRESH_PERMISSION = 2.0
 """An older permission is asked for again. It is below `WORKER_SILENCE`, so that a worker that was frozen
 for long enough to be fenced finds that out before it sends."""
