@@ -4,6 +4,7 @@ An agent's requests follow from the seed and from the replies that it took, so t
 again, through the stub's model. Nothing that it expects comes from the cluster's stored tokens.
 """
 
+import re
 from collections import Counter, defaultdict
 from dataclasses import replace
 from functools import cache
@@ -38,8 +39,11 @@ def check(history: History, verdict: Verdict) -> None:
 
 
 def _play_again(history: History, settings: Settings, rollout: str, rows: list[Row]) -> Truth | None:
-    """What the stub made of each delivered call. None if a fate is undecided, or no client has a reply."""
-    run, agent, number = rollout.rsplit("-", 2)
+    """What the stub made of each delivered call. None if the record cannot tell."""
+    scripted = re.fullmatch(r"(.+)-(\d+)-(\d+)", rollout)
+    if not scripted:
+        return None
+    run, agent, number = scripted.groups()
     script = _script(run, settings.seed, settings.profile)
     after: dict[str | None, Episode] = {None: script.begin(int(agent), int(number))}
     truth: Truth = {}
