@@ -1,6 +1,6 @@
 """A whole training loop that survives being killed, against the stub model.
 
-    uv run rollbook up --dir run &
+    uv run rollbook up --dir run                              # In another terminal.
     uv run examples/training_loop.py run --crash-in-step 2    # Dies of SIGKILL, with calls under way.
     uv run examples/training_loop.py run                      # Restores the last checkpoint, and finishes.
 

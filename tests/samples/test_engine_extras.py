@@ -1,0 +1,24 @@
+"""What an engine adds to its tokens reaches the samples."""
+
+import pytest
+
+from rollbook import Rollbook
+from rollbook.stub import routed_experts
+from tests.engines.support import ENGINES, running_scene
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_each_branch_has_the_experts_of_its_own_tokens(engine, tmp_path):
+    with running_scene(tmp_path, engine, "--routed-experts", routed_experts=True) as scene:
+        book, agent = Rollbook.from_dir(scene.cluster.dir), scene.agent()
+        agent.turn()
+        twin = agent.snapshot()
+        twin.messages[-1] = {"role": "user", "content": "Try another way."}
+        agent.turn(), twin.turn(), agent.turn()
+        book.finish(agent.rollout)
+        [ended] = book.follow(wait=False, routed_experts=True)
+        assert len(ended.samples) == 2
+        for sample in ended.samples:
+            by_token = sample.routed_experts.reshape(len(sample.routed_experts), -1)
+            assert by_token.tolist() == routed_experts(sample.token_ids.tolist())
+        assert [sample.routed_experts for sample in book.samples(agent.rollout)] == [None, None]
