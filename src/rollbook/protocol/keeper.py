@@ -1,6 +1,7 @@
 """A keeper: the copies of shards that one host stores."""
 
 import asyncio
+import itertools
 import logging
 
 from rollbook.core.placement import COPIES, SHARDS_PER_HOST
@@ -63,9 +64,17 @@ class Keeper:
         self._observe()
         self.booted = True
         self._process.crew.spawn(view.follow())
+        self._process.crew.spawn(self._scrub())
         while True:
             await view.changed.wait(timing.PEER)
             await self._match_placements()
+
+    async def _scrub(self) -> None:
+        """Damage that nobody read would wait until the other copies were damaged too."""
+        for turn in itertools.count():
+            await asyncio.sleep(timing.SCRUB)
+            if replicas := list(self.replicas.values()):
+                await replicas[turn % len(replicas)].scrub()
 
     async def _open(self, shard: int) -> Log:
         log = Log(await self._disk.open(shard), self._process.crew)

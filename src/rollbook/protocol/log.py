@@ -40,6 +40,7 @@ class Log:
         self._has_junk = False
         self._writing = False
         self._truncations = 0
+        self._scrubbed = 0
 
     @property
     def backlogged(self) -> bool:
@@ -145,6 +146,7 @@ class Log:
         if end >= self.end:
             return
         self._truncations += 1
+        self._scrubbed = 0
         await self.drain()
         await self._file.truncate(end)
         await self.load()
@@ -161,6 +163,15 @@ class Log:
         except BadFrame:
             if truncations != self._truncations:
                 return b""  # The reader's term has ended.
+            raise Damaged(f"The frame at {start} is damaged.") from None
+
+    async def scrub(self) -> None:
+        """Check the file's next chunk, round and round. The caller keeps `truncate` out meanwhile."""
+        start, end = self._scrubbed, self.durable
+        try:
+            if end:
+                self._scrubbed = (start + len((await self._read_file(start, end))[0])) % end
+        except BadFrame:
             raise Damaged(f"The frame at {start} is damaged.") from None
 
     async def row(self, stored: Stored) -> bytes:

@@ -73,6 +73,10 @@ class Replica:
             log = self.log
             return Standing(self.term, self.boot, list(log.terms), log.end, self.current, log.floor, self.led)
 
+    async def scrub(self) -> None:
+        async with self._truncating:
+            await self.log.scrub()
+
     async def agree(self, term: int, terms: Terms) -> bool:
         """Drop what conflicts with a log that has `terms`. Returns False if `term` is over."""
         async with self._truncating:

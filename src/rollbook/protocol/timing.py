@@ -13,6 +13,8 @@ SYNC_REPLY = 0.5
 """A follower answers within this long even if its disk has not, so that slow is not taken for dead."""
 PEER = 2.0
 DROP_VOTER = 5.0
+SCRUB = 0.25
+"""How often a keeper reads back one chunk of its logs, to find damage while the other copies are sound."""
 BYTES_PER_SECOND = 5e6
 """The slowest transfer that is not taken for silence."""
 
