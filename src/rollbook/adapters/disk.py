@@ -10,12 +10,23 @@ from typing import TypeVar
 
 T = TypeVar("T")
 
+STALL_S = 20
+
 # Threads are made on demand. There are enough for every shard to be waiting for its disk at once.
 _threads = ThreadPoolExecutor(64, "disk")
 
 
 def _in_thread(work: Callable[..., T], *args: object) -> asyncio.Future[T]:
     return asyncio.get_running_loop().run_in_executor(_threads, work, *args)
+
+
+async def _unless_stalled(work: Callable[..., None], *args: object) -> None:
+    """A keeper that went on answering would count as a copy for ever, and never be rebuilt elsewhere."""
+    writing = _in_thread(work, *args)
+    for _ in range(STALL_S):  # Counted, so that a freeze of this process is not blamed on the disk.
+        if (await asyncio.wait([writing], timeout=1))[0]:
+            return writing.result()
+    raise OSError(f"The disk has not finished a write in {STALL_S} s.")
 
 
 def _sync_directory(path: Path) -> None:
@@ -44,10 +55,10 @@ class File:
         return await _in_thread(lambda: os.pread(self._fd, length, start))
 
     async def write(self, start: int, data: bytes) -> None:
-        await _in_thread(self._write, start, data)
+        await _unless_stalled(self._write, start, data)
 
     async def truncate(self, size: int) -> None:
-        await _in_thread(self._truncate, size)
+        await _unless_stalled(self._truncate, size)
 
     def _write(self, start: int, data: bytes) -> None:
         written = 0
