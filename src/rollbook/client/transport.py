@@ -84,12 +84,14 @@ class Transport:
         failures: dict[str, str] = {}
         backoff_s = 0.05
         while (left_s := deadline - time.monotonic()) > 0:
+            limit = asyncio.timeout(left_s)
             try:
-                async with asyncio.timeout(left_s):
+                async with limit:
                     return await _unless_silent(session, urls[index], ask)
             except _WORTH_RETRYING as error:
-                failures.pop(urls[index], None)
-                failures[urls[index]] = _why(error)
+                earlier = failures.pop(urls[index], None)
+                # Being cut short by our own deadline says less than its last answer did.
+                failures[urls[index]] = earlier if earlier and limit.expired() else _why(error)
                 index = self._preferred = (index + 1) % len(urls)
                 # A dead worker costs the cluster nothing to ask. One that said "not now" deserves a wait.
                 if isinstance(error, _NotNow) or len(failures) == len(urls):
