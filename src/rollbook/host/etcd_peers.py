@@ -33,7 +33,8 @@ class Peers:
 
     async def in_quorum(self, url: str) -> bool:
         try:
-            await asyncio.wait_for(self._gateway.probe(url), ASK_LIMIT_S)
+            async with asyncio.timeout(ASK_LIMIT_S):
+                await self._gateway.probe(url)
         except (ControlUnavailable, TimeoutError):
             return False
         return True
