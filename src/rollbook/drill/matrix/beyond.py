@@ -35,7 +35,7 @@ async def two_hosts(damage: Callable[[Disk], None] | None, trainer: Trainer) -> 
             await asyncio.to_thread(damage, disk)
             await cluster.start_host(second)
         await trainer.play(6)
-        await _stalls(trainer, survivor, lambda problem: away.name in problem)
+        await _stalls(trainer, survivor, lambda problem: problem.startswith("shard") and away.name in problem)
         for host in (away,) if damage else (away, second):
             await cluster.start_host(host)
         await probes.until_whole(trainer)

@@ -6,6 +6,7 @@ import os
 import shutil
 from pathlib import Path
 from random import Random
+from typing import NamedTuple
 
 _KEPT = "node.log"
 
@@ -16,6 +17,17 @@ def shim_environment(cluster: Path) -> dict[str, str]:
         "PYTHONPATH": os.pathsep.join(filter(None, paths)),
         "ROLLBOOK_DRILL_DISKS": str(cluster / "disks"),
     }
+
+
+class Flip(NamedTuple):
+    log: Path
+    at: int
+    wrong: int
+
+    @property
+    def mended(self) -> bool:
+        with self.log.open("rb") as file:
+            return os.pread(file.fileno(), 1, self.at) not in (b"", bytes([self.wrong]))
 
 
 class Disk:
@@ -59,14 +71,17 @@ class Disk:
         for entry in self._image.iterdir():
             entry.rename(self._path / entry.name)
 
-    def flip_bits(self) -> None:
+    def flip_bits(self) -> list[Flip]:
         """One in every log."""
+        flips = []
         for log in self.logs():
             with log.open("r+b", buffering=0) as file:
                 if size := log.stat().st_size:
                     at = self._rng.randrange(size)
                     byte = os.pread(file.fileno(), 1, at)[0] ^ 1 << self._rng.randrange(8)
                     os.pwrite(file.fileno(), bytes([byte]), at)
+                    flips.append(Flip(log, at, byte))
+        return flips
 
     def tear_tails(self) -> None:
         """Every log loses its last bytes, synced or not."""

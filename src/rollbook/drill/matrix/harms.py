@@ -1,6 +1,7 @@
 """The single failures. Each takes aim beforehand, to strike within a commit's few milliseconds."""
 
 import asyncio
+import math
 import os
 import signal
 import time
@@ -11,7 +12,7 @@ from functools import partial
 from rollbook.drill.cluster import Host
 from rollbook.drill.faults import fault, revive_host
 from rollbook.drill.matrix import probes
-from rollbook.drill.matrix.disks import Disk
+from rollbook.drill.matrix.disks import Disk, Flip
 from rollbook.drill.record import Fault
 from rollbook.drill.trainer import Action, Trainer
 
@@ -107,7 +108,7 @@ async def kill_host(trainer: Trainer, host: Host) -> Blow:
     return blow
 
 
-async def return_with(damage: Callable[[Disk], None], trainer: Trainer, host: Host) -> Blow:
+async def return_with(damage: Callable[[Disk], object], trainer: Trainer, host: Host) -> Blow:
     """The host dies, and returns damaged: either at once, while its copies still count, or later."""
     disk, death = Disk(host.dir, trainer.rng), await kill_host(trainer, host)
     if damage is Disk.go_back_to_image:
@@ -131,16 +132,18 @@ async def return_with(damage: Callable[[Disk], None], trainer: Trainer, host: Ho
 
 async def rot(trainer: Trainer, host: Host) -> Blow:
     disk = Disk(host.dir, trainer.rng)
+    flipped: list[Flip] = []
 
     async def strike(trainer: Trainer) -> None:
         with fault(trainer, f"Flipping a bit in each log of {host.name}, while it runs"):
-            disk.flip_bits()
+            flipped.extend(disk.flip_bits())
 
     async def mend(trainer: Trainer) -> None:
         await trainer.audit()
         await trainer.play()
-        await probes.until_whole(trainer)
-        await (await keeper(kill, trainer, host)).strike(trainer)  # Only a start reads every byte.
+        await probes.until_status(
+            trainer, "the logs repaired", lambda _: all(flip.mended for flip in flipped)
+        )
 
     return Blow(strike, mend)
 
@@ -159,6 +162,10 @@ async def bad_disk(behaviour: str | float, trainer: Trainer, host: Host) -> Blow
 
     async def mend(trainer: Trainer) -> None:
         await trainer.play(8)  # Long enough for a keeper that keeps restarting to take a lead and lose it.
+        if behaviour == math.inf:
+            await probes.until_status(
+                trainer, "the stuck host", lambda status: host.name in status.silent_hosts
+            )
         trainer.say(f"Mending the disk of {host.name}")
         disk.misbehave(None)
         trainer.writer.write(Fault(what, began, time.time()))
