@@ -75,8 +75,9 @@ class Log:
         floor = 0
         while at + frames.HEADER_SIZE <= size:
             try:
-                last = (await self._read_file(at, size))[1][-1]
-                floor, at = max(floor, last.confirmed), last.end
+                _, sound = await self._read_file(at, size)
+                # Not just the last one's word: a term's first frames vouch for nothing.
+                floor, at = max(floor, *(frame.confirmed for frame in sound)), sound[-1].end
             except BadFrame:
                 data = await self._file.read(at + 1, CHUNK_BYTES)
                 found = data.find(frames.MAGIC)
