@@ -9,7 +9,6 @@ from zlib import crc32
 from rollbook.core import commands, facts, queries
 from rollbook.core.book import Book
 from rollbook.core.call import (
-    CUT,
     DELIVERED,
     DENIED,
     IN_DOUBT,
@@ -236,8 +235,7 @@ class Decision:
         state, stamp = next_state(call.state, event), call.stamp
         if call.state is not DELIVERED:
             # The stamp is that of the latest send that may have reached the client.
-            failed_replay = call.state is not OPEN and event in (CUT, DENIED)
-            if call.sending and event is not UNSENT and not failed_replay:
+            if call.sending and event not in (UNSENT, DENIED):
                 stamp = call.sending
             if state is DELIVERED and stamp.epoch < self._book.open_epoch:
                 stamp = Stamp(self._book.open_epoch)  # Late evidence never changes a sealed checkpoint.
