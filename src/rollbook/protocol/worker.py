@@ -88,12 +88,23 @@ class Worker:
     async def serve(self, request: CallRequest, caller: Caller) -> None:
         """Returns once the reply has been written. Cancelling this says that the client has left."""
         arrived = now()
+        if (request.timeline or 0) > self.process.view.run.timeline:
+            await self._look_for_restore()
         attempt = (await self.enrolled()).start(request, caller, arrived)
         try:
             await attempt.answered
         except asyncio.CancelledError:
             attempt.stop(ClientLeft())
             raise
+
+    async def _look_for_restore(self) -> None:
+        """A worker that was cut off has not heard of it, and must not call the new timeline unknown."""
+        try:
+            await self.process.view.read()
+        except ControlUnavailable as error:
+            raise ApiError(
+                503, "control_unavailable", f"The control store did not answer: {error}"
+            ) from error
 
     async def stop(self) -> None:
         """Turn calls away, and give the sends under way a moment to be settled, so none is left in doubt."""
