@@ -121,6 +121,8 @@ class Attempt:
         """Sending to a client that has vanished would leave the call in doubt, so find out first."""
         deadline = now() + timing.PROBE
         while (presence := self._caller.presence()) is Presence.SILENT and now() < deadline:
+            if self._gate.closed and not self._gate.stamp(self.id):
+                return  # It may be frozen for its snapshot. What counts is the reopening.
             await asyncio.sleep(0.01)
         if presence is not Presence.THERE:
             raise ClientLeft("client_silent" if presence is Presence.SILENT else "client_left")
