@@ -27,29 +27,40 @@ set_up_python() {
     export PATH=$PWD/.venv/bin:$PATH
 }
 
-# Uses package lists of its own, so that it needs neither root nor an earlier `apt-get update`.
-etcd_from_apt() (
+# from_apt PROGRAM PACKAGE unpacks the package, and whatever it needs that this machine lacks.
+# It uses package lists of its own, so that it needs neither root nor an earlier `apt-get update`.
+from_apt() (
     works command -v apt-get || exit
     work=$(mktemp -d) && trap 'rm -rf "$work"' EXIT && cd "$work" && mkdir -p lists/partial cache || exit
+    download() {
+        # shellcheck disable=SC2046
+        "$@" download "$package" $("$@" -s install --no-install-recommends "$package" | awk '/^Inst /{print $2}')
+    }
+    package=$2 home=$tools/$1
     apt=(apt-get -qq -o "Dir::State::Lists=$work/lists" -o "Dir::Cache=$work/cache" -o "APT::Sandbox::User=$(id -un)")
-    if ! works "${apt[@]:0:2}" download etcd-server; then
+    if ! works download "${apt[@]:0:2}"; then
         "${apt[@]}" update || true # An unrelated source may be broken.
-        "${apt[@]}" download etcd-server || exit
+        download "${apt[@]}" || exit
     fi
-    dpkg -x etcd-server_*.deb unpacked && mv unpacked/usr/bin/etcd "$tools/bin/etcd"
+    for file in *.deb; do dpkg -x "$file" unpacked || exit; done
+    rm -rf "$home" && mv unpacked "$home" || exit
+    libraries=$(printf '%s:' "$home"/{,usr/}lib/*-linux-*)
+    printf '#!/usr/bin/env bash\nLD_LIBRARY_PATH=%q exec %q "$@"\n' "${libraries%:}" "$home"/usr/*bin/"$1" >"$tools/bin/$1"
+    chmod +x "$tools/bin/$1"
 )
 
-etcd_from_conda_forge() {
+from_conda_forge() {
     local conda
-    conda=$(command -v micromamba || command -v mamba || command -v conda) &&
-        "$conda" create --quiet --yes --prefix "$tools/etcd" --override-channels --channel conda-forge etcd &&
-        ln -sf ../etcd/bin/etcd "$tools/bin/etcd"
+    conda=$(command -v micromamba || command -v mamba || command -v conda) && rm -rf "${tools:?}/$1" &&
+        "$conda" create --quiet --yes --prefix "$tools/$1" --override-channels --channel conda-forge "$1" &&
+        ln -sf "../$1/bin/$1" "$tools/bin/$1"
 }
 
-set_up_etcd() {
-    works command -v etcd && return
-    echo "Getting etcd into .tools/" >&2
+# set_up_program PROGRAM DEBIAN_PACKAGE
+set_up_program() {
+    PATH=$PATH:/usr/sbin works command -v "$1" && return
+    echo "Getting $1 into .tools/" >&2
     mkdir -p "$tools/bin"
-    etcd_from_apt || etcd_from_conda_forge ||
-        fail "Could not get etcd with apt or conda. Put etcd 3.4 or later on PATH and run this again."
+    from_apt "$@" || from_conda_forge "$1" ||
+        fail "Could not get $1 with apt or conda. Put it on PATH and run this again."
 }
