@@ -22,7 +22,7 @@ def check(history: History) -> Verdict:
                     "slow to reopen", f"{pause.name} stayed closed {delay_s:.1f} s longer than it had to"
                 )
     _check_catalogues(history, verdict)
-    for first, second in pairwise(history.committed):
+    for first, second in pairwise(pause for pause in history.record.pauses if pause.prepared):
         _check_admitted_between(history, first, second, verdict)
     for attempt in history.record.attempts:
         if history.wait_s(attempt) <= LONGEST_WAIT_S:
@@ -76,7 +76,9 @@ def reopening_s(history: History, pause: Pause) -> float | None:
 def _check_admitted_between(history: History, first: Pause, second: Pause, verdict: Verdict) -> None:
     """A call that one pause queued is admitted as it ends, so the next holds it if it is long enough."""
     slack_s = history.slack_s(first.began, second.ended)
-    if slack_s is None or not (first.prepared and first.released and second.released):
+    if slack_s is None or second.state != "committed":
+        return
+    if not (first.prepared and first.released and second.released):
         return
     for attempt in history.attempts[second.timeline]:
         queued = first.prepared < attempt.sent < first.released - slack_s

@@ -178,10 +178,12 @@ async def commit_against_restore(trainer: Trainer) -> None:
 
 @scenario("back-to-back", replace(SMALL, checkpoints=10))
 async def back_to_back(trainer: Trainer) -> None:
-    """Each pause begins as the last one ends: very short ones, longer ones, and two of nearly 28 s."""
+    """Each pause begins as the last one ends: very short ones, longer ones, two of 26 s, one that expires."""
     await trainer.play()
-    for hold_s in (*[0] * trainer.settings.checkpoints, 4, 4, 4, 26, 26, 4):
+    for hold_s in (*[0] * trainer.settings.checkpoints, 4, 4, 4, 26, 26):
         await trainer.try_checkpoint(hold_s=hold_s)
+    await trainer.try_checkpoint(expect="refused", hold_s=28)
+    await trainer.try_checkpoint(hold_s=4)
     await trainer.play()
 
 
