@@ -96,7 +96,7 @@ def _cpu_s(cluster: LocalCluster) -> dict[tuple[int, str], float]:
     everyone = {process.pid: process for process in processes.running()}
 
     def belongs(process: processes.Process | None) -> bool:
-        if not process or process.command[2:3] == ["stub"]:
+        if not process or "stub" in process.command:
             return False
         named = any(word.startswith(str(cluster.directory)) for word in process.command)
         return named or process.pid == cluster.pid or belongs(everyone.get(process.parent))
