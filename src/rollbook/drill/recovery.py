@@ -1,10 +1,11 @@
 """What each strike of the fault matrix cost the calls that it did not hit."""
 
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from rollbook.drill.checks import History
-from rollbook.drill.record import Strike
+from rollbook.drill.record import Attempt, Strike
 
 
 @dataclass
@@ -13,30 +14,32 @@ class Recovery:
     errors_elsewhere: dict[str, int]
     added_wait_s: float | None
     """The worst, among calls on other workers that met no pause. Only where the gate stayed open."""
+    wait_before_s: float | None
+    """The same just before the strike, which shows what a busy machine adds by itself."""
     committed_after_s: float | None
     in_doubt_s: list[float]
     """For each call that it left in doubt."""
 
     @classmethod
     def of(cls, history: History, strike: Strike) -> "Recovery":
-        spared = [
-            attempt
-            for attempt in history.record.attempts
-            if attempt.worker not in strike.victims and strike.at < attempt.ended < strike.until
-        ]
-        waits = [
-            (attempt.arrived if attempt.taken else attempt.ended) - attempt.sent - attempt.latency_s
-            for attempt in spared
-            if attempt.sent < strike.at + strike.quiet_s
-            and attempt.left in (None, "stopped")
-            and not history.meets_pause(attempt)
-        ]
+        elsewhere = [attempt for attempt in history.record.attempts if attempt.worker not in strike.victims]
+        spared = [attempt for attempt in elsewhere if strike.at < attempt.ended < strike.until]
+
+        def worst_wait(attempts: Iterable[Attempt]) -> float | None:
+            waits = (
+                (attempt.arrived if attempt.taken else attempt.ended) - attempt.sent - attempt.latency_s
+                for attempt in attempts
+                if attempt.left in (None, "stopped") and not history.meets_pause(attempt)
+            )
+            return max(waits, default=None) if strike.quiet_s else None
+
         errors = Counter(a.error for a in spared if a.error and not a.left and a.role != "stale")
         doubts = [each for each in history.record.doubts if strike.at < each.seen < strike.until]
         return cls(
             strike.phase,
             dict(errors),
-            max(waits, default=None) if strike.quiet_s else None,
+            worst_wait(each for each in spared if each.sent < strike.at + strike.quiet_s),
+            worst_wait(each for each in elsewhere if strike.at - strike.quiet_s < each.ended < strike.at),
             strike.committed_after_s,
             [doubt.gone - doubt.seen for doubt in doubts],
         )
@@ -47,7 +50,9 @@ class Recovery:
             f"{len(self.in_doubt_s)} in doubt",
         ]
         if self.added_wait_s is not None:
-            parts.append(f"added wait {self.added_wait_s:.2f} s at most")
+            parts.append(
+                f"added wait {self.added_wait_s:.2f} s at most ({self.wait_before_s or 0:.2f} s before)"
+            )
         if self.committed_after_s is not None:
             parts.append(f"committed again after {self.committed_after_s:.2f} s")
         return f"while {self.phase}: {', '.join(parts)}"

@@ -49,11 +49,11 @@ def _rounds(name: str, about: str, harm: Harm, settings: Settings = LIGHT) -> Sc
 
 
 async def _at_peak(harm: Harm, trainer: Trainer) -> None:
-    """The first strike measures the wait, and the others how soon a checkpoint commits."""
+    """A strike with quiet after it measures the wait, and one without how soon a checkpoint commits."""
     await trainer.play(20)
     await trainer.checkpoint()
     rounds: list[tuple[Phase, float]] = [("open", 10), ("open", 0), ("open", 10), ("prepared", 0)]
-    for phase, quiet_s in rounds:
+    for phase, quiet_s in (each for each in rounds if each[0] in trainer.settings.phases):
         host = trainer.rng.choice(trainer.cluster.hosts)
         if trainer.settings.control == "etcd":
             host = await probes.etcd_leader(trainer.cluster)  # The worst one to lose.

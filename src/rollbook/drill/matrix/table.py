@@ -19,7 +19,7 @@ from rollbook.host.process import child
 
 CASE_LIMIT_S = 900.0
 STOP_GRACE_S = 30.0
-HEADER = ("FAULT", "STORE", "PHASES", "CALLS", "WAIT S", "COMMIT S", "IN DOUBT", "RESULT")
+HEADER = ("FAULT", "STORE", "PHASES", "CALLS", "WAIT S", "BEFORE", "COMMIT S", "IN DOUBT", "RESULT")
 
 
 @dataclass(frozen=True)
@@ -76,6 +76,7 @@ class Result:
             case.phases[0] if len(case.phases) == 1 else len(case.phases) or None,
             self.replies,
             worst([each.added_wait_s for each in self.recoveries]),
+            worst([each.wait_before_s for each in self.recoveries]),
             worst([each.committed_after_s for each in self.recoveries]),
             f"{len(doubts)}, {max(doubts):.1f} s" if doubts else 0,
             "FAILED" if self.failures else "; ".join(["ok", *dict.fromkeys(self.missed)]),
