@@ -42,6 +42,7 @@ class Connection:
         """The agent has a reply or an error, or has left."""
         self.at_step: dict[str, Callable[[], object]] = {}
         self.never_reads = False
+        """Its buffer is full, so the end of the reply cannot leave the worker."""
         self._life: Life | None = None
         self._handler: asyncio.Task[None] | None = None
         self._waiting_since: float | None = None
@@ -202,13 +203,15 @@ class Connection:
         return Progress(self._unacknowledged, self._refused)
 
     def release(self, *, reset: bool) -> bool:
+        withheld = reset and self.never_reads and not self.exchange.seen
+        self.exchange.seen = "cut" if withheld else self.exchange.seen
         self._world.counts[f"send.{self.exchange.seen or 'unknown'}"] += 1
         self._note("is settled as %s", self.exchange.seen)
         if reset:
             self._reset = True
             self._after(self._world.latency(), self._end, "connection")
         self._step("settled")
-        return False
+        return withheld
 
     def _note(self, text: str, *args: object) -> None:
         if self._world.tracing:

@@ -8,8 +8,8 @@ from typing import Any, TypeVar
 from msgspec import msgpack
 
 from rollbook.core.call import Incarnation
-from rollbook.core.placement import Placement
-from rollbook.core.run import Run
+from rollbook.core.placement import Placement, keeper_name
+from rollbook.core.run import Checkpoint, Run
 from rollbook.protocol.ports import ControlUnavailable, Snapshot, Versioned
 from rollbook.protocol.waiting import fail, resolve
 from rollbook.sim.history import Pause
@@ -65,6 +65,8 @@ class Store:
     def _witness(self, key: str, value: bytes) -> None:
         if key == "live/run":
             self._witness_run(msgpack.decode(value, type=Run))
+        elif key.startswith("checkpoint/"):
+            self.world.history.doubted.update(msgpack.decode(value, type=Checkpoint).doubted)
         elif key.startswith("live/shard/"):
             shard, new = int(key.rpartition("/")[2]), msgpack.decode(value, type=Placement)
             self.world.note("control", "shard %d: %s", shard, new)
@@ -72,6 +74,9 @@ class Store:
                 self.world.counts["shard.takeover"] += new.term > old.term
                 self.world.counts["shard.voter_dropped"] += len(new.voters) < len(old.voters)
                 self.world.counts["shard.copy_moved"] += not set(new.members) <= set(old.members)
+                if (new.term, new.voters, new.learner) != (old.term, old.voters, old.learner):
+                    step = "term won" if new.term > old.term else "voters changed"
+                    self.world.moment(step, keeper_name(new.leader or ""))
             self.placements[shard] = new
 
     def _witness_run(self, run: Run) -> None:
@@ -87,6 +92,7 @@ class Store:
                 world.counts["worker.fenced"] += 1
         if old.pause and run.epoch != old.epoch:
             history.pauses[old.epoch].ended_at = world.now
+        history.doubted.update(pause.checkpoint.doubted if pause else ())
         if pause and run.epoch not in history.pauses:
             name = pause.checkpoint.name
             history.pauses[run.epoch] = Pause(name, run.timeline, pause.limit_s, world.now, run.roster)

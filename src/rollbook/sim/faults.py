@@ -18,7 +18,7 @@ _MOMENTS = (
     *("admitted", "ready", "released", "written", "settled", "disk write", "disk truncate", "control write"),
     *("Arrive", "Record", "Settle", "Seal", "Declare", "Poll", "Survey", "Follow", "Fetch", "Append"),
     *("Record answered", "Record answered", "Poll answered", "Seal answered", "Survey answered"),
-    *("Append answered", "ListDoubts answered", "FindCut answered"),
+    *("Append answered", "ListDoubts answered", "FindCut answered", "term won", "voters changed"),
 )
 _DURATIONS_S = ((0.02, 0.4), (0.4, 2.5), (0.4, 2.5), (3, 9))
 

@@ -115,4 +115,6 @@ class History:
     """Every row, read once nothing was moving."""
     cancelling_since: float = NEVER
     """When a trainer first prepared with `on_doubt=cancel`."""
+    doubted: set[str] = field(default_factory=set)
+    """The rollouts that any checkpoint has named so."""
     left_roster: dict[Incarnation, float] = field(default_factory=dict)

@@ -46,7 +46,7 @@ PLANTS = {
     "unsafe_voter_drop": Plant(membership._all_have, "max(leader.confirmed, leader.opening)", "0"),
     # Sending
     "no_worker_fence": Plant(Decision.align, "not run.enrols(call.claim.holder)", "False"),
-    "lost_send_guessed": Plant(Decision.align, "UNKNOWN if call.sending", "CUT if call.sending"),
+    "lost_send_guessed": Plant(Decision.align, "UNKNOWN if call.sending", "Event.CUT if call.sending"),
     "written_means_delivered": Plant(
         Attempt._outcome, "TAKEN if not progress.unacknowledged", "TAKEN if True"
     ),

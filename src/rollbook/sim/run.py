@@ -9,7 +9,7 @@ from typing import NamedTuple
 from unittest.mock import patch
 
 from rollbook.core import queries
-from rollbook.protocol import election, log
+from rollbook.protocol import election, log, timing
 from rollbook.sim.plants import planted
 from rollbook.sim.story import Story
 from rollbook.sim.world import Failure, World
@@ -20,6 +20,10 @@ _SMALL_BUFFERS = (
     (log, "TAIL_BYTES", 300),
     (log, "MAX_UNSYNCED_BYTES", 20_000),
     (queries, "PAGE_CALLS", 25),
+)
+_HASTENED = (
+    *("DROP_VOTER", "RETURN_HOME", "YIELD_TO_BETTER", "PEER", "SYNC_REPLY", "WORKER_SILENCE", "PING_REPLY"),
+    *("FRESH_PERMISSION", "CLIENT_SILENCE", "REPORT", "REPORT_REPLY", "EVIDENCE", "DECISION"),
 )
 
 
@@ -41,6 +45,8 @@ def simulate(seed: int, *, plant: str | None = None, tracing: bool = False) -> O
             stack.enter_context(planted(plant))
         for module, name, size in _SMALL_BUFFERS if world.shape.small_buffers else ():
             stack.enter_context(patch.object(module, name, size))
+        for name in _HASTENED if world.shape.hasty else ():
+            stack.enter_context(patch.object(timing, name, getattr(timing, name) / 4))
         world.spawn(Story(world).run())
         try:
             world.scheduler.run()

@@ -44,6 +44,8 @@ class Shape:
     rebuild_after_s: float
     small_buffers: bool
     """Pages, chunks and the cached tail are tiny, so that short logs take the paths of long ones."""
+    hasty: bool
+    """The slower timeouts are a quarter as long, so that more happens in a short run."""
     loses_host: bool
     """After healing, one host is lost for good, and the rest must carry on."""
 
@@ -80,5 +82,6 @@ class Shape:
             clock_skew=0 if calm else random.choice([0, 0.01, 0.15]),
             rebuild_after_s=random.choice([0.5, 2.5, 6]),
             small_buffers=random.random() < 0.4,
+            hasty=not calm and not long and random.random() < 0.5,
             loses_host=weather == "faulty" and hosts >= 3 and random.random() < 0.06,
         )

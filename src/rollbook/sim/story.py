@@ -48,7 +48,10 @@ class Story:
         deadline = world.loop.call_later(_RECOVERY_S, self._give_up)
         self._goal = "the trainer is not answered"
         await self._trainer.stop()
+        # With small buffers, a copy catches up more slowly than busy agents make the log grow.
+        quiet = world.loop.call_later(3, self._fleet.stop)
         await self._health()
+        quiet.cancel()
         if shape.loses_host:
             deadline.cancel()
             world.loop.call_later(_RECOVERY_S, self._give_up)

@@ -1,11 +1,9 @@
 """A checkpoint is exact, and its pause is silent."""
 
 from rollbook.core.commands import Row
+from rollbook.protocol import timing
 from rollbook.sim.history import NEVER, Exchange, Pause
 from rollbook.sim.oracle.evidence import Evidence, Violation
-
-_STALE_SEND_S = 2.0
-"""How long after it is fenced a worker that does not know it may still start a send."""
 
 
 def check_silence(evidence: Evidence, pause: Pause) -> None:
@@ -15,13 +13,16 @@ def check_silence(evidence: Evidence, pause: Pause) -> None:
         end = min(end, pause.ended_at, pause.began_at + pause.limit_s / (1 + evidence.clock_skew))
     for exchange in evidence.written:
         fenced = exchange.sender and evidence.history.left_roster.get(exchange.sender, NEVER) < pause.began_at
-        moved = start < exchange.written_at < end or start < exchange.taken_at < end
-        if moved and not evidence.denied(exchange, start):
+        # A lost worker's kernel may go on sending. If its call was settled by other means, nothing shows that.
+        arrived = start < exchange.taken_at < end and not evidence.unsure(exchange, start)
+        settled = fenced and (evidence.denied(exchange, start) or evidence.asked_again(exchange, start))
+        if arrived or (start < exchange.written_at < end and not settled):
             raise Violation("silence", f"The reply to {exchange} was sent while {pause.name} was prepared.")
         released = pause.committed and exchange.ready_at < end <= exchange.written_at
         if released and exchange.silent_at < end and not fenced:
             raise Violation("exact", f"{exchange} was released, though its client had vanished.")
-        if fenced and exchange.written_at > start + _STALE_SEND_S / (1 - evidence.clock_skew):
+        # A worker that does not know it is fenced may still use a permission while that is fresh.
+        if fenced and exchange.written_at > start + timing.FRESH_PERMISSION / (1 - evidence.clock_skew):
             raise Violation(
                 "silence", f"A worker answered {exchange} long after {pause.name} went on without it."
             )
@@ -70,6 +71,7 @@ def _check_no_orphan(evidence: Evidence, pause: Pause, exchange: Exchange, rows:
     if exchange.taken_at < NEVER and exchange.ready_at < pause.commit_asked_at:
         early = exchange.written_at <= pause.prepared_at
         due = exchange.seen != "cut" and not evidence.denied(exchange, pause.ended_at)
+        due &= not evidence.asked_again(exchange, pause.ended_at)
         if due and (not row or (early and row.held)):
             when = "before the close" if early else "at the reopening"
             raise Violation("exact", f"{pause.name} lacks the reply to {exchange}, which was taken {when}.")
@@ -99,7 +101,7 @@ def _ended(evidence: Evidence, pause: Pause, rollout: str) -> tuple[bool, bool]:
     endings = [word for word in evidence.words[key] if word.kind in ("cancel", "finish")]
     must = any(word.answered_at < pause.began_at for word in endings)
     may = any(word.asked_at < pause.prepared_at for word in endings)
-    if history.cancelling_since < pause.ended_at:
+    if evidence.may_be_cancelled(rollout, pause.ended_at):
         may |= any(evidence.unsure(exchange, pause.ended_at) for exchange in evidence.by_rollout[key])
     start = history.starts.get(pause.timeline)
     before = _ended(evidence, start.base, rollout) if start else (False, pause.timeline > 1)

@@ -41,11 +41,22 @@ class Evidence:
         lost_at = self.history.left_roster.get(exchange.sender, NEVER) if exchange.sender else 0
         return exchange.ready_at < NEVER and (exchange.seen is None or lost_at < by)
 
+    def may_be_cancelled(self, rollout: str, by: float) -> bool:
+        """By a checkpoint with `on_doubt=cancel`."""
+        return self.history.cancelling_since < by and rollout in self.history.doubted
+
     def denied(self, exchange: Exchange, by: float) -> bool:
         """A trainer may have declared, truly or not, that this reply reached no client."""
         words = self.words[exchange.timeline, exchange.prompt.rollout]
-        said = self.history.cancelling_since < by or any(w.kind != "ack" and w.asked_at < by for w in words)
+        said = self.may_be_cancelled(exchange.prompt.rollout, by) or any(
+            word.kind != "ack" and word.asked_at < by for word in words
+        )
         return said and self.unsure(exchange, by)
+
+    def asked_again(self, exchange: Exchange, by: float) -> bool:
+        """Its outcome was unknown, and then a replay showed that the agent did not have the reply."""
+        sends = self.by_call[exchange.timeline, exchange.call]
+        return self.unsure(exchange, by) and any(exchange.ready_at < each.ready_at < by for each in sends)
 
     def delivered(self, exchange: Exchange, by: float) -> bool:
         """The client's end took the reply, and the ledger has no excuse to think otherwise."""
