@@ -1,0 +1,79 @@
+# What TCP shows about a client
+
+A checkpoint must hold a held call exactly when its client stayed and took the reply. Agents use unmodified SDKs, so the
+worker's only witness is its socket. This is what that witness can say.
+
+All figures are from loopback on Linux 7.3, on a busy 32-core machine. A real network adds its round trip to each window,
+which was not measured. A vanished client is a socket with a filter that drops every packet.
+
+## Acknowledgement
+
+A 2,000-byte reply, 20 tries each. A *used* connection had carried 30 quick exchanges. Waiting 1.5 s before the reply
+changed none of the outcomes.
+
+| The client | New connection | Used connection |
+| --- | --- | --- |
+| stays, and reads or does not | Acknowledged at once | Acknowledged after 43 ms (47 at most) |
+| reads, then closes | At once | At once: the FIN carries it |
+| reads, then resets | At once | **Reset, never acknowledged**, 20 of 20 |
+| closes without reading | At once | Reset, never acknowledged, 20 of 20 |
+
+- An acknowledgement says that the kernel has the reply, not that the agent read it. A client that never read took
+  128,000 bytes with the default buffers.
+- The last two rows look the same to the worker, which calls both cut off. So a client that reads a reply and resets a
+  used connection within about 40 ms has a reply that the ledger calls abandoned, until a quote, replay or ack says
+  otherwise. Ordinary clients close with a FIN. HAProxy resets: see [bugs-races.md](bugs-races.md).
+- A commit waits for these acknowledgements, so it takes at least 43 ms if any held call is on a used connection.
+
+## No room
+
+A client that stops reading a large reply is not silent: it acknowledges what it has and offers no more room. Nothing is
+in flight, and the end of the reply is still in our queue. The worker waits 3 s, stops listening to that socket, checks
+that this is still so, and resets it. The client then cannot have the reply, so the call is cut off and not in doubt.
+
+Our first guess was to treat this as silence. With 2% of calls never read, 16 of 19 checkpoints were refused.
+
+## Silence
+
+The worker's kernel probes a quiet connection every second, which is the shortest interval that Linux offers.
+
+| Measured | |
+| --- | --- |
+| From vanishing to an unanswered probe, 300 clients | 0.01 s at least, 0.47 s at the median, 1.02 s at most |
+| A live client seen with a probe outstanding | 311 of 202,958 looks. In a second run, the spans that were examined lasted 7 to 8 ms |
+
+So one unanswered probe proves nothing, and the worker waits 1.3 s for an answer to that one or the next. And silence in
+the middle of a pause means nothing, since a snapshot may freeze the sandbox. Only the reopening counts.
+
+## The last second before a reopening
+
+A client that vanished after it answered its latest probe looks present. Its reply is sent, and nothing comes back. That
+is also what the worker sees if the reply arrived and the client vanished a moment later, or only the acknowledgement
+was lost.
+
+| Option | For | Against |
+| --- | --- | --- |
+| Call it abandoned | No checkpoint is refused. | A guess. If the agent did get the reply, the checkpoint lacks a held call whose client stayed. |
+| **Call it in doubt** | Never wrong. | The commit waits 3 s for the socket and up to 2 s for evidence, and is then refused. |
+| Wait for a fresh probe before each release (argued) | Shrinks the window to a round trip. | Up to 1 s more on every pause, and the window remains. |
+| Send a byte that is not the reply, and wait for its acknowledgement (argued) | The same, for 43 ms at most. | A 1xx answer upsets some clients, and the window remains. |
+
+We chose doubt. Every other option still needs it for whatever window is left.
+
+It costs little if the trainer watches `/v1/status`. In `rollbook drill run vanish-late`, half of the waiting clients
+vanish just before each of four commits. With SQLite, 92 calls were in doubt, for 1.5 s at the median and 2.5 s at most.
+With etcd, 119 were, for 1.2 s and 1.4 s. Retries and the trainer's word settled them in time for seven of
+the eight commits. The other was refused, and the next try committed. A trainer that does not watch is refused, and told
+which rollouts, unless it prepared with `on_doubt=cancel`. In `vanish-early` they vanish 3.5 s before the commit: no
+call was in doubt, and no checkpoint was refused.
+
+## Leaving at the release
+
+In one run of `leave-at-release`, 389 held clients left during 16 commits. 336 had no reply, 62 of them leaving within
+1 ms of another client's reply, and none is in a checkpoint. 53 had the whole reply unread in their kernels: 47 are in
+the checkpoint, and the other 6 were not acknowledged before the reset. No server can do better than the kernel's word
+without help from the client.
+
+## Behind a proxy
+
+Each of these facts then describes the proxy. [docs/proxies.md](../docs/proxies.md) has the outcomes.
