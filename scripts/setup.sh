@@ -49,11 +49,11 @@ from_apt() (
     chmod +x "$tools/bin/$1"
 )
 
-from_conda_forge() {
+etcd_from_conda_forge() {
     local conda
-    conda=$(command -v micromamba || command -v mamba || command -v conda) && rm -rf "${tools:?}/$1" &&
-        "$conda" create --quiet --yes --prefix "$tools/$1" --override-channels --channel conda-forge "$1" &&
-        ln -sf "../$1/bin/$1" "$tools/bin/$1"
+    conda=$(command -v micromamba || command -v mamba || command -v conda) &&
+        "$conda" create --quiet --yes --prefix "$tools/etcd" --override-channels --channel conda-forge etcd &&
+        ln -sf ../etcd/bin/etcd "$tools/bin/etcd"
 }
 
 # set_up_program PROGRAM DEBIAN_PACKAGE
@@ -61,6 +61,6 @@ set_up_program() {
     PATH=$PATH:/usr/sbin works command -v "$1" && return
     echo "Getting $1 into .tools/" >&2
     mkdir -p "$tools/bin"
-    from_apt "$@" || from_conda_forge "$1" ||
-        fail "Could not get $1 with apt or conda. Put it on PATH and run this again."
+    from_apt "$@" || { [[ $1 == etcd ]] && etcd_from_conda_forge; } ||
+        fail "Could not get $1. Put it on PATH and run this again."
 }
