@@ -127,11 +127,20 @@ def advance(run: Run, outcome: Checkpoint) -> Change | None:
     pause = run.pause_in(outcome.epoch)
     if not pause:
         return None
+    outcome = outcome.doubting(list(pause.checkpoint.doubted))
     if outcome.state != "prepared":
-        return _end_epoch(run, outcome.doubting(list(pause.checkpoint.doubted)))
+        return _end_epoch(run, outcome)
     if pause.checkpoint.state == "prepared":
         return None
     return Change(replace(run, pause=replace(pause, checkpoint=outcome)))
+
+
+def doubt(run: Run, epoch: int, rollouts: list[str]) -> Change | None:
+    """Name rollouts before cancelling them, so that the answer has them whichever request gives it."""
+    pause = run.pause_in(epoch)
+    if not pause or set(rollouts) <= set(pause.checkpoint.doubted):
+        return None
+    return Change(replace(run, pause=replace(pause, checkpoint=pause.checkpoint.doubting(rollouts))))
 
 
 def expire(run: Run, epoch: int, worker: str) -> Change | None:

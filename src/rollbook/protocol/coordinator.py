@@ -34,10 +34,10 @@ class NotReached(Exception):
 
 class _Refusal(Exception):
     def __init__(self, reason: Reason, what: str, doubted: Iterable[str] = ()) -> None:
-        self._reason, self._what, self._doubted = reason, what, list(doubted)
+        self.reason, self._what, self._doubted = reason, what, list(doubted)
 
     def of(self, attempt: Checkpoint) -> Checkpoint:
-        return attempt.refused(self._reason, self._what).doubting(self._doubted)
+        return attempt.refused(self.reason, self._what).doubting(self._doubted)
 
 
 class Coordinator:
@@ -58,9 +58,10 @@ class Coordinator:
         attempt = Checkpoint(name, "preparing", run.epoch, run.timeline)
         if not run.pause and not (reading.stored and reading.stored.state == "committed"):
             try:  # A refusal that needs no pause costs the clients nothing.
-                attempt, _ = await self._ask_shards(attempt, commands.ListDoubts(), on_doubt, timing.EVIDENCE)
+                await self._ask_shards(attempt, commands.ListDoubts(), "refuse", timing.EVIDENCE)
             except _Refusal as refusal:
-                attempt = refusal.of(attempt)
+                if (refusal.reason, on_doubt) != ("in_doubt", "cancel"):
+                    attempt = refusal.of(attempt)
         pause = Pause(attempt, limit_s, on_doubt)
         reading = await self._view.update(lambda run, stored: barrier.begin(run, stored, pause), name)
         attempt = _latest(reading, name)
@@ -133,24 +134,20 @@ class Coordinator:
                 break
             await asyncio.sleep(min(timing.HEARTBEAT, drained - now()))
         # Asking also makes every shard fence the workers that are not in this roster.
-        attempt, answers = await self._ask_shards(
-            run.pause.checkpoint, commands.ListDoubts(), run.pause.on_doubt, 0
-        )
+        answers = await self._ask_shards(run.pause.checkpoint, commands.ListDoubts(), run.pause.on_doubt, 0)
         counts = Counts(
             delivered=sum(answer.tally.rows for answer in answers),
             held=sum(report.held for report in reports),
             abandoned=sum(report.abandoned for report in reports),
         )
-        return replace(attempt, state="prepared", counts=counts)
+        return replace(run.pause.checkpoint, state="prepared", counts=counts)
 
     async def _release(self, run: Run, metadata: bytes) -> Checkpoint:
         """The votes come after the release, so no client can leave after its call has been counted."""
         assert run.pause
         votes = await self._poll_workers(run, release=True)
         seal = commands.Seal(run.epoch)
-        attempt, answers = await self._ask_shards(
-            run.pause.checkpoint, seal, run.pause.on_doubt, timing.EVIDENCE
-        )
+        answers = await self._ask_shards(run.pause.checkpoint, seal, run.pause.on_doubt, timing.EVIDENCE)
         cuts = tuple(answer for answer in answers if isinstance(answer, commands.Cut))
         total = sum((cut.tally for cut in cuts), Tally())
         counts = Counts(
@@ -159,7 +156,7 @@ class Coordinator:
             abandoned=sum(vote.abandoned for vote in votes),
             carried=sum(vote.carried for vote in votes),
         )
-        return replace(attempt, state="committed", counts=counts, metadata=metadata, cuts=cuts)
+        return replace(run.pause.checkpoint, state="committed", counts=counts, metadata=metadata, cuts=cuts)
 
     async def _poll_workers(self, run: Run, *, release: bool) -> list[Report]:
         """Every worker's report, once it has no send left to settle. Silence is never an empty report."""
@@ -191,10 +188,9 @@ class Coordinator:
         command: commands.ListDoubts | commands.Seal,
         on_doubt: OnDoubt,
         wait_s: float,
-    ) -> tuple[Checkpoint, list[commands.Doubts | commands.Cut]]:
-        """Every shard's answer, once it has no doubts. The attempt names the rollouts cancelled for that."""
+    ) -> list[commands.Doubts | commands.Cut]:
+        """Every shard's answer, once it has no doubts."""
         ledger = self._session.ledger
-        cancelled: list[str] = []
 
         async def settle(shard: int) -> commands.Doubts | commands.Cut:
             deadline, may_cancel = now() + wait_s, on_doubt == "cancel"
@@ -209,23 +205,26 @@ class Coordinator:
                 if not may_cancel:
                     return answer
                 may_cancel = False
-                for rollout in dict.fromkeys(answer.calls.values()):
-                    # It ends inside this checkpoint, because its snapshot may or may not have the reply.
-                    cancel = commands.Declare(rollout, attempt.epoch, ending="cancelled")
-                    cancelled.append(rollout)
-                    await ledger.ask(shard, cancel, attempt.timeline, timing.REPORT)
+                await self._cancel(attempt, shard, list(dict.fromkeys(answer.calls.values())))
 
         try:
             answers = await every(map(settle, ledger.shards))
         except LedgerUnavailable as error:
-            raise _Refusal("ledger_unavailable", error.message, cancelled) from error
+            raise _Refusal("ledger_unavailable", error.message) from error
         except TimelineEnded as error:
             raise _Refusal("restored", "The run was restored meanwhile.") from error
         doubts = {c: r for a in answers if isinstance(a, commands.Doubts) for c, r in a.calls.items()}
         if doubts:
             calls = _names([f"{call} of rollout {rollout}" for call, rollout in doubts.items()])
-            raise _Refusal("in_doubt", f"These calls are in doubt: {calls}.", [*cancelled, *doubts.values()])
-        return attempt.doubting(cancelled), answers
+            raise _Refusal("in_doubt", f"These calls are in doubt: {calls}.", doubts.values())
+        return answers
+
+    async def _cancel(self, attempt: Checkpoint, shard: int, rollouts: list[str]) -> None:
+        """They end inside this checkpoint, because their snapshots may or may not have the replies."""
+        reading = await self._view.update(lambda run, _: barrier.doubt(run, attempt.epoch, rollouts))
+        for rollout in rollouts if reading.run.pause_in(attempt.epoch) else ():
+            cancel = commands.Declare(rollout, attempt.epoch, ending="cancelled")
+            await self._session.ledger.ask(shard, cancel, attempt.timeline, timing.REPORT)
 
     async def restore(self, name: str, from_timeline: int | None) -> int:
         """Returns the new timeline, once no worker can take a call into the old one."""
