@@ -36,7 +36,7 @@
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
-| `never-read` reported replies that arrived during pauses, each at the instant its client left. | The worker's FIN appears to have given the unread bytes its own timestamp. | Read a whole waiting answer before leaving. |
+| `never-read` reported replies that arrived during pauses, each at the instant its client left. | The kernel merges the worker's FIN into unread data, and overwrites its timestamp. | Time such a reply by when its last data came. |
 | A vanished client counted as waiting for 16 s, and could have passed 30 s. | Its socket lingers, and can see no answer. | Its wait ends when it vanishes. |
 | A call queued through two pauses would have passed. | The 30 s check takes off every later pause. | `waited through two pauses`. |
 | `commit-vs-restore` reported lost and altered replies. | The checks assumed that agents stop before the ledger is read. | The ledger is read in the pause. A reply that comes after that is judged by the checkpoint, if there is one. |

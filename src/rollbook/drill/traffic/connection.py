@@ -182,22 +182,10 @@ class Connection:
     def close(self) -> None:
         """Leave with a FIN. The kernel answers anything that comes later with a reset."""
         if self._socket.fileno() >= 0:
-            with contextlib.suppress(OSError):  # Not connected, or nothing to read.
-                self._note_unread_answer()
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(OSError):  # Not connected.
                 self._socket.shutdown(socket.SHUT_RDWR)
             self._take_what_came()
             self._socket.close()
-
-    def _note_unread_answer(self) -> None:
-        """Before leaving, because the worker's FIN would give unread bytes its own time of arrival."""
-        if self.done or self.response.arrived:
-            return
-        unread = Response()
-        with contextlib.suppress(ValueError, IndexError):
-            unread.feed(self._socket.recv(1 << 18, socket.MSG_PEEK))
-        if unread.whole:
-            self._read()
 
     def reset(self) -> None:
         self.go_silent()
