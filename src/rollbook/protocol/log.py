@@ -40,6 +40,7 @@ class Log:
         self._has_junk = False
         self._writing = False
         self._truncations = 0
+        self._scrubbed = 0
 
     @property
     def backlogged(self) -> bool:
@@ -74,8 +75,9 @@ class Log:
         floor = 0
         while at + frames.HEADER_SIZE <= size:
             try:
-                last = (await self._read_file(at, size))[1][-1]
-                floor, at = max(floor, last.confirmed), last.end
+                _, sound = await self._read_file(at, size)
+                # Not just the last one's word: a term's first frames vouch for nothing.
+                floor, at = max(floor, *(frame.confirmed for frame in sound)), sound[-1].end
             except BadFrame:
                 data = await self._file.read(at + 1, CHUNK_BYTES)
                 found = data.find(frames.MAGIC)
@@ -145,6 +147,7 @@ class Log:
         if end >= self.end:
             return
         self._truncations += 1
+        self._scrubbed = 0
         await self.drain()
         await self._file.truncate(end)
         await self.load()
@@ -161,6 +164,15 @@ class Log:
         except BadFrame:
             if truncations != self._truncations:
                 return b""  # The reader's term has ended.
+            raise Damaged(f"The frame at {start} is damaged.") from None
+
+    async def scrub(self) -> None:
+        """Check the file's next chunk, round and round. The caller keeps `truncate` out meanwhile."""
+        start, end = self._scrubbed, self.durable
+        try:
+            if end:
+                self._scrubbed = (start + len((await self._read_file(start, end))[0])) % end
+        except BadFrame:
             raise Damaged(f"The frame at {start} is damaged.") from None
 
     async def row(self, stored: Stored) -> bytes:
