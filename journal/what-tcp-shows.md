@@ -23,7 +23,34 @@ changed none of the outcomes.
 - The last two rows look the same to the worker, which calls both cut off. So a client that reads a reply and resets a
   used connection within about 40 ms has a reply that the ledger calls abandoned, until a quote, replay or ack says
   otherwise. Ordinary clients close with a FIN. HAProxy resets: see [bugs-races.md](bugs-races.md).
-- A commit waits for these acknowledgements, so it takes at least 43 ms if any held call is on a used connection.
+- A commit waits for these acknowledgements, so it took at least 43 ms if any held call was on a used connection.
+
+## Getting the acknowledgement sooner
+
+The table above is for a reply in one segment, and its third row breaks the first promise. Options:
+
+| Option | Verdict |
+| --- | --- |
+| `Connection: close` on every reply (measured: acknowledged at once, 20 of 20) | A connection for every call, and soon a TLS handshake |
+| Call every unacknowledged reset `in_doubt` (argued) | Clients that leave at the release would refuse checkpoints with no fault |
+| **End the reply with tiny segments** | Linux acknowledges at once when its reader has drained two small segments |
+
+A client made 25 quick exchanges, read the last reply and reset. These are the replies that were never acknowledged,
+over four kinds of size (300 bytes to 200 KB), on loopback with each MTU:
+
+| The reply's end | MTU 65,536 | MTU 1,500 |
+| --- | --- | --- |
+| One write | 330 of 400 | 121 of 400 |
+| One byte apart | 0 of 200 | 98 of 200 |
+| Two bytes apart, back to back | 259 of 1,600 | 3 of 1,600 |
+| **Three bytes apart, back to back** | 7 of 1,600 | 14 of 1,600 |
+
+One byte looked perfect until the MTU was a real one: the body's own acknowledgement then leaves the last byte alone.
+Two fail when the first of them tips the count over one segment. The first try at measuring showed no delay at all,
+because a client that pauses between calls is not in Linux's interactive mode.
+
+It costs three more sends a reply. It is a heuristic of one kernel, and a network card that merges segments may defeat
+it, so nothing relies on it: what is left is still cut off until a quote, replay or ack says otherwise.
 
 ## No room
 

@@ -203,3 +203,19 @@ def test_a_port_in_use_is_named():
         port = taken.getsockname()[1]
         with pytest.raises(OSError, match=f"127.0.0.1:{port}: Address already in use"):
             listen("127.0.0.1", port)
+
+
+@connected
+async def test_a_client_that_reads_and_resets_a_busy_connection_has_acknowledged(client, transport):
+    """Quick exchanges put the client's kernel in the mode that delays acknowledgements."""
+    for turn in range(40):
+        client.send(b"request")
+        reply = ClientSocket(transport)
+        assert reply.write(bytes(2000))
+        assert await take(client, 2000) == 2000
+        if turn < 39:
+            reply.release(reset=False)
+    client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    client.close()
+    assert (await settled(reply)).unacknowledged == 0
+    reply.release(reset=False)

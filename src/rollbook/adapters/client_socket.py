@@ -72,6 +72,26 @@ def _bytes_in(sock: socket.socket, queue: int) -> int:
     return int(struct.unpack("i", fcntl.ioctl(sock, queue, bytes(4)))[0])
 
 
+def _send_for_prompt_ack(sock: socket.socket, data: bytes) -> int:
+    """Like `send`, with the last three bytes in segments of their own.
+
+    A Linux client delays its acknowledgement by 40 ms, in which a reset or our crash would hide that it
+    took the reply. But it acknowledges as soon as it has read two small segments. The third is for when
+    the first of them happens to be acknowledged along with the rest.
+    """
+    view, sent = memoryview(data), 0
+    for end in range(max(1, len(data) - 3), len(data) + 1):
+        more = socket.MSG_MORE if sent and end < len(data) else 0  # Holds each back until the next is queued.
+        try:
+            sent += sock.send(view[sent:end], socket.MSG_EOR | more)
+        except OSError:
+            if not sent:
+                raise
+        if sent < end:
+            break
+    return sent
+
+
 class _Connection:
     """A second descriptor for a connection, shared by its unsettled replies, which outlives the transport."""
 
@@ -186,7 +206,7 @@ class ClientSocket:
         _, start = connection.measure()
         try:
             # Directly, because a transport does not tell us when a send fails and no byte has left.
-            sent = 0 if transport.get_write_buffer_size() else connection.sock.send(response)
+            sent = 0 if transport.get_write_buffer_size() else _send_for_prompt_ack(connection.sock, response)
         except BlockingIOError:
             sent = 0
         except OSError:
