@@ -133,6 +133,7 @@ def test_a_block_commits_its_own_attempt_with_its_final_metadata(worker):
     with Rollbook(only.url, TOKEN).checkpoint("step", metadata={"step": 1}, drain_s=2) as attempt:
         attempt.metadata["snapshot"] = "s"
     assert attempt.committed.state == "committed"
+    assert only.requests[0][1].pop("request_id")
     assert only.requests == [
         ("/v1/checkpoints/step/prepare", {"drain_s": 2, "pause_limit_s": 28, "on_doubt": "refuse"}),
         ("/v1/checkpoints/step/commit", {"epoch": 7, "metadata": {"step": 1, "snapshot": "s"}}),

@@ -251,3 +251,17 @@ def test_checkpoints_under_traffic_lie_between_what_was_received_before_and_afte
 
 def waiting_calls(scene):
     return sum(worker["queued"] + worker["held"] for worker in scene.cluster.status()["workers"])
+
+
+def test_a_request_id_ties_a_prepare_to_one_attempt(scene):
+    checkpoint = scene.checkpoint()
+    epoch = checkpoint.prepare(request_id="mine").ok()["epoch"]
+    assert checkpoint.prepare(request_id="mine").ok()["epoch"] == epoch
+    rival = checkpoint.prepare(request_id="theirs")
+    assert (rival.status, rival.json["reason"], checkpoint.show()["state"]) == (409, "busy", "prepared")
+
+    checkpoint.abort().ok()
+    late = checkpoint.prepare(request_id="mine")
+    assert (late.status, late.json["state"], scene.cluster.status()["pause"]) == (409, "aborted", None)
+    assert checkpoint.prepare(request_id="theirs").ok()["epoch"] > epoch
+    checkpoint.commit().ok()

@@ -58,7 +58,7 @@ class AsyncRollbook(ClientBase):
     ) -> Checkpoint:
         """Close admission and hold replies, until `commit`, `abort` or the pause limit."""
         body = {"drain_s": drain_s, "pause_limit_s": pause_limit_s, "on_doubt": on_doubt}
-        return await self._step(name, "prepare", body)
+        return await self._step(name, "prepare", body | {"request_id": uuid.uuid4().hex})
 
     async def commit(self, name: str, *, epoch: int | None = None, metadata: Any = None) -> Checkpoint:
         """Reopen, and make the checkpoint durable. `epoch` is `prepare`'s; by default, the latest."""

@@ -52,6 +52,8 @@ class Checkpoint(Struct, frozen=True):
     cuts: tuple[Cut, ...] = ()
     weight_version: str | None = None
     """The run's at the commit, so one set during the pause counts."""
+    request_id: str | None = None
+    """That of the `prepare` that began it."""
     format: Literal[1] = 1
 
     @property
@@ -120,6 +122,8 @@ def begin(run: Run, stored: Checkpoint | None, pause: Pause) -> Change | None:
     latest = latest_attempt(run, stored, attempt.name)
     if latest and latest.state not in ("refused", "aborted"):
         return None
+    if latest and attempt.request_id and attempt.request_id == latest.request_id:
+        return None  # A late copy of a request must not start a pause that nobody will end.
     if run.pause:
         other = run.pause.checkpoint
         return Change(None, attempt.refused("busy", f"Checkpoint {other.name} is {other.state}."))

@@ -49,13 +49,15 @@ class Coordinator:
     async def find(self, name: str) -> Checkpoint:
         return _latest(await self._view.read(name), name)
 
-    async def prepare(self, name: str, drain_s: float, limit_s: float, on_doubt: OnDoubt) -> Checkpoint:
+    async def prepare(
+        self, name: str, drain_s: float, limit_s: float, on_doubt: OnDoubt, request_id: str | None = None
+    ) -> Checkpoint:
         session = self._session
         reading = await self._view.update(
             lambda run, _: barrier.expire(run, session.expired, session.incarnation.worker), name
         )
         run = reading.run
-        attempt = Checkpoint(name, "preparing", run.epoch, run.timeline)
+        attempt = Checkpoint(name, "preparing", run.epoch, run.timeline, request_id=request_id)
         if not run.pause and not (reading.stored and reading.stored.state == "committed"):
             try:  # A refusal that needs no pause costs the clients nothing.
                 await self._ask_shards(attempt, commands.ListDoubts(), "refuse", timing.EVIDENCE)
@@ -67,6 +69,9 @@ class Coordinator:
         attempt = _latest(reading, name)
         if attempt.state not in ("preparing", "prepared"):
             raise NotReached(attempt)
+        if request_id and attempt.request_id not in (None, request_id):
+            # Sharing the attempt would let one trainer commit while the other was still taking snapshots.
+            raise NotReached(pause.checkpoint.refused("busy", "Another request is preparing this name."))
         drained = now() + (drain_s if attempt.state == "preparing" else 0)
         return await self._drive(attempt, "prepared", lambda run: self._close(run, drained))
 

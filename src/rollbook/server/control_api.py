@@ -117,7 +117,7 @@ class _Request:
     async def prepare(self) -> Checkpoint:
         body = await self._body(forms.Prepare)
         return await (await self._coordinator()).prepare(
-            self._name, body.drain_s, body.pause_limit_s, body.on_doubt
+            self._name, body.drain_s, body.pause_limit_s, body.on_doubt, body.request_id
         )
 
     async def commit(self) -> Checkpoint:

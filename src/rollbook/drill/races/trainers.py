@@ -6,6 +6,7 @@ import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from functools import partial
+from functools import partial
 from typing import TypeVar
 
 import aiohttp
@@ -84,8 +85,10 @@ async def two_trainers(trainer: Trainer) -> None:
 
     async def prepare_twice(name: str) -> Checkpoint:
         books = _another_trainer(trainer), _another_trainer(trainer)
-        first, second = await asyncio.gather(*(book.prepare(name) for book in books))
-        _require_agreement(first, second)
+        answers = await asyncio.gather(*(outcome(partial(book.prepare, name)) for book in books))
+        first, second = sorted(answers, key=lambda answer: answer.state)
+        if (first.state, second.state, second.reason) != ("prepared", "refused", "busy"):
+            raise DrillError(f"Exactly one trainer should get the pause, but the answers were {answers}.")
         return first
 
     async def commit_twice(name: str, epoch: int) -> Checkpoint:
