@@ -1,5 +1,7 @@
 """The cluster's one configuration file, which is the same on every host."""
 
+import re
+from ipaddress import ip_address
 from pathlib import Path
 from typing import Annotated, Literal
 from urllib.parse import urlsplit
@@ -8,6 +10,7 @@ import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+S3_URL = re.compile(r"s3://([A-Za-z0-9._-]+)(?:/([^?#\x00-\x1f]*))?")
 Port = Annotated[int, Meta(ge=1, le=65535)]
 
 
@@ -35,6 +38,9 @@ class Engine(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
     renderer: str | None = None
     """A model family that `renderers` knows, or "template". The default goes by the tokenizer's name."""
 
+    def __repr__(self) -> str:
+        return f"<Engine with tokenizer {self.tokenizer!r}>"  # Never the key.
+
     def __post_init__(self) -> None:
         if self.renderer and not self.tokenizer:
             raise ValueError("`renderer` needs `tokenizer`")
@@ -57,9 +63,27 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
     """Client URLs of an etcd that someone else runs. Without them, the first three hosts run one."""
     etcd_prefix: str = "rollbook/"
     """Clusters that share an etcd need different prefixes."""
+    certificates: str | None = None
+    """The folder that `rollbook init` writes. The hosts and their etcd members then use mutual TLS."""
+    encrypt_loopback: bool = True
+    """If not, and every host is on loopback, workers and keepers only authenticate one another."""
+    https: bool = False
+    https_certificates: str | None = None
+    """A folder with the certificate that agents and the trainer see, in place of the cluster's."""
+    etcd_certificates: str | None = None
+    """A folder with the CA and client certificate for someone else's etcd, in place of the cluster's."""
     rebuild_after_s: Annotated[float, Meta(gt=0)] = 120
     """How long a host may stay away before its copies are rebuilt on other hosts."""
+    drain_s: Annotated[float, Meta(ge=0, le=86400)] = 30
+    """How long a worker that was told to stop lets its open calls go on."""
+    worker_buffer_mib: Annotated[int, Meta(ge=128)] | None = None
+    """The requests and replies that one worker may hold. The default is 2048, or less under `ulimit -v`."""
+    archive: Annotated[str, Meta(min_length=1)] | None = None
+    """Where every committed checkpoint is saved: a directory that all hosts share, or s3://BUCKET/PREFIX."""
     engine: Engine = Engine()
+
+    def __repr__(self) -> str:
+        return f"<Config of {[host.name for host in self.hosts]}>"  # Never the token.
 
     def __post_init__(self) -> None:
         if len({host.name for host in self.hosts}) < len(self.hosts):
@@ -70,9 +94,15 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
             raise ValueError('`etcd = [...]` needs `control = "etcd"`')
         for url in (*self.upstreams, *self.etcd):
             if urlsplit(url).scheme not in ("http", "https") or not urlsplit(url).hostname:
-                raise ValueError(f"{url!r} is not an http:// or https:// URL")
+                raise ValueError(f"{public_url(url)!r} is not an http:// or https:// URL")
+        if self.https_certificates and not self.https:
+            raise ValueError("`https_certificates` needs `https = true`")
+        if self.etcd_certificates and not self.etcd:
+            raise ValueError("`etcd_certificates` needs `etcd = [...]`")
         if self.engine.api_key and any(urlsplit(url).username is not None for url in self.upstreams):
             raise ValueError("Give the model servers an API key or a password in their URLs, not both")
+        if self.archive and "://" in self.archive and not S3_URL.fullmatch(self.archive):
+            raise ValueError("`archive` is a directory or s3://BUCKET/PREFIX, with no credentials in it")
         self._check_ports()
 
     def _check_ports(self) -> None:
@@ -92,6 +122,22 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
     def ports_per_host(self) -> int:
         return 2 * self.workers + 3
 
+    def addresses(self) -> list[str]:
+        return list(dict.fromkeys(host.address or host.name for host in self.hosts))
+
+    @property
+    def on_loopback(self) -> bool:
+        return all(map(is_loopback, self.addresses()))
+
+    @property
+    def peer_folder(self) -> str | None:
+        """The certificates that workers and keepers show one another, if they use TLS."""
+        return self.certificates if self.encrypt_loopback or not self.on_loopback else None
+
+    @property
+    def https_folder(self) -> str | None:
+        return (self.https_certificates or self.certificates) if self.https else None
+
     def host(self, name: str) -> Host:
         for host in self.hosts:
             if host.name == name:
@@ -109,7 +155,7 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
         return self._endpoint(host, worker)
 
     def worker_urls(self, host: str) -> list[str]:
-        return [http_url(self.http_endpoint(host, worker)) for worker in range(self.workers)]
+        return [http_url(self.http_endpoint(host, worker), tls=self.https) for worker in range(self.workers)]
 
     def peer_endpoint(self, process: str) -> tuple[str, int]:
         """Where a worker (`h0/w1`) or a keeper (`h0/k`) takes requests from the others."""
@@ -126,16 +172,31 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
         first = 2 * self.workers + 1
         return {
             host.name: (
-                http_url(self._endpoint(host.name, first)),
-                http_url(self._endpoint(host.name, first + 1)),
+                http_url(self._endpoint(host.name, first), tls=bool(self.certificates)),
+                http_url(self._endpoint(host.name, first + 1), tls=bool(self.certificates)),
             )
             for host in self.hosts[: 3 if len(self.hosts) >= 3 else 1]
         }
 
 
-def http_url(endpoint: tuple[str, int]) -> str:
+def http_url(endpoint: tuple[str, int], *, tls: bool = False) -> str:
     address, port = endpoint
-    return f"http://[{address}]:{port}" if ":" in address else f"http://{address}:{port}"
+    scheme = "https" if tls else "http"
+    return f"{scheme}://[{address}]:{port}" if ":" in address else f"{scheme}://{address}:{port}"
+
+
+def public_url(url: str) -> str:
+    """Without the user and password that it may hold."""
+    scheme, separator, rest = url.partition("://")
+    return scheme + separator + rest.rpartition("@")[2] if separator else url.rpartition("@")[2]
+
+
+def is_loopback(address: str) -> bool:
+    """A name is not looked up, since it may resolve differently on each host."""
+    try:
+        return ip_address(address).is_loopback
+    except ValueError:
+        return address == "localhost"
 
 
 def load(path: Path) -> Config:
@@ -150,6 +211,11 @@ def load(path: Path) -> Config:
 
     hosts = [replace(host, dir=host.dir and anchored(host.dir)) for host in config.hosts]
     sqlite = config.sqlite and anchored(config.sqlite)
+    for key in ("certificates", "https_certificates", "etcd_certificates"):
+        if folder := getattr(config, key):
+            config = replace(config, **{key: anchored(folder)})
+    if config.archive and "://" not in config.archive:
+        config = replace(config, archive=anchored(config.archive))
     engine = config.engine
     if engine.tokenizer and Path(anchored(engine.tokenizer)).is_dir():
         engine = replace(engine, tokenizer=anchored(engine.tokenizer))

@@ -28,7 +28,8 @@ async def test_swaps_and_waits_go_on_when_the_preferred_member_and_leader_is_los
 ):
     monkeypatch.setattr(etcd, "WAIT_LIMIT_S", 3600)
     leader = await cluster.leader()
-    async with aclosing(EtcdStore(list(cluster.urls.values()), "x/", initialize=True, limit_s=30)) as store:
+    store = EtcdStore(list(cluster.urls.values()), "x/", initialize=True, limit_s=30, tls=cluster.tls)
+    async with aclosing(store):
         revision = await store.swap({}, {"live/a": b"1"})
         store._urls.sort(key=lambda url: url != cluster.urls[leader])
         woken = asyncio.create_task(store.wait("live/", revision))
@@ -57,7 +58,7 @@ async def test_a_swap_whose_answer_is_lost_is_unknown_and_not_sent_again(cluster
 
     async def lose_answers_to_swaps(request):
         body = await request.read()
-        async with session.post(cluster.urls["h0"] + request.path, data=body) as response:
+        async with session.post(cluster.urls["h0"] + request.path, data=body, ssl=cluster.tls) as response:
             answer = await response.read()
         if b"request_put" in body:
             swaps.append(body)

@@ -11,10 +11,11 @@ from pathlib import Path
 
 import msgspec
 
+from rollbook import tls
 from rollbook.adapters.control import control_copy_ready, joining_marker
 from rollbook.adapters.etcd_gateway import Gateway
 from rollbook.config import load
-from rollbook.host import machine
+from rollbook.host import certificates, machine
 from rollbook.host.etcd_member import Member
 from rollbook.host.etcd_peers import Peers
 from rollbook.host.process import keep_running, run_until_signalled
@@ -27,7 +28,9 @@ HOSTS = ("h0", "h1", "h2")
 class EtcdCluster:
     def __init__(self, directory, port, groups):
         machine.find_etcd()
-        self.config = make_config(directory, port, 3)
+        self.config = make_config(directory, port, 3, certificates=str(directory / "tls"))
+        certificates.issue(self.config)
+        self.tls = tls.for_etcd(self.config)
         self.urls = {host: client for host, (client, _) in self.config.etcd_members().items()}
         self._directory = directory
         self._groups = groups
@@ -70,7 +73,7 @@ class EtcdCluster:
         shutil.rmtree(self.config.host_dir(host))
 
     async def ask(self, host, method, request=None):
-        async with aclosing(Gateway()) as gateway:
+        async with aclosing(Gateway(self.tls)) as gateway:
             return await gateway.post(self.urls[host], method, request or {})
 
     async def identities(self, host):

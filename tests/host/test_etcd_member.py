@@ -26,7 +26,9 @@ async def put(cluster, key):
 
 
 async def keys_at(cluster, host):
-    async with aclosing(EtcdStore([cluster.urls[host]], "rollbook/", initialize=False)) as store:
+    async with aclosing(
+        EtcdStore([cluster.urls[host]], "rollbook/", initialize=False, tls=cluster.tls)
+    ) as store:
         return set(await values(store, ""))
 
 

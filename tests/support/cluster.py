@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 from http.client import HTTPException
 from pathlib import Path
 
-from tests.support.http import bearer, fetch
+from tests.support.http import TRUSTED, bearer, fetch
 from tests.support.ports import port_block
 from tests.support.waiting import PATIENCE_S, until
 
@@ -79,6 +79,8 @@ class Cluster:
         until(lambda: described.exists() or self._up.poll() is not None, self.logs, 2 * PATIENCE_S)
         assert self._up.poll() is None, self.logs()
         description = json.loads(described.read_text())
+        if "ca" in description:
+            TRUSTED.load_verify_locations(description["ca"])
         self.token, self.hosts = description["token"], [Host(entry) for entry in description["hosts"]]
 
     def stop(self):

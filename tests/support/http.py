@@ -5,7 +5,9 @@ import http.client
 import json
 import select
 import socket
+import ssl
 import struct
+from contextlib import suppress
 from dataclasses import dataclass
 from urllib.parse import urlsplit
 
@@ -13,6 +15,10 @@ from tests.support.waiting import PATIENCE_S
 
 _SO_ATTACH_FILTER, _SO_DETACH_FILTER = 26, 27
 _DROP_EVERYTHING = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))  # BPF: return 0.
+
+TRUSTED = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+"""Each cluster that serves HTTPS adds its CA."""
+TRUSTED.verify_flags |= ssl.VERIFY_X509_STRICT
 
 
 @dataclass
@@ -63,10 +69,12 @@ class Exchange:
         self._socket.settimeout(PATIENCE_S)
         if narrow:
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        if where.scheme == "https":
+            self._socket = TRUSTED.wrap_socket(self._socket, server_hostname=where.hostname)
         self._connection = http.client.HTTPConnection(where.hostname, where.port)
         self._connection.sock = self._socket
         data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
-        target = url.removeprefix(f"http://{where.netloc}")
+        target = url.removeprefix(f"{where.scheme}://{where.netloc}")
         try:
             self._socket.connect((where.hostname, where.port))
             self._connection.request(
@@ -91,6 +99,12 @@ class Exchange:
     def close(self):
         self._connection.close()
 
+    def say_goodbye(self):
+        """Ends TLS and leaves the TCP connection open, as asyncio's clients do when they close."""
+        self._socket.setblocking(False)
+        with suppress(ssl.SSLWantReadError, ssl.SSLEOFError):
+            self._socket.unwrap()
+
     def vanish(self):
         """Ignores every packet, like a machine that is frozen or gone."""
         program = struct.pack("HP", 1, ctypes.addressof(_DROP_EVERYTHING))
@@ -99,7 +113,7 @@ class Exchange:
     def vanish_while_reading(self):
         """Makes room for more of a stuck reply, so that some is sent and never acknowledged."""
         self.vanish()
-        self._socket.recv(2**16)
+        socket.socket.recv(self._socket, 2**16)
 
     def reappear(self):
         self._socket.setsockopt(socket.SOL_SOCKET, _SO_DETACH_FILTER, 0)

@@ -16,6 +16,7 @@ import termios
 from contextlib import suppress
 from typing import NamedTuple
 
+from rollbook.adapters.client_tls import ClientTls
 from rollbook.core.errors import ensure
 from rollbook.protocol.ports import Presence, Progress
 
@@ -146,10 +147,14 @@ _unsettled: dict[asyncio.Transport, _Connection] = {}
 
 
 class ClientSocket:
-    """One request's use of its connection. The methods are those of `Caller`."""
+    """One request's use of its connection. The methods are those of `Caller`.
+
+    Under TLS, every byte that is counted here is ciphertext.
+    """
 
     def __init__(self, transport: asyncio.Transport | None) -> None:
-        self._transport = transport
+        self._tls = transport if isinstance(transport, ClientTls) else None
+        self._transport = self._tls.tcp if self._tls else transport
         self._connection: _Connection | None = None
         self._size = 0
         self._end = 0
@@ -162,7 +167,12 @@ class ClientSocket:
     def written(self) -> bool:
         return self._size > 0
 
+    def _sealed(self, data: bytes) -> bytes:
+        return self._tls.seal(data) if self._tls else data
+
     def presence(self) -> Presence:
+        if self._tls:
+            self._tls.catch_up()
         if self._transport is None or self._transport.is_closing():
             return Presence.GONE
         theirs = self._transport.get_extra_info("socket")
@@ -185,7 +195,7 @@ class ClientSocket:
             sock = self._transport.get_extra_info("socket")
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _PROBES * 1000)
         self.begun = True
-        self._transport.write(data)
+        self._transport.write(self._sealed(data))
 
     def write(self, response: bytes, trailer: bytes = b"") -> bool:
         """`trailer` follows once the client's end has all of `response`. The connection cannot be reused.
@@ -203,6 +213,7 @@ class ClientSocket:
             return False
         _unsettled[transport] = self._connection = connection
         connection.replies += 1
+        response = self._sealed(response)
         _, start = connection.measure()
         try:
             # Directly, because a transport does not tell us when a send fails and no byte has left.
@@ -234,7 +245,7 @@ class ClientSocket:
             connection.reset()
         elif self._trailer and not self.progress().unacknowledged:
             with suppress(OSError):  # The client need not have waited for it.
-                connection.sock.send(self._trailer)
+                connection.sock.send(self._sealed(self._trailer))
         self._connection = None
         connection.replies -= 1
         if not connection.replies:

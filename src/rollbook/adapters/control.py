@@ -4,6 +4,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from pathlib import Path
 
+from rollbook import tls
 from rollbook.adapters.etcd import EtcdStore
 from rollbook.adapters.sqlite import SqliteStore
 from rollbook.config import Config
@@ -17,10 +18,10 @@ async def open_control(config: Config) -> AsyncIterator[ControlStore]:
     if config.sqlite is not None:
         store = SqliteStore(Path(config.sqlite))
     elif config.etcd:
-        store = EtcdStore(config.etcd, config.etcd_prefix, initialize=True)
+        store = EtcdStore(config.etcd, config.etcd_prefix, initialize=True, tls=tls.for_etcd(config))
     else:
         urls = [client for client, _ in config.etcd_members().values()]
-        store = EtcdStore(urls, config.etcd_prefix, initialize=False)
+        store = EtcdStore(urls, config.etcd_prefix, initialize=False, tls=tls.for_etcd(config))
     try:
         yield store
     finally:

@@ -6,8 +6,10 @@ from base64 import b64decode
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
+from ssl import SSLContext
 
 from rollbook.adapters.etcd_gateway import Gateway, Json, encode, key_range
+from rollbook.config import public_url
 from rollbook.protocol.ports import ControlUnavailable, Snapshot, Versioned
 
 FORMAT = b"1"
@@ -24,7 +26,13 @@ class EtcdStore:
     """
 
     def __init__(
-        self, urls: Sequence[str], namespace: str, *, initialize: bool, limit_s: float = REQUEST_LIMIT_S
+        self,
+        urls: Sequence[str],
+        namespace: str,
+        *,
+        initialize: bool,
+        limit_s: float = REQUEST_LIMIT_S,
+        tls: SSLContext | None = None,
     ) -> None:
         self._urls = [url.rstrip("/") for url in urls]
         """The member that answered last comes first."""
@@ -34,7 +42,7 @@ class EtcdStore:
         self._format_checked = False
         self._initialize = initialize
         self._limit_s = limit_s
-        self._gateway = Gateway()
+        self._gateway = Gateway(tls)
 
     async def aclose(self) -> None:
         await self._gateway.aclose()
@@ -63,7 +71,9 @@ class EtcdStore:
             async with asyncio.timeout(self._limit_s):
                 answer = await self._transact(url, compare, writes)
         except TimeoutError as error:
-            raise ControlUnavailable(f"etcd at {url}: no answer in {self._limit_s:g} s") from error
+            raise ControlUnavailable(
+                f"etcd at {public_url(url)}: no answer in {self._limit_s:g} s"
+            ) from error
         return int(answer["header"]["revision"]) if answer.get("succeeded") else None
 
     async def wait(self, prefix: str, after: int) -> None:
@@ -136,7 +146,7 @@ class EtcdStore:
                                 self._urls.sort(key=lambda url: (url != member, url in failures))
                                 return answer
                         if not done:
-                            failures.setdefault(url, f"etcd at {url}: no answer")
+                            failures.setdefault(url, f"etcd at {public_url(url)}: no answer")
                             hedge_s *= 1.25
                     await asyncio.sleep(RETRY_PAUSE_S)
         except TimeoutError as error:

@@ -1,11 +1,13 @@
 """Requests to etcd's JSON gateway."""
 
 import base64
+from ssl import SSLContext
 from typing import Any
 
 import aiohttp
 import msgspec
 
+from rollbook.config import public_url
 from rollbook.protocol.ports import ControlUnavailable
 
 Json = dict[str, Any]
@@ -23,9 +25,9 @@ def key_range(prefix: str) -> Json:
 class Gateway:
     """Callers set their own deadlines."""
 
-    def __init__(self) -> None:
+    def __init__(self, tls: SSLContext | None = None) -> None:
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0),
+            connector=aiohttp.TCPConnector(limit=0, ssl=tls or True),
             timeout=aiohttp.ClientTimeout(),
             # A member with no leader then fails at once, and ends its watches, instead of staying silent.
             headers={"Grpc-Metadata-hasleader": "true"},
@@ -42,8 +44,9 @@ class Gateway:
             if response.status == 200:
                 return msgspec.json.decode(body, type=Json)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise ControlUnavailable(f"etcd at {url}: {error}") from error
-        raise ControlUnavailable(f"etcd at {url}: {response.status} {body[:300].decode(errors='replace')!r}")
+            raise ControlUnavailable(f"etcd at {public_url(url)}: {error}") from error
+        said = body[:300].decode(errors="replace")
+        raise ControlUnavailable(f"etcd at {public_url(url)}: {response.status} {said!r}")
 
     async def probe(self, url: str) -> Json:
         """Succeeds only on a voting member that is in touch with a quorum."""

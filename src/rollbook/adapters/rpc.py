@@ -1,19 +1,25 @@
 """Requests between processes: numbered MessagePack messages, many at a time over one TCP connection.
 
-A connection opens with a greeting that proves knowledge of the token and names the format and the process
-that it is meant for. Nothing is encrypted.
+The connection uses mutual TLS, except perhaps on loopback. Either way, each end first proves that it knows
+the token, by answering the other's fresh challenge. The proofs name the format and the process that listens.
+
+    caller: challenge     listener: challenge, proof     caller: proof, requests
 """
 
 import asyncio
 import hmac
 import logging
+import secrets
 import socket
+import ssl
 import struct
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any, cast
 
 from msgspec import DecodeError, msgpack
 
+from rollbook import tls
 from rollbook.adapters.client_socket import keep_alive
 from rollbook.config import Config
 from rollbook.protocol.messages import KeeperRequest, Reply, WorkerRequest
@@ -26,6 +32,9 @@ FORMAT = 1
 _HEADER = struct.Struct("<IQ")
 _MAX_MESSAGE_BYTES = 2**30
 _MAX_UNSENT_BYTES = 2**28
+_CHALLENGE_BYTES = 16
+_MAX_GREETING_BYTES = 64
+_STRANGER = "it has another token, another release or another list of hosts"
 _CONNECT_S = 1.0
 _UNACKNOWLEDGED_MS = 3000
 """TCP backs off for minutes in a partition. Connecting afresh finds the end of one at once."""
@@ -34,21 +43,30 @@ _encode = msgpack.Encoder().encode
 _decode_reply = msgpack.Decoder(Reply).decode
 
 
-def _greeting(token: str, process: str) -> bytes:
-    return hmac.digest(token.encode(), f"peer/{FORMAT}/{process}".encode(), "sha256")
+_Prove = Callable[[str, bytes], bytes]
+
+
+def _proof(token: str, process: str, side: str, challenges: bytes) -> bytes:
+    """No rollout's id has a slash, so no rollout's key is a proof and no proof is a key."""
+    return hmac.digest(token.encode(), f"peer/{FORMAT}/{process}/{side}/".encode() + challenges, "sha256")
+
+
+def _tune(transport: asyncio.BaseTransport) -> None:
+    sock = transport.get_extra_info("socket")
+    keep_alive(sock, every_s=5, count=3)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNACKNOWLEDGED_MS)
 
 
 class _Framed(asyncio.Protocol):
-    def __init__(self, limit: int) -> None:
+    def __init__(self, prove: _Prove) -> None:
         self.transport: asyncio.Transport | None = None
-        self._limit = limit
+        self._prove = prove
+        self._challenge = secrets.token_bytes(_CHALLENGE_BYTES)
+        self._trusted = False
         self._buffer = bytearray()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        sock = transport.get_extra_info("socket")
-        keep_alive(sock, every_s=5, count=3)
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNACKNOWLEDGED_MS)
 
     def send(self, number: int, body: bytes) -> None:
         if self.transport and not self.transport.is_closing():
@@ -63,45 +81,67 @@ class _Framed(asyncio.Protocol):
         try:
             while len(buffer) - at >= _HEADER.size:
                 size, number = _HEADER.unpack_from(buffer, at)
-                if size > self._limit:
-                    raise DecodeError("this is not a rollbook process")
+                if size > (_MAX_MESSAGE_BYTES if self._trusted else _MAX_GREETING_BYTES):
+                    raise DecodeError("it is not a rollbook process, or only one of us uses TLS")
                 start = at + _HEADER.size
                 if len(buffer) < start + size:
                     break
                 at = start + size
-                self.received(number, buffer[start:at])
-        except DecodeError as error:
+                if self._trusted:
+                    self.received(number, buffer[start:at])
+                else:
+                    self.greeted(bytes(buffer[start:at]))
+        except (DecodeError, UnicodeError, RecursionError) as error:
             assert self.transport
             logger.warning("Dropped %s: %s", self.transport.get_extra_info("peername"), error)
             self.transport.abort()
         del buffer[:at]
+
+    def _trust(self, proof: bytes, expected: bytes) -> None:
+        if not hmac.compare_digest(proof, expected):
+            raise DecodeError(_STRANGER)
+        self._trusted = True
+
+    def greeted(self, body: bytes) -> None:
+        raise NotImplementedError
 
     def received(self, number: int, body: bytearray) -> None:
         raise NotImplementedError
 
 
 class _Outgoing(_Framed):
-    def __init__(self, greeting: bytes) -> None:
-        super().__init__(_MAX_MESSAGE_BYTES)
+    def __init__(self, prove: _Prove) -> None:
+        super().__init__(prove)
         self.lost = False
         self._count = 0
         self._answers: dict[int, asyncio.Future[Any]] = {}
-        self._unsent = [(0, greeting)]
+        self._unsent: dict[int, bytes] = {}
 
     def call(self, request: object) -> asyncio.Future[Any]:
         number = self._count = self._count + 1
         answer = self._answers[number] = asyncio.get_running_loop().create_future()
-        answer.add_done_callback(lambda _: self._answers.pop(number))
-        if self.transport:
+        answer.add_done_callback(lambda _: self._forget(number))
+        if self._trusted:
             self.send(number, _encode(request))
         else:
-            self._unsent.append((number, _encode(request)))
+            self._unsent[number] = _encode(request)
         return answer
+
+    def _forget(self, number: int) -> None:
+        """A frozen peer never greets, and requests for it must not pile up."""
+        del self._answers[number]
+        self._unsent.pop(number, None)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
-        for number, body in self._unsent:
-            self.send(number, body)
+        self.send(0, self._challenge)
+
+    def greeted(self, body: bytes) -> None:
+        challenges = self._challenge + body[:_CHALLENGE_BYTES]
+        self._trust(body[_CHALLENGE_BYTES:], self._prove("listener", challenges))
+        self.send(0, self._prove("caller", challenges))
+        for number, request in self._unsent.items():
+            self.send(number, request)
         self._unsent.clear()
 
     def received(self, number: int, body: bytearray) -> None:
@@ -119,44 +159,66 @@ class TcpNetwork:
     def __init__(self, config: Config, crew: Crew) -> None:
         self._config = config
         self._crew = crew
+        self._tls = tls.connecting(config.peer_folder) if config.peer_folder else None
         self._connections: dict[str, _Outgoing] = {}
+        self._distrusted: set[str] = set()
 
     def call(self, peer: str, request: object) -> asyncio.Future[Any]:
         connection = self._connections.get(peer)
         if not connection or connection.lost:
-            connection = self._connections[peer] = _Outgoing(_greeting(self._config.token, peer))
+            connection = self._connections[peer] = _Outgoing(partial(_proof, self._config.token, peer))
             self._crew.spawn(self._connect(peer, connection))
         return connection.call(request)
 
     async def _connect(self, peer: str, connection: _Outgoing) -> None:
+        """The deadline is for the peer's kernel. A busy process gets as long to shake hands as to answer."""
+        loop, (address, port) = asyncio.get_running_loop(), self._config.peer_endpoint(peer)
         try:
             async with asyncio.timeout(_CONNECT_S):
-                endpoint = self._config.peer_endpoint(peer)
-                await asyncio.get_running_loop().create_connection(lambda: connection, *endpoint)
+                protocol = asyncio.Protocol if self._tls else lambda: connection
+                tcp, _ = await loop.create_connection(protocol, address, port)
+            if tcp.is_closing():
+                raise ConnectionResetError("closed")
+            _tune(tcp)
+            if self._tls:
+                secured = await loop.start_tls(tcp, connection, self._tls, server_hostname=address)
+                if not secured:
+                    raise ConnectionResetError("closed")
+                connection.connection_made(secured)
         except OSError as error:
+            if isinstance(error, ssl.SSLCertVerificationError) and peer not in self._distrusted:
+                self._distrusted.add(peer)
+                logger.warning("%s has another cluster's certificate, or a stale one: %s", peer, error)
             connection.connection_lost(error)
 
 
 class _Incoming(_Framed):
-    def __init__(self, greeting: bytes, respond: Callable[["_Incoming", int, bytearray], None]) -> None:
-        super().__init__(len(greeting))
-        self._greeting: bytes | None = greeting
+    def __init__(self, prove: _Prove, respond: Callable[["_Incoming", int, bytearray], None]) -> None:
+        super().__init__(prove)
+        self._expected = b""
         self._respond = respond
 
-    def received(self, number: int, body: bytearray) -> None:
-        if not self._greeting:
-            self._respond(self, number, body)
-        elif hmac.compare_digest(body, self._greeting):
-            self._greeting, self._limit = None, _MAX_MESSAGE_BYTES
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        _tune(transport)
+
+    def greeted(self, body: bytes) -> None:
+        if self._expected:
+            self._trust(body, self._expected)
         else:
-            raise DecodeError("it has another token, another release or another list of hosts")
+            self._expected = self._prove("caller", body + self._challenge)
+            self.send(0, self._challenge + self._prove("listener", body + self._challenge))
+
+    def received(self, number: int, body: bytearray) -> None:
+        self._respond(self, number, body)
 
 
 async def serve_peers(
     config: Config, process: str, crew: Crew, handle: Callable[[Any], Awaitable[Reply]]
 ) -> asyncio.Server:
     """Whatever `handle` raises stops the process."""
-    greeting = _greeting(config.token, process)
+    prove = partial(_proof, config.token, process)
+    context = tls.accepting(config.peer_folder, mutual=True) if config.peer_folder else None
     decode = msgpack.Decoder(KeeperRequest if process.endswith("/k") else WorkerRequest).decode
 
     async def answer(connection: _Incoming, number: int, request: object) -> None:
@@ -167,4 +229,6 @@ async def serve_peers(
 
     port = config.peer_endpoint(process)[1]
     loop = asyncio.get_running_loop()
-    return await loop.create_server(lambda: _Incoming(greeting, respond), config.listen, port, backlog=4096)
+    return await loop.create_server(
+        lambda: _Incoming(prove, respond), config.listen, port, backlog=4096, ssl=context
+    )

@@ -21,7 +21,11 @@ Dir = Annotated[Path | None, Option("--dir", metavar="DIR", help="The directory 
 Config = Annotated[Path | None, Option("--config", metavar="FILE", help="The cluster's TOML file.")]
 Urls = Annotated[
     list[str] | None,
-    Option("--url", metavar="URL", help="A worker; repeat it for more. The token comes from ROLLBOOK_TOKEN."),
+    Option(
+        "--url",
+        metavar="URL",
+        help="A worker; repeatable. The token comes from ROLLBOOK_TOKEN, and a CA file from ROLLBOOK_CA.",
+    ),
 ]
 Timeout = Annotated[float, Option("--timeout", metavar="SECONDS", help="How long to try for an answer.")]
 Json = Annotated[bool, Option("--json", help="Print the cluster's JSON, one object a line.")]
@@ -79,4 +83,4 @@ def _find(directory: object, config: object, urls: list[str] | None, timeout_s: 
         return Rollbook.from_config(str(config), timeout_s=timeout_s)
     if not (token := os.environ.get("ROLLBOOK_TOKEN")):
         raise ValueError("With a URL, set ROLLBOOK_TOKEN to the cluster's token.")
-    return Rollbook(str(joined_urls), token, timeout_s=timeout_s)
+    return Rollbook(str(joined_urls), token, timeout_s=timeout_s, ca=os.environ.get("ROLLBOOK_CA"))

@@ -11,25 +11,38 @@ DEFAULT_TIMEOUT_S = 60.0
 
 class ClientBase:
     def __init__(
-        self, urls: str | Iterable[str], token: str, *, timeout_s: float = DEFAULT_TIMEOUT_S
+        self,
+        urls: str | Iterable[str],
+        token: str,
+        *,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        ca: str | PathLike[str] | None = None,
     ) -> None:
-        """`urls` are workers, tried in order. `timeout_s` bounds each request, with all of its retries."""
+        """`urls` are workers, tried in order. `timeout_s` bounds each request, with all of its retries.
+
+        `ca` is the file of the CA that signed https:// workers, if the system does not know it.
+        """
         if not timeout_s > 0:
             raise ValueError(f"The timeout must be above 0 seconds, not {timeout_s}.")
-        self._cluster = Cluster.at(urls, token)
+        self._cluster = Cluster.at(urls, token, ca)
         self._timeout_s = timeout_s
 
     @classmethod
     def from_dir(cls, path: str | PathLike[str], *, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:
         """The cluster of `rollbook up --dir`. `path` is that directory, or its `cluster.json`."""
         cluster = Cluster.from_dir(path)
-        return cls(cluster.urls, cluster.token, timeout_s=timeout_s)
+        return cls(cluster.urls, cluster.token, timeout_s=timeout_s, ca=cluster.ca)
 
     @classmethod
     def from_config(cls, path: str | PathLike[str], *, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:
         """The cluster whose hosts run `rollbook node` with this TOML file."""
         cluster = Cluster.from_config(path)
-        return cls(cluster.urls, cluster.token, timeout_s=timeout_s)
+        return cls(cluster.urls, cluster.token, timeout_s=timeout_s, ca=cluster.ca)
+
+    @property
+    def ca(self) -> str | None:
+        """The file that agents must trust, if the workers serve HTTPS. It holds no secret."""
+        return self._cluster.ca
 
     def base_url(self, rollout: str, *, timeline: int | None = None) -> str:
         """A base URL for the rollout's agent. Rollouts are spread over the workers, living or not.

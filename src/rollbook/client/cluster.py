@@ -2,6 +2,7 @@
 
 import hmac
 import re
+import ssl
 import zlib
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
@@ -13,7 +14,7 @@ import msgspec
 from msgspec import Struct
 from yarl import URL
 
-from rollbook import config
+from rollbook import config, tls
 from rollbook.client.errors import RollbookError
 
 _ROLLOUT_ID = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:-]{0,199}")
@@ -26,15 +27,18 @@ class _HostEntry(Struct):
 class _ClusterFile(Struct):
     token: str
     hosts: list[_HostEntry]
+    ca: str | None = None
 
 
 @dataclass(frozen=True)
 class Cluster:
     urls: Sequence[str]
     token: str = field(repr=False)
+    ca: str | None = None
+    """The file of the CA that https:// workers must be signed by. The default is the system's CAs."""
 
     @classmethod
-    def at(cls, urls: str | Iterable[str], token: str) -> "Cluster":
+    def at(cls, urls: str | Iterable[str], token: str, ca: str | PathLike[str] | None = None) -> "Cluster":
         listed = urls.split(",") if isinstance(urls, str) else urls
         workers = [_worker_url(url.strip()) for url in listed if url.strip()]
         if not workers:
@@ -42,7 +46,9 @@ class Cluster:
         token = token.strip()  # One read from a file ends in a newline.
         if not token or not token.isprintable():
             raise ValueError("The cluster token is empty or has control characters.")
-        return cls(workers, token)
+        cluster = cls(workers, token, str(Path(ca).expanduser().absolute()) if ca else None)
+        cluster.trust()
+        return cluster
 
     @classmethod
     def from_dir(cls, path: str | PathLike[str]) -> "Cluster":
@@ -55,7 +61,7 @@ class Cluster:
             raise RollbookError(f"There is no {file}. `rollbook up` writes it once it is ready.") from error
         except (OSError, msgspec.DecodeError) as error:
             raise RollbookError(f"Cannot read {file}: {error}") from error
-        return cls.at(_across_hosts(host.workers for host in found.hosts), found.token)
+        return cls.at(_across_hosts(host.workers for host in found.hosts), found.token, found.ca)
 
     @classmethod
     def from_config(cls, path: str | PathLike[str]) -> "Cluster":
@@ -63,7 +69,17 @@ class Cluster:
             found = config.load(Path(path).expanduser())
         except config.ConfigError as error:
             raise RollbookError(str(error)) from error
-        return cls.at(_across_hosts(found.worker_urls(host.name) for host in found.hosts), found.token)
+        urls = _across_hosts(found.worker_urls(host.name) for host in found.hosts)
+        if found.https and not found.https_certificates and not tls.https_ca(found):
+            raise RollbookError(f"{path} says `https`, so this machine needs {found.certificates}/{tls.CA}.")
+        return cls.at(urls, found.token, tls.https_ca(found))
+
+    def trust(self) -> ssl.SSLContext | bool:
+        """As aiohttp's `ssl` argument."""
+        try:
+            return ssl.create_default_context(cafile=self.ca) if self.ca else True
+        except OSError as error:
+            raise ValueError(f"Cannot read a CA from {self.ca}: {error.strerror}.") from error
 
     def base_url(self, rollout: str, timeline: int | None = None) -> str:
         worker = self.urls[zlib.crc32(_checked(rollout).encode()) % len(self.urls)]
@@ -83,7 +99,7 @@ def _worker_url(text: str) -> str:
     try:
         url = URL(text if "://" in text else f"http://{text}")
     except ValueError as error:
-        raise ValueError(f"{text!r} is not a worker's URL: {error}") from error
+        raise ValueError(f"{config.public_url(text)!r} is not a worker's URL: {error}") from error
     if url.scheme not in ("http", "https") or not url.host or url.query or url.fragment or url.user:
         raise ValueError("A worker's URL looks like http://host:8400, with no query or credentials.")
     return str(url).rstrip("/").removesuffix("/v1")

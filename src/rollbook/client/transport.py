@@ -39,6 +39,7 @@ SILENT_AFTER_S = 2.0
 ANSWER_LIMIT_S = 35.0  # Longer than any pause.
 MAX_BACKOFF_S = 1.0
 _UNEXPECTED = "unexpected_answer"
+_GIVE_CA = "Give the cluster's ca.pem as `ca=`, or to a command as ROLLBOOK_CA."
 
 
 class _NotNow(Exception):
@@ -54,7 +55,14 @@ class Transport:
         self._timeout_s = timeout_s
         self._preferred = 0
 
-    async def request(self, method: str, path: str, body: dict[str, Any] | None = None) -> tuple[int, Any]:
+    async def request(
+        self,
+        method: str,
+        path: str,
+        body: dict[str, Any] | None = None,
+        *,
+        answer_limit_s: float = ANSWER_LIMIT_S,
+    ) -> tuple[int, Any]:
         """The status and JSON of the first answer that is not an error object."""
         data = None if body is None else msgspec.json.encode(body)
 
@@ -62,7 +70,7 @@ class Transport:
             async with await self._send(session, method, worker + path, data) as response:
                 return response.status, await _read_answer(response)
 
-        async with _session() as session:
+        async with _session(self._cluster, answer_limit_s) as session:
             return await self._fail_over(session, f"{method} {path}", ask)
 
     async def whole(self, path: str, row: type[R]) -> tuple[list[R], dict[str, Any]]:
@@ -75,7 +83,7 @@ class Transport:
             ) as batches:
                 return [parse(row, each) async for batch in batches for each in batch], end
 
-        async with _session() as session:
+        async with _session(self._cluster) as session:
             return await self._fail_over(session, f"GET {path}", read)
 
     async def stream(self, path: str) -> AsyncGenerator[list[Any], None]:
@@ -85,7 +93,7 @@ class Transport:
             batches = _read_listing(await self._send(session, "GET", worker + path, None), {})
             return await anext(batches, []), batches
 
-        async with _session() as session:
+        async with _session(self._cluster) as session:
             first, rest = await self._fail_over(session, f"GET {path}", begin)
             async with aclosing(rest):
                 yield first
@@ -108,6 +116,7 @@ class Transport:
         urls, index = self._cluster.urls, self._preferred
         deadline = time.monotonic() + self._timeout_s
         failures: dict[str, str] = {}
+        untrusted: set[str] = set()
         backoff_s = 0.05
         while (left_s := deadline - time.monotonic()) > 0:
             limit = asyncio.timeout(left_s)
@@ -115,6 +124,10 @@ class Transport:
                 async with limit:
                     return await _unless_silent(session, urls[index], ask)
             except _WORTH_RETRYING as error:
+                if isinstance(error, aiohttp.ClientConnectorCertificateError):
+                    untrusted.add(urls[index])
+                    if untrusted >= set(urls):
+                        raise RollbookError(f"{urls[index]}: {_why(error)}. {_GIVE_CA}") from error
                 earlier = failures.pop(urls[index], None)
                 # Being cut short by our own deadline says less than its last answer did.
                 failures[urls[index]] = earlier if earlier and limit.expired() else _why(error)
@@ -162,9 +175,10 @@ def parse(record: type[R], value: Any) -> R:
         raise RollbookError(f"The answer is not a {record.__name__}: {error}") from error
 
 
-def _session() -> aiohttp.ClientSession:
-    limits = aiohttp.ClientTimeout(total=None, sock_read=ANSWER_LIMIT_S)
-    return aiohttp.ClientSession(timeout=limits, connector=aiohttp.TCPConnector(force_close=True))
+def _session(cluster: Cluster, answer_limit_s: float = ANSWER_LIMIT_S) -> aiohttp.ClientSession:
+    limits = aiohttp.ClientTimeout(total=None, sock_read=answer_limit_s)
+    connector = aiohttp.TCPConnector(force_close=True, ssl=cluster.trust())
+    return aiohttp.ClientSession(timeout=limits, connector=connector)
 
 
 async def _unless_silent(
@@ -267,6 +281,8 @@ def _decode_line(line: bytes) -> Any:
 
 
 def _why(error: Exception) -> str:
+    if isinstance(error, aiohttp.ClientConnectorCertificateError):
+        return f"its certificate is not trusted ({error.certificate_error})"
     if isinstance(error, aiohttp.ClientConnectorError):
         return f"cannot connect ({error.os_error.strerror or error.os_error})"
     return str(error) or "it did not answer in time"

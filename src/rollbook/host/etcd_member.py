@@ -20,10 +20,12 @@ import secrets
 import shutil
 from collections.abc import AsyncIterator
 from contextlib import aclosing, asynccontextmanager, suppress
+from pathlib import Path
 from urllib.parse import urlsplit
 
 from aiohttp import web
 
+from rollbook import tls
 from rollbook.adapters.control import joining_marker
 from rollbook.adapters.etcd import EtcdStore
 from rollbook.adapters.etcd_gateway import Json
@@ -65,6 +67,7 @@ class Member:
         self._host = host
         self._program = program
         self._lock = lock
+        self._tls = tls.for_etcd(config)
         self._members = config.etcd_members()
         self._client_url, self._peer_url = self._members[host]
         self._others = [client for name, (client, _) in self._members.items() if name != host]
@@ -78,7 +81,7 @@ class Member:
     async def run(self) -> int:
         """Runs etcd once, when it is safe to, and gives its exit code."""
         self._joining.touch()
-        async with aclosing(Peers()) as peers:
+        async with aclosing(Peers(self._tls)) as peers:
             command = self._command(await self._choose_start(peers))
             async with child(
                 command, grace_s=STOP_GRACE_S, pass_fds=[self._lock], env=_environment()
@@ -199,7 +202,7 @@ class Member:
         if complete:
             self._founding.unlink(missing_ok=True)
             sync_dir(self._data)
-        store = EtcdStore([self._client_url], self._config.etcd_prefix, initialize=complete)
+        store = EtcdStore([self._client_url], self._config.etcd_prefix, initialize=complete, tls=self._tls)
         async with aclosing(store):
             await store.read()
 
@@ -214,8 +217,10 @@ class Member:
 
         runner = web.ServerRunner(web.Server(answer, access_log=None), shutdown_timeout=POLL_S)
         await runner.setup()
+        folder, port = self._config.certificates, urlsplit(self._client_url).port
+        context = tls.accepting(folder, mutual=True) if folder else None
         try:
-            await web.TCPSite(runner, self._config.listen, urlsplit(self._client_url).port).start()
+            await web.TCPSite(runner, self._config.listen, port, ssl_context=context).start()
             yield
         finally:
             await runner.cleanup()
@@ -227,7 +232,7 @@ class Member:
 
     def _command(self, bootstrap_flags: list[str]) -> list[str]:
         def listen(url: str) -> str:
-            return http_url((self._config.listen, urlsplit(url).port or 0))
+            return http_url((self._config.listen, urlsplit(url).port or 0), tls=bool(self._tls))
 
         return [
             self._program,
@@ -238,8 +243,23 @@ class Member:
             f"--listen-peer-urls={listen(self._peer_url)}",
             f"--initial-advertise-peer-urls={self._peer_url}",
             *bootstrap_flags,
+            *(_mutual_tls(Path(self._config.certificates)) if self._config.certificates else ()),
             *TUNING,
         ]
+
+
+def _mutual_tls(folder: Path) -> list[str]:
+    flags = [
+        f"cert-file={folder / tls.CERTIFICATE}",
+        f"key-file={folder / tls.KEY}",
+        f"trusted-ca-file={folder / tls.CA}",
+        "client-cert-auth=true",
+    ]
+    return [
+        *(f"--{port}{flag}" for port in ("", "peer-") for flag in flags),
+        # A host with several addresses may connect from one that its certificate does not name.
+        "--experimental-peer-skip-client-san-verification=true",
+    ]
 
 
 def _voters(members: list[Json]) -> int:

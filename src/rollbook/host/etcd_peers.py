@@ -3,6 +3,7 @@
 import asyncio
 import errno
 from enum import Enum, auto
+from ssl import SSLContext
 
 from rollbook.adapters.etcd_gateway import Gateway, Json
 from rollbook.protocol.ports import ControlUnavailable
@@ -25,8 +26,8 @@ class Peer(Enum):
 
 
 class Peers:
-    def __init__(self) -> None:
-        self._gateway = Gateway()
+    def __init__(self, tls: SSLContext | None) -> None:
+        self._gateway = Gateway(tls)
 
     async def aclose(self) -> None:
         await self._gateway.aclose()

@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 import aiohttp
 
-from rollbook import config
+from rollbook import config, tls
 from rollbook.client import AsyncRollbook, RollbookError, Status
 from rollbook.client.cluster import Cluster
 from rollbook.drill import processes
@@ -32,11 +32,12 @@ def etcd_hosts(cluster: LocalCluster) -> dict[str, Host]:
 
 async def etcd_leader(cluster: LocalCluster) -> Host:
     deadline = time.monotonic() + PATIENCE_S
+    member = tls.for_etcd(config.load(cluster.directory / "rollbook.toml")) or True
     async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=2)) as session:
         while time.monotonic() < deadline:
             for url, host in etcd_hosts(cluster).items():
                 with contextlib.suppress(aiohttp.ClientError, TimeoutError):
-                    async with session.post(f"{url}/v3/maintenance/status", json={}) as response:
+                    async with session.post(f"{url}/v3/maintenance/status", json={}, ssl=member) as response:
                         status = await response.json()
                     if status.get("leader") and status["leader"] == status["header"]["member_id"]:
                         return host

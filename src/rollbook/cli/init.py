@@ -1,0 +1,60 @@
+"""`rollbook init`."""
+
+import os
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+
+def init(
+    config: Annotated[Path, typer.Option(metavar="FILE", help="The cluster's TOML file.")] = Path(
+        "rollbook.toml"
+    ),
+    host: Annotated[
+        list[str] | None,
+        typer.Option(metavar="NAME[=ADDRESS]", help="A host. Repeat it, or separate hosts with commas."),
+    ] = None,
+    upstream: Annotated[
+        list[str] | None,
+        typer.Option(metavar="URL", help="Base URL of a model server, ending in /v1. May be repeated."),
+    ] = None,
+    directory: Annotated[
+        str | None,
+        typer.Option("--dir", metavar="DIR", help="Each host's data.", show_default="/var/lib/rollbook"),
+    ] = None,
+    workers: Annotated[int | None, typer.Option(help="Workers on each host.", show_default="4")] = None,
+    port: Annotated[int | None, typer.Option(help="Each host's first port.", show_default="8400")] = None,
+    https: Annotated[bool, typer.Option("--https", help="Serve agents and the trainer over TLS.")] = False,
+) -> None:
+    """Write what every host of a cluster needs: its TOML file, a token, a CA and a certificate.
+
+    If FILE exists, it keeps its settings and token, and gets a certificate for the hosts that it lists.
+    If the model servers want an API key, put it in the environment variable ROLLBOOK_UPSTREAM_KEY.
+
+    \b
+    Examples:
+      rollbook init --host policy0,policy1,policy2=10.0.0.12 --upstream http://gpu0:8000/v1
+      # After writing or editing the file yourself:
+      rollbook init --config /etc/rollbook.toml
+    """
+    from rollbook.config import ConfigError
+    from rollbook.host.doors import initialize
+
+    entries = [entry.strip().partition("=") for listed in host or () for entry in listed.split(",")]
+    hosts = [{"name": name, "address": address.strip("[]")} for name, _, address in entries if name]
+    key = os.environ.get("ROLLBOOK_UPSTREAM_KEY")
+    given = {
+        "hosts": hosts or None,
+        "upstreams": upstream or None,
+        "dir": directory and os.path.abspath(directory),
+        "workers": workers,
+        "port": port,
+        "https": https or None,
+        "engine": {"api_key": key} if key and upstream else None,
+    }
+    try:
+        typer.echo(initialize(config, {name: value for name, value in given.items() if value is not None}))
+    except ConfigError as error:
+        typer.echo(f"rollbook init: {error}", err=True)
+        raise typer.Exit(1) from error
