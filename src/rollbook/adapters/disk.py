@@ -29,7 +29,7 @@ async def _unless_stalled(work: Callable[..., None], *args: object) -> None:
     raise OSError(f"The disk has not finished a write in {STALL_S} s.")
 
 
-def _sync_directory(path: Path) -> None:
+def sync_directory(path: Path) -> None:
     fd = os.open(path, os.O_RDONLY)
     try:
         os.fsync(fd)
@@ -46,7 +46,7 @@ class File:
         # After a failed sync, the cache can hold pages that the disk never got.
         os.posix_fadvise(self._fd, 0, 0, os.POSIX_FADV_DONTNEED)
         for directory in path.parents[:2]:
-            _sync_directory(directory)
+            sync_directory(directory)
 
     async def size(self) -> int:
         return await _in_thread(lambda: os.fstat(self._fd).st_size)

@@ -64,7 +64,9 @@ def prepare(
       rollbook checkpoint prepare step-120 --dir run --drain 2
     """
     with connect(directory, config, urls, timeout, as_json) as book:
-        _print(book.prepare(name, drain_s=drain, pause_limit_s=pause_limit, on_doubt=on_doubt), as_json)
+        print_checkpoint(
+            book.prepare(name, drain_s=drain, pause_limit_s=pause_limit, on_doubt=on_doubt), as_json
+        )
 
 
 @app.command()
@@ -89,7 +91,7 @@ def commit(
     except ValueError as error:
         raise typer.BadParameter(f"it is not JSON: {error}", param_hint="--metadata") from error
     with connect(directory, config, urls, timeout, as_json) as book:
-        _print(book.commit(name, epoch=epoch, metadata=value), as_json)
+        print_checkpoint(book.commit(name, epoch=epoch, metadata=value), as_json)
 
 
 @app.command()
@@ -109,7 +111,7 @@ def abort(
       rollbook checkpoint abort step-120 --dir run
     """
     with connect(directory, config, urls, timeout, as_json) as book:
-        _print(book.abort(name, epoch=epoch), as_json)
+        print_checkpoint(book.abort(name, epoch=epoch), as_json)
 
 
 @app.command()
@@ -196,7 +198,7 @@ def show(
       rollbook checkpoint show step-120 --dir run --json | jq .metadata
     """
     with connect(directory, config, urls, timeout, as_json) as book:
-        _print(book.get_checkpoint(name), as_json)
+        print_checkpoint(book.get_checkpoint(name), as_json)
 
 
 @app.command()
@@ -251,7 +253,7 @@ def _print_fields(fields: Iterable[str | None]) -> None:
     print("\t".join(field or "-" for field in fields))
 
 
-def _print(checkpoint: "Checkpoint", as_json: bool) -> None:
+def print_checkpoint(checkpoint: "Checkpoint", as_json: bool) -> None:
     if as_json:
         print_json(checkpoint.as_json())
         return

@@ -4,12 +4,15 @@ import signal
 import sys
 import time
 from collections.abc import Iterable, Iterator
+from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
-from typing import Annotated, Any, BinaryIO
+from typing import Annotated, Any, BinaryIO, Literal
 
 import typer
 from typer import Argument, Option
 
+from rollbook.cli.archive import opened
 from rollbook.cli.connect import Config, Dir, Exit, Timeout, Urls, connect, fail
 
 SUFFIXES = (".parquet", ".jsonl", ".ndjson")
@@ -23,6 +26,12 @@ def export(
     checkpoint: Annotated[
         str | None,
         Option(metavar="NAME", help="A committed checkpoint.", show_default="the run as it is now"),
+    ] = None,
+    archive: Annotated[
+        str | None,
+        Option(
+            metavar="DIR_OR_URL", help="Read this archive, with no cluster: by default, its last checkpoint."
+        ),
     ] = None,
     finished: Annotated[bool, Option("--finished", help="Only the samples of finished rollouts.")] = False,
     calls: Annotated[bool, Option("--calls", help="A row for each call, in place of the samples.")] = False,
@@ -38,28 +47,39 @@ def export(
     Examples:
       rollbook export samples.parquet --dir run --finished
       rollbook export step-120.jsonl --dir run --checkpoint step-120 --calls
+      rollbook export samples.parquet --archive s3://runs/larkspur --checkpoint step-120
     """
     if file.suffix.lower() not in SUFFIXES:
         fail(f"The name {file} must end in .parquet or .jsonl, which sets the format.", Exit.USAGE)
     if finished and calls:
         fail("--finished chooses among samples, so it does not go with --calls.", Exit.USAGE)
+    if archive is not None and (directory or config or urls):
+        fail("--archive reads with no cluster, so it does not go with --dir, --config or --url.", Exit.USAGE)
     if file.is_dir() or (file.exists() and not force):
         fail(f"{file} exists. Choose another name, or add --force to replace a file.", Exit.USAGE)
 
     from rollbook.client import export as files
 
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # So that the partial file goes.
-    with connect(directory, config, urls, timeout, as_json=False) as book:
-        if calls:
-            listed = (
-                book.calls(reply=True, tokens=True)
-                if checkpoint is None
-                else book.checkpoint_calls(checkpoint, reply=True, tokens=True)
+    state: Literal["finished"] | None = "finished" if finished else None
+    with ExitStack() as source:
+        if archive is not None:
+            from rollbook.cli.saved_rows import saved_calls, saved_samples
+
+            saved = source.enter_context(opened(archive))
+            listed, samples = (
+                partial(saved_calls, saved, checkpoint),
+                partial(saved_samples, saved, checkpoint),
             )
-            rows, schema = map(files.call_row, listed), files.CALLS
         else:
-            samples = book.all_samples(checkpoint=checkpoint, state="finished" if finished else None)
-            rows, schema = map(files.sample_row, samples), files.SAMPLES
+            book = source.enter_context(connect(directory, config, urls, timeout, as_json=False))
+            every = book.calls if checkpoint is None else partial(book.checkpoint_calls, checkpoint)
+            listed = partial(every, reply=True, tokens=True)
+            samples = partial(book.all_samples, checkpoint=checkpoint)
+        if calls:
+            rows, schema = map(files.call_row, listed()), files.CALLS
+        else:
+            rows, schema = map(files.sample_row, samples(state=state)), files.SAMPLES
         progress = _Progress("calls" if calls else "samples")
         try:
             with files.whole_or_absent(file) as out:

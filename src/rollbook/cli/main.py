@@ -4,7 +4,21 @@ from typing import Annotated
 
 import typer
 
-from rollbook.cli import checkpoint, demo, drill, export, matrix, node, recover, simulate, status, stub, up
+from rollbook.cli import (
+    archive,
+    checkpoint,
+    demo,
+    drill,
+    export,
+    init,
+    matrix,
+    node,
+    recover,
+    simulate,
+    status,
+    stub,
+    up,
+)
 
 app = typer.Typer(
     name="rollbook",
@@ -38,6 +52,7 @@ def _options(
 # Commands, in the order that help lists them: app.command()(module.function).
 app.command()(demo.demo)
 app.command()(up.up)
+app.command()(init.init)
 app.command()(node.node)
 app.command()(status.status)
 app.command()(export.export)
@@ -45,6 +60,9 @@ app.command()(recover.recover)
 app.command()(stub.stub)
 app.command()(simulate.simulate)
 app.add_typer(checkpoint.app, name="checkpoint")
+checkpoint.app.command()(archive.save)
+checkpoint.app.command()(archive.load)
+app.add_typer(archive.app, name="archive")
 app.add_typer(drill.app, name="drill")
 drill.app.command()(matrix.matrix)
 

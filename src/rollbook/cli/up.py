@@ -8,6 +8,8 @@ from typing import Annotated, Literal
 
 import typer
 
+from rollbook.cli.archive import absolute
+
 
 def up(
     directory: Annotated[
@@ -39,6 +41,18 @@ def up(
             metavar="SECONDS",
             help="How long a host may stay away before its copies are rebuilt on others.",
             show_default="120",
+        ),
+    ] = None,
+    tls: Annotated[
+        bool | None,
+        typer.Option(help="Serve HTTPS, and encrypt between workers and keepers.", show_default="no"),
+    ] = None,
+    archive: Annotated[
+        str | None,
+        typer.Option(
+            metavar="DIR_OR_URL",
+            help="Save every committed checkpoint there. '' turns that off again.",
+            show_default=False,
         ),
     ] = None,
     tokenizer: Annotated[
@@ -96,7 +110,17 @@ def up(
         "update_patience_s": update_patience,
     }
     engine = {key: value for key, value in given.items() if value is not None}
-    wishes = Wishes(hosts, workers, port, control, tuple(upstream or ()), rebuild_after, engine)
+    wishes = Wishes(
+        hosts,
+        workers,
+        port,
+        control,
+        tuple(upstream or ()),
+        rebuild_after,
+        tls,
+        engine,
+        archive and absolute(archive),
+    )
     try:
         run_cluster(directory, wishes, stub_arguments, _say)
     except ConfigError as error:

@@ -10,7 +10,7 @@ from rollbook.client.errors import (
     TimelineEnded,
     Unavailable,
 )
-from rollbook.client.records import Call, Checkpoint, CheckpointRollout, Rollout, Status
+from rollbook.client.records import Call, Checkpoint, CheckpointRollout, Rollout, Saved, Status
 from rollbook.client.samples import EndedRollout, Sample
 
 __all__ = [
@@ -27,6 +27,7 @@ __all__ = [
     "RollbookError",
     "Rollout",
     "Sample",
+    "Saved",
     "Status",
     "TimelineEnded",
     "Unavailable",

@@ -1,5 +1,6 @@
 """The trainer's client. All of its logic is here; the blocking client runs this one."""
 
+import os
 import uuid
 from functools import cached_property, partial
 from types import TracebackType
@@ -18,6 +19,7 @@ from rollbook.client.records import (
     Restored,
     Rollout,
     RolloutState,
+    Saved,
     Status,
     WeightVersion,
 )
@@ -25,7 +27,9 @@ from rollbook.client.samples import Sample
 from rollbook.client.transport import Listing, Transport, parse
 
 OnDoubt = Literal["refuse", "cancel"]
+Location = str | os.PathLike[str]
 MAX_PAUSE_S = 28.0
+TRANSFER_TIMEOUT_S = 3600.0
 
 
 class AsyncRollbook(ClientBase):
@@ -86,6 +90,25 @@ class AsyncRollbook(ClientBase):
         path = f"{_checkpoint(name)}/restore"
         _, answer = await self._transport.request("POST", path, {"from_timeline": from_timeline})
         return parse(Restored, answer).timeline
+
+    async def save(
+        self, name: str, to: Location | None = None, *, timeout_s: float = TRANSFER_TIMEOUT_S
+    ) -> Saved:
+        """Write a committed checkpoint to a shared directory, to S3, or to the cluster's `archive`."""
+        return parse(Saved, await self._transfer(name, "save", {"to": _location(to)}, timeout_s))
+
+    async def load(
+        self, name: str, source: Location | None = None, *, timeout_s: float = TRANSFER_TIMEOUT_S
+    ) -> Checkpoint:
+        """Bring a checkpoint from an archive into this cluster, ready for `restore`."""
+        return parse(Checkpoint, await self._transfer(name, "load", {"from": _location(source)}, timeout_s))
+
+    async def _transfer(self, name: str, action: str, body: dict[str, Any], timeout_s: float) -> Any:
+        # A cluster that is not there is reported within the usual timeout, not within this long one.
+        await Transport(self._cluster, min(self._timeout_s, timeout_s)).request("GET", "/v1/weights")
+        transport = Transport(self._cluster, timeout_s)
+        path = f"{_checkpoint(name)}/{action}"
+        return (await transport.request("POST", path, _given(**body), answer_limit_s=timeout_s))[1]
 
     async def get_checkpoint(self, name: str) -> Checkpoint:
         _, answer = await self._transport.request("GET", _checkpoint(name))
@@ -229,6 +252,12 @@ class Attempt:
 
 def _checkpoint(name: str) -> str:
     return f"/v1/checkpoints/{_segment(name, 'checkpoint name')}"
+
+
+def _location(location: Location | None) -> str | None:
+    """A worker's current directory is not the trainer's."""
+    text = None if location is None else os.fspath(location)
+    return os.path.abspath(os.path.expanduser(text)) if text and "://" not in text else text
 
 
 def _rollout(rollout: str) -> str:

@@ -102,13 +102,15 @@ class Rollbook(ClientBase):
 
     @functools.cached_property
     def _async(self) -> AsyncRollbook:
-        return AsyncRollbook(self._cluster.urls, self._cluster.token, timeout_s=self._timeout_s)
+        return AsyncRollbook(self._cluster.urls, self._cluster.token, timeout_s=self._timeout_s, ca=self.ca)
 
     checkpoint = _block(AsyncRollbook.checkpoint)
     prepare = _blocking(AsyncRollbook.prepare)
     commit = _blocking(AsyncRollbook.commit)
     abort = _blocking(AsyncRollbook.abort)
     restore = _blocking(AsyncRollbook.restore)
+    save = _blocking(AsyncRollbook.save)
+    load = _blocking(AsyncRollbook.load)
     get_checkpoint = _blocking(AsyncRollbook.get_checkpoint)
     checkpoints = _iterating(AsyncRollbook.checkpoints)
     checkpoint_calls = _iterating(AsyncRollbook.checkpoint_calls)

@@ -43,6 +43,14 @@ class Checkpoint(Record):
     weight_version: str | None = None
 
 
+class Saved(Checkpoint, kw_only=True):
+    archive: str
+    bytes: int
+    """The size of the archive's files that this checkpoint needs."""
+    new_bytes: int
+    """How much of that this request wrote."""
+
+
 class Parent(Struct):
     link: Literal["root", "verified", "unresolved"]
     id: str | None = None

@@ -6,6 +6,7 @@ a restore costs the same at any size.
 """
 
 import sys
+from collections.abc import Collection
 from dataclasses import dataclass, field, replace
 
 from rollbook.core import facts
@@ -21,6 +22,7 @@ from rollbook.core.call import (
     Stamp,
     Stored,
 )
+from rollbook.core.call_index import SCANNED_CALLS, CallIndex
 from rollbook.core.errors import ensure
 from rollbook.core.tally import Tally
 
@@ -32,6 +34,18 @@ class Branch:
     other_attempts: dict[str, Call | None] = field(default_factory=dict)
     """Requests that made no call: replays, and those withdrawn before they arrived."""
     ended: facts.Ended | None = None
+    index: CallIndex | None = field(default=None, compare=False, repr=False)
+
+    def indexed(self) -> CallIndex | None:
+        """The index, if there are enough calls to need one. The book keeps it up to date from then on."""
+        if not self.index and len(self.calls) > SCANNED_CALLS:
+            self.index = CallIndex(self.calls.values())
+        return self.index
+
+    def candidates(self, chain: bytes | None) -> Collection[Call]:
+        """Some calls, among which are all whose reply ends in `chain`. With None, all of them."""
+        index = self.indexed() if chain else None
+        return index.ending_in(chain) if index and chain else self.calls.values()
 
     def ended_by(self, epoch: int) -> facts.Ended | None:
         return self.ended if self.ended and self.ended.epoch <= epoch else None
@@ -63,6 +77,8 @@ class Rollout:
     id: str
     branches: dict[int, Branch] = field(default_factory=dict)
     obeyed: tuple[str, ...] = ()
+    changed_in: int = 0
+    """The checkpoints of one timeline from this epoch on all hold the same of it."""
 
 
 @dataclass(slots=True)
@@ -72,6 +88,13 @@ class Timeline:
     """Its delivered calls, by stamp."""
     seals: dict[int, int] = field(default_factory=dict)
     """The log position of each epoch's seal."""
+    dormant: bool = False
+    """It was loaded from an archive and never restored, so it is no part of this run's past."""
+
+    def count(self, call: Call, stamp: Stamp) -> None:
+        self.tallies[stamp] = self.tallies.get(stamp, Tally()) + Tally.of(
+            call.id, call.parent, held=stamp.held
+        )
 
     def tally(self, epoch: int) -> Tally:
         total = Tally()
@@ -115,14 +138,19 @@ class Book:
             branch = known.branches[later] = branch.restored(base.base_epoch)
         return branch
 
-    def discarded(self, rollout: str) -> list[Call]:
-        """The rollout's calls that a client may have received and that a restore has since discarded."""
+    def discarded(self, rollout: str, chain: bytes | None = None) -> list[Call]:
+        """The rollout's calls that a client may have received and that a restore has since discarded.
+
+        With `chain`, those whose reply does not end in it may be left out.
+        """
         present = self.branch(rollout)
         return [
             call
-            for branch in (self.rollouts[rollout].branches.values() if rollout in self.rollouts else ())
-            if branch is not present
-            for call in branch.calls.values()
+            for timeline, branch in (
+                self.rollouts[rollout].branches.items() if rollout in self.rollouts else ()
+            )
+            if branch is not present and not self.timelines[timeline].dormant
+            for call in branch.candidates(chain)
             if call.id not in present.calls and call.maybe_received
         ]
 
@@ -138,12 +166,17 @@ class Book:
                 self.open_epoch = max(self.open_epoch, fact.epoch + 1)
             case facts.Restored():
                 self._restore(fact)
+            case facts.Imported():
+                self._import(fact, position)
+            case facts.Frozen():
+                self.timelines.setdefault(fact.timeline, Timeline(dormant=True)).seals[fact.epoch] = position
             case _:
                 self._apply_to_rollout(fact, position)
 
     def _restore(self, fact: facts.Restored) -> None:
         # Only `rollbook recover` can leave a shard without the base, and readers' digests then differ.
         base = self.timelines.setdefault(fact.base_timeline, Timeline())
+        base.dormant = False
         owed = Stamp(fact.base_epoch, held=True)
         kept = {s: tally for s, tally in base.tallies.items() if s.epoch <= fact.base_epoch and s != owed}
         self.timeline = fact.timeline
@@ -151,10 +184,32 @@ class Book:
         self.open_epoch = fact.first_epoch
         self.unsettled = {}
 
+    def _rollout(self, id: str) -> Rollout:
+        if id not in self.rollouts:
+            self.rollouts[id] = Rollout(id)
+            self.order.append(self.rollouts[id])
+        return self.rollouts[id]
+
+    def _import(self, fact: facts.Imported, position: int) -> None:
+        timeline = self.timelines.setdefault(fact.timeline, Timeline(dormant=True))
+        ensure(not timeline.seals, "An import would change a sealed checkpoint")
+        for saved in fact.rollouts:
+            rollout = self._rollout(saved.id)
+            branch = self.branch(rollout.id, fact.timeline)
+            if saved.ended:
+                branch.ended = saved.ended
+                self.endings.append(saved.ended)
+            for each in saved.calls:
+                call = branch.calls[each.id] = each.revived(rollout.id, position)
+                timeline.count(call, call.stamp)
+                position += each.size
+                self.arrivals += 1
+                self.ticks = max(self.ticks, call.delivery)  # Whatever is delivered here comes after it.
+
     def _apply_to_rollout(self, fact: facts.RolloutFact, position: int) -> None:
-        if fact.rollout not in self.rollouts:
-            self.rollouts[fact.rollout] = Rollout(fact.rollout)
-            self.order.append(self.rollouts[fact.rollout])
+        rollout = self._rollout(fact.rollout)
+        epoch = fact.stamp.epoch if type(fact) is facts.Moved else getattr(fact, "epoch", 0)
+        rollout.changed_in = max(rollout.changed_in, self.open_epoch, epoch)
         branch = self.branch(fact.rollout)
         match fact:
             case facts.Arrived():
@@ -164,6 +219,8 @@ class Book:
                 call.mark, call.basis = fact.mark, fact.basis
                 call.stored = Stored(position, fact.size, fact.crc)
                 call.weight_version = fact.weight_version and sys.intern(fact.weight_version)
+                if branch.index:
+                    branch.index.recorded(call)
             case facts.Permitted():
                 claim = branch.calls[fact.call].claim
                 assert claim
@@ -171,11 +228,15 @@ class Book:
                 claim.stamp, claim.permitted = fact.stamp, self.ticks
             case facts.Moved():
                 self._move(branch.calls[fact.call], fact)
+                if branch.index and fact.event.ends_claim:
+                    branch.index.released(branch.calls[fact.call])
             case facts.Claimed():
                 call = self.unsettled[fact.call] = branch.calls[fact.call]
                 call.claim = Claim(fact.attempt, fact.holder)
                 call.key = fact.key or call.key
                 branch.other_attempts[fact.attempt] = call
+                if branch.index:
+                    branch.index.claimed(call)
             case facts.Acked():
                 branch.calls[fact.call].acked_in = fact.epoch
             case facts.Withdrawn():
@@ -199,6 +260,8 @@ class Book:
             claim=Claim(fact.call, fact.holder),
             steps=fact.steps,
         )
+        if branch.index:
+            branch.index.arrived(branch.calls[fact.call])
         if quoted := fact.parent.id or fact.quotes:
             parent = branch.calls[quoted]
             epoch = max(fact.epoch, self.open_epoch)  # A late quote never changes a sealed checkpoint.
@@ -210,9 +273,7 @@ class Book:
         if fact.state is DELIVERED and call.state is not DELIVERED:
             ensure(fact.stamp.epoch >= self.open_epoch, "A delivery would change a sealed checkpoint")
             ensure(call.stored, "A delivered call has no row")
-            tallies = self.timelines[self.timeline].tallies
-            one = Tally.of(call.id, call.parent, held=fact.stamp.held)
-            tallies[fact.stamp] = tallies.get(fact.stamp, Tally()) + one
+            self.timelines[self.timeline].count(call, fact.stamp)
             # A client can have a reply, ask again and get the next one before its kernel acknowledges the
             # first. So a delivery dates from its permission, unless the reply was seen to be held up.
             self.ticks += 1

@@ -98,7 +98,10 @@ class Stamp(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Stored(NamedTuple):
-    """Where a call's row lies: in the log entry that starts at `entry`."""
+    """Where a call's row lies: in the log entry that starts at `entry`.
+
+    An import has many rows in one entry, and adds each one's offset among them.
+    """
 
     entry: int
     size: int
@@ -143,6 +146,8 @@ class Call:
     """A later call has taken its place."""
     restored_leaf: bool = False
     """The restored client may not have read it, so that one repeat gets a replay."""
+    loaded_from: tuple[str, int] | None = None
+    """The archive's pack that its row came from, and the offset in it."""
 
     @property
     def sending(self) -> Stamp | None:

@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from rollbook.core.call import Event, Stamp, Stored
 from rollbook.core.errors import ApiError
-from rollbook.core.facts import Ended, Ending
+from rollbook.core.facts import Ended, Ending, SavedRollout
 from rollbook.core.lineage import Link, Mark
 from rollbook.core.request import CallRequest
 from rollbook.core.tally import Tally
@@ -256,8 +256,60 @@ class EndingPage(Message):
     more: bool
 
 
+class ListBlocks(Message):
+    """Answered by `Blocks`."""
+
+    scope: Scope
+    since: int
+
+
+class Blocks(Message):
+    changed: list[bool]
+    """For each block, whether it may differ from the same timeline's checkpoint `since`."""
+
+
+class ReadBlock(Message):
+    """Answered by `BlockPage`."""
+
+    scope: Scope
+    block: int
+    skip: int = 0
+
+
+class BlockPage(Message):
+    items: list[SavedRollout]
+    skip: int | None
+
+
+class Import(Message):
+    """Add to a frozen timeline. A rollout's calls must come in order, but may come in several commands."""
+
+    timeline: int
+    rollouts: list[SavedRollout]
+    rows: dict[str, bytes]
+
+
+class Freeze(Message):
+    """Seal a frozen timeline. Answered by `Cut`."""
+
+    scope: Scope
+
+
 PagedQuery = ListCalls | ListRollouts | ListOutlines
-Query = ListDoubts | FindCut | ReadAncestry | PagedQuery | ReadCalls | ListEndings
+Query = ListDoubts | FindCut | ReadAncestry | PagedQuery | ReadCalls | ListEndings | ListBlocks | ReadBlock
 Page = CallPage | RolloutPage | OutlinePage
-Command = Arrive | Record | Settle | Declare | Seal | Query
-Answer = Done | Refused | Generate | Replay | Wait | Declared | Doubts | Cut | Page | EndingPage
+Command = Arrive | Record | Settle | Declare | Seal | Import | Freeze | Query
+Answer = (
+    Done
+    | Refused
+    | Generate
+    | Replay
+    | Wait
+    | Declared
+    | Doubts
+    | Cut
+    | Page
+    | EndingPage
+    | Blocks
+    | BlockPage
+)

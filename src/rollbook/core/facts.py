@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from rollbook.core.call import Event, Incarnation, Stamp, State
 from rollbook.core.lineage import Link, Mark
+from rollbook.core.saved import SavedCall
 
 Ending = Literal["cancelled", "finished"]
 
@@ -120,5 +121,26 @@ class Obeyed(_Fact, frozen=True, tag=13):
     request_id: str
 
 
+class SavedRollout(Struct, frozen=True, array_like=True, gc=False):
+    id: str
+    ended: Ended | None
+    calls: list[SavedCall]
+    """In order of arrival."""
+
+
+class Imported(_Fact, frozen=True, tag=20):
+    """More of a checkpoint from an archive. The same log entry carries its calls' rows, in order."""
+
+    timeline: int
+    rollouts: list[SavedRollout]
+
+
+class Frozen(_Fact, frozen=True, tag=21):
+    """The seal of an imported checkpoint."""
+
+    timeline: int
+    epoch: int
+
+
 RolloutFact = Arrived | Claimed | Recorded | Permitted | Moved | Acked | Withdrawn | Ended | Obeyed
-Fact = Elected | Aligned | Restored | Sealed | RolloutFact
+Fact = Elected | Aligned | Restored | Sealed | Imported | Frozen | RolloutFact

@@ -2,7 +2,7 @@
 
 from itertools import islice
 
-from rollbook.core import commands
+from rollbook.core import commands, limits, transfer
 from rollbook.core.book import Book
 from rollbook.core.call import DELIVERED, IN_DOUBT, Call
 from rollbook.core.commands import Answer, Row, Scope
@@ -34,6 +34,10 @@ def answer(book: Book, query: commands.Query) -> Answer:
             return _rollouts(book, query)
         case commands.ListOutlines():
             return _outlines(book, query)
+        case commands.ListBlocks():
+            return transfer.changed_blocks(book, query.since)
+        case commands.ReadBlock():
+            return transfer.read_block(book, query)
         case commands.ReadCalls(scope, wanted):
             calls = [
                 book.branch(rollout, scope.timeline if scope else 0).calls.get(id) for rollout, id in wanted
@@ -76,6 +80,9 @@ def _ancestry(book: Book, query: commands.ReadAncestry) -> Answer:
     line = [call]
     while parent := line[-1].parent.id:
         line.append(calls[parent])
+    if not query.from_parent and sum(c.stored.size for c in line if c.stored) > limits.ANCESTRY_BYTES:
+        message = f"The calls behind `previous_response_id` take over {limits.ANCESTRY_BYTES} bytes."
+        return commands.Refused(413, "request_too_large", message)
     return commands.CallPage([_row(call, None, True) for call in reversed(line)], None)
 
 

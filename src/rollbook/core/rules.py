@@ -6,8 +6,8 @@ the permission to send that another asks for, meet in the same log, and whicheve
 
 from zlib import crc32
 
-from rollbook.core import commands, facts, queries
-from rollbook.core.book import Book
+from rollbook.core import commands, facts, limits, queries, transfer
+from rollbook.core.book import Book, Branch
 from rollbook.core.call import (
     DELIVERED,
     DENIED,
@@ -24,10 +24,10 @@ from rollbook.core.call import (
     next_state,
 )
 from rollbook.core.commands import ABANDONED, DISCARDED, Answer, Done, Refused
-from rollbook.core.divergence import explain
+from rollbook.core.divergence import explain, explainable
 from rollbook.core.errors import ensure
 from rollbook.core.lineage import Fingerprint, Link, best_matches
-from rollbook.core.repeats import Action, find_repeat
+from rollbook.core.repeats import Action, Repeat, find_repeat
 from rollbook.core.run import Run
 
 _CANDIDATES_SHOWN = 8
@@ -78,6 +78,10 @@ class Decision:
                 return self._declare(command)
             case commands.Seal():
                 return self._seal(command.epoch)
+            case commands.Import():
+                return self._import(command)
+            case commands.Freeze():
+                return self._freeze(command.scope)
             case _:
                 return queries.answer(self._book, command)
 
@@ -93,7 +97,11 @@ class Decision:
             return parent
 
         replaces = None
-        if repeat := find_repeat(request, branch.calls.values()):
+        index = branch.indexed()
+        repeat = find_repeat(request, index.repeated_by(request) if index else branch.calls.values())
+        if index and (refusal := _over_limit(branch, index.open_calls, repeat)):
+            return refusal
+        if repeat:
             action, earlier = repeat
             if action is Action.WAIT:
                 return commands.Wait()
@@ -108,6 +116,7 @@ class Decision:
         fingerprint = request.fingerprint
         if quoted := parent.id or fingerprint.follows:
             self._prove(branch.calls[quoted], "quoted")
+        steps = fingerprint.steps[fingerprint.quoted_size if parent.id else 0 :]
         self.add(
             facts.Arrived(
                 request.rollout,
@@ -118,7 +127,7 @@ class Decision:
                 request.key,
                 parent,
                 replaces,
-                steps=fingerprint.steps[fingerprint.quoted_size if parent.id else 0 :],
+                steps=steps if not index or explainable(branch) else b"",
                 quotes=None if parent.id else fingerprint.follows,
             )
         )
@@ -127,18 +136,21 @@ class Decision:
     def _parent(self, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
         if not fingerprint.quote:
             return Link("root")
-        calls = self._book.branch(rollout).calls
+        branch, chain = self._book.branch(rollout), fingerprint.quote.chain
+        calls = branch.calls
         if fingerprint.follows:
             named = queries.named(self._book, rollout, fingerprint.follows)
             if isinstance(named, Refused):
                 return named
             candidates = [named]
+        elif len(equal := branch.candidates(chain)) > limits.EQUAL_CALLS:
+            return Link("unresolved", reason="ambiguous")
         else:
-            candidates = [call for call in calls.values() if call.maybe_received]
-            candidates += self._book.discarded(rollout)
+            candidates = [call for call in equal if call.maybe_received]
+            candidates += self._book.discarded(rollout, chain)
         matches = best_matches(fingerprint.quote, candidates)
         if not matches:
-            return explain(fingerprint, calls.values())
+            return explain(fingerprint, branch)
         present = [call.id for call in matches if call.id in calls]
         if len(present) > 1:
             return Link("unresolved", reason="ambiguous", candidates=tuple(present[-_CANDIDATES_SHOWN:]))
@@ -226,6 +238,20 @@ class Decision:
             self.add(facts.Sealed(epoch))
         return commands.Cut(timeline.seals[epoch], timeline.tally(epoch))
 
+    def _import(self, command: commands.Import) -> Answer:
+        imported, self.row = transfer.unimported(self._book, command)
+        if imported.rollouts and not self._is_frozen(command.timeline):
+            self.add(imported)
+        return Done()
+
+    def _freeze(self, scope: commands.Scope) -> Answer:
+        if not self._is_frozen(scope.timeline):
+            self.add(facts.Frozen(scope.timeline, scope.epoch))
+        return queries.answer(self._book, commands.FindCut(scope))
+
+    def _is_frozen(self, timeline: int) -> bool:
+        return timeline in self._book.timelines and bool(self._book.timelines[timeline].seals)
+
     def _evict(self, call: Call, cause: str) -> None:
         """End the call's claim, unless it is too late because it has permission to send."""
         if call.claim and not call.sending:
@@ -251,3 +277,17 @@ class Decision:
             if state is DELIVERED and stamp.epoch < self._book.open_epoch:
                 stamp = Stamp(self._book.open_epoch)  # Late evidence never changes a sealed checkpoint.
         self.add(facts.Moved(call.rollout, call.id, event, cause, state, stamp))
+
+
+def _over_limit(branch: Branch, open_calls: int, repeat: Repeat | None) -> Refused | None:
+    """A replay adds no call, and a retry that replaces an open call adds no open one."""
+    if repeat and repeat.action in (Action.REPLAY, Action.WAIT):
+        return None
+    swaps = bool(repeat and repeat.action is Action.REPLACE and repeat.earlier.claim)
+    if len(branch.calls) >= limits.ROLLOUT_CALLS + swaps * limits.ROLLOUT_OPEN_CALLS:
+        message = f"This rollout is at its limit of {limits.ROLLOUT_CALLS} calls. Give each episode its own."
+        return Refused(400, "too_many_calls", message)
+    if open_calls >= limits.ROLLOUT_OPEN_CALLS and not swaps:
+        message = f"This rollout is at its limit of {limits.ROLLOUT_OPEN_CALLS} open calls. Let some finish."
+        return Refused(503, "rollout_busy", message)
+    return None

@@ -4,6 +4,7 @@ The roster, the epoch and the pause are one record, changed by compare-and-set. 
 timer, a restore and the loss of a worker all meet at one point, and only the first of them counts.
 """
 
+from hashlib import blake2b
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -54,11 +55,21 @@ class Checkpoint(Struct, frozen=True):
     """The run's at the commit, so one set during the pause counts."""
     request_id: str | None = None
     """That of the `prepare` that began it."""
+    loaded_from: str | None = None
+    """The cluster that committed it, if it came here from an archive."""
     format: Literal[1] = 1
 
     @property
     def scope(self) -> Scope:
-        return Scope(self.timeline, self.epoch)
+        """A loaded checkpoint's frozen timeline follows from what it is, so every try at the load agrees."""
+        if not self.loaded_from:
+            return Scope(self.timeline, self.epoch)
+        digest = blake2b(f"{self.loaded_from} {self.epoch}".encode(), digest_size=7).digest()
+        return Scope(-1 - int.from_bytes(digest), self.epoch)
+
+    def identity(self, holder: str) -> tuple[str, int]:
+        """What tells it from every other checkpoint of any cluster. `holder` has this record of it."""
+        return self.loaded_from or holder, self.epoch
 
     def refused(self, reason: Reason, what: str) -> "Checkpoint":
         return replace(self, state="refused", reason=reason, detail=f"{what} {_ADVICE[reason]}")
@@ -80,6 +91,8 @@ class Origin(Struct, frozen=True):
     first_epoch: int
     name: str
     base: Scope
+    left: int = 0
+    """The timeline that it ended."""
 
 
 class Run(Struct, frozen=True):
@@ -96,6 +109,8 @@ class Run(Struct, frozen=True):
     weight_version: str | None = None
     weight_requests: tuple[str, ...] = ()
     """The ids of the latest requests that set it, so that a late repeat does not undo a newer one."""
+    autosaved: int = 0
+    """The epoch of the last checkpoint that the `archive` setting has dealt with."""
     format: Literal[1] = 1
 
     def enrols(self, incarnation: Incarnation) -> bool:
@@ -182,9 +197,21 @@ def evict(run: Run, lost: Incarnation, how: str) -> Change | None:
     return _end_epoch(run, run.pause.checkpoint.refused("worker_unreachable", what))
 
 
+def leave(run: Run, leaver: Incarnation, *, unremarkable: bool) -> Change | None:
+    """A worker with no open call leaves. A pause goes on without it, if its report would be `unremarkable`.
+
+    The last worker cannot do that, since nobody would keep the pause's timer.
+    """
+    if run.enrols(leaver) and unremarkable and len(run.roster) > 1:
+        return Change(replace(run, roster={w: n for w, n in run.roster.items() if w != leaver.worker}))
+    return evict(run, leaver, "stopped")
+
+
 def restore(run: Run, checkpoint: Checkpoint) -> Change:
-    timeline, epoch = run.timeline + 1, run.epoch + 1
-    origins = (*run.origins, Origin(timeline, epoch, checkpoint.name, checkpoint.scope))[-_ORIGINS_KEPT:]
+    # A loaded checkpoint can be ahead of this cluster.
+    timeline, epoch = max(run.timeline, checkpoint.timeline) + 1, max(run.epoch, checkpoint.epoch) + 1
+    origin = Origin(timeline, epoch, checkpoint.name, checkpoint.scope, left=run.timeline)
+    origins = (*run.origins, origin)[-_ORIGINS_KEPT:]
     what = f"Checkpoint {checkpoint.name} was restored during the pause."
     run = replace(run, weight_version=checkpoint.weight_version)
     return Change(

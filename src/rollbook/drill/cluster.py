@@ -5,6 +5,8 @@ import atexit
 import contextlib
 import os
 import random
+import shutil
+import signal
 import socket
 import sys
 import time
@@ -15,15 +17,19 @@ from pathlib import Path
 import aiohttp
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from rollbook.drill import processes
 from rollbook.drill.errors import DrillError
 from rollbook.drill.matrix.disks import shim_environment
 from rollbook.drill.settings import Settings
+from rollbook.host.local_config import CONFIG_NAME
 from rollbook.host.process import child
 
 START_LIMIT_S = 180.0
 STOP_GRACE_S = 15.0
+SPARE_HOSTS = 2
+"""Ports are set aside for a successor with this many more hosts."""
 
 
 class Host(Struct):
@@ -56,7 +62,7 @@ class LocalCluster:
     async def start(self) -> None:
         """Start it, or reopen it after `stop`."""
         settings, description = self._settings, self.directory / "cluster.json"
-        self._port = self._port or _free_ports(settings.hosts * (2 * settings.workers + 3))
+        self._port = self._port or _free_ports((settings.hosts + SPARE_HOSTS) * (2 * settings.workers + 3))
         description.unlink(missing_ok=True)
         up = await self._spawn(
             [
@@ -81,6 +87,22 @@ class LocalCluster:
 
     async def stop(self) -> None:
         await self._children.aclose()
+
+    async def replace_with_larger(self, hosts: int) -> None:
+        """Kill every host, erase all that they stored, and start a new cluster with the same token and ports."""
+        for host in self.hosts:
+            self.signal_host(host, signal.SIGKILL)
+        await self.stop()
+        file = self.directory / CONFIG_NAME
+        config = msgspec.toml.decode(file.read_bytes())
+        shutil.rmtree(self.directory)
+        first, size = config["hosts"][0], 2 * self._settings.workers + 3
+        config["hosts"] = [first | {"name": f"h{i}", "port": self._port + i * size} for i in range(hosts)]
+        self.directory.mkdir(mode=0o700)
+        file.touch(mode=0o600)
+        file.write_bytes(msgspec.toml.encode(config))
+        self._settings = replace(self._settings, hosts=hosts)
+        await self.start()
 
     async def start_host(self, host: Host) -> None:
         """Bring a dead host back, with whatever is in its directory now."""

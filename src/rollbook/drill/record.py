@@ -95,6 +95,8 @@ class Restore(Struct, tag=True):
     timeline: int
     began: float
     ended: float
+    new_cluster: bool = False
+    """It was loaded from an archive, which has nothing of the calls that came after it."""
 
 
 class Fault(Struct, tag=True):

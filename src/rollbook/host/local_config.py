@@ -26,8 +26,11 @@ class Wishes:
     control: Literal["etcd", "sqlite"] | None = None
     upstreams: tuple[str, ...] = ()
     rebuild_after_s: float | None = None
+    tls: bool | None = None
     engine: dict[str, Any] = field(default_factory=dict)
     """Fields of `Engine`. An empty text takes a stored one away."""
+    archive: str | None = None
+    """An empty text takes a stored one away."""
 
 
 @dataclass(frozen=True)
@@ -62,6 +65,7 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
     upstreams = list(wishes.upstreams)
     if not upstreams and stored and stored.upstreams != [_stub_url(stored.port)]:
         upstreams = stored.upstreams  # Never put the stub's tokens in a real run's ledger unasked.
+    tls = bool(stored and stored.https) if wishes.tls is None else wishes.tls
     try:
         config = Config(
             token=stored.token if stored else secrets.token_hex(24),
@@ -71,6 +75,9 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
             port=port,
             workers=workers,
             listen=LOOPBACK,
+            certificates=str(directory / "rollbook-tls") if tls or control == "etcd" else None,
+            encrypt_loopback=tls,
+            https=tls,
         )
         if hosts * config.ports_per_host > STUB_OFFSET:
             raise ValueError(
@@ -86,6 +93,7 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
             "sqlite": str(directory / "control.db") if control == "sqlite" else None,
             "rebuild_after_s": (stored or config).rebuild_after_s,
         }
+        changes["archive"] = (stored or config).archive if wishes.archive is None else wishes.archive or None
         if wishes.rebuild_after_s is not None:
             changes["rebuild_after_s"] = wishes.rebuild_after_s
         engine = msgspec.to_builtins(stored.engine if stored else Engine()) | wishes.engine

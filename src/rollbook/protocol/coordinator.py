@@ -105,7 +105,7 @@ class Coordinator:
     async def _drive(
         self, attempt: Checkpoint, goal: str, phase: Callable[[Run], Awaitable[Checkpoint]]
     ) -> Checkpoint:
-        """Run a phase and write its outcome. A worker that joins meanwhile makes the phase run again."""
+        """Run a phase and write its outcome. A worker that joins or leaves makes the phase run again."""
         while True:
             polled = self._view.run
             outcome = attempt
@@ -167,9 +167,14 @@ class Coordinator:
         """Every worker's report, once it has no send left to settle. Silence is never an empty report."""
         deadline = now() + timing.REPORT
 
+        def left(worker: str) -> bool:
+            """Only a worker with nothing to report can leave the roster without ending the pause."""
+            latest = self._view.run
+            return bool(latest.pause_in(run.epoch)) and latest.roster.get(worker) != run.roster[worker]
+
         async def poll(worker: str) -> Report | None:
             report = None
-            while self._view.run.pause_in(run.epoch) and now() < deadline:
+            while self._view.run.pause_in(run.epoch) and now() < deadline and not left(worker):
                 reply = await ask(self._process.network, worker, Poll(run, release), timing.PING_REPLY)
                 if not isinstance(reply, Polled) or reply.incarnation != run.roster[worker]:
                     report = None
@@ -179,6 +184,7 @@ class Coordinator:
             return report
 
         reports = dict(zip(run.roster, await every(map(poll, run.roster)), strict=True))
+        reports = {worker: report for worker, report in reports.items() if not left(worker)}
         if late := [w for w, report in reports.items() if report and report.reopened in ("timer", "decided")]:
             raise _Refusal("pause_limit", f"The pause outlasted its limit, and {_names(late)} reopened.")
         if silent := [worker for worker, report in reports.items() if not report]:
@@ -247,12 +253,15 @@ class Coordinator:
             return barrier.restore(run, checkpoint) if run.timeline == start else None
 
         run = (await self._view.update(write)).run
-        if not any((origin.timeline, origin.base) == (start + 1, checkpoint.scope) for origin in run.origins):
+        started = [
+            each.timeline for each in run.origins if (each.left, each.base) == (start, checkpoint.scope)
+        ]
+        if not started:
             raise ApiError(409, "timeline_changed", f"The run is in timeline {run.timeline}, not {start}.")
         await self._tell_everyone("Restored")
         # A worker that was dropped without hearing of it gets no further than the shards.
         await every(ledger.ask(shard, commands.ListDoubts(), 0) for shard in ledger.shards)
-        return start + 1
+        return started[0]
 
     async def set_weights(self, version: str, request_id: str | None) -> str | None:
         """Returns the run's version, once every worker in the roster labels new calls with it."""

@@ -155,9 +155,20 @@ class Polled(Message):
     report: Report
 
 
+class Errand(Message):
+    """A share of a save or a load, which is opaque to the protocol. Answered by `Ran` or `Refused`."""
+
+    run: Run
+    job: bytes
+
+
+class Ran(Message):
+    result: bytes
+
+
 Replication = Survey | Fetch | Follow | Append
 KeeperRequest = Ask | Inspect | Vouch | Replication
-WorkerRequest = Ping | Evict | Observe | Poll
+WorkerRequest = Ping | Evict | Observe | Poll | Errand
 Request = KeeperRequest | WorkerRequest
 Reply = (
     Answer
@@ -172,4 +183,5 @@ Reply = (
     | Alive
     | WorkerState
     | Polled
+    | Ran
 )

@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 from rollbook.core import run as barrier
 from rollbook.core.call import Incarnation
@@ -14,6 +16,7 @@ from rollbook.protocol.attempt import ClientLeft
 from rollbook.protocol.messages import (
     Alive,
     Declined,
+    Errand,
     Evict,
     Inspect,
     KeeperState,
@@ -36,7 +39,10 @@ class Worker:
     def __init__(self, process: Process) -> None:
         self.process = process
         self._session: Session | None = None
+        self.draining = False
+        """It takes no new calls."""
         self._stopping = False
+        self.run_errand: Callable[[bytes], Awaitable[Reply]] | None = None
 
     @property
     def session(self) -> Session | None:
@@ -57,7 +63,7 @@ class Worker:
     async def _stay_enrolled(self) -> None:
         process, view = self.process, self.process.view
         while True:
-            await view.changed.until(lambda: view.placements and not self.session)
+            await view.changed.until(lambda: view.placements and not self.session and not self.draining)
             try:
                 if not await self._is_connected():
                     await asyncio.sleep(timing.HEARTBEAT)
@@ -78,7 +84,8 @@ class Worker:
         return isinstance(state, KeeperState) and state.serial <= (await process.view.read()).run.serial
 
     async def enrolled(self) -> Session:
-        if not await self.process.view.changed.until(lambda: self.session, timing.JOIN_PATIENCE):
+        changed = self.process.view.changed
+        if not await changed.until(lambda: self.session or self._stopping, timing.JOIN_PATIENCE):
             raise ApiError(503, "not_joined", "This worker has not joined the cluster yet. Try again.")
         if self._stopping:
             raise _stopping()
@@ -90,7 +97,10 @@ class Worker:
         arrived = now() - waited_s
         if (request.timeline or 0) > self.process.view.run.timeline:
             await self._look_for_restore()
-        attempt = (await self.enrolled()).start(request, caller, arrived)
+        session = await self.enrolled()
+        if self.draining:
+            raise _stopping()
+        attempt = session.start(request, caller, arrived)
         try:
             await attempt.answered
         except asyncio.CancelledError:
@@ -114,12 +124,42 @@ class Worker:
                 503, "control_unavailable", f"The control store did not answer: {error}"
             ) from error
 
+    async def drain(self, seconds: float) -> None:
+        """Take no new calls, let the open ones go on for up to `seconds`, and stop.
+
+        Control requests are still served, and a pause that holds calls here is seen to its end.
+        """
+        self.draining = True
+        logger.info("Draining %d calls.", len(self.session.attempts) if self.session else 0)
+        deadline, pause = now() + seconds, None
+        while (session := self.session) and (session.attempts or session.has_counts):
+            if now() >= deadline:
+                pause = pause or self.process.view.run.epoch
+                if not self.process.view.run.pause_in(pause) or now() >= deadline + timing.DRAIN_IN_PAUSE:
+                    logger.warning("The drain ran out of time, with %d calls open.", len(session.attempts))
+                    break
+            await session.settled.wait(timing.HEARTBEAT)
+        await self.stop()
+
     async def stop(self) -> None:
         """Turn calls away, and give the sends under way a moment to be settled, so none is left in doubt."""
-        self._stopping = True
+        self.draining = self._stopping = True
         if session := self.session:
             session.stop_all(_stopping())
             await session.settled.until(lambda: not session.attempts, timing.STOP)
+            with suppress(ControlUnavailable, TimeoutError):
+                async with asyncio.timeout(timing.LEAVE):
+                    await self._leave(session)
+
+    async def _leave(self, session: Session) -> None:
+        """Spares the next checkpoint the wait for a keeper to notice."""
+
+        def decide(run: barrier.Run, _: object) -> barrier.Change | None:
+            # With no call open and none to come, only its timer could still have spoilt the pause.
+            unremarkable = not (session.attempts or session.has_counts or session.expired == run.epoch)
+            return barrier.leave(run, session.incarnation, unremarkable=unremarkable)
+
+        await self.process.view.update(decide)
 
     async def handle(self, request: WorkerRequest) -> Reply:
         if not isinstance(request, Ping | Evict):
@@ -127,6 +167,8 @@ class Worker:
         session = self.session
         if not session:
             return Declined()
+        if isinstance(request, Errand):
+            return await self.run_errand(request.job) if self.run_errand else Declined()
         number = session.incarnation.number
         if isinstance(request, Ping | Evict):
             if isinstance(request, Evict) and (attempt := session.attempts.get(request.attempt)):

@@ -8,7 +8,9 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from msgspec import json
 
+from rollbook.archive.archivist import Archivist
 from rollbook.config import Config
+from rollbook.core import limits
 from rollbook.core.commands import Declare
 from rollbook.core.errors import ApiError
 from rollbook.core.request import checked_name
@@ -20,7 +22,7 @@ from rollbook.protocol.records import Records
 from rollbook.protocol.status import cluster_status
 from rollbook.protocol.worker import Worker
 from rollbook.server import control_forms as forms
-from rollbook.server import metrics, sample_forms
+from rollbook.server import intake, metrics, sample_forms
 from rollbook.server.auth import require_token
 
 Route = Callable[["_Request"], Awaitable[Any]]
@@ -33,6 +35,8 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
         ("POST", f"{checkpoint}/commit", _Request.commit),
         ("POST", f"{checkpoint}/abort", _Request.abort),
         ("POST", f"{checkpoint}/restore", _Request.restore),
+        ("POST", f"{checkpoint}/save", _Request.save),
+        ("POST", f"{checkpoint}/load", _Request.load),
         ("GET", "/v1/checkpoints", _Request.checkpoints),
         ("GET", checkpoint, _Request.checkpoint),
         ("GET", f"{checkpoint}/calls", _Request.checkpoint_calls),
@@ -99,11 +103,7 @@ class _Request:
         self._rollout = names.get("rollout", "")
 
     async def _body(self, kind: type[forms.B]) -> forms.B:
-        try:
-            return forms.parse(await self._http.clone(client_max_size=forms.MAX_BODY_BYTES).read(), kind)
-        except web.HTTPRequestEntityTooLarge:
-            message = f"The body is over the limit of {forms.MAX_BODY_BYTES} bytes. Nothing was changed."
-            raise ApiError(413, "request_too_large", message) from None
+        return forms.parse(await intake.read(self._http, limits.CONTROL_BODY_BYTES), kind)
 
     async def _coordinator(self) -> Coordinator:
         return Coordinator(self._worker.process, await self._worker.enrolled())
@@ -131,6 +131,25 @@ class _Request:
     async def restore(self) -> dict[str, int]:
         body = await self._body(forms.Restore)
         return {"timeline": await (await self._coordinator()).restore(self._name, body.from_timeline)}
+
+    async def save(self) -> dict[str, Any]:
+        location = self._archive("to", (await self._body(forms.Save)).to)
+        checkpoint = committed(await self.checkpoint())
+        saved = await Archivist(self._worker).save(checkpoint, location)
+        sizes = {"archive": location, "bytes": saved.total, "new_bytes": saved.written}
+        return forms.checkpoint_json(checkpoint) | sizes
+
+    async def load(self) -> Checkpoint:
+        location = self._archive("from", (await self._body(forms.Load)).source)
+        return await Archivist(self._worker).load(self._name, location)
+
+    def _archive(self, field: str, given: str | None) -> str:
+        if (location := self._config.archive if given is None else given) is None:
+            message = (
+                f"Give `{field}`, a shared directory or s3://BUCKET/PREFIX: the cluster has no `archive`."
+            )
+            raise ApiError(400, "invalid_request", message)
+        return location
 
     async def checkpoint(self) -> Checkpoint:
         return await (await self._coordinator()).find(self._name)

@@ -4,17 +4,15 @@ from base64 import b64encode
 from collections.abc import AsyncIterator
 from typing import Annotated, Any, TypeVar
 
-from msgspec import Meta, MsgspecError, Raw, Struct, json
+from msgspec import Meta, MsgspecError, Raw, Struct, field, json
 
 from rollbook.core.commands import Row
 from rollbook.core.errors import ApiError
 from rollbook.core.run import MAX_PAUSE_S, Checkpoint, OnDoubt
 from rollbook.wire import rows
 from rollbook.wire.engine_extras import Experts
+from rollbook.wire.fields import bad_input, read_body
 from rollbook.wire.jsontext import dumps
-
-MAX_BODY_BYTES = 2**20
-"""A checkpoint's metadata is kept in the control store, and etcd takes no more than 1.5 MiB at a time."""
 
 Id = Annotated[str, Meta(min_length=1, max_length=200)]
 
@@ -39,6 +37,14 @@ class Commit(Abort):
 
 class Restore(Body):
     from_timeline: int | None = None
+
+
+class Save(Body):
+    to: str | None = None
+
+
+class Load(Body):
+    source: str | None = field(default=None, name="from")
 
 
 class Finish(Body):
@@ -67,6 +73,8 @@ def parse(body: bytes, kind: type[B]) -> B:
 
 def one_line(metadata: Raw) -> bytes:
     """The same JSON with no line breaks, which would split a line of a list."""
+    with bad_input():  # Deeper metadata would break every client that lists it.
+        read_body(b'{"metadata":%b}' % bytes(metadata))
     return json.format(bytes(metadata), indent=-1)
 
 
@@ -76,7 +84,7 @@ def error_json(error: ApiError) -> bytes:
 
 def checkpoint_json(checkpoint: Checkpoint) -> dict[str, Any]:
     shown = ("name", "state", "epoch", "timeline", "reason", "detail", "counts", "doubted", "weight_version")
-    return {field: getattr(checkpoint, field) for field in shown} | {"metadata": Raw(checkpoint.metadata)}
+    return {name: getattr(checkpoint, name) for name in shown} | {"metadata": Raw(checkpoint.metadata)}
 
 
 def included(values: list[str]) -> set[str]:
@@ -125,7 +133,7 @@ def experts_json(experts: Experts | None) -> dict[str, Any] | None:
 
 
 def _row_json(row: Row, with_kind: bool) -> dict[str, Any]:
-    line = {field: getattr(row, field) for field in ("id", "rollout", "epoch", "worker", "fate", "parent")}
+    line = {name: getattr(row, name) for name in ("id", "rollout", "epoch", "worker", "fate", "parent")}
     line["weight_version"] = row.weight_version
     if row.fate in ("abandoned", "in_doubt"):
         line["cause"] = row.cause

@@ -3,8 +3,8 @@
 import asyncio
 import struct
 from collections import Counter
-from collections.abc import AsyncIterator, Mapping
-from typing import Annotated, Any, Literal, TypeVar
+from collections.abc import AsyncIterator, Mapping, Sequence
+from typing import Annotated, Any, Literal, Protocol, TypeVar
 
 from msgspec import Meta, MsgspecError, Raw, Struct, convert
 
@@ -47,8 +47,16 @@ def parse(query: Mapping[str, str], kind: type[Q]) -> Q:
         raise ApiError(400, "invalid_request", f"The request's query is not valid: {error}.") from None
 
 
+class RowSource(Protocol):
+    """The ledger, or an archive."""
+
+    timeline: int
+
+    def rows(self, scope: Scope | None, wanted: Sequence[tuple[str, Step]]) -> AsyncIterator[bytes]: ...
+
+
 async def sample_lines(
-    harvest: Harvest,
+    harvest: RowSource,
     outlines: AsyncIterator[list[Outline]],
     scope: Scope | None,
     query: SamplesQuery,

@@ -5,19 +5,22 @@ from functools import partial
 
 from aiohttp import web
 
+from rollbook import tls
 from rollbook.adapters.client_socket import listen
 from rollbook.adapters.control import control_copy_ready
 from rollbook.adapters.rpc import serve_peers
 from rollbook.adapters.token_in import TokenIn
 from rollbook.adapters.upstream import Upstreams
+from rollbook.archive.archivist import Archivist
+from rollbook.archive.autosave import save_every_checkpoint
 from rollbook.config import Config
+from rollbook.core import limits
 from rollbook.core.placement import worker_name
 from rollbook.protocol.status import health_problem
 from rollbook.protocol.worker import Worker
-from rollbook.server import control_api, model_api
+from rollbook.server import control_api, intake, model_api
 from rollbook.server.launch import arguments, launch, open_process, run_until_stopped
-
-MAX_BODY_BYTES = 64 * 2**20
+from rollbook.server.port import open_port
 
 
 def _upstreams(config: Config, worker: Worker) -> Upstreams:
@@ -46,17 +49,23 @@ async def serve(config: Config, host: str, index: int) -> None:
                 body | {"problem": problem} if problem else body, status=503 if problem else 200
             )
 
-        app = web.Application(client_max_size=MAX_BODY_BYTES)
+        app = web.Application(client_max_size=limits.BODY_BYTES, handler_args=intake.HANDLER_ARGS)
         app.router.add_get("/healthz", health)
-        model_api.add_routes(app, worker, upstreams, config.token)
+        room = intake.Intake((config.worker_buffer_mib or 0) * limits.MIB or intake.default_bytes())
+        model_api.add_routes(app, worker, upstreams, config.token, room=room)
         control_api.add_routes(app, worker, config)
+        archivist = Archivist(worker)
+        worker.run_errand = archivist.run_errand
+        if config.archive:
+            process.crew.spawn(save_every_checkpoint(process, archivist, config.archive))
         runner = web.AppRunner(app, handler_cancellation=True, access_log=None)
         await runner.setup()
-        await web.SockSite(
-            runner, listen(config.listen, config.http_endpoint(host, index)[1]), backlog=4096
-        ).start()
-        async with await serve_peers(config, process.name, process.crew, worker.handle):
-            await run_until_stopped(process, worker.run(), worker.stop)
+        sock = listen(config.listen, config.http_endpoint(host, index)[1])
+        async with (
+            await open_port(runner, sock, tls.for_agents(config)),
+            await serve_peers(config, process.name, process.crew, worker.handle),
+        ):
+            await run_until_stopped(process, worker.run(), worker.stop, partial(worker.drain, config.drain_s))
 
 
 if __name__ == "__main__":

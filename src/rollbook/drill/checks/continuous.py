@@ -87,6 +87,13 @@ def _check_nothing_returns(history: History, restore: Restore, verdict: Verdict)
     for attempt in history.attempts[restore.timeline]:
         if attempt.call in discarded:
             verdict.violate("reappeared", history.describe(attempt))
+        elif attempt.role == "stale" and attempt.call and restore.new_cluster:
+            # This cluster never saw that history, so it cannot tell it from one that a harness rewrote.
+            row = (history.audit(restore.timeline) or {}).get(attempt.call)
+            if row and row.parent.link == "unresolved":
+                verdict.count("stale clients of a lost cluster left unresolved")
+            else:
+                verdict.violate("discarded history linked", history.describe(attempt))
         elif attempt.role == "stale" and attempt.call:
             verdict.violate("discarded history served", history.describe(attempt))
         elif attempt.role == "stale" and attempt.status == 410:

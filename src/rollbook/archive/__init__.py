@@ -1,0 +1,1 @@
+"""Checkpoints outside the cluster: an archive's files, and saving, loading and pruning them."""

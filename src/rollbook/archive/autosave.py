@@ -1,0 +1,49 @@
+"""The `archive` setting: every committed checkpoint is saved, in order, whichever workers come and go."""
+
+import asyncio
+import logging
+
+from msgspec.structs import replace
+
+from rollbook.archive.archivist import Archivist
+from rollbook.core.errors import ApiError
+from rollbook.core.run import Change, Checkpoint
+from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.process import Process
+from rollbook.protocol.view import View
+
+logger = logging.getLogger(__name__)
+
+_RETRY_S = 5
+_HOPELESS = ("name_taken", "checkpoint_lost", "calls_lost")
+
+
+async def save_every_checkpoint(process: Process, archivist: Archivist, location: str) -> None:
+    """Every worker runs this, and the first in the roster acts. Two at once would only repeat work."""
+    view, seen = process.view, 0
+
+    def due() -> bool:
+        return view.run.epoch > seen and min(view.run.roster, default=None) == process.name
+
+    while True:
+        await view.changed.until(due)
+        epoch = view.run.epoch
+        try:
+            for each in await view.checkpoints():
+                if each.state == "committed" and not each.loaded_from and each.epoch > view.run.autosaved:
+                    await _save(view, archivist, each, location)
+            seen = epoch
+        except (ApiError, ControlUnavailable) as error:
+            logger.warning("A checkpoint is not saved yet, and will be tried again: %s", error)
+            await asyncio.sleep(_RETRY_S)
+
+
+async def _save(view: View, archivist: Archivist, checkpoint: Checkpoint, location: str) -> None:
+    try:
+        saved = await archivist.save(checkpoint, location)
+        logger.info("Saved checkpoint %s, in %d new bytes.", checkpoint.name, saved.written)
+    except ApiError as error:
+        if error.code not in _HOPELESS:
+            raise
+        logger.error("Checkpoint %s will not be saved: %s", checkpoint.name, error)
+    await view.update(lambda run, _: Change(replace(run, autosaved=max(run.autosaved, checkpoint.epoch))))

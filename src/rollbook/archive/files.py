@@ -1,0 +1,167 @@
+"""An archive's files.
+
+    checkpoints/NAME.manifest   a checkpoint's record and its parts; written last
+    data/DIGEST.index           one part: a block of rollouts, with each call's state and its row's place
+    data/DIGEST.pack            rows as the ledger stores them, end to end
+
+A manifest or an index is `"RBA" | SHA-256 of the rest | format | zstd of MessagePack`. A data file is named
+by its content and never changes, so checkpoints share them. The index has each row's CRC-32.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterable
+from hashlib import sha256
+from typing import Annotated, TypeVar
+from zlib import crc32
+
+import zstandard
+from msgspec import Meta, MsgspecError, Struct, msgpack
+
+from rollbook.archive.stores import open_store
+from rollbook.core.errors import ApiError
+from rollbook.core.facts import SavedRollout
+from rollbook.core.run import Checkpoint
+from rollbook.core.saved import SavedCall
+from rollbook.core.tally import Tally
+
+FORMAT = 1
+MANIFESTS, DATA = "checkpoints", "data"
+_MAGIC = b"RBA"
+_BODY = len(_MAGIC) + sha256().digest_size
+
+T = TypeVar("T")
+DataFile = Annotated[str, Meta(pattern=r"^data/[0-9a-f]{32}\.(index|pack)\Z")]
+
+
+class Part(Struct, frozen=True):
+    shard: int
+    block: int
+    index: DataFile
+    files: dict[DataFile, int]
+    """The index and every pack that it points into, with their sizes."""
+    tally: Tally
+    """With no call counted as held, so that it suits any later checkpoint too."""
+
+
+class Manifest(Struct, frozen=True):
+    checkpoint: Checkpoint
+    writer: str
+    """The cluster that saved it, whose shards and blocks the parts follow."""
+    saved_at: float
+    parts: list[Part]
+
+    @property
+    def identity(self) -> tuple[str, int]:
+        return self.checkpoint.identity(self.writer)
+
+    @property
+    def files(self) -> dict[str, int]:
+        return {name: size for part in self.parts for name, size in part.files.items()}
+
+
+class Damaged(ApiError):
+    def __init__(self, location: str, file: str, how: str) -> None:
+        super().__init__(422, "archive_damaged", f"The file {file} of the archive {location} {how}.")
+
+
+def manifest_file(name: str) -> str:
+    return f"{MANIFESTS}/{name}.manifest"
+
+
+def pack_file(digest: str) -> str:
+    return f"{DATA}/{digest}.pack"
+
+
+def digest_of(data: bytes) -> str:
+    return sha256(data).hexdigest()[:32]
+
+
+def index_file(data: bytes) -> str:
+    return f"{DATA}/{digest_of(data)}.index"
+
+
+def encode(value: object) -> bytes:
+    body = bytes([FORMAT]) + zstandard.compress(msgpack.encode(value))
+    return _MAGIC + sha256(body).digest() + body
+
+
+class Archive:
+    def __init__(self, location: str) -> None:
+        self.store = open_store(location)
+        self.location = location
+
+    def decode(self, file: str, data: bytes, kind: type[T]) -> T:
+        body = data[_BODY:]
+        if not body or data[:_BODY] != _MAGIC + sha256(body).digest():
+            raise Damaged(self.location, file, "does not match its checksum")
+        if body[0] != FORMAT:
+            message = f"The file {file} has format {body[0]}, and this release reads format {FORMAT}."
+            raise ApiError(422, "archive_too_new", message)
+        try:
+            return msgpack.decode(
+                zstandard.ZstdDecompressor().decompressobj().decompress(body[1:]), type=kind
+            )
+        except (zstandard.ZstdError, MsgspecError, UnicodeError) as error:
+            raise Damaged(self.location, file, f"cannot be read: {error}") from None
+
+    async def names(self) -> list[str]:
+        """Its checkpoints, in no order."""
+        files = [file.partition("/")[2] for file in await self.store.entries(MANIFESTS)]
+        return [file.removesuffix(".manifest") for file in files if file.endswith(".manifest")]
+
+    async def find(self, name: str) -> Manifest | None:
+        file = manifest_file(name)
+        if (data := await self.store.read(file)) is None:
+            return None
+        manifest = await asyncio.to_thread(self.decode, file, data, Manifest)
+        if manifest.checkpoint.name != name:
+            raise Damaged(self.location, file, "is that of another checkpoint")
+        return manifest
+
+    async def manifest(self, name: str) -> Manifest:
+        if manifest := await self.find(name):
+            return manifest
+        message = f"The archive {self.location} has no checkpoint {name}: there is no {manifest_file(name)}."
+        raise ApiError(404, "unknown_checkpoint", message)
+
+    async def manifests(self, leaving_out: Iterable[str] = ()) -> list[Manifest]:
+        """In the order that they were saved."""
+        found = [await self.find(name) for name in set(await self.names()).difference(leaving_out)]
+        return sorted(filter(None, found), key=lambda manifest: manifest.saved_at)
+
+    async def sizes(self) -> dict[str, int]:
+        return {name: entry.size for name, entry in (await self.store.entries(DATA)).items()}
+
+    async def require_files(self, manifest: Manifest) -> None:
+        sizes = await self.sizes()
+        for file, size in manifest.files.items():
+            if file not in sizes:
+                raise Damaged(self.location, file, "is missing, or is in a directory that hosts do not share")
+            if sizes[file] != size:
+                raise Damaged(self.location, file, f"has {sizes[file]} bytes and should have {size}")
+
+    async def rollouts(self, part: Part) -> list[SavedRollout]:
+        if (data := await self.store.read(part.index)) is None:
+            raise Damaged(self.location, part.index, "is missing")
+        if index_file(data) != part.index:
+            raise Damaged(self.location, part.index, "does not match its checksum")
+        return await asyncio.to_thread(self.decode, part.index, data, list[SavedRollout])
+
+    async def rows(self, part: Part, calls: Iterable[SavedCall]) -> dict[str, bytes]:
+        """The checked rows of these calls of `part`, by id."""
+        by_pack: dict[str, list[tuple[int, SavedCall]]] = defaultdict(list)
+        for call in calls:
+            if not call.place or call.place.offset + call.size > part.files.get(
+                pack_file(call.place.pack), 0
+            ):
+                raise Damaged(self.location, part.index, f"has no place for the row of {call.id}")
+            by_pack[pack_file(call.place.pack)].append((call.place.offset, call))
+        rows = {}
+        for file, wanted in by_pack.items():
+            found = await self.store.read_ranges(file, [(offset, call.size) for offset, call in wanted])
+            for (_, call), row in zip(wanted, found, strict=True):
+                if (len(row), crc32(row)) != (call.size, call.crc):
+                    raise Damaged(self.location, file, f"has a damaged row, that of {call.id}")
+                rows[call.id] = row
+        return rows

@@ -1,0 +1,180 @@
+"""Moving one block of rollouts between a shard and an archive. Any worker may do it, any number of times."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from itertools import groupby
+from operator import itemgetter
+from typing import TypeVar
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from rollbook.archive import files
+from rollbook.archive.files import Archive, Damaged, Part
+from rollbook.core import commands
+from rollbook.core.commands import Scope
+from rollbook.core.errors import ApiError
+from rollbook.core.facts import Ended, SavedRollout
+from rollbook.core.saved import Place, SavedCall
+from rollbook.core.tally import Tally
+from rollbook.protocol.ledger import Ledger
+from rollbook.protocol.waiting import every
+
+PACK_BYTES = 2**23
+# A keeper handles a command without yielding, so these bound the delay that a transfer causes a call.
+COMMAND_BYTES = 2**20
+COMMAND_CALLS = 200
+
+T = TypeVar("T")
+Owned = tuple[str, SavedCall]
+"""A call and its rollout."""
+
+
+class SavePart(Struct, tag=True):
+    location: str
+    scope: Scope
+    shard: int
+    block: int
+    earlier: Part | None
+    """The same block in another checkpoint, which says where most of its rows are already."""
+
+
+class LoadPart(Struct, tag=True):
+    location: str
+    scope: Scope
+    part: Part
+
+
+class Moved(Struct):
+    part: Part
+    written: int = 0
+    """Bytes added to the archive."""
+
+
+def batches(items: list[T], size_of: Callable[[T], int], most_bytes: int, most: int) -> Iterator[list[T]]:
+    start = size = 0
+    for at, item in enumerate(items, 1):
+        size += size_of(item)
+        if size >= most_bytes or at - start >= most or at == len(items):
+            yield items[start:at]
+            start, size = at, 0
+
+
+def _row_size(owned: Owned) -> int:
+    return owned[1].size
+
+
+def calls_of(rollouts: list[SavedRollout]) -> list[Owned]:
+    return [(rollout.id, call) for rollout in rollouts for call in rollout.calls]
+
+
+async def save_part(ledger: Ledger, job: SavePart) -> Moved:
+    archive = Archive(job.location)
+    rollouts, tally = await _read_block(ledger, job)
+    calls = calls_of(rollouts)
+    places, sizes = await _archived(archive, job.earlier, calls)
+    written = 0
+    for batch in batches(
+        [each for each in calls if each[1].id not in places], _row_size, PACK_BYTES, len(calls)
+    ):
+        pack = await _read_rows(ledger, job, batch)
+        digest, offset = await asyncio.to_thread(files.digest_of, pack), 0
+        await archive.store.write(files.pack_file(digest), pack)
+        sizes[files.pack_file(digest)] = len(pack)
+        written += len(pack)
+        for _, call in batch:
+            places[call.id] = Place(digest, offset)
+            offset += call.size
+    placed = [replace(r, calls=[replace(call, place=places[call.id]) for call in r.calls]) for r in rollouts]
+    index = await asyncio.to_thread(files.encode, placed)
+    name = files.index_file(index)
+    if await archive.store.read(name) != index:
+        await archive.store.write(name, index)
+        written += len(index)
+    return Moved(Part(job.shard, job.block, name, sizes | {name: len(index)}, tally), written)
+
+
+async def _read_block(ledger: Ledger, job: SavePart) -> tuple[list[SavedRollout], Tally]:
+    rollouts, tally = list[SavedRollout](), Tally()
+    skip: int | None = 0
+    while skip is not None:
+        page = await ledger.ask(job.shard, commands.ReadBlock(job.scope, job.block, skip), 0)
+        assert isinstance(page, commands.BlockPage)
+        tally = sum((Tally.of(call.id, call.parent, held=False) for _, call in calls_of(page.items)), tally)
+        rollouts += page.items
+        skip = page.skip
+    return rollouts, tally
+
+
+async def _archived(
+    archive: Archive, earlier: Part | None, calls: list[Owned]
+) -> tuple[dict[str, Place], dict[str, int]]:
+    """The places of the rows that the archive has, and the sizes of the packs that they are in.
+
+    A loaded call remembers its place, so a cluster's first save adds nothing to its predecessor's rows.
+    """
+    saved: dict[str, Place | None] = {}
+    if earlier:
+        with suppress(Damaged):
+            saved = {call.id: call.place for _, call in calls_of(await archive.rollouts(earlier))}
+    by_pack: dict[str, list[tuple[SavedCall, Place]]] = defaultdict(list)
+    for _, call in calls:
+        if place := saved.get(call.id) or call.place:
+            by_pack[files.pack_file(place.pack)].append((call, place))
+    places, sizes = dict[str, Place](), dict[str, int]()
+    for pack, inside in by_pack.items():
+        size = await archive.store.size(pack)
+        expected = earlier.files.get(pack, size) if earlier else size
+        if size == expected and all(place.offset + call.size <= size for call, place in inside):
+            places |= {call.id: place for call, place in inside}
+            sizes[pack] = size
+    return places, sizes
+
+
+async def _read_rows(ledger: Ledger, job: SavePart, calls: list[Owned]) -> bytes:
+    rows: list[bytes] = []
+    for batch in batches(calls, _row_size, COMMAND_BYTES, COMMAND_CALLS):
+        query = commands.ReadCalls(job.scope, [(rollout, call.id) for rollout, call in batch])
+        page = await ledger.ask(job.shard, query, 0)
+        assert isinstance(page, commands.CallPage)
+        rows += (row.data for row in page.items if row.data)
+    if len(rows) < len(calls):
+        raise ApiError(500, "calls_lost", f"Shard {job.shard} has lost calls that it had listed.")
+    return b"".join(rows)
+
+
+async def load_part(ledger: Ledger, job: LoadPart) -> Moved:
+    archive, timeline = Archive(job.location), job.scope.timeline
+    rollouts = await archive.rollouts(job.part)
+
+    async def send_endings(shard: int, endings: list[tuple[str, Ended]]) -> None:
+        for batch in batches(endings, lambda each: len(each[1].metadata), COMMAND_BYTES, COMMAND_CALLS):
+            await ledger.ask(
+                shard, commands.Import(timeline, [SavedRollout(*each, []) for each in batch], {}), 0
+            )
+
+    async def send_calls(shard: int, calls: list[Owned], rows: dict[str, bytes]) -> None:
+        for batch in batches(calls, _row_size, COMMAND_BYTES, COMMAND_CALLS):
+            pieces = [
+                SavedRollout(id, None, [call for _, call in its]) for id, its in groupby(batch, itemgetter(0))
+            ]
+            own = {call.id: rows[call.id] for _, call in batch}
+            await ledger.ask(shard, commands.Import(timeline, pieces, own), 0)
+
+    endings = [(rollout.id, rollout.ended) for rollout in rollouts if rollout.ended]
+    await every(send_endings(*each) for each in _by_shard(ledger, endings))
+    calls = calls_of(rollouts)
+    for batch in batches(calls, _row_size, 2 * PACK_BYTES, len(calls)):
+        rows = await archive.rows(job.part, (call for _, call in batch))
+        await every(send_calls(shard, its, rows) for shard, its in _by_shard(ledger, batch))
+    return Moved(job.part)
+
+
+def _by_shard(ledger: Ledger, items: list[tuple[str, T]]) -> Iterable[tuple[int, list[tuple[str, T]]]]:
+    """Each item starts with its rollout."""
+    shards = defaultdict(list)
+    for item in items:
+        shards[ledger.shard_of(item[0])].append(item)
+    return shards.items()

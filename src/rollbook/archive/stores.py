@@ -1,0 +1,205 @@
+"""Where an archive's files are kept: a directory that every host has mounted, or an S3 bucket."""
+
+import asyncio
+import os
+import re
+import uuid
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from datetime import timedelta
+from functools import lru_cache
+from pathlib import Path
+from typing import NamedTuple, Protocol, TypeVar
+from urllib.parse import unquote
+
+from obstore import exceptions
+from obstore.store import S3Store
+
+from rollbook.adapters.disk import sync_directory
+from rollbook.config import S3_URL
+from rollbook.core.errors import ApiError
+
+T = TypeVar("T")
+
+
+class Entry(NamedTuple):
+    size: int
+    modified: float
+    """By the store's clock."""
+
+
+class Store(Protocol):
+    """Names are `folder/file`. A failure is an `ApiError`."""
+
+    async def read(self, name: str) -> bytes | None: ...
+
+    async def read_ranges(self, name: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
+        """Each (start, length), which must lie within the file."""
+
+    async def size(self, name: str) -> int:
+        """0 if there is no such file."""
+
+    async def write(self, name: str, data: bytes, *, replace: bool = True) -> bool:
+        """Whole or not at all, and durable on return. False if it exists and may not be replaced."""
+
+    async def entries(self, folder: str) -> dict[str, Entry]: ...
+
+    async def delete(self, name: str) -> None: ...
+
+
+def open_store(location: str) -> Store:
+    """A location that is refused is not repeated in the message, since it may hold a password."""
+    if bucket := S3_URL.fullmatch(location):
+        return _bucket(bucket[1], (bucket[2] or "").strip("/"))
+    path = unquote(location.removeprefix("file://")) if location.startswith("file://") else location
+    if not path.startswith("/") or not path.isprintable():
+        raise ApiError(
+            400,
+            "invalid_archive",
+            "An archive is an absolute path that every host shares, or s3://BUCKET/PREFIX. "
+            "S3's endpoint and credentials come from the AWS_* variables of each host.",
+        )
+    return Directory(Path(path))
+
+
+def _unusable(where: object, why: object) -> ApiError:
+    # Not a 503: the bucket's client has retried already, and the usual causes need an operator.
+    return ApiError(424, "archive_unavailable", f"Cannot use {where}: {why}.")
+
+
+class Directory:
+    """Written by hand because obstore's local store does not fsync."""
+
+    def __init__(self, root: Path) -> None:
+        self._root = root
+
+    async def _do(self, name: str, work: Callable[[Path], T]) -> T:
+        try:
+            return await asyncio.to_thread(work, self._root / name)
+        except OSError as error:
+            raise _unusable(self._root / name, error.strerror) from error
+
+    async def read(self, name: str) -> bytes | None:
+        def read(path: Path) -> bytes | None:
+            with suppress(FileNotFoundError):
+                return path.read_bytes()
+            return None
+
+        return await self._do(name, read)
+
+    async def read_ranges(self, name: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
+        def read(path: Path) -> list[bytes]:
+            # In one piece: a system call for each row would take the interpreter's lock each time.
+            first, last = min(ranges)[0], max(start + length for start, length in ranges)
+            with path.open("rb") as file:
+                data = os.pread(file.fileno(), last - first, first)
+            return [data[start - first : start - first + length] for start, length in ranges]
+
+        return await self._do(name, read)
+
+    async def size(self, name: str) -> int:
+        return await self._do(name, lambda path: path.stat().st_size if path.exists() else 0)
+
+    async def write(self, name: str, data: bytes, *, replace: bool = True) -> bool:
+        def write(path: Path) -> bool:
+            _make_directory(path.parent)
+            partial = path.with_name(f"{uuid.uuid4().hex}.partial")
+            try:
+                with open(os.open(partial, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+                    file.write(data)
+                    file.flush()
+                    os.fsync(file.fileno())
+                (os.replace if replace else os.link)(partial, path)
+            except FileExistsError:
+                return False
+            finally:
+                partial.unlink(missing_ok=True)
+                sync_directory(path.parent)
+            return True
+
+        return await self._do(name, write)
+
+    async def entries(self, folder: str) -> dict[str, Entry]:
+        def scan(path: Path) -> dict[str, Entry]:
+            found = {}
+            for file in path.iterdir() if path.exists() else ():
+                with suppress(FileNotFoundError):
+                    status = file.stat()
+                    found[f"{folder}/{file.name}"] = Entry(status.st_size, status.st_mtime)
+            return found
+
+        return await self._do(folder, scan)
+
+    async def delete(self, name: str) -> None:
+        def delete(path: Path) -> None:
+            path.unlink(missing_ok=True)
+            sync_directory(path.parent)
+
+        await self._do(name, delete)
+
+
+def _make_directory(path: Path) -> None:
+    if not path.is_dir():
+        _make_directory(path.parent)
+        path.mkdir(mode=0o700, exist_ok=True)
+        sync_directory(path.parent)
+
+
+class Bucket:
+    def __init__(self, bucket: str, prefix: str) -> None:
+        self._url = f"s3://{bucket}/{prefix}".rstrip("/")
+        with self._errors(""):
+            self._store = S3Store(
+                bucket,
+                prefix=prefix or None,
+                client_options={"allow_http": True},  # Only an endpoint that the operator gave can be HTTP.
+                retry_config={"max_retries": 6, "retry_timeout": timedelta(seconds=20)},
+            )
+
+    @contextmanager
+    def _errors(self, name: str) -> Iterator[None]:
+        """The library's message is never passed on: it quotes answers, which can quote keys and tokens."""
+        try:
+            yield
+        except (exceptions.BaseError, OSError, ValueError) as error:
+            if code := re.search(r"<Code>([A-Za-z]{1,40})</Code>", str(error)):
+                why = f"the server answered {code[1]}"
+            else:
+                why = f"the request failed ({type(error).__name__})"
+            advice = "Check the bucket, and AWS_ENDPOINT_URL, AWS_REGION and the credentials on every host"
+            raise _unusable(f"{self._url}/{name}", f"{why}. {advice}") from None
+
+    async def read(self, name: str) -> bytes | None:
+        with self._errors(name), suppress(FileNotFoundError, exceptions.NotFoundError):
+            return bytes(await (await self._store.get_async(name)).bytes_async())
+        return None
+
+    async def read_ranges(self, name: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
+        starts, lengths = zip(*ranges, strict=True)
+        with self._errors(name):
+            return list(map(bytes, await self._store.get_ranges_async(name, starts=starts, lengths=lengths)))
+
+    async def size(self, name: str) -> int:
+        with self._errors(name), suppress(FileNotFoundError, exceptions.NotFoundError):
+            return (await self._store.head_async(name))["size"]
+        return 0
+
+    async def write(self, name: str, data: bytes, *, replace: bool = True) -> bool:
+        with self._errors(name), suppress(exceptions.AlreadyExistsError):
+            mode = "overwrite" if replace else "create"
+            await self._store.put_async(name, data, mode=mode, use_multipart=False)  # type: ignore[arg-type]
+            return True
+        return False
+
+    async def entries(self, folder: str) -> dict[str, Entry]:
+        with self._errors(folder):
+            listed = await self._store.list(folder).collect_async()
+        return {each["path"]: Entry(each["size"], each["last_modified"].timestamp()) for each in listed}
+
+    async def delete(self, name: str) -> None:
+        with self._errors(name), suppress(FileNotFoundError, exceptions.NotFoundError):
+            await self._store.delete_async(name)
+
+
+_bucket = lru_cache(maxsize=8)(Bucket)
+"""A bucket's client keeps its connections and credentials."""

@@ -1,0 +1,56 @@
+"""Keeping a prune from deleting files that a save under way is about to name.
+
+Each leaves a marker and then looks for the other's, so at least one of the two sees the other.
+"""
+
+import asyncio
+import uuid
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from typing import Literal
+
+from rollbook.archive.stores import Store
+from rollbook.core.errors import ApiError
+
+_FOLDER = "busy"
+_RENEW_S = 10
+STALE_S = 120
+"""A marker that has not been renewed for this long was left by a process that died."""
+
+
+class Busy(ApiError):
+    def __init__(self, other: str) -> None:
+        message = f"A {other} of this archive is under way, or died in the last {STALE_S} s. Try again."
+        super().__init__(503, "archive_busy", message)
+
+
+@asynccontextmanager
+async def turn(store: Store, kind: Literal["save", "prune"]) -> AsyncIterator[None]:
+    """Any number of saves, or any number of prunes, may have a turn at once."""
+    mine, other = f"{_FOLDER}/{uuid.uuid4().hex}.{kind}", "prune" if kind == "save" else "save"
+    over = asyncio.Event()
+
+    async def renew() -> None:
+        while not over.is_set():
+            try:
+                await asyncio.wait_for(over.wait(), _RENEW_S)
+            except TimeoutError:
+                with suppress(ApiError):
+                    await store.write(mine, b"")
+
+    await store.write(mine, b"")
+    renewing = asyncio.create_task(renew())
+    try:
+        markers = await store.entries(_FOLDER)
+        now = max((marker.modified for marker in markers.values()), default=0)
+        for name, marker in markers.items():
+            if now - marker.modified > STALE_S:
+                await store.delete(name)
+            elif name.endswith(f".{other}"):
+                raise Busy(other)
+        yield
+    finally:
+        over.set()
+        await renewing
+        with suppress(ApiError):
+            await store.delete(mine)

@@ -1,0 +1,62 @@
+"""Checking and pruning an archive, with no cluster."""
+
+import re
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from rollbook.archive.files import Archive, Manifest, manifest_file
+from rollbook.archive.turns import Busy, turn
+
+_OURS = re.compile(r"data/[0-9a-f]{32}\.(index|pack|partial)")
+
+
+class Pruned(NamedTuple):
+    dropped: list[str]
+    files: dict[str, int]
+    """The deleted data files, with their sizes."""
+    put_off: bool = False
+    """A save may be using the spare files, so they are left to the next prune."""
+
+
+async def verify(archive: Archive, manifest: Manifest) -> None:
+    """Read all that a load would, and raise what it would."""
+    await archive.require_files(manifest)
+    for part in manifest.parts:
+        await archive.rows(part, (call for rollout in await archive.rollouts(part) for call in rollout.calls))
+
+
+async def prune(archive: Archive, keep: int | None, drop: Sequence[str], *, dry_run: bool = False) -> Pruned:
+    """Remove the checkpoints in `drop` and all but the last `keep`, then the files that no other one needs.
+
+    Manifests go first, so a prune that is cut short leaves only spare files. A damaged manifest that is not
+    in `drop` stops it, since nothing then says which files are needed.
+    """
+    for unknown in set(drop) - set(await archive.names()):
+        await archive.manifest(unknown)
+    kept = await archive.manifests(leaving_out=drop)
+    old, kept = (kept[:-keep], kept[-keep:]) if keep else ([], kept)
+    if old:  # Good checkpoints must not make way for broken ones.
+        for manifest in kept:
+            await archive.require_files(manifest)
+    dropped = [*dict.fromkeys(drop), *(manifest.checkpoint.name for manifest in old)]
+    spare = await _spare(archive, kept)
+    if dry_run:
+        return Pruned(dropped, spare)
+    for name in dropped:
+        await archive.store.delete(manifest_file(name))
+    if not spare:
+        return Pruned(dropped, spare)
+    try:
+        async with turn(archive.store, "prune"):
+            spare = await _spare(archive, await archive.manifests())  # A save may have ended meanwhile.
+            for file in spare:
+                await archive.store.delete(file)
+    except Busy:
+        return Pruned(dropped, {}, put_off=True)
+    return Pruned(dropped, spare)
+
+
+async def _spare(archive: Archive, kept: list[Manifest]) -> dict[str, int]:
+    needed = {file for manifest in kept for file in manifest.files}
+    sizes = await archive.sizes()
+    return {file: size for file, size in sizes.items() if _OURS.fullmatch(file) and file not in needed}

@@ -1,0 +1,187 @@
+"""Saving and loading checkpoints, and `rollbook archive ...`, which needs no cluster."""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import UTC, datetime
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+from typer import Argument, Option
+
+from rollbook.cli.checkpoint import Name, print_checkpoint
+from rollbook.cli.connect import DEFAULT_TIMEOUT_S, Config, Dir, Exit, Json, Timeout, Urls, connect, fail
+from rollbook.cli.output import plain, print_json, print_table
+
+if TYPE_CHECKING:
+    from rollbook.archive.files import Archive
+
+TRANSFER_TIMEOUT_S = 3600.0
+_WHERE = "A directory that every host shares, or s3://BUCKET/PREFIX."
+
+app = typer.Typer(no_args_is_help=True, help="List, check and prune saved checkpoints. No cluster is needed.")
+
+Location = Annotated[str, Argument(metavar="ARCHIVE", help="A directory, or s3://BUCKET/PREFIX.")]
+
+
+def absolute(location: str) -> str:
+    return location if not location or "://" in location else os.path.abspath(os.path.expanduser(location))
+
+
+@contextmanager
+def opened(location: str) -> Iterator["Archive"]:
+    """Its errors become messages and exit codes."""
+    from rollbook.archive.files import Archive
+    from rollbook.core.errors import ApiError
+
+    try:
+        yield Archive(absolute(location))
+    except ApiError as error:
+        fail(error, Exit.USAGE if error.status == 400 else Exit.FAILED)
+
+
+def save(
+    name: Name,
+    to: Annotated[str | None, Option(metavar="ARCHIVE", help=_WHERE, show_default="the cluster's")] = None,
+    directory: Dir = None,
+    config: Config = None,
+    urls: Urls = None,
+    timeout: Timeout = TRANSFER_TIMEOUT_S,
+    as_json: Json = False,
+) -> None:
+    """Write a committed checkpoint to an archive that outlives the cluster.
+
+    \b
+    Example:
+      rollbook checkpoint save step-120 --dir run --to s3://runs/larkspur
+    """
+    with connect(directory, config, urls, DEFAULT_TIMEOUT_S, as_json) as book:
+        saved = book.save(name, to, timeout_s=timeout)
+    if as_json:
+        print_json(saved.as_json())
+    else:
+        sizes = f"{_megabytes(saved.bytes)}, of which {_megabytes(saved.new_bytes)} is new"
+        print(f"Saved {plain(name)} to {plain(saved.archive)}: {sizes}.")
+
+
+def load(
+    name: Name,
+    source: Annotated[
+        str | None, Option("--from", metavar="ARCHIVE", help=_WHERE, show_default="the cluster's")
+    ] = None,
+    directory: Dir = None,
+    config: Config = None,
+    urls: Urls = None,
+    timeout: Timeout = TRANSFER_TIMEOUT_S,
+    as_json: Json = False,
+) -> None:
+    """Bring a checkpoint from an archive into this cluster, ready for restore.
+
+    \b
+    Example:
+      rollbook checkpoint load step-120 --dir run2 --from s3://runs/larkspur
+      rollbook checkpoint restore step-120 --dir run2
+    """
+    with connect(directory, config, urls, DEFAULT_TIMEOUT_S, as_json) as book:
+        print_checkpoint(book.load(name, source, timeout_s=timeout), as_json)
+
+
+@app.command("list")
+def list_saved(location: Location, as_json: Json = False) -> None:
+    """List an archive's checkpoints, with the one saved last at the end.
+
+    \b
+    Example:
+      rollbook archive list /shared/larkspur --json | tail -1 | jq -r .name
+    """
+    import asyncio
+
+    from msgspec import json
+
+    from rollbook.server.control_forms import checkpoint_json
+
+    with opened(location) as archive:
+        manifests = asyncio.run(archive.manifests())
+    rows = []
+    for manifest in manifests:
+        checkpoint, size = manifest.checkpoint, sum(manifest.files.values())
+        saved = datetime.fromtimestamp(manifest.saved_at, UTC).isoformat(timespec="seconds")
+        calls = checkpoint.counts.delivered + checkpoint.counts.held
+        rows.append([checkpoint.name, saved, checkpoint.timeline, checkpoint.epoch, calls, _megabytes(size)])
+        if as_json:
+            print_json(
+                json.decode(json.encode(checkpoint_json(checkpoint))) | {"saved_at": saved, "bytes": size}
+            )
+    if rows and not as_json:
+        print_table(["NAME", "SAVED", "TIMELINE", "EPOCH", "CALLS", "SIZE"], rows)
+    elif not as_json:
+        print(f"There are no checkpoints in {plain(archive.location)}.")
+
+
+@app.command()
+def verify(
+    location: Location,
+    names: Annotated[list[str] | None, Argument(metavar="[NAME]...", show_default="all")] = None,
+) -> None:
+    """Read checkpoints as a load would, and name the first damaged file of each.
+
+    \b
+    Example:
+      rollbook archive verify /shared/larkspur step-120
+    """
+    import asyncio
+
+    from rollbook.archive import upkeep
+    from rollbook.archive.files import Damaged
+
+    async def check(archive: "Archive") -> list[str]:
+        problems = []
+        if not (wanted := names or sorted(await archive.names())):
+            return [f"There are no checkpoints in {archive.location}."]
+        for name in wanted:
+            try:
+                await upkeep.verify(archive, await archive.manifest(name))
+                print(f"{plain(name)}: sound")
+            except Damaged as error:
+                problems.append(f"{name}: {error}")
+        return problems
+
+    with opened(location) as archive:
+        if problems := asyncio.run(check(archive)):
+            fail("\n".join(problems), Exit.FAILED)
+
+
+@app.command()
+def prune(
+    location: Location,
+    keep: Annotated[
+        int | None, Option(min=1, metavar="N", help="Keep the N that were saved last.", show_default="all")
+    ] = None,
+    drop: Annotated[
+        list[str] | None, Option(metavar="NAME", help="Remove this one. May be repeated.")
+    ] = None,
+    dry_run: Annotated[bool, Option("--dry-run", help="Only say what would go.")] = False,
+) -> None:
+    """Remove checkpoints, and the files that no remaining one needs. It is safe while a cluster saves.
+
+    \b
+    Example:
+      rollbook archive prune s3://runs/larkspur --keep 3
+    """
+    import asyncio
+
+    from rollbook.archive import upkeep
+
+    with opened(location) as archive:
+        pruned = asyncio.run(upkeep.prune(archive, keep, drop or (), dry_run=dry_run))
+    size = _megabytes(sum(pruned.files.values()))
+    what = f"{len(pruned.dropped)} checkpoints and {len(pruned.files):,} files ({size})"
+    print(f"{'Would remove' if dry_run else 'Removed'} {what}.")
+    for name in pruned.dropped:
+        print(f"  {plain(name)}")
+    if pruned.put_off:
+        print("A save is under way, or has just died, so the spare files are left to the next prune.")
+
+
+def _megabytes(size: int) -> str:
+    return f"{size / 1e6:,.1f} MB"

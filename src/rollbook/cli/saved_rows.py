@@ -1,0 +1,44 @@
+"""What `rollbook export --archive` reads: a saved checkpoint, through the methods that a client has."""
+
+import asyncio
+import json
+from collections.abc import AsyncIterator, Iterator
+from typing import Any, Literal
+
+import msgspec
+
+from rollbook.archive.files import Archive
+from rollbook.archive.offline import Offline
+from rollbook.client import Call, Sample
+from rollbook.core.errors import ApiError
+from rollbook.server.control_forms import rows_json
+from rollbook.server.sample_forms import SamplesQuery, sample_lines
+
+
+def saved_calls(archive: Archive, name: str | None) -> Iterator[Call]:
+    pages = rows_json(_open(archive, name).calls(), {"reply", "tokens"}, with_kind=True)
+    return map(Call.from_json, _lines(pages))
+
+
+def saved_samples(archive: Archive, name: str | None, state: Literal["finished"] | None) -> Iterator[Sample]:
+    offline = _open(archive, name)
+    pages = sample_lines(offline, offline.outlines(), None, SamplesQuery(state=state), {})
+    return map(Sample.from_json, _lines(pages))
+
+
+def _open(archive: Archive, name: str | None) -> Offline:
+    """Without a name, the checkpoint that was saved last."""
+    found = asyncio.run(archive.manifests()) if name is None else [asyncio.run(archive.manifest(name))]
+    if not found:
+        raise ApiError(404, "unknown_checkpoint", f"There are no checkpoints in {archive.location}.")
+    return Offline(archive, found[-1])
+
+
+def _lines(pages: AsyncIterator[list[dict[str, Any]]]) -> Iterator[Any]:
+    async def more() -> list[dict[str, Any]] | None:
+        return await anext(pages, None)
+
+    with asyncio.Runner() as runner:
+        while (page := runner.run(more())) is not None:
+            # Not msgspec's decoder, which refuses an infinite logprob.
+            yield from (json.loads(msgspec.json.encode(line)) for line in page)

@@ -1,0 +1,83 @@
+"""A checkpoint's rollouts as they travel between a shard and an archive. Field order is a stored format."""
+
+import sys
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from rollbook.core.call import DELIVERED, Call, Stamp, Stored
+from rollbook.core.lineage import Link, Mark
+
+Size = Annotated[int, Meta(ge=0)]
+
+
+class Place(Struct, frozen=True, array_like=True, gc=False):
+    """Where a row lies in an archive."""
+
+    pack: Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]
+    offset: Size
+
+
+class SavedCall(Struct, frozen=True, array_like=True, gc=False):
+    """A delivered call as one checkpoint knows it, without its row."""
+
+    id: str
+    worker: str
+    request: bytes
+    key: bytes | None
+    parent: Link
+    stamp: Stamp
+    steps: bytes
+    mark: Mark | None
+    basis: bytes
+    weight_version: str | None
+    acked_in: int
+    quoted_in: int
+    delivery: int
+    size: Size
+    crc: int
+    place: Place | None
+
+    @staticmethod
+    def of(call: Call, epoch: int) -> "SavedCall":
+        assert call.stored
+        return SavedCall(
+            id=call.id,
+            worker=call.worker,
+            request=call.request,
+            key=call.key,
+            parent=call.parent,
+            stamp=call.stamp,
+            steps=call.steps,
+            mark=call.mark,
+            basis=call.basis,
+            weight_version=call.weight_version,
+            acked_in=call.acked_in if call.acked_in <= epoch else 0,
+            quoted_in=call.quoted_in if call.quoted_in <= epoch else 0,
+            delivery=call.delivery,
+            size=call.stored.size,
+            crc=call.stored.crc,
+            place=Place(*call.loaded_from) if call.loaded_from else None,
+        )
+
+    def revived(self, rollout: str, entry: int) -> Call:
+        return Call(
+            id=self.id,
+            rollout=rollout,
+            worker=sys.intern(self.worker),
+            request=self.request,
+            key=self.key,
+            parent=self.parent,
+            stamp=self.stamp,
+            claim=None,
+            state=DELIVERED,
+            steps=self.steps,
+            mark=self.mark,
+            basis=self.basis,
+            stored=Stored(entry, self.size, self.crc),
+            weight_version=self.weight_version and sys.intern(self.weight_version),
+            acked_in=self.acked_in,
+            quoted_in=self.quoted_in,
+            delivery=self.delivery,
+            loaded_from=(sys.intern(self.place.pack), self.place.offset) if self.place else None,
+        )

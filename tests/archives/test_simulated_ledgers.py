@@ -1,0 +1,99 @@
+"""The shards' rules for saving and loading, on the ledgers that simulated runs with faults leave behind."""
+
+from collections import Counter
+from dataclasses import replace
+from random import Random
+
+from msgspec import structs
+
+from rollbook.core import commands, facts, frames, transfer
+from rollbook.core.book import Book
+from rollbook.core.call import Incarnation
+from rollbook.core.commands import Scope
+from rollbook.core.rules import Decision
+from rollbook.sim import cluster
+from rollbook.sim.run import simulate
+
+FROZEN = -1
+
+
+def books_of(seed, monkeypatch):
+    made, construct = [], cluster.Cluster.__init__
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            cluster.Cluster, "__init__", lambda self, world: made.append(self) or construct(self, world)
+        )
+        assert simulate(seed).failure is None
+    for log in made[0].confirmed.values():
+        book = Book()
+        for frame in frames.split(bytes(log), 0) if log else ():
+            for fact in frame.facts:
+                book.apply(fact, frame.start)
+        yield book
+
+
+def ask(book, command):
+    return Decision(book, 0).answer(command, Incarnation("h0/w0", 1))
+
+
+def block_of(book, scope, block):
+    page = ask(book, commands.ReadBlock(scope, block))
+    while page.skip is not None:
+        rest = ask(book, commands.ReadBlock(scope, block, page.skip))
+        page = commands.BlockPage(page.items + rest.items, rest.skip)
+    return page.items
+
+
+def load(rollouts, epoch, rng):
+    """In pieces, with late copies of earlier commands among them and after the seal."""
+    book, sent = Book(), []
+    for rollout in rollouts:
+        for at in range(0, len(rollout.calls) or 1, 3):
+            piece = structs.replace(rollout, calls=rollout.calls[at : at + 3])
+            sent.append(commands.Import(FROZEN, [piece], {call.id: bytes(call.size) for call in piece.calls}))
+            ask(book, sent[-1])
+            ask(book, rng.choice(sent))
+    cut = ask(book, commands.Freeze(Scope(FROZEN, epoch)))
+    for command in sent:
+        ask(book, command)
+    return book, cut
+
+
+def restored(book, rollout, timeline, epoch):
+    branch = book.branch(rollout, timeline).restored(epoch)
+    return branch.ended, [replace(call, stored=call.stored[1:]) for call in branch.calls.values()]
+
+
+def test_incremental_saves_load_as_the_checkpoints_that_they_came_from(monkeypatch):
+    monkeypatch.setattr(transfer, "BLOCK_ROLLOUTS", 2)
+    monkeypatch.setattr(transfer, "_PAGE_CALLS", 5)
+    seen = Counter()
+    for seed in range(40):
+        for book in books_of(seed, monkeypatch):
+            for number, timeline in book.timelines.items():
+                since, blocks = 0, {}
+                for epoch in sorted(timeline.seals):
+                    scope = Scope(number, epoch)
+                    for block, changed in enumerate(ask(book, commands.ListBlocks(scope, since)).changed):
+                        if changed or not since:
+                            blocks[block] = block_of(book, scope, block)
+                        seen["kept blocks"] += not changed
+                    since, saved = epoch, [rollout for block in blocks.values() for rollout in block]
+                    other, cut = load(saved, epoch, Random(seed))
+                    assert cut.tally == timeline.tally(epoch)
+                    assert other.endings == [each.ended for each in saved if each.ended]
+                    for id in book.rollouts:
+                        assert restored(other, id, FROZEN, epoch) == restored(book, id, number, epoch), seed
+                    seen.update(held=cut.tally.held, endings=len(other.endings), later_timelines=number > 1)
+    assert len(+seen) == 4, seen
+
+
+def test_a_loaded_history_counts_as_discarded_only_once_it_has_been_restored(monkeypatch):
+    book = next(book for seed in range(40) for book in books_of(seed, monkeypatch) if book.timelines[1].seals)
+    epoch = max(book.timelines[1].seals)
+    other, cut = load(block_of(book, Scope(1, epoch), 0), epoch, Random(0))
+    assert cut.tally.rows
+    assert not any(other.discarded(id) for id in other.rollouts)
+    other.apply(facts.Restored(2, epoch + 1, FROZEN, epoch), 0)
+    other.apply(facts.Restored(3, epoch + 2, 1, 0), 0)
+    assert len({call.id for id in other.rollouts for call in other.discarded(id)}) == cut.tally.rows
