@@ -12,6 +12,7 @@ from aiohttp import web
 from rollbook.adapters.client_socket import listen
 from rollbook.adapters.upstream import Upstreams
 from rollbook.core.errors import ApiError
+from rollbook.server.intake import HANDLER_ARGS
 from rollbook.server.model_api import add_routes
 from tests.wire.samples import answer
 
@@ -110,7 +111,7 @@ def keep_alive_s():
 @pytest.fixture
 async def front(start_engine, keep_alive_s):
     engine, worker, token = await start_engine(), Worker(), "the-cluster-token"
-    app = web.Application(client_max_size=2**20)
+    app = web.Application(client_max_size=2**20, handler_args=HANDLER_ARGS)
     async with Upstreams([engine.url]) as upstreams:
         add_routes(app, worker, upstreams, token, keep_alive_s)
         async with serving(app) as port:

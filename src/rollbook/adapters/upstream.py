@@ -12,9 +12,10 @@ from typing import Any, Self, TypeVar
 import aiohttp
 
 from rollbook.adapters.client_socket import keep_alive
-from rollbook.config import Engine
+from rollbook.config import Engine, public_url
+from rollbook.core import limits
 from rollbook.core.errors import ApiError
-from rollbook.wire.engine import Aborted, Failed, Generation, asking_for_experts, read_generation
+from rollbook.wire.engine import Aborted, Failed, Generation, asking_for_experts, read_generation, unusable
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -133,17 +134,28 @@ class Upstreams:
 
     async def _exchange(self, method: str, url: str, body: bytes | None) -> bytes:
         async with self._session.request(method, url, data=body, allow_redirects=False) as response:
-            answer = await response.read()
+            answer = await _read(response)
         if 400 <= response.status < 500:
+            if response.status in (401, 403) and self._settings.api_key:  # Some quote the key to the agent.
+                answer = answer.replace(self._settings.api_key.encode(), b"[key]")
             raise Rejected(response.status, answer, response.headers)
         if response.status != 200:
             raise aiohttp.ClientResponseError(response.request_info, (), status=response.status)
         return answer
 
 
+async def _read(response: aiohttp.ClientResponse) -> bytes:
+    chunks, size = [], 0
+    while chunk := await response.content.readany():
+        chunks.append(chunk)
+        if max(size := size + len(chunk), response.content_length or 0) > limits.ANSWER_BYTES:
+            chunks.clear()
+            raise unusable(f"it is over the limit of {limits.ANSWER_BYTES} bytes", "upstream_reply_too_large")
+    return b"".join(chunks)
+
+
 def _public(url: str) -> str:
-    """Without the user and password that it may hold."""
-    return url.split("://")[-1].rpartition("@")[2]
+    return public_url(url).partition("://")[2]
 
 
 def _new_socket(address: tuple[Any, ...]) -> socket.socket:

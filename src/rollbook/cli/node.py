@@ -23,8 +23,9 @@ def node(
 ) -> None:
     """Run one host of a cluster: its workers, its keeper and its etcd member.
 
-    Processes that die are restarted. SIGINT or SIGTERM stops them all. The same command brings a host back,
-    whether its data directory is whole, old or empty.
+    Processes that die are restarted. SIGINT or SIGTERM stops them all once the open calls have finished,
+    and a second one stops them at once. The same command brings a host back, whether its data directory is
+    whole, old or empty.
 
     \b
     Example:

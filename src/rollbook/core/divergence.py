@@ -1,20 +1,30 @@
 """Why a history matches no call, and where it first differs. This explains a link and never makes one."""
 
-from collections.abc import Collection
-
+from rollbook.core import limits
+from rollbook.core.book import Branch
 from rollbook.core.call import Call
 from rollbook.core.lineage import ROLES, STEP_BYTES, Fingerprint, Link, Mark, step
 
+_STEPS_PER_CALL = 8
+"""Looking at a call takes as long as looking at this many steps."""
 
-def explain(fingerprint: Fingerprint, calls: Collection[Call]) -> Link:
-    """The link for a request that has an assistant turn, but no parent among its rollout's `calls`.
+
+def explainable(branch: Branch) -> bool:
+    """Whether a search of its calls is quick enough for an arrival. Once false, this stays false."""
+    index = branch.indexed()
+    size = index.step_bytes if index else sum(len(call.steps) for call in branch.calls.values())
+    return size // STEP_BYTES + _STEPS_PER_CALL * len(branch.calls) <= limits.EXPLAINED_STEPS
+
+
+def explain(fingerprint: Fingerprint, branch: Branch) -> Link:
+    """The link for a request that has an assistant turn, but no parent in its rollout's `branch`.
 
     Each step hashes all that came before it, so a step that any call has is a prefix that it shares.
     """
     steps = _split(fingerprint.steps[: fingerprint.quoted_size])
-    if not steps or not fingerprint.quote:
+    if not steps or not fingerprint.quote or not explainable(branch):
         return Link("unresolved", reason="no_match")
-    others = [call for call in calls if call.request != fingerprint.request]
+    others = [call for call in branch.calls.values() if call.request != fingerprint.request]
     replies: dict[bytes, list[Call]] = {}
     for call in others:
         if call.mark:

@@ -2,6 +2,8 @@
 
 import asyncio
 import importlib.metadata
+import signal
+import ssl
 import time
 from collections.abc import Callable, Sequence
 from contextlib import AsyncExitStack, suppress
@@ -11,13 +13,14 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
+from rollbook import tls
 from rollbook.adapters.control import control_copy_ready, open_control
 from rollbook.adapters.rendering import load_format
-from rollbook.config import Config, ConfigError, http_url
-from rollbook.host import machine
+from rollbook.config import Config, ConfigError, http_url, public_url
+from rollbook.host import certificates, machine
 from rollbook.host.local_config import CONFIG_NAME, LOOPBACK, Plan, Wishes, plan
-from rollbook.host.node import ONE_COPY
-from rollbook.host.process import child, describe_exit, run_until_signalled
+from rollbook.host.node import ONE_COPY, longest_drain_s
+from rollbook.host.process import child, describe_exit, run_until_signalled, send
 from rollbook.protocol.ports import ControlUnavailable
 
 STOP_GRACE_S = 8.0
@@ -32,7 +35,7 @@ class _Part:
     name: str
     command: list[str]
     log: Path
-    pid: int = 0
+    process: asyncio.subprocess.Process | None = None
 
 
 def run_cluster(
@@ -45,7 +48,7 @@ def run_cluster(
         planned = plan(directory, wishes)
         config = planned.config
         if stub_args and planned.stub_port is None:
-            raise ConfigError(f"--stub-args has no effect: this cluster uses {', '.join(config.upstreams)}.")
+            raise ConfigError(f"--stub-args has no effect: this cluster uses {_model_servers(config)}.")
         if config.etcd_members():
             machine.find_etcd()
         if config.engine.tokenizer:  # One download and one clear error, rather than one from each worker.
@@ -54,10 +57,13 @@ def run_cluster(
         ports += [planned.stub_port] if planned.stub_port else []
         machine.require_free_ports(LOOPBACK, ports, "Stop the program that has it, or choose another --port.")
         (directory / "cluster.json").unlink(missing_ok=True)
+        if config.certificates:
+            certificates.issue(config)
         machine.write_private(directory / CONFIG_NAME, msgspec.toml.encode(config))
         if len(config.hosts) == 1:
             say(ONE_COPY)
-        run_until_signalled(_Cluster(directory, planned, stub_args, say).run())
+        cluster = _Cluster(directory, planned, stub_args, say)
+        run_until_signalled(cluster.run(), cluster.hurry)
 
 
 class _Cluster:
@@ -68,7 +74,7 @@ class _Cluster:
         self._config: Config = planned.config
         self._stub_port = planned.stub_port
         self._say = say
-        self._ready = False
+        self._ready = self._hurried = False
         program = _rollbook_program()
         self._hosts: dict[str, _Part] = {}
         for host in self._config.hosts:
@@ -99,9 +105,35 @@ class _Cluster:
                         group.create_task(self._run_part(part))
                     await self._wait_until_healthy()
                     self._announce(time.monotonic() - started)
-                    await asyncio.Event().wait()
+                    try:
+                        await asyncio.Event().wait()
+                    finally:
+                        await self._drain()
             except* ConfigError as errors:
                 raise errors.exceptions[0] from None
+
+    def hurry(self) -> None:
+        self._hurried = True
+
+    async def _drain(self) -> None:
+        """Stops the workers while every keeper, and the stub model, still runs."""
+        nodes = {name: part.process for name, part in self._hosts.items() if part.process}
+        for node in nodes.values():
+            send(node, signal.SIGUSR1)
+            send(node, signal.SIGCONT, whole_group=True)
+        started, said = time.monotonic(), False
+        for name, node in nodes.items():
+            for index in range(self._config.workers):
+                while node.returncode is None and await _listens(self._config.http_endpoint(name, index)):
+                    waited = time.monotonic() - started
+                    if self._hurried or waited > longest_drain_s(self._config):
+                        for each in nodes.values():
+                            send(each, signal.SIGUSR2)
+                        return
+                    if waited > 1 and not said:
+                        said = True
+                        self._say("Waiting for open calls to finish. Ctrl-C again stops at once.")
+                    await asyncio.sleep(POLL_S / 2)
 
     async def _run_part(self, part: _Part) -> None:
         """A part that dies stays dead."""
@@ -112,7 +144,7 @@ class _Cluster:
             async with child(
                 part.command, grace_s=STOP_GRACE_S, own_group=True, stdout=log, stderr=log
             ) as process:
-                part.pid = process.pid
+                part.process = process
                 outcome = describe_exit(await process.wait())
         if not self._ready:
             said = part.log.read_bytes()[offset:][-2000:].decode(errors="replace").strip()
@@ -123,11 +155,12 @@ class _Cluster:
         config = self._config
         health_urls = {f"{url}/healthz": host for host in self._hosts for url in config.worker_urls(host)}
         reminded = time.monotonic()
+        trust = ssl.create_default_context(cafile=tls.https_ca(config))
         async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=5)) as session:
 
             async def status(url: str) -> int | None:
                 with suppress(aiohttp.ClientError, TimeoutError):
-                    async with session.get(url) as response:
+                    async with session.get(url, ssl=trust) as response:
                         return response.status
                 return None
 
@@ -150,7 +183,7 @@ class _Cluster:
         hosts = [
             {
                 "name": name,
-                "pid": part.pid,
+                "pid": part.process and part.process.pid,
                 "dir": str(config.host_dir(name)),
                 "command": part.command,
                 "workers": config.worker_urls(name),
@@ -158,16 +191,30 @@ class _Cluster:
             for name, part in self._hosts.items()
         ]
         path = self._directory / "cluster.json"
-        description = msgspec.json.encode({"format": 1, "token": config.token, "hosts": hosts})
+        ca = {"ca": tls.https_ca(config)} if config.https else {}
+        description = msgspec.json.encode({"format": 1, "token": config.token, **ca, "hosts": hosts})
         machine.write_private(path, msgspec.json.format(description) + b"\n")
         self._ready = True
-        model = "the stub" if self._stub_port else ", ".join(config.upstreams)
+        model = "the stub" if self._stub_port else _model_servers(config)
         self._say(
             f"Ready in {took_s:.1f} s: {len(hosts)} x {config.workers} workers, "
             f"control store {config.control}, model {model}.\n"
             f"Agents' base URL: {config.worker_urls('h0')[0]}/r/ROLLOUT/v1\n"
             f"The token and the other workers are in {path}. Ctrl-C stops the cluster."
         )
+
+
+def _model_servers(config: Config) -> str:
+    return ", ".join(map(public_url, config.upstreams))
+
+
+async def _listens(endpoint: tuple[str, int]) -> bool:
+    try:
+        _, writer = await asyncio.wait_for(asyncio.open_connection(*endpoint), 1)
+    except OSError as error:
+        return isinstance(error, TimeoutError)
+    writer.close()
+    return True
 
 
 def _rollbook_program() -> str:

@@ -3,15 +3,19 @@
 import asyncio
 import logging
 import os
+import signal
 import sys
 from collections.abc import Coroutine, Sequence
 from contextlib import AsyncExitStack
+from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
 
 from rollbook.config import Config, ConfigError, load
 from rollbook.host import machine
-from rollbook.host.process import child, keep_running, run_until_signalled
+from rollbook.host.doors import require_closed
+from rollbook.host.process import child, keep_running, run_until_signalled, send
+from rollbook.protocol import timing
 
 log = logging.getLogger(__name__)
 
@@ -26,6 +30,7 @@ def run_node(config_path: Path, host: str, log_path: Path | None = None) -> None
     config = load(config_path)
     directory = config.host_dir(host)
     etcd = machine.find_etcd() if host in config.etcd_members() else None
+    require_closed(config, config_path)
     os.umask(0o077)
     open_files = machine.raise_open_file_limit()
     with machine.claim_dir(directory, "rollbook node") as lock:
@@ -44,7 +49,9 @@ def run_node(config_path: Path, host: str, log_path: Path | None = None) -> None
         )
         if len(config.hosts) == 1:
             log.warning(ONE_COPY)
-        run_until_signalled(_supervise(config, config_path.absolute(), host, etcd, lock))
+        workers: dict[str, asyncio.subprocess.Process] = {}
+        supervision = _supervise(config, config_path.absolute(), host, etcd, lock, workers)
+        run_until_signalled(supervision, partial(_hurry, workers))
         log.info("stopped")
 
 
@@ -54,13 +61,40 @@ def _send_output_to(path: Path) -> None:
             os.dup2(file.fileno(), descriptor)
 
 
-async def _supervise(config: Config, config_path: Path, host: str, etcd: str | None, lock: int) -> None:
+def longest_drain_s(config: Config) -> float:
+    return config.drain_s + timing.DRAIN_IN_PAUSE + STOP_GRACE_S
+
+
+def _hurry(workers: dict[str, asyncio.subprocess.Process]) -> None:
+    for process in workers.values():
+        send(process, signal.SIGUSR2)
+        asyncio.get_running_loop().call_later(STOP_GRACE_S, send, process, signal.SIGKILL)
+
+
+async def _supervise(
+    config: Config,
+    config_path: Path,
+    host: str,
+    etcd: str | None,
+    lock: int,
+    workers: dict[str, asyncio.subprocess.Process],
+) -> None:
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR2, _hurry, workers)
+
     def server(name: str, module: str, *arguments: str) -> Job:
         command = [sys.executable, "-P", "-m", module, "--config", str(config_path), "--host", host]
+        drains = name != "keeper"
 
         async def run() -> int:
             # Each child shares the lock, so that no new node starts beside a keeper that is still dying.
-            async with child([*command, *arguments], grace_s=STOP_GRACE_S, pass_fds=[lock]) as process:
+            async with child(
+                [*command, *arguments],
+                grace_s=longest_drain_s(config) if drains else STOP_GRACE_S,
+                stop_with=signal.SIGUSR1 if drains else signal.SIGTERM,
+                pass_fds=[lock],
+            ) as process:
+                if drains:
+                    workers[name] = process
                 log.info("%s has pid %d", name, process.pid)
                 return await process.wait()
 
@@ -78,17 +112,30 @@ async def _supervise(config: Config, config_path: Path, host: str, etcd: str | N
 
 
 async def _run_tiers(tiers: Sequence[Sequence[Job]]) -> None:
-    """Starts all at once. Stops the last tier first, as each needs those before it to finish its work."""
+    """Starts all at once. Stops the last tier first, as each needs those before it to finish its work.
+
+    SIGUSR1 stops only that tier. To stop a whole cluster, every keeper must outlast every host's workers.
+    """
     running = [[asyncio.create_task(job) for job in tier] for tier in tiers]
     async with AsyncExitStack() as stack:
         for tier in running:
             stack.push_async_callback(_cancel, tier)
-        everything = [task for tier in running for task in tier]
-        failed, _ = await asyncio.wait(everything, return_when=asyncio.FIRST_COMPLETED)
-        failed.pop().result()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, _cancel_once, running[-1])
+        left = {task for tier in running for task in tier}
+        while True:
+            ended, left = await asyncio.wait(left, return_when=asyncio.FIRST_COMPLETED)
+            for task in ended:
+                if not task.cancelled():
+                    task.result()
+
+
+def _cancel_once(tasks: Sequence[asyncio.Task[NoReturn]]) -> None:
+    """A second cancellation would kill a child that is still stopping."""
+    for task in tasks:
+        if not task.cancelling():
+            task.cancel()
 
 
 async def _cancel(tasks: Sequence[asyncio.Task[NoReturn]]) -> None:
-    for task in tasks:
-        task.cancel()
+    _cancel_once(tasks)
     await asyncio.wait(tasks)

@@ -20,7 +20,12 @@ _PR_SET_PDEATHSIG = 1
 
 @asynccontextmanager
 async def child(
-    command: Sequence[str], *, grace_s: float, own_group: bool = False, **options: Any
+    command: Sequence[str],
+    *,
+    grace_s: float,
+    own_group: bool = False,
+    stop_with: signal.Signals = signal.SIGTERM,
+    **options: Any,
 ) -> AsyncIterator[asyncio.subprocess.Process]:
     """Runs a process. Leaving the block stops it, even if it is frozen, with SIGKILL after `grace_s`."""
     parent = os.getpid()
@@ -39,22 +44,23 @@ async def child(
         **options,
     )
 
-    def send(number: signal.Signals, *, whole_group: bool) -> None:
-        if process.returncode is None:  # Afterwards the id may be another process's.
-            with suppress(ProcessLookupError):
-                (os.killpg if whole_group else os.kill)(process.pid, number)
-
     try:
         yield process
     finally:
-        send(signal.SIGTERM, whole_group=False)
-        send(signal.SIGCONT, whole_group=own_group)
+        send(process, stop_with)
+        send(process, signal.SIGCONT, whole_group=own_group)
         try:
             with suppress(TimeoutError):
                 await asyncio.wait_for(process.wait(), grace_s)
         finally:
-            send(signal.SIGKILL, whole_group=own_group)
+            send(process, signal.SIGKILL, whole_group=own_group)
             await process.wait()
+
+
+def send(process: asyncio.subprocess.Process, number: signal.Signals, *, whole_group: bool = False) -> None:
+    if process.returncode is None:  # Afterwards the id may be another process's.
+        with suppress(ProcessLookupError):
+            (os.killpg if whole_group else os.kill)(process.pid, number)
 
 
 def describe_exit(code: int) -> str:
@@ -89,16 +95,16 @@ async def keep_running(name: str, run: Callable[[], Awaitable[int]]) -> NoReturn
         await asyncio.sleep(delay_s)
 
 
-def run_until_signalled(main: Coroutine[Any, Any, object]) -> None:
-    """The first SIGINT, SIGTERM or SIGHUP cancels `main`. Later ones do not interrupt its clean-up."""
+def run_until_signalled(main: Coroutine[Any, Any, object], hurry: Callable[[], None] = lambda: None) -> None:
+    """The first SIGINT, SIGTERM or SIGHUP cancels `main`. Later ones only call `hurry`."""
 
     async def run() -> None:
-        task = asyncio.create_task(main)
+        loop, task = asyncio.get_running_loop(), asyncio.create_task(main)
         numbers = [signal.SIGINT, signal.SIGTERM]
         if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # As under nohup.
             numbers.append(signal.SIGHUP)
         for number in numbers:
-            asyncio.get_running_loop().add_signal_handler(number, lambda: task.cancelling() or task.cancel())
+            loop.add_signal_handler(number, lambda: hurry() if task.cancelling() else task.cancel())
         with suppress(asyncio.CancelledError):
             await task
 

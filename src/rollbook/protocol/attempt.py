@@ -19,7 +19,9 @@ from rollbook.protocol.waiting import Signal, fail, now, resolve
 logger = logging.getLogger(__name__)
 
 _CAUSES = {TAKEN: "taken", CUT: "cut_off", UNKNOWN: "client_silent"}
-_TURNED_AWAY = ("rollout_ended", "discarded_history", "previous_response_not_found")
+_TURNED_AWAY = (
+    "rollout_ended", "discarded_history", "previous_response_not_found", "rollout_busy", "too_many_calls",
+)  # fmt: skip
 
 
 class ClientLeft(ApiError):

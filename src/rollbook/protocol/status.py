@@ -16,6 +16,8 @@ from rollbook.protocol.worker import Worker
 async def health_problem(worker: Worker) -> str | None:
     """Why this worker should get no traffic, if it should not."""
     process = worker.process
+    if worker.draining:
+        return "It is stopping, and takes no new calls."
     if not worker.session:
         return process.view.problem or "It has not joined the cluster."
     state = await ask(process.network, keeper_name(process.host), Inspect(), timing.PING_REPLY)

@@ -27,6 +27,10 @@ CONTROL_PATIENCE = 4.0
 
 STOP = 1.0
 """How long a stopping worker waits for its last outcomes to reach the ledger."""
+LEAVE = 1.0
+"""How long it tries to leave the roster. Otherwise the keepers notice that it has gone."""
+DRAIN_IN_PAUSE = 30.0
+"""How much longer a draining worker stays for a pause that needs it."""
 
 # Calls
 JOIN_PATIENCE = 1.0

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 
 from aiohttp import HttpVersion11, web
 
@@ -27,8 +28,16 @@ def _chunk(data: bytes) -> bytes:
 
 class HttpCaller:
     def __init__(
-        self, http: web.Request, rollout: str, dialect: Dialect, chat: ChatRequest, upstreams: Upstreams
+        self,
+        http: web.Request,
+        rollout: str,
+        dialect: Dialect,
+        chat: ChatRequest,
+        upstreams: Upstreams,
+        holding: Callable[[int], None],
     ) -> None:
+        """`holding` is told how many bytes the reply takes while it waits here."""
+        self._holding = holding
         self.socket = ClientSocket(http.transport)
         self._rollout = rollout
         self._dialect = dialect
@@ -51,12 +60,14 @@ class HttpCaller:
         reply = dumps(self._chat.reply(call, generation))
         own_basis, row = self._chat.row(reply, generation, basis)
         self._keep(reply)
+        self._holding(len(self._body) + len(row))
         return Draft(mark, own_basis, row, generation.weight_version)
 
     def recall(self, row: bytes) -> None:
         reply = rows.completion_of(row)
         self._call = loads(reply)["id"]
         self._keep(reply)
+        self._holding(len(self._body))
 
     def _keep(self, reply: bytes) -> None:
         """Renders it now, so that releasing thousands of held replies costs only their writes."""
@@ -87,6 +98,12 @@ class HttpCaller:
     def fail(self, error: ApiError) -> None:
         """Ends a stream of keep-alive events, whose status can no longer say that the call failed."""
         self.socket.write_aside(_chunk(self._dialect.failure(error)) + _STREAM_END)
+
+    def forget(self) -> None:
+        """Once the request is over. Its error's traceback may keep this object until the next collection."""
+        self.quieten()
+        self._chat.forget()
+        self._reply = self._body = b""
 
     def presence(self) -> Presence:
         return self.socket.presence()

@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import gc
+import itertools
 import logging
 import os
 import signal
@@ -25,6 +26,8 @@ from rollbook.protocol.waiting import Crew
 
 logger = logging.getLogger(__name__)
 
+_Ending = Callable[[], Awaitable[None]]
+
 
 def arguments() -> tuple[Config, str, int]:
     parser = argparse.ArgumentParser(description="One process of a host. `rollbook node` starts it.")
@@ -43,16 +46,24 @@ async def open_process(config: Config, name: str) -> AsyncIterator[Process]:
 
 
 async def run_until_stopped(
-    process: Process, run: Awaitable[None], stop: Callable[[], Awaitable[None]]
+    process: Process, run: Awaitable[None], stop: _Ending, drain: _Ending | None = None
 ) -> NoReturn:
-    """Exits without cleaning up, since the next start must cope with a crash at any point anyway."""
+    """Exits without cleaning up, since the next start must cope with a crash at any point anyway.
 
-    async def finish() -> None:
-        await stop()
+    The first SIGTERM or SIGINT drains, and a second stops. A node sends SIGUSR1 to drain and SIGUSR2 to stop,
+    so that one signal to its whole process group does not arrive here as two.
+    """
+    endings = itertools.chain([drain or stop], itertools.repeat(stop))
+
+    async def finish(end: _Ending) -> None:
+        await end()
         os._exit(0)
 
+    on = asyncio.get_running_loop().add_signal_handler
     for number in (signal.SIGTERM, signal.SIGINT):
-        asyncio.get_running_loop().add_signal_handler(number, lambda: process.crew.spawn(finish()))
+        on(number, lambda: process.crew.spawn(finish(next(endings))))
+    on(signal.SIGUSR1, lambda: process.crew.spawn(finish(drain or stop)))
+    on(signal.SIGUSR2, lambda: process.crew.spawn(finish(stop)))
     try:
         await run
     except (OSError, WrongCluster, NewerFormat) as error:

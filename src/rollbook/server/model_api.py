@@ -11,11 +11,13 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from rollbook.adapters.upstream import Rejected, Upstreams
-from rollbook.core.errors import ApiError
+from rollbook.core.errors import ApiError, ensure
 from rollbook.core.request import CallRequest, checked_name
 from rollbook.protocol.ports import Caller
+from rollbook.server import intake
 from rollbook.server.auth import require_rollout_key
 from rollbook.server.caller import HttpCaller
+from rollbook.server.intake import Intake, Seat
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.chat_dialect import Chat
 from rollbook.wire.dialect import Dialect, engine_error
@@ -60,40 +62,51 @@ class _Finished(web.StreamResponse):
 
 
 def add_routes(
-    app: web.Application, worker: Worker, upstreams: Upstreams, token: str, keep_alive_s: float = KEEP_ALIVE_S
+    app: web.Application,
+    worker: Worker,
+    upstreams: Upstreams,
+    token: str,
+    keep_alive_s: float = KEEP_ALIVE_S,
+    room: Intake | None = None,
 ) -> None:
     """The app must run with `handler_cancellation=True`, or a client that leaves stops no generation."""
+    room = room or Intake()
 
     async def understand(
-        kind: type[Dialect], http: web.Request, rollout: str
+        kind: type[Dialect], http: web.Request, rollout: str, seat: Seat
     ) -> tuple[Dialect, ChatRequest, float]:
-        """Also returns how long the ledger took, which counts as waiting for admission."""
-        with bad_input():
-            body = read_body(await _read(http))
-            dialect = kind(body)
-        earlier, waited_s = [], 0.0
-        if dialect.follows:
+        """Also returns how long it waited, which counts as waiting for admission."""
+        text = await intake.read(http, http.client_max_size, seat)
+        earlier: list[bytes] = []
+        waited_s = 0.0
+        while True:  # Twice for a request that names its parent: a parsed body is too large to wait.
+            async with seat.turn():
+                dialect, chat = _parse(kind, text, earlier)
+            if chat:
+                seat.grow(len(chat.for_engine))
+                return dialect, chat, waited_s + seat.waited_s
             now = asyncio.get_running_loop().time
             asked = now()
-            earlier = await worker.ancestry(rollout, dialect.follows)
+            earlier = await worker.ancestry(rollout, dialect.follows or "")
             waited_s = now() - asked
-        with bad_input():
-            return dialect, dialect.request(body, earlier), waited_s
+            ensure(earlier, "A call that a client may have received has no row")
+            seat.grow(len(text) + sum(map(len, earlier)))
 
     async def call(
         kind: type[Dialect], http: web.Request, rollout: str, timeline: int | None
     ) -> web.StreamResponse:
-        dialect, chat, waited_s = await understand(kind, http, rollout)
         key = http.headers.get("Idempotency-Key")
-        request = CallRequest(
-            rollout,
-            chat.fingerprint,
-            key=sha256(key.encode("utf-8", "surrogatepass")).digest()[:16] if key else None,
-            retry=bool(_POSITIVE.fullmatch(http.headers.get("x-stainless-retry-count", ""))),
-            timeline=timeline,
-            id_prefix=kind.id_prefix,
-        )
-        caller = HttpCaller(http, rollout, dialect, chat, upstreams)
+        retry = bool(_POSITIVE.fullmatch(http.headers.get("x-stainless-retry-count", "")))
+        with room.seat(rollout, retry=retry or bool(key)) as seat:
+            dialect, chat, waited_s = await understand(kind, http, rollout, seat)
+            digest = sha256(key.encode("utf-8", "surrogatepass")).digest()[:16] if key else None
+            request = CallRequest(rollout, chat.fingerprint, digest, retry, timeline, kind.id_prefix)
+            caller = HttpCaller(http, rollout, dialect, chat, upstreams, seat.add)
+            return await answer(http, request, caller, waited_s)
+
+    async def answer(
+        http: web.Request, request: CallRequest, caller: HttpCaller, waited_s: float
+    ) -> web.StreamResponse:
         caller.keep_alive(keep_alive_s)
         try:
             await worker.serve(request, caller, waited_s)
@@ -104,19 +117,22 @@ def add_routes(
                 caller.fail(engine_error(error.status, error.body) if isinstance(error, Rejected) else error)
             return _Finished(keep_alive=False)
         finally:
-            caller.quieten()
+            caller.forget()
         return _Finished(keep_alive=http.keep_alive and not caller.socket.begun)
 
     async def count_tokens(http: web.Request, rollout: str, timeline: int | None) -> web.StreamResponse:
         """Only the engine knows its template, and every engine reports the prompt of a one-token reply."""
-        with bad_input():
-            body = read_body(await _read(http)) | {"max_tokens": 1}
-            chat = Messages(body).request(body)
-        generation = await upstreams.generate(rollout, chat.for_engine)
+        with room.seat(rollout) as seat:
+            text = await intake.read(http, http.client_max_size, seat)
+            async with seat.turn():
+                _, chat = _parse(Messages, text, [], max_tokens=1)
+            assert chat
+            generation = await upstreams.generate(rollout, chat.for_engine)
         return web.json_response({"input_tokens": generation.prompt.count(b",")})
 
     async def models(http: web.Request, rollout: str, timeline: int | None) -> web.StreamResponse:
-        return web.Response(body=await upstreams.models(rollout), content_type="application/json")
+        with room.seat(rollout):
+            return web.Response(body=await upstreams.models(rollout), content_type="application/json")
 
     async def unknown(http: web.Request, rollout: str, timeline: int | None) -> web.StreamResponse:
         raise ApiError(
@@ -132,6 +148,16 @@ def add_routes(
         app.router.add_post(f"{base}/v1/messages/count_tokens", _handler(count_tokens, token, Messages))
         app.router.add_get(f"{base}/v1/models", _handler(models, token))
         app.router.add_route("*", base + "/{rest:.*}", _handler(unknown, token))
+
+
+def _parse(
+    kind: type[Dialect], text: bytes, earlier: list[bytes], **overrides: object
+) -> tuple[Dialect, ChatRequest | None]:
+    """There is no request yet if it needs the `earlier` rows and lacks them."""
+    with bad_input():
+        body = read_body(text) | overrides
+        dialect = kind(body)
+        return dialect, None if dialect.follows and not earlier else dialect.request(body, earlier)
 
 
 def _handler(answer: _Answer, token: str, dialect: type[Dialect] | None = None) -> Handler:
@@ -163,13 +189,3 @@ def _timeline(http: web.Request) -> int | None:
     if not _POSITIVE.fullmatch(text):
         raise ApiError(400, "invalid_timeline", "The timeline after /t/ must be a whole number from 1 up.")
     return int(text.lstrip("0"))
-
-
-async def _read(http: web.Request) -> bytes:
-    try:
-        return await http.read()
-    except web.HTTPRequestEntityTooLarge:
-        message = f"The request's body is over the limit of {http.client_max_size} bytes."
-        raise ApiError(413, "request_too_large", message) from None
-    except web.RequestPayloadError:
-        raise ApiError(400, "invalid_request", "The request's body does not match its encoding.") from None

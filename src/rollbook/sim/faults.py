@@ -102,9 +102,10 @@ class Faults:
 
     def stop(self, name: str) -> Undo | None:
         """A graceful restart."""
+        patience = self._world.random.choice((0, 0, 0.5, 3))
 
         async def restart(worker: Worker) -> None:
-            await worker.stop()
+            await worker.drain(patience)
             self._world.scheduler.after(0.1, self.crash(name))
 
         return (lambda: None) if self._cluster.run_on(name, restart) else None

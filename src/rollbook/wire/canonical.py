@@ -5,7 +5,7 @@ field is tagged and length-prefixed, so no two different histories feed SHA-256 
 are stored in the ledger: any change to what is fed needs a new `_VERSION`.
 """
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from hashlib import sha256
 from typing import Any
 
@@ -61,17 +61,20 @@ def _arguments(text: str) -> bytes:
         return _field(b"X", _utf8(text))  # Models do write arguments that are not JSON.
 
 
-def _content(parts: Iterable[str | Attachment]) -> bytes:
+def _content(parts: Sequence[str | Attachment]) -> bytes:
     """Adjacent pieces of text count as one."""
-    fields, text = b"", ""
+    if len(parts) == 1 and isinstance(parts[0], str):
+        return _field(b"T", _utf8(parts[0]))
+    fields: list[bytes] = []
+    text: list[str] = []
     for part in parts:
         if isinstance(part, str):
-            text += part
+            text.append(part)
         else:
-            fields += _field(b"T", _utf8(text)) + _field(b"K", _utf8(part.kind))
-            fields += _field(b"V", spelling(part.value))
-            text = ""
-    return fields + _field(b"T", _utf8(text))
+            fields += _field(b"T", _utf8("".join(text))), _field(b"K", _utf8(part.kind))
+            fields.append(_field(b"V", spelling(part.value)))
+            text = []
+    return b"".join(fields) + _field(b"T", _utf8("".join(text)))
 
 
 class History:

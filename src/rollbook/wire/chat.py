@@ -2,8 +2,10 @@
 
 from collections.abc import Sequence
 
+from rollbook.core import limits
 from rollbook.core.lineage import Mark
 from rollbook.wire import rows
+from rollbook.wire.bounds import too_complex, too_large
 from rollbook.wire.canonical import History, spelling
 from rollbook.wire.chat_turns import tools_digest, turn_of, without_billing_line
 from rollbook.wire.engine import ASK_FOR, NOT_THE_CLIENTS, Generation, unusable
@@ -46,6 +48,8 @@ class ChatRequest:
         messages = body.get("messages")
         if not isinstance(messages, list) or not messages:
             raise invalid("`messages` must be a list of at least one message.")
+        if len(messages) > limits.TURNS:
+            raise invalid(f"The history is over the limit of {limits.TURNS} messages.", "too_many_turns")
         kept = without_billing_line(messages)
         self._instructed = instructed and len(kept) == len(messages)
         body["messages"] = messages = kept
@@ -65,6 +69,10 @@ class ChatRequest:
         self.fingerprint = self._history.fingerprint(_settings_spelling(settings), follows)
         self._whole, self.for_engine = dumps_for_tokenizer(body | ASK_FOR)
         self._since_parent = dumps(settings | {"messages": messages[quoted:]}) if quoted else b""
+
+    def forget(self) -> None:
+        """Frees the request's text. No row can be made afterwards."""
+        del self._whole, self.for_engine, self._since_parent
 
     def reply(self, call: str, generation: Generation) -> Json:
         """The engine's answer as this client sees it."""
@@ -96,8 +104,12 @@ def history_in(line: Sequence[bytes]) -> list[Json]:
     """The messages and replies of a call and its verified ancestors, given their rows, oldest first."""
     messages: list[Json] = []
     request: Json = {}
+    size = 0
     for row in line:
-        request = loads(rows.request_of(row))
+        text = rows.request_of(row)
+        if (size := size + len(text)) > limits.BODY_BYTES:
+            raise too_large("The history behind `previous_response_id`", limits.BODY_BYTES)
+        request = loads(text)
         reply = loads(rows.completion_of(row))["choices"][0]["message"]
         messages += *request["messages"], {"content": ""} | without_blanks(reply)
     return messages[1:] if request.get(_INSTRUCTED) else messages
@@ -109,6 +121,8 @@ def _tools(body: Json) -> bytes:
         if not isinstance(listed := body.get(key) or [], list):
             raise invalid(f"`{key}` must be a list.")
         tools += listed
+    if len(tools) > limits.TOOLS:
+        raise too_complex(f"{limits.TOOLS} tools")
     try:
         return tools_digest(tools)
     except Malformed as error:

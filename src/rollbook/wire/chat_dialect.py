@@ -28,7 +28,8 @@ class Chat(Dialect):
         choice = dict(completion["choices"][0])
         message = without_blanks(choice.pop("message"))
         calls = [
-            {"tool_calls": [call | {"index": i}]} for i, call in enumerate(message.pop("tool_calls", []))
+            {"tool_calls": [call | {"index": i}]}
+            for i, call in enumerate(message.pop("tool_calls", None) or [])
         ]
         opening: Json = {"role": message.pop("role", "assistant"), "content": ""}
         if completion["choices"][0]["message"].get("content") is None:

@@ -5,6 +5,7 @@ from functools import lru_cache
 from hashlib import sha256
 from typing import Any
 
+from rollbook.core.limits import MIB
 from rollbook.wire.canonical import Attachment, ToolCall, Turn, spelling
 from rollbook.wire.fields import Malformed, string, without_blanks
 from rollbook.wire.jsontext import dumps, loads
@@ -57,7 +58,7 @@ def _blocks(content: Any) -> tuple[tuple[str | Attachment, ...], str]:
     if not isinstance(content, list):
         raise Malformed("has a `content` that is neither a string nor a list of blocks")
     parts: list[str | Attachment] = []
-    thinking = ""
+    thinking: list[str] = []
     for block in content:
         if isinstance(block, str):
             parts.append(block)
@@ -66,14 +67,14 @@ def _blocks(content: Any) -> tuple[tuple[str | Attachment, ...], str]:
         elif (kind := string(block, "type")) in ("text", "input_text", "output_text"):
             parts.append(string(block, "text"))
         elif kind == "thinking":
-            thinking += string(block, "thinking")
+            thinking.append(string(block, "thinking"))
         elif kind == "refusal":
             parts.append(Attachment(kind, string(block, "refusal")))
         elif kind == "image_url":
             parts.append(_image(block))
         else:
             parts.append(Attachment(kind, without_blanks(block | {"type": None, "cache_control": None})))
-    return tuple(parts), thinking
+    return tuple(parts), "".join(thinking)
 
 
 def _image(block: dict[str, Any]) -> Attachment:
@@ -104,12 +105,16 @@ def _call(call: Any) -> ToolCall:
 
 
 def tools_digest(tools: list[Any]) -> bytes:
-    return _tools_digest(dumps(tools))
+    text = dumps(tools)
+    return _remembered_digest(text) if len(text) < MIB else _tools_digest(text)
 
 
-@lru_cache(maxsize=32)  # A run has few sets of tools, and every request repeats one.
 def _tools_digest(text: bytes) -> bytes:
     return sha256(spelling([_tool(tool) for tool in loads(text)])).digest()
+
+
+# A run has few sets of tools, and every request repeats one.
+_remembered_digest = lru_cache(maxsize=32)(_tools_digest)
 
 
 def _tool(tool: Any) -> dict[str, Any]:

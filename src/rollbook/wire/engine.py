@@ -100,7 +100,7 @@ def read_generation(text: bytes, *, chat: bool = True, experts_from: int | None 
         )
     try:
         token_ids = msgspec.convert(token_ids, TokenIds)
-    except msgspec.ValidationError:
+    except (msgspec.ValidationError, UnicodeError):
         raise unusable("its token ids are not all integers from 0 to 2^32 - 1") from None
     logprobs = _logprobs(choice)
     if len(logprobs) != len(token_ids):

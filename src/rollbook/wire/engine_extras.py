@@ -54,10 +54,13 @@ def take_spans(completion: dict[str, Any], choice: dict[str, Any], tokens: int) 
         listed, last = metadata.pop("weight_versions", listed), metadata.pop("weight_version", None)
         metadata.pop("prefill_weight_versions", None)
     if not listed:
-        return () if last in (None, _UNLABELLED) else (Span(str(last), 0, tokens),)
+        if last in (None, _UNLABELLED):
+            return ()
+        listed = [{"version": str(last), "start": 0, "end": tokens}]
     try:
         spans = msgspec.convert(listed, list[Span])
-    except msgspec.ValidationError as error:
+        msgspec.msgpack.encode(spans)  # JSON has numbers and strings that a row cannot hold.
+    except (msgspec.ValidationError, UnicodeError, OverflowError) as error:
         raise ValueError(f"its weight versions are malformed ({error})") from None
     return tuple(Span(None, s.start, s.end) if s.version == _UNLABELLED else s for s in spans)
 

@@ -5,6 +5,7 @@ from contextlib import contextmanager
 from typing import Any, TypeVar
 
 from rollbook.core.errors import ApiError
+from rollbook.wire.bounds import check_shape, check_text, too_deep
 from rollbook.wire.jsontext import loads
 
 Json = dict[str, Any]
@@ -31,16 +32,18 @@ def bad_input() -> Iterator[None]:
     except Malformed as error:
         raise invalid(f"The request {error}.") from None
     except RecursionError:
-        raise invalid("The request's JSON is nested too deeply.") from None
+        raise too_deep() from None
 
 
 def read_body(text: bytes) -> Json:
+    check_text(text)
     try:
         body = loads(text)
     except ValueError as error:
         raise invalid(f"The request's body is not JSON: {error}.", "invalid_json") from None
     if not isinstance(body, dict):
         raise invalid("The request's body must be a JSON object.")
+    check_shape(body)
     return body
 
 

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from rollbook.core.errors import ApiError
 from rollbook.wire.chat import ChatRequest, history_in
 from rollbook.wire.dialect import Dialect, server_sent
-from rollbook.wire.fields import Json, string
+from rollbook.wire.fields import Json, invalid, string
 from rollbook.wire.jsontext import dumps, loads
 from rollbook.wire.responses_request import as_chat, includes, sealed
 from rollbook.wire.responses_tools import Toolbox
@@ -16,6 +16,7 @@ _ECHOED = (
     "top_p", "max_output_tokens", "reasoning", "text", "store", "metadata",
 )  # fmt: skip
 _DEFAULTS: Json = {"tools": [], "tool_choice": "auto", "parallel_tool_calls": True}
+_LONGEST_ID = 200
 _INCOMPLETE = {"length": "max_output_tokens", "content_filter": "content_filter"}
 _CALL_TEXT = {
     "function_call": ("arguments", "response.function_call_arguments"),
@@ -29,6 +30,8 @@ class Responses(Dialect):
     def __init__(self, body: Json) -> None:
         super().__init__(body)
         self.follows = string(body, "previous_response_id") or None
+        if self.follows and (len(self.follows) > _LONGEST_ID or not self.follows.isascii()):
+            raise invalid("`previous_response_id` is not a reply's id.", "previous_response_not_found")
         self._seals = includes(body, "reasoning.encrypted_content")
         self._echo = dumps({key: body[key] for key in _ECHOED if body.get(key) is not None})
         self._toolbox = Toolbox()

@@ -6,6 +6,8 @@ a name, and a custom (free-form) tool becomes a function with one string argumen
 
 from typing import Any, NamedTuple
 
+from rollbook.core import limits
+from rollbook.wire.bounds import too_large
 from rollbook.wire.canonical import ToolCall
 from rollbook.wire.fields import Json, Malformed, mapping, objects, string, unsupported
 from rollbook.wire.jsontext import dumps, loads
@@ -25,6 +27,7 @@ class Toolbox:
 
     def __init__(self) -> None:
         self._origins: dict[str, _Origin] = {}
+        self._repeated = 0
 
     def functions(self, tool: Json, namespace: str = "", about: str = "") -> list[Json]:
         """Empty for a tool that the provider would define or run, such as web search."""
@@ -36,6 +39,9 @@ class Toolbox:
         description = string(tool, "description")
         if kind == "namespace":
             return [f for member in objects(tool, "tools") for f in self.functions(member, name, description)]
+        self._repeated += len(namespace) + len(about)
+        if self._repeated > limits.BODY_BYTES // 4:
+            raise too_large("The text that namespaces add to their tools", limits.BODY_BYTES // 4)
         flat, origin = _flat_name(namespace, name), _Origin(namespace, name, kind == "custom")
         if self._origins.setdefault(flat, origin) != origin:
             raise Malformed(f"would be called {flat!r}, as another tool is")

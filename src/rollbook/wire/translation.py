@@ -14,7 +14,16 @@ class Conversation:
     """Chat messages in the making. The pieces of an assistant's turn become one message, as generated."""
 
     def __init__(self) -> None:
-        self.messages: list[Json] = []
+        self._messages: list[Json] = []
+        self._texts: dict[str, list[str]] = {}
+        """The pieces of the last message's fields. Adding each to a string would take quadratic time."""
+
+    @property
+    def messages(self) -> list[Json]:
+        for key, pieces in self._texts.items():
+            self._messages[-1][key] += "".join(pieces)
+        self._texts.clear()
+        return self._messages
 
     def say(self, role: str, parts: list[Json]) -> None:
         self.messages.append({"role": role, "content": _content(parts)})
@@ -23,21 +32,24 @@ class Conversation:
         self.messages.append({"role": "tool", "tool_call_id": call, "content": _content(parts)})
 
     def write(self, text: str) -> None:
-        self._assistant()["content"] += text
+        self._add("content", text)
 
     def think(self, text: str) -> None:
         if text:
-            message = self._assistant()  # vLLM and SGLang both read this name.
-            message["reasoning_content"] = message.get("reasoning_content", "") + text
+            self._add("reasoning_content", text)  # vLLM and SGLang both read this name.
+
+    def _add(self, key: str, text: str) -> None:
+        self._assistant().setdefault(key, "")
+        self._texts.setdefault(key, []).append(text)
 
     def call(self, id: str, name: str, arguments: str) -> None:
         call = {"id": id, "type": "function", "function": {"name": name, "arguments": arguments}}
         self._assistant().setdefault("tool_calls", []).append(call)
 
     def _assistant(self) -> Json:
-        if not self.messages or self.messages[-1]["role"] != "assistant":
-            self.messages.append({"role": "assistant", "content": ""})
-        return self.messages[-1]
+        if not self._messages or self._messages[-1]["role"] != "assistant":
+            self._messages.append({"role": "assistant", "content": ""})
+        return self._messages[-1]
 
 
 def _content(parts: list[Json]) -> str | list[Json]:
@@ -92,7 +104,7 @@ class Reply(NamedTuple):
 
 
 def reply_of(completion: Json) -> Reply:
-    choice, usage = completion["choices"][0], completion.get("usage") or {}
+    choice, usage = completion["choices"][0], completion.get("usage")
     turn = turn_of(choice["message"])
     text = "".join(part for part in turn.parts if isinstance(part, str))
     return Reply(
@@ -103,8 +115,15 @@ def reply_of(completion: Json) -> Reply:
         text if text or not turn.calls else None,
         turn.calls,
         choice,
-        usage.get("prompt_tokens") or 0,
-        (usage.get("prompt_tokens_details") or {}).get("cached_tokens") or 0,
-        usage.get("completion_tokens") or 0,
-        (usage.get("completion_tokens_details") or usage).get("reasoning_tokens") or 0,
+        _count(usage, "prompt_tokens"),
+        _count(usage, "prompt_tokens_details", "cached_tokens"),
+        _count(usage, "completion_tokens"),
+        _count(usage, "completion_tokens_details", "reasoning_tokens") or _count(usage, "reasoning_tokens"),
     )
+
+
+def _count(value: Any, *path: str) -> int:
+    """An odd count is no reason to lose a reply, which another dialect may have recorded already."""
+    for key in path:
+        value = value.get(key) if isinstance(value, dict) else None
+    return value if isinstance(value, int) else 0

@@ -1,0 +1,45 @@
+"""Every limit on what a client or an engine may bring. docs/limits.md gives the answer past each."""
+
+MIB = 2**20
+
+# One request
+BODY_BYTES = 64 * MIB
+"""As sent, once decompressed, and with the history that `previous_response_id` stands for."""
+CONTROL_BODY_BYTES = MIB
+"""A checkpoint's metadata is kept in the control store, and etcd takes no more than 1.5 MiB at a time."""
+PUNCTUATION = 2_000_000
+"""Commas and opening brackets, in strings too. They are counted before parsing, to bound its memory."""
+VALUES = 400_000
+NESTING = 128
+TURNS = 20_000
+TOOLS = 10_000
+BODY_PATIENCE_S = 60.0
+"""Longer than two pauses, since a sandbox may be frozen for its snapshot while it sends."""
+BODY_BYTES_PER_S = 2**17
+"""Each byte that arrives extends the patience at this rate."""
+ANSWER_BYTES = 128 * MIB
+"""Of a model server's answer."""
+
+# One rollout, over all workers
+ROLLOUT_OPEN_CALLS = 512
+ROLLOUT_CALLS = 50_000
+ANCESTRY_BYTES = 2 * BODY_BYTES
+"""Of the stored rows that a `previous_response_id` stands for."""
+
+# One worker
+WORKER_REQUESTS = 20_000
+WORKER_BYTES = 2048 * MIB
+"""Of the requests and replies that it holds, from a body's first byte until the answer."""
+ROLLOUT_SHARE = 4
+"""One rollout may take one part in this many of a worker's bytes."""
+COSTLY_S = 0.002
+"""After a step of parsing that took longer, that rollout's other requests wait as long again."""
+TURN_PATIENCE_S = 10.0
+CAP_SHARE = 8
+"""Under a cap on its memory, a worker holds one part in this many. The rest is for copies and parsing."""
+
+# The work of one arrival. Past these, nothing is refused.
+EQUAL_CALLS = 2 * ROLLOUT_OPEN_CALLS
+"""The most calls with an equal request or reply that are compared."""
+EXPLAINED_STEPS = 20_000
+"""The most stored turns that are searched to say where a history differs."""

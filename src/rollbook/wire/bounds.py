@@ -1,0 +1,44 @@
+"""Refusing a request whose shape would cost far more memory or time than its size suggests."""
+
+from typing import Any
+
+from rollbook.core import limits
+from rollbook.core.errors import ApiError
+
+_PUNCTUATION = (b",", b"[", b"{", b"\\u002c", b"\\u002C", b"\\u005", b"\\u007")
+"""With their escapes, which tool arguments could be written in."""
+
+
+def too_large(what: str, limit: int) -> ApiError:
+    return ApiError(413, "request_too_large", f"{what} is over the limit of {limit} bytes.")
+
+
+def too_deep() -> ApiError:
+    message = f"The request's JSON is nested too deeply. The limit is {limits.NESTING} levels."
+    return ApiError(400, "invalid_request", message)
+
+
+def too_complex(what: str) -> ApiError:
+    return ApiError(413, "request_too_complex", f"The request has more than {what}.")
+
+
+def check_text(text: bytes) -> None:
+    """Three bytes of JSON can become 70 in memory. Strings count, as tool arguments are parsed too."""
+    if len(text) > limits.PUNCTUATION and sum(map(text.count, _PUNCTUATION)) > limits.PUNCTUATION:
+        raise too_complex(f"{limits.PUNCTUATION} commas and opening brackets")
+
+
+def check_shape(body: dict[str, Any]) -> None:
+    level: list[Any] = [body]
+    values = 0
+    for _ in range(limits.NESTING):
+        inner: list[Any] = []
+        for holder in level:
+            inner += holder.values() if type(holder) is dict else holder
+        values += len(inner)
+        if values > limits.VALUES:
+            raise too_complex(f"{limits.VALUES} JSON values")
+        level = [value for value in inner if type(value) is dict or type(value) is list]
+        if not level:
+            return
+    raise too_deep()

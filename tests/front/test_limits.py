@@ -1,0 +1,81 @@
+"""Limits that would take a minute, or an engine that misbehaves, to reach on a cluster."""
+
+import asyncio
+
+import pytest
+from aiohttp import web
+
+from rollbook.core import limits
+from rollbook.core.errors import ApiError
+from rollbook.server.intake import Intake, Usage
+
+BODY = {"model": "m", "messages": [{"role": "user", "content": "Hi"}]}
+
+
+def post(front, **options):
+    return front.http.post("/r/a/v1/chat/completions", headers={"x-api-key": front.token}, **options)
+
+
+async def error_of(response):
+    return response.status, (await response.json())["error"]["code"]
+
+
+async def test_a_body_that_trickles_gets_a_408(front, monkeypatch):
+    monkeypatch.setattr(limits, "BODY_PATIENCE_S", 0.2)
+
+    async def trickle():
+        while True:
+            yield b" "
+            await asyncio.sleep(0.02)
+
+    async with post(front, data=trickle()) as response:
+        assert await error_of(response) == (408, "request_timeout")
+    assert front.worker.requests == []
+
+
+async def test_a_chunked_body_with_no_end_gets_a_413(front):
+    async def endless():
+        while True:
+            yield bytes(2**16)
+            await asyncio.sleep(0)
+
+    async with post(front, data=endless()) as response:
+        assert await error_of(response) == (413, "request_too_large")
+
+
+@pytest.mark.parametrize("coding", [None, web.ContentCoding.gzip])
+async def test_an_oversized_answer_fails_its_call_alone_and_is_not_retried(front, monkeypatch, coding):
+    monkeypatch.setattr(limits, "ANSWER_BYTES", 2**20)
+    answer = web.Response(body=bytes(2**21))
+    if coding:
+        answer.enable_compression(coding)
+    front.engine.script = [answer]
+    async with post(front, json=BODY) as response:
+        assert await error_of(response) == (502, "upstream_reply_too_large")
+    assert (len(front.engine.seen), front.worker.drafts) == (1, [])
+    async with post(front, json=BODY) as response:
+        assert response.status == 200
+
+
+def test_a_full_worker_refuses_and_gets_all_its_room_back():
+    room = Intake(most_bytes=1000, most_requests=2)
+    with room.seat("a") as first, room.seat("b") as second:
+        with pytest.raises(ApiError, match="2 open requests"), room.seat("c"):
+            pass
+        first.grow(600)
+        first.add(300)
+        with pytest.raises(ApiError, match="1000 bytes"):
+            second.grow(101)
+    first.add(5)
+    assert room.used == Usage()
+
+
+def test_a_retry_may_go_beyond_its_rollouts_share():
+    room = Intake(most_bytes=1000)
+    with room.seat("a") as first:
+        first.grow(400)
+        with room.seat("a") as second, pytest.raises(ApiError, match="This rollout"):
+            second.grow(400)
+        with room.seat("a", retry=True) as retry:
+            retry.grow(400)
+            assert room.used == Usage(2, 800)
