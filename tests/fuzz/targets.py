@@ -1,0 +1,260 @@
+"""Each target takes any bytes, and raises only if the code under test misbehaves."""
+
+import asyncio
+import json
+import struct
+from base64 import b64encode
+from contextlib import suppress
+from functools import partial
+from itertools import pairwise
+from unittest.mock import Mock
+from zlib import crc32
+
+from msgspec import msgpack
+
+from rollbook.adapters import rpc
+from rollbook.core import commands, facts, frames
+from rollbook.core.call import Incarnation
+from rollbook.core.errors import ApiError
+from rollbook.core.request import CallRequest
+from rollbook.protocol.log import Log
+from rollbook.protocol.messages import Alive, Ask, KeeperRequest, Vouch
+from rollbook.protocol.waiting import Crew
+from rollbook.server import control_forms as forms
+from rollbook.wire import rows
+from rollbook.wire.chat import history_in
+from rollbook.wire.chat_dialect import Chat
+from rollbook.wire.engine import Aborted, Failed, read_generation
+from rollbook.wire.jsontext import dumps, loads
+from rollbook.wire.messages import Messages
+from rollbook.wire.responses import Responses
+from tests.wire.samples import answer, assistant, call, generation, result, understood, user
+
+DIALECTS = Chat, Responses, Messages
+_loop = asyncio.new_event_loop()
+
+
+def _sound_log():
+    log, ends = b"", [0]
+    for n in range(6):
+        row = frames.MAGIC * n  # Recovery searches for this.
+        log += frames.encode(1 + n // 2, len(log), ends[-1], [facts.Obeyed("r", f"id{n}")], row)
+        ends.append(len(log))
+    return log, ends
+
+
+LOG, ENDS = _sound_log()
+
+
+def _damaged(script):
+    """The sound log after some edits, each of which is four bytes of `script`."""
+    data = bytearray(LOG)
+    for kind, at, value in struct.iter_unpack("<BHB", script[: len(script) // 4 * 4][:64]):
+        at %= len(data) + 1
+        match kind % 5:
+            case 0:
+                data[at : at + 1] = [value]
+            case 1:
+                del data[at:]
+            case 2:
+                data[at : at + value] = bytes(value)
+            case 3:
+                data[at:at] = LOG[ENDS[value % 6] : ENDS[value % 6 + 1]]
+            case 4:
+                del data[at : at + value]
+    return bytes(data)
+
+
+def frame_bytes(data):
+    """Frames follow one another and match their CRC. A guided fuzzer can forge one, so they may be new."""
+    end = 0
+    with suppress(frames.BadFrame, frames.NewerFormat):
+        for frame in frames.split(data, 0):
+            assert end == frame.start < frame.end <= len(data)
+            assert data[end : end + 7] == frames.MAGIC + struct.pack("<I", crc32(data[end + 7 : frame.end]))
+            end = frame.end
+
+
+class _File:
+    def __init__(self, data):
+        self.data = data
+
+    async def size(self):
+        return len(self.data)
+
+    async def read(self, start, length):
+        return self.data[start : start + length]
+
+
+def log_recovery(script):
+    """Recovery keeps exactly the intact prefix, and knows all that later intact frames vouch for."""
+    data = _damaged(script)
+    log = Log(_File(data), Crew())
+    _loop.run_until_complete(log.load())
+    intact = max(end for end in ENDS if data[:end] == LOG[:end])
+    later = [start for start, end in pairwise(ENDS) if data[start:end] == LOG[start:end]]
+    assert log.end == intact
+    assert log.floor == max((start for start in later if start > intact), default=0)
+    kept = log.book.rollouts["r"].obeyed if intact else ()
+    assert kept == tuple(f"id{n}" for n in range(ENDS.index(intact)))
+
+
+def _framed(message):
+    body = msgpack.encode(message)
+    return struct.pack("<IQ", len(body), 1) + body
+
+
+def peer_bytes(data):
+    """However the bytes are divided, the same requests come out, and none before the greeting."""
+    decode = msgpack.Decoder(KeeperRequest).decode
+
+    def feed(trusted, step):
+        seen, transport = [], Mock(**{"is_closing.return_value": True})
+        end = rpc._Incoming(partial(rpc._proof, "token", "h0/k"), lambda *m: seen.append(repr(decode(m[2]))))
+        end.transport, end._trusted = transport, trusted
+        for at in range(0, len(data), step):
+            if not transport.abort.call_count:
+                end.data_received(data[at : at + step])
+        return seen
+
+    assert feed(False, 50) == []
+    assert feed(True, 7) == feed(True, len(data) + 1)
+
+
+def _serve(dialect, chat, generated):
+    """All that a worker does with a generation, and all that a reader later does with its row."""
+    mark = chat.mark(generated)
+    reply = dumps(chat.reply("call", generated))
+    basis, row = chat.row(reply, generated, None)
+    loads(dialect.reply(reply))
+    dialect.keep_alive("call", 0)
+    dialect.events(loads(reply))
+    msgpack.encode(commands.Draft(mark, basis, row, generated.weight_version))
+    assert rows.tokens_of(row, None).token_ids == generated.token_ids
+    loads(rows.reply_of(row))
+    rows.delta_of(row)
+    rows.routed_experts_of(row, None)
+    history_in([row])
+
+
+def request(kind, data):
+    """A body is refused with a 4xx, or can be sent to a shard and served. Spacing changes no fingerprint."""
+    try:
+        dialect, chat = understood(kind, data)
+    except ApiError as error:
+        assert 400 <= error.status < 500
+        loads(dumps(kind.error(error)))
+        return
+    msgpack.encode([CallRequest("r", chat.fingerprint), commands.ReadAncestry("r", dialect.follows or "")])
+    json.loads(chat.for_engine.decode())
+    assert understood(kind, json.dumps(loads(data), indent=1).encode())[1].fingerprint == chat.fingerprint
+    _serve(dialect, chat, generation(assistant("Hi", call("a"), reasoning="Hm")))
+
+
+def engine_answer(data):
+    """An answer is a 502, is tried again, or can be recorded and served in every dialect."""
+    for kind in DIALECTS:
+        kind.rejection(400, data)
+        try:
+            _serve(*understood(kind, BODIES[kind]), read_generation(data))
+        except (Aborted, Failed):
+            pass
+        except ApiError as error:
+            assert error.status == 502
+            dumps(kind.error(error))
+
+
+def control_body(data):
+    """A body is a 400, or can be sent to a peer and shown again as one line of JSON."""
+    for kind in forms.Prepare, forms.Commit, forms.Restore, forms.Finish, forms.Ack, forms.Weights:
+        try:
+            body = forms.parse(data, kind)
+            line = forms.one_line(body.metadata) if hasattr(body, "metadata") else b"{}"
+        except ApiError as error:
+            assert error.status in (400, 413)
+            json.loads(forms.error_json(error))
+            continue
+        msgpack.encode([getattr(body, name, None) for name in ("request_id", "call", "last_call")])
+        assert b"\n" not in line
+        json.loads(b'{"metadata":%b}' % line)
+
+
+_SCHEMA = {"type": "object", "properties": {"a": {"type": "number", "maximum": 1.5}}}
+_IMAGE = "data:image/png;base64,AAAA"
+# fmt: off
+BODIES = {
+    Chat: {
+        "model": "m", "stream": True, "stream_options": {"include_usage": True}, "stop": "x", "n": 1,
+        "logprobs": True, "return_token_ids": True,
+        "tools": [{"type": "function", "function": {"name": "run", "parameters": _SCHEMA, "strict": True}}],
+        "messages": [
+            {"role": "system", "content": [{"type": "text", "text": "x-anthropic-billing-header: a=b; Hi"}]},
+            user([{"type": "image_url", "image_url": {"url": _IMAGE, "detail": "auto"}}, "and"]),
+            assistant("A", call("a", arguments='{"a": 1.0}'), reasoning="Hm", refusal="No"),
+            result("a", "done"),
+            assistant([{"type": "thinking", "thinking": "Hm"}], function_call={"name": "f", "arguments": {}}),
+        ],
+    },
+    Responses: {
+        "model": "m", "instructions": "Be brief.", "previous_response_id": None, "max_output_tokens": 9,
+        "include": ["reasoning.encrypted_content", "message.output_text.logprobs"],
+        "reasoning": {"effort": "max"}, "tool_choice": {"type": "function", "name": "run"},
+        "text": {"format": {"type": "json_schema", "name": "n", "schema": _SCHEMA}},
+        "tools": [
+            {"type": "function", "name": "run", "parameters": _SCHEMA},
+            {"type": "custom", "name": "patch", "format": {"type": "grammar", "definition": "a"}},
+            {"type": "namespace", "name": "ns", "tools": [{"type": "function", "name": "f"}]},
+        ],
+        "input": [
+            user([{"type": "input_text", "text": "Hi"}, {"type": "input_image", "image_url": _IMAGE}]),
+            {"type": "reasoning", "content": [], "encrypted_content": "rollbook1:SG0="},
+            {"type": "function_call", "call_id": "a", "name": "f", "namespace": "ns", "arguments": "{}"},
+            {"type": "custom_tool_call", "call_id": "b", "name": "patch", "input": "text"},
+            {"type": "function_call_output", "call_id": "a", "output": "done"},
+        ],
+    },
+    Messages: {
+        "model": "m", "system": "Be brief.", "max_tokens": 9, "stop_sequences": ["x"],
+        "thinking": {"type": "enabled"}, "output_config": {"effort": "max", "format": {"schema": _SCHEMA}},
+        "tool_choice": {"type": "tool", "name": "run", "disable_parallel_tool_use": True},
+        "tools": [{"name": "run", "input_schema": _SCHEMA}, {"type": "bash_20250124", "name": "bash"}],
+        "messages": [
+            user([{"type": "image", "source": {"type": "base64", "media_type": "image/png", "data": "AA"}}]),
+            assistant([
+                {"type": "thinking", "thinking": "Hm"},
+                {"type": "tool_use", "id": "a", "name": "run", "input": {"a": 1}},
+            ]),
+            user([{"type": "tool_result", "tool_use_id": "a", "content": "done"}]),
+        ],
+    },
+}
+# fmt: on
+_ANSWERS = [
+    answer(
+        assistant("Hi", call("a"), call("b", "patch", '{"input": "x"}'), reasoning="Hm"),
+        weight_versions=[{"version": "7", "start": 0, "end": 2}],
+        stop_reason="x",
+    ),
+    answer(meta_info={"routed_experts": b64encode(bytes(32)).decode()})
+    | {"metadata": {"weight_version": "7"}, "usage": {"prompt_tokens_details": {"cached_tokens": 1}}},
+]
+_CONTROL = [
+    {"drain_s": 1, "pause_limit_s": 2.5, "on_doubt": "cancel", "request_id": "a"},
+    {"epoch": 3, "metadata": {"snapshots": ["a", 1.5, None]}},
+    {"last_call": "a", "metadata": {"reward": 1}},
+    {"version": 7},
+]
+_ASK = Ask(0, Incarnation("h0/w0", 2), 1, 3, commands.Declare("r", 1, ack="a", metadata=b"{}"))
+
+JSON_TARGETS = {
+    **{kind.__name__.lower(): (partial(request, kind), [BODIES[kind]]) for kind in DIALECTS},
+    "engine": (engine_answer, _ANSWERS),
+    "control": (control_body, _CONTROL),
+}
+TARGETS = {
+    "frames": (frame_bytes, [LOG]),
+    "log": (log_recovery, [struct.pack("<BHB", kind, 60, 9) * 2 for kind in range(5)]),
+    "rpc": (peer_bytes, [_framed(_ASK) + _framed(Vouch("h0/w0")), _framed(Alive(1))]),
+    **{name: (run, [json.dumps(s).encode() for s in seeds]) for name, (run, seeds) in JSON_TARGETS.items()},
+}
+"""Each one's function, and inputs to start from."""
