@@ -1,7 +1,9 @@
 """The cluster's one configuration file, which is the same on every host."""
 
 import re
+from difflib import get_close_matches
 from ipaddress import ip_address
+from os.path import expanduser
 from pathlib import Path
 from typing import Annotated, Literal
 from urllib.parse import urlsplit
@@ -87,14 +89,15 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
 
     def __post_init__(self) -> None:
         if len({host.name for host in self.hosts}) < len(self.hosts):
-            raise ValueError("Two hosts have the same name")
+            raise ValueError("Two `hosts` have the same name")
         if (self.control == "sqlite") != (self.sqlite is not None):
             raise ValueError('`control = "sqlite"` and `sqlite = "FILE"` go together')
         if self.etcd and self.control != "etcd":
             raise ValueError('`etcd = [...]` needs `control = "etcd"`')
-        for url in (*self.upstreams, *self.etcd):
-            if urlsplit(url).scheme not in ("http", "https") or not urlsplit(url).hostname:
-                raise ValueError(f"{public_url(url)!r} is not an http:// or https:// URL")
+        for key in ("upstreams", "etcd"):
+            for url in getattr(self, key):
+                if not _is_http(url):
+                    raise ValueError(f"{public_url(url)!r} in `{key}` is not an http:// or https:// URL")
         if self.https_certificates and not self.https:
             raise ValueError("`https_certificates` needs `https = true`")
         if self.etcd_certificates and not self.etcd:
@@ -179,6 +182,14 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
         }
 
 
+def _is_http(url: str) -> bool:
+    try:
+        parts = urlsplit(url)
+        return parts.scheme in ("http", "https") and bool(parts.hostname) and parts.port != 0
+    except ValueError:
+        return False
+
+
 def http_url(endpoint: tuple[str, int], *, tls: bool = False) -> str:
     address, port = endpoint
     scheme = "https" if tls else "http"
@@ -199,15 +210,33 @@ def is_loopback(address: str) -> bool:
         return address == "localhost"
 
 
+def _hint(error: Exception, text: str) -> str:
+    """The key on the line that TOML complains of, or the key that was meant. No value: it may be a secret."""
+    if at := re.search(r"at line (\d+)|at end of document", str(error)):
+        lines = text.split("\n")[: int(at[1]) if at[1] else None]
+        keys = re.findall(r"^[ \t]*([\w.-]+)[ \t]*[=:]", "\n".join(lines), re.MULTILINE)
+        return f", in or after `{keys[-1]}`" if keys else ""
+    if unknown := re.search(r"unknown field `(.*?)`", str(error)):
+        known = dict.fromkeys(Host.__struct_fields__, " in one of the `hosts`")
+        known |= dict.fromkeys(Engine.__struct_fields__, " under [engine]")
+        known |= dict.fromkeys(Config.__struct_fields__, " before the first [table]")
+        for key in get_close_matches(unknown[1].lower(), known, n=1):
+            return f". Did you mean `{key}`{known[key] if key == unknown[1] else ''}?"
+    return ""
+
+
 def load(path: Path) -> Config:
     """Paths in the file are relative to it, so that a start from another folder finds the same data."""
     try:
-        config = msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=Config)
-    except (OSError, UnicodeError, msgspec.MsgspecError) as error:
+        text = path.read_text(encoding="utf-8-sig")
+        config = msgspec.toml.decode(text, type=Config)
+    except (OSError, UnicodeError) as error:
         raise ConfigError(f"{path}: {error}") from error
+    except msgspec.MsgspecError as error:
+        raise ConfigError(f"{path}: {error}{_hint(error, text)}") from error
 
     def anchored(name: str) -> str:
-        return str(path.absolute().parent / Path(name).expanduser())
+        return str(path.absolute().parent / expanduser(name))
 
     hosts = [replace(host, dir=host.dir and anchored(host.dir)) for host in config.hosts]
     sqlite = config.sqlite and anchored(config.sqlite)

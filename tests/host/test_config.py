@@ -43,6 +43,14 @@ def test_paths_are_relative_to_the_file(tmp_path):
         (MINIMAL.replace('"d"', '"a"'), "same name"),
         (MINIMAL.replace("fd00::3", "a"), "Hosts a and c both use port 8400"),
         ("token = ", "c.toml"),
+        (MINIMAL + "wrokers = 2", "Did you mean `workers`[?]"),
+        (MINIMAL + "[engine]\nworkers = 2", "`workers` before the first"),
+        (MINIMAL + 'api_key = "x"', "`api_key` under"),
+        (MINIMAL + 'drain_s = "30"', "drain_s"),
+        (MINIMAL + "worker_buffer_mib = 1", "worker_buffer_mib"),
+        (MINIMAL + "dir = /data\nport = 1", "line 5.*`dir`"),
+        (MINIMAL + "workers: 2", "`workers`"),
+        (MINIMAL.replace(":8000", ":80OO"), "`upstreams`"),
     ],
 )
 def test_a_mistake_is_named(tmp_path, text, complaint):
