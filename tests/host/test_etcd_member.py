@@ -3,11 +3,14 @@
 import asyncio
 import shutil
 from contextlib import aclosing
+from urllib.parse import urlsplit
 
 import pytest
 
 from rollbook.adapters.control import control_copy_ready, open_control
 from rollbook.adapters.etcd import EtcdStore
+from rollbook.host.etcd_member import Member
+from rollbook.host.etcd_peers import Peer, Peers
 from rollbook.protocol.ports import ControlUnavailable
 from tests.control.support import put_when_up, values
 from tests.host.etcd_cluster import HOSTS, etcd_cluster
@@ -140,3 +143,18 @@ async def test_a_first_start_stores_nothing_until_all_vote_and_survives_interrup
         cluster.wait_for_votes()
         await put(cluster, "a")
         assert await keys_at(cluster, "h2") == {"a"}
+
+
+async def test_no_connection_to_the_stand_in_stays_open_to_hide_etcd(tmp_path):
+    """One that was still in its handshake was kept alive, and its member never saw the founder start."""
+    with etcd_cluster(tmp_path, started=False) as cluster:
+        cluster.config.host_dir("h0").mkdir()
+        where = urlsplit(cluster.urls["h0"])
+        async with Member(cluster.config, "h0", "etcd", -1)._answering_whether_blank():
+            reader, writer = await asyncio.open_connection(where.hostname, where.port)
+            async with aclosing(Peers(cluster.tls)) as peers:
+                assert await peers.state(cluster.urls["h0"]) is Peer.BLANK
+        await writer.start_tls(cluster.tls, server_hostname=where.hostname)
+        writer.write(b"POST /v3/kv/range HTTP/1.1\r\nHost: h0\r\nContent-Length: 0\r\n\r\n")
+        assert b"Connection: close" in await reader.readuntil(b"\r\n\r\n")
+        writer.close()

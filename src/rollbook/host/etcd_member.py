@@ -212,8 +212,12 @@ class Member:
 
         async def answer(request: web.BaseRequest) -> web.Response:
             if request.path == f"/v3/{DISK_METHOD}":
-                return web.json_response({"blank": not self._has_data()})
-            return web.Response(status=503, text="this member is waiting to join")
+                response = web.json_response({"blank": not self._has_data()})
+            else:
+                response = web.Response(status=503, text="this member is waiting to join")
+            # A connection that is in its handshake outlives this server. Kept open, it would hide etcd.
+            response.force_close()
+            return response
 
         runner = web.ServerRunner(web.Server(answer, access_log=None), shutdown_timeout=POLL_S)
         await runner.setup()
