@@ -1,0 +1,102 @@
+"""The cases of TLS that depend on what the event loop has seen, or on a stream's trailer."""
+
+import asyncio
+import select
+import socket
+import ssl
+from contextlib import suppress
+
+import pytest
+import uvloop
+
+from rollbook import tls
+from rollbook.adapters.client_socket import ClientSocket, listen
+from rollbook.adapters.client_tls import ClientTls
+from rollbook.protocol.ports import Presence
+from tests.front.test_client_socket import block_until, settled, until
+from tests.security.support import new_certificates, trusting
+
+
+class Above(asyncio.Protocol):
+    heard = b""
+
+    def data_received(self, data):
+        self.heard += data
+
+
+def secured(scenario):
+    async def run(folder):
+        above, loop = Above(), asyncio.get_running_loop()
+        server = ClientTls(tls.accepting(folder, mutual=False), lambda: above)
+        with listen("127.0.0.1", 0) as listener:
+            tcp = socket.create_connection(listener.getsockname(), timeout=60)
+            await loop.connect_accepted_socket(lambda: server, (await loop.sock_accept(listener))[0])
+        with await asyncio.to_thread(
+            trusting(folder).wrap_socket, tcp, server_hostname="localhost"
+        ) as client:
+            client.sendall(b"request")
+            await until(lambda: above.heard)
+            try:
+                await scenario(client, server, above)
+            finally:
+                server.abort()
+
+    @pytest.mark.parametrize("runner", [asyncio.run, uvloop.run], ids=["asyncio", "uvloop"])
+    def test(runner, tmp_path):
+        runner(run(new_certificates(tmp_path / "tls")))
+
+    return test
+
+
+@secured
+async def test_a_goodbye_with_no_fin_is_seen_before_the_loop_sees_it(client, server, above):
+    client.setblocking(False)
+    with suppress(ssl.SSLWantReadError):
+        client.unwrap()
+    block_until(server.get_extra_info("socket"), select.POLLIN)
+    assert not server.is_closing()
+    assert not ClientSocket(server).write(b"reply")
+
+
+@secured
+async def test_looking_for_a_goodbye_loses_none_of_the_next_request(client, server, above):
+    client.sendall(b" and another")
+    block_until(server.get_extra_info("socket"), select.POLLIN)
+    assert ClientSocket(server).presence() is Presence.THERE
+    client.sendall(b" and a third")
+    await until(lambda: len(above.heard) >= 31)
+    assert above.heard == b"request and another and a third"
+
+
+@secured
+async def test_a_reply_is_counted_in_ciphertext(client, server, above):
+    size, reply = 2**24, ClientSocket(server)
+    assert reply.write(b"first")
+    await settled(reply)
+    reply.release(reset=False)
+    earlier, later = ClientSocket(server), ClientSocket(server)
+    assert earlier.write(bytes(size)) and later.write(b"small")
+    assert later.progress().unacknowledged > len(b"small")
+    got = await asyncio.to_thread(client.makefile("rb").read, size + 10)
+    assert got == b"first" + bytes(size) + b"small"
+    for each in earlier, later:
+        assert await settled(each) == (0, False)
+        each.release(reset=False)
+
+
+@secured
+async def test_a_trailer_can_follow_after_the_server_has_closed(client, server, above):
+    reply = ClientSocket(server)
+    reply.write_aside(b"keep-alive, ")
+    assert reply.write(b"reply, ", b"trailer")
+    server.close()
+    assert await settled(reply) == (0, False)
+    reply.release(reset=False)
+    assert await asyncio.to_thread(client.makefile("rb").read) == b"keep-alive, reply, trailer"
+
+
+@secured
+async def test_bytes_that_are_not_tls_end_the_connection(client, server, above):
+    socket.socket.sendall(client, b"\x17\x03\x03\x00\x20" + bytes(32))
+    await until(server.is_closing)
+    assert ClientSocket(server).presence() is Presence.GONE and above.heard == b"request"

@@ -1,0 +1,103 @@
+"""Requests between processes are served, and sent, only to those that have the cluster's secrets."""
+
+import asyncio
+from contextlib import suppress
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from rollbook.adapters.rpc import TcpNetwork, serve_peers
+from rollbook.protocol.messages import Alive, Ping
+from rollbook.protocol.ports import Unreachable
+from rollbook.protocol.waiting import Crew
+from tests.host.support import make_config
+from tests.security.support import new_certificates
+from tests.support.ports import port_block
+
+PEER, PING, PONG = "h0/w0", Ping(), Alive(7)
+
+
+@pytest.fixture
+def port():
+    with port_block() as first:
+        yield first
+
+
+@pytest.fixture(params=["plain", "tls"])
+def config(request, tmp_path, port):
+    folder = new_certificates(tmp_path / "ours") if request.param == "tls" else None
+    return make_config(tmp_path, port, 1, certificates=folder)
+
+
+@pytest.fixture
+async def served(config):
+    requests = []
+
+    async def handle(request):
+        requests.append(request)
+        return PONG
+
+    async with await serve_peers(config, PEER, Crew(), handle):
+        yield requests
+
+
+async def call(config):
+    return await asyncio.wait_for(TcpNetwork(config, Crew()).call(PEER, PING), 60)
+
+
+async def test_a_peer_is_served(config, served):
+    assert await call(config) == PONG and served == [PING]
+
+
+async def test_a_dead_peer_is_known_by_its_refusal(config):
+    with pytest.raises(Unreachable) as failure:
+        await call(config)
+    assert failure.value.refused
+
+
+@pytest.mark.parametrize("difference", ["token", "certificates", "tls or not"])
+async def test_a_process_of_another_cluster_is_not(config, served, tmp_path, difference):
+    changes = {
+        "token": {"token": "another-clusters-token"},
+        "certificates": {"certificates": new_certificates(tmp_path / "theirs")},
+        "tls or not": {"certificates": None if config.certificates else new_certificates(tmp_path / "ours")},
+    }
+    with pytest.raises(Unreachable) as failure:
+        await call(replace(config, **changes[difference]))
+    assert not failure.value.refused and not served
+
+
+async def test_the_token_is_not_enough_without_the_certificate(config, served, tmp_path):
+    theirs = new_certificates(tmp_path / "theirs")
+    if config.certificates:  # They trust us, so it is our end that must refuse.
+        (tmp_path / "theirs" / "ca.pem").write_bytes((tmp_path / "ours" / "ca.pem").read_bytes())
+    with pytest.raises(Unreachable):
+        await call(replace(config, certificates=theirs))
+    assert not served
+
+
+async def test_a_recorded_conversation_is_of_no_use(config, served, port):
+    sent, real = bytearray(), config.peer_endpoint(PEER)
+
+    async def relay(from_caller, to_caller):
+        from_peer, to_peer = await asyncio.open_connection(*real)
+
+        async def pump(reader, writer, copy):
+            while data := await reader.read(2**16):
+                copy += data
+                writer.write(data)
+
+        await asyncio.gather(pump(from_caller, to_peer, sent), pump(from_peer, to_caller, bytearray()))
+
+    detour = replace(config, hosts=[replace(config.hosts[0], port=port + 20)])
+    async with await asyncio.start_server(relay, *detour.peer_endpoint(PEER)):
+        assert await call(detour) == PONG
+    assert (msgspec.msgpack.encode(PING) in sent) == (config.certificates is None)
+
+    reader, writer = await asyncio.open_connection(*real)
+    writer.write(sent)
+    with suppress(ConnectionResetError):
+        await asyncio.wait_for(reader.read(), 60)
+    writer.close()
+    assert served == [PING]
