@@ -81,6 +81,7 @@ TOO_MUCH = {
     "recursion": (lambda path: request(path, extra=nested(10**6)), 400, "invalid_request"),
     "turns": (lambda path: request(path, count=limits.TURNS + 1), 400, "too_many_turns"),
     "values": (lambda path: request(path, extra=f"[{'0,' * limits.VALUES}0]"), 413, "request_too_complex"),
+    "commas": (lambda path: request(path, f'"{"," * (limits.COMMAS + 1)}"'), 413, "request_too_complex"),
     "brackets": (lambda path: request(path, extra=f"[{'[],' * 20_000_000}0]"), 413, "request_too_complex"),
 }
 
@@ -125,6 +126,11 @@ def test_a_small_body_that_would_inflate_past_the_cap_is_refused(scene):
     packer = zstandard.ZstdCompressor().compressobj()
     body = b"".join([*(packer.compress(bytes(limits.MIB)) for _ in range(2048)), packer.flush()])
     assert post(scene.agent(), PATHS[0], body, {"Content-Encoding": "zstd"}).error[0] == 413
+
+
+def test_there_is_a_limit_on_tools(scene):
+    agent = scene.agent(tools=[{"name": "run"}] * (limits.TOOLS + 1))
+    assert agent.ask().error == (413, "request_too_complex")
 
 
 def test_a_namespace_cannot_multiply_its_description(scene):

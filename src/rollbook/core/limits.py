@@ -7,8 +7,9 @@ BODY_BYTES = 64 * MIB
 """As sent, once decompressed, and with the history that `previous_response_id` stands for."""
 CONTROL_BODY_BYTES = MIB
 """A checkpoint's metadata is kept in the control store, and etcd takes no more than 1.5 MiB at a time."""
-PUNCTUATION = 2_000_000
-"""Commas and opening brackets, in strings too. They are counted before parsing, to bound its memory."""
+COMMAS = 2_000_000
+BRACKETS = 750_000
+"""Opening ones. Both are counted before parsing, in strings too, to bound its memory and time."""
 VALUES = 400_000
 NESTING = 128
 TURNS = 20_000

@@ -81,7 +81,7 @@ class Seat:
 
     @asynccontextmanager
     async def turn(self) -> AsyncIterator[None]:
-        """Goes around parsing, which blocks the event loop. A rollout gets at most half of the time."""
+        """Goes around parsing, which must not `await`. A rollout gets at most half of the loop's time."""
         while (rest := self._rollout.resting_until - (asked := time.monotonic())) > 0:
             if self.waited_s + rest > limits.TURN_PATIENCE_S:
                 raise _rollout_busy("requests waiting to be parsed")

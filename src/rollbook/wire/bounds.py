@@ -5,7 +5,8 @@ from typing import Any
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
 
-_PUNCTUATION = (b",", b"[", b"{", b"\\u002c", b"\\u002C", b"\\u005", b"\\u007")
+_COMMAS = (b",", b"\\u002c", b"\\u002C")
+_BRACKETS = (b"[", b"{", b"\\u005", b"\\u007")
 """With their escapes, which tool arguments could be written in."""
 
 
@@ -24,8 +25,10 @@ def too_complex(what: str) -> ApiError:
 
 def check_text(text: bytes) -> None:
     """Three bytes of JSON can become 70 in memory. Strings count, as tool arguments are parsed too."""
-    if len(text) > limits.PUNCTUATION and sum(map(text.count, _PUNCTUATION)) > limits.PUNCTUATION:
-        raise too_complex(f"{limits.PUNCTUATION} commas and opening brackets")
+    if len(text) > limits.BRACKETS and sum(map(text.count, _BRACKETS)) > limits.BRACKETS:
+        raise too_complex(f"{limits.BRACKETS} opening brackets")
+    if len(text) > limits.COMMAS and sum(map(text.count, _COMMAS)) > limits.COMMAS:
+        raise too_complex(f"{limits.COMMAS} commas")
 
 
 def check_shape(body: dict[str, Any]) -> None:
