@@ -89,7 +89,7 @@ class LocalCluster:
         await self._children.aclose()
 
     async def replace_with_larger(self, hosts: int) -> None:
-        """Kill every host, erase all that they stored, and start a new cluster with the same token and ports."""
+        """Kill every host, erase its disk, and start a new cluster with the same token and ports."""
         for host in self.hosts:
             self.signal_host(host, signal.SIGKILL)
         await self.stop()

@@ -24,6 +24,8 @@ def _check_first_continuations(history: History, timeline: int, since: float, ve
     rows, base = history.audit(timeline) or {}, history.base(timeline)
     firsts: dict[str, Attempt] = {}
     for attempt in history.attempts[timeline]:
+        if attempt.role == "stale":
+            continue  # It continues a discarded call, to which it must not be linked.
         if attempt.sent > since and attempt.parent and attempt.call in rows and attempt.call not in base:
             firsts.setdefault(attempt.rollout, attempt)
     for attempt in firsts.values():

@@ -32,7 +32,7 @@ def check(history: History) -> Verdict:
             right = link.id in parents and link.link == ("verified" if link.id else "root")
         if not right:
             verdict.violate("wrong parent", f"{row} should link to {' or '.join(map(str, parents))}")
-        elif receipt and history.is_plain(receipt):
+        elif receipt and receipt.role != "stale" and history.is_plain(receipt):
             if link.link == "verified":
                 verdict.count("plain continuations verified")
             else:
