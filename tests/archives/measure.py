@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import statistics
 import sys
 import tempfile
 import time
@@ -40,6 +41,17 @@ async def play(cluster, histories):
         await asyncio.gather(*(turn(session, cluster, *each) for each in histories.items()))
 
 
+async def probe(cluster, what, work):
+    """Makes one call after another while `work` runs."""
+    working, waits = asyncio.ensure_future(work), []
+    while not working.done():
+        began = time.monotonic()
+        await play(cluster, {f"probe-{began}": []})
+        waits.append(1000 * (time.monotonic() - began))
+    await working
+    print(f"  {len(waits)} calls {what}: median {statistics.median(waits):.0f} ms, most {max(waits):.0f} ms")
+
+
 async def save(cluster, name, archive):
     book = AsyncRollbook.from_dir(cluster.dir)
     async with book.checkpoint(name):
@@ -51,7 +63,7 @@ async def save(cluster, name, archive):
     )
 
 
-async def main(directory, rollouts=4000, turns=8):
+async def main(directory, rollouts=4000, turns=16):
     histories, archive = {f"task-{number}": [] for number in range(rollouts)}, directory / "archive"
     with running_cluster(directory / "old", hosts=3, workers=1, options=STUB) as old:
         for _ in range(turns - 1):
@@ -60,6 +72,9 @@ async def main(directory, rollouts=4000, turns=8):
         await save(old, "unchanged", archive)
         await play(old, histories)
         await save(old, "one-more-turn", archive)
+        await probe(old, "when idle", asyncio.sleep(2))
+        book = AsyncRollbook.from_dir(old.dir)
+        await probe(old, "during a full save", book.save("one-more-turn", directory / "second"))
     with running_cluster(directory / "new", hosts=4, workers=1, options=STUB) as new:
         book = AsyncRollbook.from_dir(new.dir)
         with timed("load, restore and one call"):
@@ -68,6 +83,7 @@ async def main(directory, rollouts=4000, turns=8):
             await play(new, {"task-0": histories["task-0"]})
         assert [call.parent.link async for call in book.calls("task-0")] == ["root", *["verified"] * turns]
         await save(new, "successor", archive)
+        await probe(new, "during a load", book.load("first", archive))
 
 
 if __name__ == "__main__":

@@ -94,7 +94,8 @@ def test_each_row_is_written_once_across_saves_restores_and_clusters(new_scene, 
     loaded(new, first, location).restore().ok()
     assert rows_written(new.checkpoint().take()) == 0
     moved(agents[1], new).turn()
-    assert 0 < rows_written(last := new.checkpoint().take()) < size / 3
+    last = new.checkpoint().take()
+    assert 0 < rows_written(last) < size / 3
 
     # An archive that has none of the rows gets them all, and needs nothing of the first.
     save(last, tmp_path / "other").ok()

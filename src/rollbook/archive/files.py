@@ -146,7 +146,20 @@ class Archive:
             raise Damaged(self.location, part.index, "is missing")
         if index_file(data) != part.index:
             raise Damaged(self.location, part.index, "does not match its checksum")
-        return await asyncio.to_thread(self.decode, part.index, data, list[SavedRollout])
+        return await asyncio.to_thread(self._index, part.index, data)
+
+    def _index(self, file: str, data: bytes) -> list[SavedRollout]:
+        """A keeper follows parents without checking them, so a writer's bug must stop here."""
+        rollouts = self.decode(file, data, list[SavedRollout])
+        if len({rollout.id for rollout in rollouts}) < len(rollouts):
+            raise Damaged(self.location, file, "lists a rollout twice")
+        for rollout in rollouts:
+            earlier: set[str | None] = {None}
+            for call in rollout.calls:
+                if call.id in earlier or call.parent.id not in earlier:
+                    raise Damaged(self.location, file, "lists a call twice, or before its parent")
+                earlier.add(call.id)
+        return rollouts
 
     async def rows(self, part: Part, calls: Iterable[SavedCall]) -> dict[str, bytes]:
         """The checked rows of these calls of `part`, by id."""

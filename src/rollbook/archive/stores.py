@@ -68,7 +68,7 @@ def _unusable(where: object, why: object) -> ApiError:
 
 
 class Directory:
-    """Written by hand because obstore's local store does not fsync."""
+    """Not through obstore, so that each file is private and is fsynced with its directory."""
 
     def __init__(self, root: Path) -> None:
         self._root = root

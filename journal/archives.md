@@ -1,0 +1,50 @@
+# Archives
+
+## The problem
+
+A preempted run restarts on other machines, in another number, with empty disks. A checkpoint copies nothing: it is a
+predicate over the shards' logs. So something must carry it out, every ten minutes, at a cost that follows what is new.
+
+## What to write
+
+| Option | For | Against |
+| --- | --- | --- |
+| Ship each shard's log up to its seal | Incremental for free | Carries abandoned calls and discarded timelines, must be folded and split again for another number of shards, and can never be pruned |
+| Every row, each time | Simple | 279 MB and 6.4 s at only 60,000 calls (measured), and a run makes 43 million a day |
+| Rows stamped since the last save | Small | A stamp is not enough: an owed call is delivered again under a new one, and an old call gains acks and quotes |
+| Packs of rows, and indexes of blocks of rollouts (chosen) | 29 MB after a turn of every rollout, 0.04 s with nothing new (measured) | An index is written whole when any of its 128 rollouts changes: about 10 of those 29 MB |
+
+The first and third were only argued. A row never changes and its call's id is unique for ever, so the earlier index of
+a block says which rows are there, whatever timeline they came from. Each rollout keeps the last epoch that changed it,
+which lets a save pass over a block without reading it. That must be the fact's epoch and not the shard's: a finish
+during a pause is logged before the seal, but belongs to the next checkpoint.
+
+A successor has other blocks, so no earlier index fits. Each loaded call remembers its pack instead. The successor's first
+save then wrote 11 MB of 297.
+
+## How to load
+
+The calls go through the shards' logs into a frozen timeline, so replication, recovery and `restore` needed nothing new.
+The first plan allotted that timeline's number in the run's record. Deriving it from the checkpoint's first cluster and
+epoch is simpler: every try, on any worker, lands in the same timeline with nothing to agree on or clean up. The number
+is negative, so it is never the present one. The checkpoint's record is written last, once the sealed digests add up to
+the manifest's. They are sums, so they do not depend on the number of shards.
+
+A frozen timeline is dormant until it is restored. Otherwise its calls would count as discarded, and a load would turn
+some unresolved links of a serving cluster into 410s.
+
+Loading live rollouts first was not built. `restore` checks a digest of the whole checkpoint, and a call to a rollout
+that has not arrived yet would have to wait or be wrongly taken for a new one. Loading everything took 2.0 to 2.3 s for
+4,000 live rollouts and 64,000 calls. That will not hold for days of ended rollouts.
+
+## What failed
+
+- The first `new-cluster` drill broke its rule that a client which goes on from a discarded call gets 410. No design
+  meets that in a new cluster: those calls came after the last save and died with the disks, and refusing every unknown
+  history would refuse harnesses that rewrite theirs. For such a restore, the drill now requires an `unresolved` link.
+  It also had to stop expecting these clients to be linked to their discarded parents.
+- A prune at first refused to do anything while a save's marker was there. A test that kills the saving worker showed
+  that this blocks it for two minutes. A save needs only data files, so manifests now go at once and only the sweep waits.
+
+obstore serves S3. Directories are written directly, to control the fsyncs and the files' modes. obstore's messages can
+quote a server's answer, so only the S3 error code is passed on.
