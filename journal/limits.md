@@ -75,5 +75,7 @@ Putting each of 24 odd values in each field of a sample found all of these. None
 | A lone surrogate in an engine's token ids or weight version, or a span past 2^64 | 502 |
 | An engine's `usage` that is not counts, or `tool_calls: 0` | Served. Before, only some dialects could replay it |
 
-Atheris then ran for 60 s on each of eight targets, from 40,000 to 6.6 million inputs each, and found nothing more. Its
-one report was our own wrong assumption: it forged a frame's CRC-32 by watching the comparison.
+Atheris then ran for 60 s on each of nine targets, from 26,000 to 6.6 million inputs each. It found one more: an
+archive's index with a right checksum could name a parent that it lacked, which a keeper follows unchecked. That file is
+now refused by name. Two other reports were our own wrong assumption that a fuzzer cannot forge a checksum. It does, a
+SHA-256 too, by watching the comparison.

@@ -6,17 +6,26 @@ import struct
 from base64 import b64encode
 from contextlib import suppress
 from functools import partial
+from hashlib import sha256
 from itertools import pairwise
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 from zlib import crc32
 
+import pytest
+import zstandard
 from msgspec import msgpack
 
 from rollbook.adapters import rpc
+from rollbook.archive import files
 from rollbook.core import commands, facts, frames
+from rollbook.core.book import Book
 from rollbook.core.call import Incarnation
 from rollbook.core.errors import ApiError
+from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest
+from rollbook.core.rules import Decision
+from rollbook.core.saved import SavedCall
+from rollbook.core.tally import Tally
 from rollbook.protocol.log import Log
 from rollbook.protocol.messages import Alive, Ask, KeeperRequest, Vouch
 from rollbook.protocol.waiting import Crew
@@ -28,6 +37,7 @@ from rollbook.wire.engine import Aborted, Failed, read_generation
 from rollbook.wire.jsontext import dumps, loads
 from rollbook.wire.messages import Messages
 from rollbook.wire.responses import Responses
+from tests.limits.shard import Shard
 from tests.wire.samples import answer, assistant, call, generation, result, understood, user
 
 DIALECTS = Chat, Responses, Messages
@@ -179,6 +189,52 @@ def control_body(data):
         json.loads(b'{"metadata":%b}' % line)
 
 
+def archive_index(data):
+    """Even with a right checksum, an index is refused by name or is safe for a keeper to load and serve."""
+    body = bytes([files.FORMAT]) + zstandard.compress(data)
+    sealed = b"RBA" + sha256(body).digest() + body
+    archive = files.Archive("/nowhere")
+    archive.store = Mock(read=AsyncMock(return_value=sealed))
+    part = files.Part(0, 0, files.index_file(sealed), {}, Tally())
+    try:
+        for unsealed in data, sealed[:-1]:
+            with pytest.raises(ApiError, match="The file file "):
+                archive.decode("file", unsealed, files.Manifest)
+        with suppress(files.Damaged):
+            archive.decode(part.index, sealed, files.Manifest)
+        rollouts = _loop.run_until_complete(archive.rollouts(part))
+    except files.Damaged as error:
+        assert part.index in error.message
+        return
+    book, scope = Book(), commands.Scope(5, 3)
+    for fact in facts.Imported(5, rollouts), facts.Frozen(5, 3), facts.Restored(6, 4, 5, 3):
+        book.apply(fact, 0)
+    asked = [
+        commands.ListCalls(scope, None, False),
+        commands.ListOutlines(None, None),
+        commands.FindCut(scope),
+    ]
+    for rollout in rollouts:
+        calls = book.branch(rollout.id).calls
+        for at, each in enumerate(calls.values()):
+            assert not each.parent.id or each.parent.id in list(calls)[:at]
+            fingerprint = Fingerprint(each.request, each.mark, each.steps)
+            asked.append(commands.ReadAncestry(rollout.id, each.id))
+            asked.append(commands.Arrive(f"new-{at}", CallRequest(rollout.id, fingerprint), 4))
+        asked.append(commands.Declare(rollout.id, 4, ending="finished"))
+    for command in [*asked, commands.Seal(4)]:
+        msgpack.encode(Decision(book, 0).answer(command, Incarnation("h0/w0", 2)))
+
+
+def _sound_index():
+    shard = Shard()
+    shard.deliver("a", "first")
+    shard.deliver("b", "second", quote="reply to first")
+    calls = [SavedCall.of(each, 3) for each in shard.calls.values()]
+    ended = facts.Ended("s", "finished", 1, b"{}")
+    return msgpack.encode([facts.SavedRollout("r", None, calls), facts.SavedRollout("s", ended, [])])
+
+
 _SCHEMA = {"type": "object", "properties": {"a": {"type": "number", "maximum": 1.5}}}
 _IMAGE = "data:image/png;base64,AAAA"
 # fmt: off
@@ -254,6 +310,7 @@ JSON_TARGETS = {
 TARGETS = {
     "frames": (frame_bytes, [LOG]),
     "log": (log_recovery, [struct.pack("<BHB", kind, 60, 9) * 2 for kind in range(5)]),
+    "archive": (archive_index, [_sound_index()]),
     "rpc": (peer_bytes, [_framed(_ASK) + _framed(Vouch("h0/w0")), _framed(Alive(1))]),
     **{name: (run, [json.dumps(s).encode() for s in seeds]) for name, (run, seeds) in JSON_TARGETS.items()},
 }
