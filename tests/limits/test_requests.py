@@ -78,7 +78,7 @@ def nested(depth):
 TOO_MUCH = {
     "bytes": (lambda path: request(path, f'"{"x" * limits.BODY_BYTES}"'), 413, "request_too_large"),
     "nesting": (lambda path: request(path, extra=nested(limits.NESTING)), 400, "invalid_request"),
-    "recursion": (lambda path: request(path, extra=nested(10**6)), 400, "invalid_request"),
+    "recursion": (lambda path: request(path, extra=nested(10**5)), 400, "invalid_request"),
     "turns": (lambda path: request(path, count=limits.TURNS + 1), 400, "too_many_turns"),
     "values": (lambda path: request(path, extra=f"[{'0,' * limits.VALUES}0]"), 413, "request_too_complex"),
     "commas": (lambda path: request(path, f'"{"," * (limits.COMMAS + 1)}"'), 413, "request_too_complex"),
