@@ -88,3 +88,18 @@ async def test_an_unknown_format_is_refused(cluster):
     async with open_control(cluster.config) as store:
         with pytest.raises(ControlUnavailable, match="holds format b'2'"):
             await store.swap({}, {"a": b"1"})
+
+
+async def test_waits_share_their_watches_and_each_sees_only_later_changes(cluster, monkeypatch):
+    """Each watch is a new connection, and so a TLS handshake."""
+    monkeypatch.setattr(etcd, "WAIT_LIMIT_S", 3600)
+    async with open_control(cluster.config) as store:
+        revision, watches = await store.swap({}, {"live/a": b""}), set()
+        for size in 1, 300_000, 1, 1, 1, 1:
+            woken = asyncio.create_task(store.wait("live/", revision))
+            await store.swap({}, {"other": b""})
+            assert not woken.done()
+            revision = await store.swap({}, {"live/a": bytes(size)})
+            await asyncio.wait_for(woken, 30)
+            watches |= set(store._watches.values())
+        assert len(watches) <= len(HOSTS)

@@ -3,8 +3,7 @@
 import asyncio
 import random
 from base64 import b64decode
-from collections.abc import Awaitable, Callable, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from functools import partial
 from ssl import SSLContext
 
@@ -17,6 +16,27 @@ REQUEST_LIMIT_S = 3.0
 WAIT_LIMIT_S = 5.0
 FIRST_HEDGE_S = 0.15
 RETRY_PAUSE_S = 0.05
+
+
+class _Watch:
+    """It lasts a few seconds, so that one whose connection died in silence is not trusted for long."""
+
+    def __init__(self, changes: AsyncIterator[float], after: int, announce: Callable[[], None]) -> None:
+        self.after = after
+        self.revision: float = 0
+        """Of the latest change that it has seen."""
+        self.expired = False
+        self.task = asyncio.create_task(self._follow(changes, announce))
+        self.task.add_done_callback(lambda _: announce())
+
+    async def _follow(self, changes: AsyncIterator[float], announce: Callable[[], None]) -> None:
+        try:
+            async with asyncio.timeout(WAIT_LIMIT_S * random.uniform(0.7, 1)):
+                async for revision in changes:
+                    self.revision = revision
+                    announce()
+        except TimeoutError:
+            self.expired = True
 
 
 class EtcdStore:
@@ -43,8 +63,12 @@ class EtcdStore:
         self._initialize = initialize
         self._limit_s = limit_s
         self._gateway = Gateway(tls)
+        self._watches: dict[tuple[str, str], _Watch] = {}
+        self._news = asyncio.Event()
 
     async def aclose(self) -> None:
+        for watch in self._watches.values():
+            watch.task.cancel()
         await self._gateway.aclose()
 
     async def read(self, *prefixes: str) -> Snapshot:
@@ -78,22 +102,30 @@ class EtcdStore:
 
     async def wait(self, prefix: str, after: int) -> None:
         """Watches two members, since a frozen one looks the same as a quiet store."""
-        watches = [
-            asyncio.create_task(self._gateway.watch(url, self._data + prefix, after))
-            for url in self._urls[:2]
-        ]
-        try:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(WAIT_LIMIT_S * random.uniform(0.7, 1)):
-                    pending = set(watches)
-                    while pending:
-                        done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-                        if any(watch.result() for watch in done):
-                            return
-                    await asyncio.sleep(RETRY_PAUSE_S)
-        finally:
-            for watch in watches:
-                watch.cancel()
+        watches = [self._watch(url, prefix, after) for url in self._urls[:2]]
+        await asyncio.sleep(0)
+        while not any(watch.revision > after for watch in watches):
+            if any(watch.expired for watch in watches):
+                return
+            if all(watch.task.done() for watch in watches):
+                await asyncio.sleep(RETRY_PAUSE_S)
+                return
+            await self._news.wait()
+
+    def _watch(self, url: str, prefix: str, after: int) -> "_Watch":
+        """A watch serves many waits, since each new one costs a TLS handshake while a failover goes on."""
+        watch = self._watches.get((url, prefix))
+        if watch and not watch.task.done() and watch.after <= after:
+            return watch
+        if watch:
+            watch.task.cancel()
+        watch = _Watch(self._gateway.changes(url, self._data + prefix, after), after, self._announce)
+        self._watches[url, prefix] = watch
+        return watch
+
+    def _announce(self) -> None:
+        self._news.set()
+        self._news.clear()
 
     async def _transact(self, url: str, compare: list[Json], success: list[Json]) -> Json:
         # A transaction that could write goes through the Raft log. One that cannot takes a short cut that,

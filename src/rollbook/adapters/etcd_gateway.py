@@ -1,6 +1,9 @@
 """Requests to etcd's JSON gateway."""
 
 import base64
+import math
+from collections.abc import AsyncIterator
+from contextlib import suppress
 from ssl import SSLContext
 from typing import Any
 
@@ -52,14 +55,19 @@ class Gateway:
         """Succeeds only on a voting member that is in touch with a quorum."""
         return await self.post(url, "kv/range", {"key": encode("\0")})
 
-    async def watch(self, url: str, prefix: str, after: int) -> bool:
-        """Waits for news of `prefix`: an event, or that `after` is compacted. False if the watch broke."""
+    async def changes(self, url: str, prefix: str, after: int) -> AsyncIterator[float]:
+        """The revision of each change, until the watch breaks. Infinity if `after` is compacted."""
         request = {"create_request": key_range(prefix) | {"start_revision": after + 1}}
-        try:
+        with suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
             async with self._session.post(f"{url}/v3/watch", json=request) as response:
-                if response.status != 200:
-                    return False
-                await response.content.readline()  # Says that the watch was created.
-                return b'"result"' in await response.content.readexactly(16)
-        except (aiohttp.ClientError, OSError, EOFError):
-            return False
+                unread = b""
+                async for chunk in response.content.iter_any():
+                    *lines, unread = (unread + chunk).split(b"\n")
+                    for line in filter(None, lines):
+                        result = msgspec.json.decode(line, type=Json).get("result", {"canceled": True})
+                        if events := result.get("events"):
+                            yield int(events[-1]["kv"]["mod_revision"])
+                        elif result.get("compact_revision"):
+                            yield math.inf
+                        if result.get("canceled") or result.get("compact_revision"):
+                            return
