@@ -84,10 +84,10 @@ async def _stage(
             stack.push_async_callback(cluster.stop)
             await cluster.start()
             target = Cluster.from_dir(cluster.directory)
-        if not all(url.startswith("http://") and url.count("/") == 2 for url in target.urls):
-            raise DrillError("The drill's agents need workers' own URLs, such as http://host:8400.")
         if any(url.startswith("https:") for url in target.urls):
             raise DrillError("The drill's agents speak plain HTTP. Run it before turning `https` on.")
+        if not all(url.startswith("http://") and url.count("/") == 2 for url in target.urls):
+            raise DrillError("The drill's agents need workers' own URLs, such as http://host:8400.")
         book = AsyncRollbook(target.urls, target.token, timeout_s=REQUEST_TIMEOUT_S)
         try:
             timeline = (await book.status()).timeline
