@@ -77,7 +77,7 @@ class Fleet:
         while True:
             await asyncio.sleep(world.about(world.shape.think_s))
             exchange = await self._call(agent)
-            if not exchange:
+            if not exchange or world.chance(0.07):  # An episode's last reply is never quoted.
                 break
             agent.prompt = self.next_prompt(exchange)
             if (
@@ -134,3 +134,12 @@ class Fleet:
                 else:
                     connection.at_step[step] = leave
                 return
+        connection.at_step["ready"] = partial(self._tire_of_pause, connection)
+
+    def _tire_of_pause(self, connection: Connection) -> None:
+        """Leaving while held is the case that matters most, so it gets more than its share."""
+        how = self._world.random.choice(("close", "reset", "hidden", "silent"))
+        if self._cluster.store.run.pause and self._world.tends(how, 0.4):
+            self._world.scheduler.after(
+                self._world.about(self._world.shape.generate_s / 2), connection.leave, how
+            )

@@ -176,14 +176,15 @@ class Connection:
         world, exchange = self._world, self.exchange
         if self._gone:
             return Presence.GONE
-        if world.now > exchange.silent_at or world.chance(0.01):  # Or a probe is on its way.
-            return Presence.SILENT
-        self._step("ready" if exchange.ready_at == NEVER else "released")
-        if exchange.ready_at == NEVER:
-            assert self._life and isinstance(self._life.program, Worker)
-            session = self._life.program.session
+        silent = world.now > exchange.silent_at or world.chance(0.01)  # Or a probe is on its way.
+        assert self._life and isinstance(self._life.program, Worker)
+        session = self._life.program.session
+        if exchange.ready_at < NEVER:
+            self._step("released")
+        elif not silent or (session and session.gate.closed):
             exchange.ready_at, exchange.sender = world.now, session.incarnation if session else None
-        return Presence.THERE
+            self._step("ready")
+        return Presence.SILENT if silent else Presence.THERE
 
     def write(self) -> bool:
         world = self._world

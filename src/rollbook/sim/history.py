@@ -39,7 +39,7 @@ class Exchange:
     call: str = ""
     replay: bool = False
     ready_at: float = NEVER
-    """When the worker had the reply and first found the client there."""
+    """When the worker had the reply, and went on to hold or send it."""
     sender: Incarnation | None = None
     written_at: float = NEVER
     taken_at: float = NEVER

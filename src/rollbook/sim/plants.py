@@ -28,6 +28,8 @@ class Plant(NamedTuple):
     function: Any
     right: str
     wrong: str
+    backstop: "Plant | None" = None
+    """A second guard that would hide the bug, and goes with it."""
 
 
 PLANTS = {
@@ -43,14 +45,19 @@ PLANTS = {
     "trusted_old_disk": Plant(Replica.__init__, "self.current = term == 0", "self.current = True"),
     "trusted_empty_disks": Plant(takeover.choose_log, "if placement.floor and", "if False and"),
     "conflicting_tail_kept": Plant(takeover.common_prefix, "if same < len(terms)", "if False"),
-    "unsafe_voter_drop": Plant(membership._all_have, "max(leader.confirmed, leader.opening)", "0"),
+    "unsafe_voter_drop": Plant(
+        membership._all_have,
+        "max(leader.confirmed, leader.opening)",
+        "0",
+        Plant(membership._step, "max(old.floor, leader.confirmed)", "max(old.floor, leader.opening)"),
+    ),
     # Sending
     "no_worker_fence": Plant(Decision.align, "not run.enrols(call.claim.holder)", "False"),
     "lost_send_guessed": Plant(Decision.align, "UNKNOWN if call.sending", "Event.CUT if call.sending"),
     "written_means_delivered": Plant(
         Attempt._outcome, "TAKEN if not progress.unacknowledged", "TAKEN if True"
     ),
-    "no_second_probe": Plant(Attempt._check_presence, "is not Presence.THERE", "is Presence.GONE"),
+    "no_second_probe": Plant(Attempt._write_reply, "        await self._check_presence()", "        pass"),
     "no_second_permission": Plant(
         Attempt._write_reply, "_record(draft, None)", "_record(draft, Stamp(self._gate.epoch, True))"
     ),
@@ -61,7 +68,12 @@ PLANTS = {
     "admission_not_closed": Plant(Gate.enter, "if self.closed", "if False"),
     "vote_after_timer": Plant(Coordinator._poll_workers, '("timer", "decided")', '("decided",)'),
     "no_pause_timer": Plant(Session._expire, 'self._reopen(epoch, "timer")', "return"),
-    "no_admission_limit": Plant(Attempt._admission, "arrived + timing.ADMISSION", "arrived + 999"),
+    "pause_too_long": Plant(
+        Session._start_timer,
+        "(seconds, self._expire",
+        "(seconds + 9, self._expire",
+        Plant(Attempt._admission, "arrived + timing.ADMISSION", "arrived + 999"),
+    ),
     "lost_worker_ignored": Plant(run.evict, "if not run.pause:", "if True:"),
     "seal_ignores_doubt": Plant(queries.undecided, "call.state is IN_DOUBT and", "False and"),
     "late_evidence": Plant(Book.apply, "max(self.open_epoch, fact.epoch + 1)", "self.open_epoch"),
@@ -76,21 +88,23 @@ PLANTS = {
 
 @contextmanager
 def planted(name: str) -> Iterator[None]:
-    function = PLANTS[name].function
-    sound, function.__code__ = function.__code__, _faulty_code(name)
+    edits = [plant for plant in (PLANTS[name], PLANTS[name].backstop) if plant]
+    sound = [plant.function.__code__ for plant in edits]
     try:
+        for plant in edits:
+            plant.function.__code__ = _faulty_code(*plant[:3])
         yield
     finally:
-        function.__code__ = sound
+        for plant, code in zip(edits, sound, strict=True):
+            plant.function.__code__ = code
 
 
 @cache
-def _faulty_code(name: str) -> CodeType:
-    function, right, wrong = PLANTS[name]
+def _faulty_code(function: Any, right: str, wrong: str) -> CodeType:
     source = textwrap.dedent(inspect.getsource(function))
     if right not in source:
-        raise LookupError(f"Cannot plant {name}: {function.__qualname__} no longer has `{right}`.")
+        raise LookupError(f"Cannot plant the bug: {function.__qualname__} no longer has `{right}`.")
     made: dict[str, Any] = {}
-    exec(compile(source.replace(right, wrong), f"<{name}>", "exec"), dict(function.__globals__), made)
+    exec(compile(source.replace(right, wrong), "<planted>", "exec"), dict(function.__globals__), made)
     code: CodeType = made[function.__name__].__code__
     return code

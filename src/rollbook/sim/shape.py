@@ -71,7 +71,7 @@ class Shape:
             agents=random.randint(2, 7),
             duration_s=duration_s,
             faults=() if calm else faults,
-            habits=some(HABITS, 0.55) + (() if calm else some(BAD_HABITS, 0.35)),
+            habits=some(HABITS, 0.55) + (() if calm else some(BAD_HABITS, 0.7 if long else 0.35)),
             fault_gap_s=random.choice([0.4, 1, 2.5]) * max(1, pace / 2),
             pause_limit_s=28 if long or calm else random.choice([0.3, 1, 2, 5]),
             think_s=random.choice([0.1, 0.3, 0.6]) * pace,

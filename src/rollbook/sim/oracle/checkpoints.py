@@ -1,5 +1,6 @@
 """A checkpoint is exact, and its pause is silent."""
 
+from rollbook.core.call import Incarnation
 from rollbook.core.commands import Row
 from rollbook.protocol import timing
 from rollbook.sim.history import NEVER, Exchange, Pause
@@ -13,7 +14,7 @@ def check_silence(evidence: Evidence, pause: Pause) -> None:
         end = min(end, pause.ended_at, pause.began_at + pause.limit_s / (1 + evidence.clock_skew))
     for exchange in evidence.written:
         fenced = exchange.sender and evidence.history.left_roster.get(exchange.sender, NEVER) < pause.began_at
-        # A lost worker's kernel may go on sending. If its call was settled by other means, nothing shows that.
+        # A lost worker's kernel may go on sending a reply whose call was since settled by other means.
         arrived = start < exchange.taken_at < end and not evidence.unsure(exchange, start)
         settled = fenced and (evidence.denied(exchange, start) or evidence.asked_again(exchange, start))
         if arrived or (start < exchange.written_at < end and not settled):
@@ -26,6 +27,12 @@ def check_silence(evidence: Evidence, pause: Pause) -> None:
             raise Violation(
                 "silence", f"A worker answered {exchange} long after {pause.name} went on without it."
             )
+
+
+def check_roster(evidence: Evidence, pause: Pause) -> None:
+    for worker, number in pause.roster.items() if pause.committed else ():
+        if evidence.history.left_roster.get(Incarnation(worker, number), NEVER) < pause.ended_at:
+            raise Violation("guessed", f"{pause.name} is committed, though {worker} was lost in its pause.")
 
 
 def check_rows(evidence: Evidence, pause: Pause) -> None:

@@ -10,6 +10,7 @@ def judge(world: World) -> None:
     try:
         for pause in world.history.pauses.values():
             checkpoints.check_silence(evidence, pause)
+            checkpoints.check_roster(evidence, pause)
             checkpoints.check_rows(evidence, pause)
             checkpoints.check_rollouts(evidence, pause)
         calls.check_rows(evidence)
