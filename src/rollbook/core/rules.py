@@ -12,7 +12,6 @@ from rollbook.core.call import (
     DELIVERED,
     DENIED,
     IN_DOUBT,
-    OPEN,
     OWED,
     PROVEN,
     UNKNOWN,
