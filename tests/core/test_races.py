@@ -39,7 +39,7 @@ class Shard:
     def change(self, change):
         self.run = replace(change.run, serial=self.run.serial + 1)
 
-    def arrive(self, attempt, request="q", *, quote=None, retry=False, at=A):
+    def arrive(self, attempt, request="q", *, quote=None, retry=0, at=A):
         fingerprint = Fingerprint(request.encode(), quote and mark(quote))
         return self.ask(commands.Arrive(attempt, CallRequest("r", fingerprint, retry=retry), 1), at)
 
@@ -89,12 +89,20 @@ def test_a_release_beats_a_later_cancel(shard):
     assert shard.checkpoint() == {"x": "held"}
 
 
+def test_a_retry_that_was_overtaken_leaves_the_later_one_alone(shard):
+    assert isinstance(shard.arrive("second", retry=2), commands.Generate)
+    assert shard.arrive("first", retry=1, at=B) == commands.ABANDONED
+    shard.record("second", Stamp(1))
+    shard.settle("second", TAKEN)
+    assert shard.checkpoint() == {"second": "delivered"}
+
+
 def test_a_retry_waits_for_a_send_and_then_replays_it_in_its_own_epoch(shard):
     shard.arrive("x")
     shard.record("x", HELD)
-    assert shard.arrive("y", retry=True, at=B) == commands.Wait()
+    assert shard.arrive("y", retry=1, at=B) == commands.Wait()
     shard.settle("x", CUT)
-    assert isinstance(shard.arrive("y", retry=True, at=B), commands.Replay)
+    assert isinstance(shard.arrive("y", retry=1, at=B), commands.Replay)
     shard.record("y", Stamp(2))
     shard.settle("y", TAKEN)
     assert (shard.checkpoint(1), shard.checkpoint(2)) == ({}, {"x": "delivered"})

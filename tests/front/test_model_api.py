@@ -93,7 +93,7 @@ async def test_the_worker_learns_the_timeline_and_how_a_retry_is_marked(front):
     await post(front, "/t/3/r/a:b/v1/chat/completions", marked)
     plain, retry = front.worker.requests
     assert (plain.rollout, plain.timeline, plain.retry, plain.key) == ("ep.1", None, False, None)
-    assert (retry.rollout, retry.timeline, retry.retry, len(retry.key)) == ("a:b", 3, True, 16)
+    assert (retry.rollout, retry.timeline, retry.retry, len(retry.key)) == ("a:b", 3, 2, 16)
 
 
 @pytest.mark.parametrize(

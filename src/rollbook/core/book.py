@@ -177,6 +177,7 @@ class Book:
             parent=fact.parent,
             stamp=Stamp(fact.epoch),
             claim=Claim(fact.call, fact.holder),
+            retry=fact.retry,
         )
         if fact.parent.id:
             branch.calls[fact.parent.id].has_child = True

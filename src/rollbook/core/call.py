@@ -120,6 +120,8 @@ class Call:
     stamp: Stamp
     """Its arrival's epoch, until sending gives it another. Fixed once it is delivered."""
     claim: Claim | None
+    retry: int = 0
+    """The retry count of the request that made it."""
     state: State = OPEN
     cause: str = ""
     mark: Mark | None = None

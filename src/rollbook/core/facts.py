@@ -50,6 +50,7 @@ class Arrived(_Fact, frozen=True, tag=5):
     key: bytes | None
     parent: Link
     replaces: str | None
+    retry: int = 0
 
 
 class Claimed(_Fact, frozen=True, tag=6):

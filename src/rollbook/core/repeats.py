@@ -15,6 +15,8 @@ class Action(Enum):
     """A new call, which takes the earlier one's place."""
     REPLAY = auto()
     WAIT = auto()
+    OVERTAKEN = auto()
+    """A later retry arrived first, so this request is the one that its client gave up on."""
 
 
 class Repeat(NamedTuple):
@@ -29,8 +31,10 @@ def find_repeat(request: CallRequest, calls: Iterable[Call]) -> Repeat | None:
     if not equal:
         return None
     keyed = [call for call in equal if request.key and call.key == request.key]
-    marked = bool(keyed) or (request.retry and not request.key)
+    marked = bool(keyed) or (request.retry > 0 and not request.key)
     earlier = max(reversed(keyed or equal), key=_wants_repeat)
+    if marked and earlier.state is OPEN and 0 < request.retry < earlier.retry:
+        return Repeat(Action.OVERTAKEN, earlier)
     return Repeat(_action(earlier, marked), earlier)
 
 

@@ -26,7 +26,7 @@ class CallRequest(Struct, frozen=True, array_like=True, gc=False):
     fingerprint: Fingerprint
     key: bytes | None = None
     """A digest of the `Idempotency-Key` header."""
-    retry: bool = False
-    """The SDK's retry count is above 0."""
+    retry: int = 0
+    """The SDK's retry count."""
     timeline: int | None = None
     """The timeline named in the URL."""

@@ -99,6 +99,8 @@ class Decision:
             action, earlier = repeat
             if action is Action.WAIT:
                 return commands.Wait()
+            if action is Action.OVERTAKEN:
+                return commands.ABANDONED
             if action is not Action.NEW:
                 self._evict(earlier, "retried")
             if action is Action.REPLAY:
@@ -112,7 +114,15 @@ class Decision:
         digest = request.fingerprint.request
         self.add(
             facts.Arrived(
-                request.rollout, attempt, sender, command.epoch, digest, request.key, parent, replaces
+                request.rollout,
+                attempt,
+                sender,
+                command.epoch,
+                digest,
+                request.key,
+                parent,
+                replaces,
+                request.retry,
             )
         )
         return self._next_step(request.rollout, attempt)

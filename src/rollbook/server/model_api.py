@@ -53,7 +53,7 @@ def add_routes(app: web.Application, worker: Worker, upstreams: Upstreams, token
             rollout,
             chat.fingerprint,
             key=sha256(key.encode("utf-8", "surrogatepass")).digest()[:16] if key else None,
-            retry=bool(_POSITIVE.fullmatch(http.headers.get("x-stainless-retry-count", ""))),
+            retry=_retry_count(http.headers.get("x-stainless-retry-count", "")),
             timeline=timeline,
         )
         caller = ChatCaller(http, rollout, chat, upstreams)
@@ -118,3 +118,7 @@ async def _read(http: web.Request) -> bytes:
         raise ApiError(413, "request_too_large", message) from None
     except web.RequestPayloadError:
         raise ApiError(400, "invalid_request", "The request's body does not match its encoding.") from None
+
+
+def _retry_count(text: str) -> int:
+    return int(text.lstrip("0")) if _POSITIVE.fullmatch(text) else 0

@@ -110,7 +110,7 @@ class Connection:
         timeline = exchange.timeline if self.pinned else None
         try:
             await worker.serve(
-                CallRequest(prompt.rollout, fingerprint, prompt.key, exchange.marked, timeline), self
+                CallRequest(prompt.rollout, fingerprint, prompt.key, int(exchange.marked), timeline), self
             )
         except ApiError as error:
             live.check_error(self._world, exchange, error)
