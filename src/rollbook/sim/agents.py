@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.connection import Connection, digest
-from rollbook.sim.history import Exchange, Prompt
+from rollbook.sim.history import NEVER, Exchange, Prompt
 from rollbook.sim.world import World
 
 _STEPS = ("sent", "admitted", "ready", "ready", "released", "released", "written")
@@ -80,6 +80,8 @@ class Fleet:
             if not exchange or world.chance(0.07):  # An episode's last reply is never quoted.
                 break
             agent.prompt = self.next_prompt(exchange)
+            if exchange.silent_at < NEVER:  # Whatever lost its acknowledgement delays its next call too.
+                await asyncio.sleep(world.about(4))
             if (
                 agent in self.agents
                 and len(self.agents) < 2 * world.shape.agents

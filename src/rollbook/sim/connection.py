@@ -62,7 +62,8 @@ class Connection:
         self._note("leaves: %s", how)
         resolve(self.over)
         if how == "silent":
-            self.exchange.silent_at = min(self.exchange.silent_at, self._world.now + _KEEP_ALIVE_S)
+            probe_at = self._world.now + _KEEP_ALIVE_S * self._world.random.random()
+            self.exchange.silent_at = min(self.exchange.silent_at, probe_at)
         elif how != "hidden" and not self._closed:
             self._closed = True
             self._after(self._world.latency(), self._hear_close, how == "reset")
@@ -80,7 +81,7 @@ class Connection:
             exchange.taken_at, exchange.read = world.now, not self.over.done()
             self._note("has the reply" if exchange.read else "is answered, but the agent has left")
             resolve(self.over)
-            if world.tends("lost_ack", 0.08):
+            if world.tends("lost_ack", 0.3 if self._cluster.store.run.pause else 0.06):
                 self.leave(world.random.choice(("silent", "reset")))
             else:
                 self._after(world.latency(), self._hear_ack, 0)

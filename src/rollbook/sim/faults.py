@@ -56,6 +56,7 @@ class Faults:
 
     def heal(self) -> None:
         self._healed = True
+        self._world.traps.clear()
         self._world.note("fault", "everything heals")
         for undo in list(self._active):
             self._end(undo)
@@ -99,6 +100,19 @@ class Faults:
         for loop in loops:
             loop.freeze()
         return _each([loop.thaw for loop in loops])
+
+    def coma(self, _: str) -> Undo:
+        """The next worker to be given permission to send freezes before it hears so, and wakes up fenced."""
+        world = self._world
+
+        def fall(name: str) -> None:
+            wake = self.freeze(name)
+            self._active[wake] = f"coma {name}"
+            world.note("fault", "%s freezes", name)
+            world.scheduler.after(world.random.uniform(2, 10), self._end, wake)
+
+        world.traps["Record answered"] = fall
+        return lambda: None
 
     def stop(self, name: str) -> Undo | None:
         """A graceful restart."""

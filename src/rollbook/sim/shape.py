@@ -6,7 +6,7 @@ from typing import Literal
 
 Weather = Literal["calm", "faulty", "disaster"]
 
-PROCESS_FAULTS = ("crash", "freeze", "stop", "host_crash", "host_freeze", "host_off", "power_cut")
+PROCESS_FAULTS = ("crash", "freeze", "coma", "stop", "host_crash", "host_freeze", "host_off", "power_cut")
 NETWORK_FAULTS = ("isolate", "partition", "one_way", "lossy", "delays")
 CONTROL_FAULTS = ("control_down", "control_cut", "control_slow", "control_flaky")
 DISK_FAULTS = ("slow_disk", "full_disk", "failing_sync", "empty_disk", "old_disk", "flipped_bit")
