@@ -1,0 +1,121 @@
+"""python -m tests.independent --rollbook PATH [--seed N] [--duration S] [--control sqlite|etcd]"""
+
+import argparse
+import collections
+import contextlib
+import importlib
+import json
+import shutil
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+from tests.independent.checks import judge
+from tests.independent.cluster import Cluster, until
+from tests.independent.forgeries import try_forgeries
+from tests.independent.model import Model
+from tests.independent.probe import Bench
+from tests.independent.trainer import Run
+from tests.support.ports import port_block
+
+
+@contextlib.contextmanager
+def running(options, folder):
+    folder.mkdir()
+    with port_block() as port, Model(port + 999) as model:
+        cluster = Cluster(
+            options.rollbook, folder, port, options.control, model.url, options.hosts, options.workers
+        )
+        try:
+            cluster.start()
+            yield cluster, model
+        finally:
+            cluster.stop()
+            model.shutdown()
+
+
+def under_faults(options, folder):
+    with running(options, folder / "faults") as (cluster, model):
+        workers = {
+            url: until(lambda url=url: cluster.health(url).json, "healthz")["worker"] for url in cluster.urls
+        }
+        run = Run(cluster, options.seed, options.agents, options.chat_only, options.pace)
+        run.play(options.duration, options.faults)
+        record = json.dumps(run.record | {"generations": dict(model.generations), "workers": workers})
+    (folder / "record.json").write_text(record)
+    return json.loads(record)
+
+
+def line_by_line(options, folder):
+    for module in ("probe_calls", "probe_control", "probe_edges"):
+        importlib.import_module(f"tests.independent.{module}")
+    with running(options, folder / "probes") as (cluster, model):
+        return Bench(cluster, model).run(options.chat_only, options.probes)
+
+
+def describe(record):
+    outcomes = collections.Counter(
+        c["final"].get("reason") or c["final"].get("state") for c in record["checkpoints"] if "final" in c
+    )
+    print(", ".join(f"{len(record[key])} {key}" for key in ("attempts", "faults", "timelines")))
+    print(f"checkpoints: {dict(outcomes)}")
+    print(f"the checker's longest stall: {max((b - a for a, b in record['stalls']), default=0):.1f} s")
+
+
+def report(verdicts):
+    for name, (cases, violations) in verdicts.items():
+        print(
+            f"{'BROKEN' if violations else 'kept' if cases else 'untried':8}{len(violations):5} of {cases:<7}{name}"
+        )
+        for violation in violations[:6]:
+            print(f"{'':10}{str(violation)[:1100]}")
+
+
+def main(arguments=None):
+    parser = argparse.ArgumentParser(description="Checks rollbook's promises from outside.")
+    parser.add_argument("--rollbook", default=str(Path(sys.executable).with_name("rollbook")))
+    parser.add_argument(
+        "--seed", type=int, default=1, help="fixes the faults and the agents' choices, not the timing"
+    )
+    parser.add_argument(
+        "--duration", type=float, default=180, help="seconds of faults; from 120, the trainer dies too"
+    )
+    parser.add_argument(
+        "--control", choices=["sqlite", "etcd"], default="sqlite", help="etcd must be on PATH"
+    )
+    parser.add_argument("--hosts", type=int, default=3)
+    parser.add_argument("--workers", type=int, default=2)
+    parser.add_argument("--agents", type=int, default=24)
+    parser.add_argument(
+        "--chat-only", action="store_true", help="skip the other dialects, samples and weights"
+    )
+    parser.add_argument("--faults", default="", metavar="REGEX", help="as in 'freeze worker / before'")
+    parser.add_argument("--probes", default="", metavar="REGEX", help="by name")
+    parser.add_argument("--pace", type=float, default=1, help="scales the agents' and the model's delays")
+    parser.add_argument("--only", choices=["faults", "api"], help="one half of the check")
+    parser.add_argument("--recheck", type=Path, metavar="RECORD", help="judge a saved record.json again")
+    options = parser.parse_args(arguments)
+    folder, verdicts = None, {}
+    if options.recheck:
+        record = json.loads(options.recheck.read_text())
+    else:
+        folder = Path(tempfile.mkdtemp(prefix=f"rollbook-check-{options.seed}-"))
+        verdicts = line_by_line(options, folder) if options.only != "faults" else {}
+        record = under_faults(options, folder) if options.only != "api" else None
+    if record:
+        describe(record)
+        verdicts = judge(record) | verdicts
+        verdicts["the checker notices planted violations"] = try_forgeries(record, verdicts)
+    report(verdicts)
+    broken = any(violations for _, violations in verdicts.values())
+    if folder and broken:
+        print(f"The record and the cluster's logs are in {folder}")
+    elif folder:
+        shutil.rmtree(folder)
+    return int(broken)
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is stopped.
+    sys.exit(main())

@@ -1,0 +1,140 @@
+"""Agents that continue, fork, repeat, edit, retry, leave and vanish, and write down all that they see."""
+
+import random
+import threading
+import time
+
+from tests.independent.wire import request_body
+
+CONDUCT = {"stay": 70, "close": 8, "reset": 8, "overtake": 6, "cancel": 2, "vanish": 0.3}
+
+
+class Agent(threading.Thread):
+    """Its `log` of (time, next request) lets the trainer put it back as it was at any moment."""
+
+    def __init__(self, run, number):
+        super().__init__(daemon=True)
+        self.world, self.cluster, self.record = run, run.cluster, run.record
+        self.random = random.Random(f"{run.seed}/{number}")
+        self.prefix, self.count = f"a{number}", 0
+        self.halt, self.busy, self.tries = threading.Event(), threading.Lock(), 0
+        self.log = [(0, self.new_rollout())]
+
+    def new_rollout(self):
+        self.count += 1
+        return self.compose(f"{self.prefix}.{self.count}", [], None, self.random.random() < 0.25)
+
+    def compose(self, rollout, history, parent, twin, edited=False):
+        self.count += 1
+        tag, draw = f"{self.prefix}q{self.count}", self.random
+        words = [tag, f"wait={draw.choice([0, 0.05, 0.1, 0.2, 0.4, 0.8] * 3 + [3]) * self.world.pace}"] + [
+            "twin"
+        ] * twin
+        words += [word for word in ("drift", "abort-once") if draw.random() < 0.04]
+        request = {"tag": tag, "rollout": rollout, "turns": [*history, " ".join(words)], "parent": parent}
+        request |= {"twin": twin, "edited": edited, "dialect": draw.choice(self.world.dialects)}
+        request["keyed"] = draw.random() < 0.3
+        self.record["requests"][tag] = request
+        return request
+
+    def follow(self, request, call, text):
+        rollout, turns, twin, draw = (
+            request["rollout"],
+            request["turns"],
+            request["twin"],
+            self.random.random(),
+        )
+        if len(turns) > 8 and draw > 0.75:
+            return self.new_rollout()
+        if draw < 0.06:
+            return request
+        if draw < 0.12:
+            return self.compose(rollout, turns[:-1], request["parent"], twin, request["edited"])
+        if draw < 0.16:
+            return self.compose(rollout, [*turns, text + " "], None, twin, edited=True)
+        return self.compose(rollout, [*turns, text], call, twin)
+
+    def run(self):
+        while not self.world.over:
+            if not self.halt.is_set():
+                with self.busy:
+                    self.step()
+            time.sleep(self.random.uniform(0.02, 0.3) * self.world.pace)
+
+    def send(self, request):
+        headers = {}
+        if request["keyed"]:
+            headers["Idempotency-Key"] = request["tag"]
+        elif self.random.random() < 0.7:
+            headers["x-stainless-retry-count"] = self.tries
+        self.tries += 1
+        url, prefix = self.random.choice(self.cluster.urls), f"/t/{self.world.timeline}"
+        body = request_body(request["dialect"], request["turns"], stream=self.random.random() < 0.3)
+        exchange = self.cluster.call(request["rollout"], body, request["dialect"], headers, url, prefix)
+        exchange.note = {
+            "tag": request["tag"],
+            "url": url,
+            "timeline": self.world.timeline,
+            "headers": headers,
+        }
+        return exchange
+
+    def step(self):
+        if self.halt.is_set():
+            return
+        request = self.log[-1][1]
+        conduct = self.random.choices(list(CONDUCT), list(CONDUCT.values()))[0]
+        exchanges = [first := self.send(request)]
+        if conduct != "stay" and not first.wait(
+            self.random.choice([0.05, 0.3, 1, 2]) * self.random.random() * self.world.pace
+        ):
+            if conduct == "overtake":
+                exchanges.append(self.send(request))
+            elif conduct == "cancel":
+                self.end(request["rollout"], "cancel")
+            elif conduct == "close":
+                first.note["unsure"] = True
+                first.close()
+            elif first.go_silent():
+                first.note["silent"] = time.time()
+                self.halt.wait(6 if conduct == "vanish" else 0)
+                first.close(reset=True)
+        for exchange in exchanges:
+            while not exchange.wait(0.2):
+                if (self.halt.is_set() or time.time() > exchange.sent + 60) and exchange.go_silent():
+                    exchange.close(reset=True)
+            self.write_down(exchange, conduct)
+        replies = sorted((x.stamp, x.reply) for x in exchanges if x.reply)
+        if replies:
+            self.tries, (stamp, (call, text)) = 0, replies[0]
+            self.log.append((stamp, self.follow(request, call, text)))
+            if self.log[-1][1]["rollout"] != request["rollout"]:
+                self.record["acks"].append(call)
+                self.end(request["rollout"], "finish", last_call=call, metadata={"reward": call})
+        elif any(x.status == 410 for x in exchanges) and self.world.was_ended(request["rollout"]):
+            self.tries = 0
+            self.log.append((time.time(), self.new_rollout()))
+
+    def write_down(self, exchange, conduct):
+        call, text = exchange.reply or (None, None)
+        note = exchange.note | {"conduct": conduct, "id": call, "text": text, "status": exchange.status}
+        note |= {
+            "began": exchange.began,
+            "sent": exchange.sent,
+            "ended": exchange.ended,
+            "at": exchange.stamp,
+        }
+        if exchange.status not in (None, 200):
+            note |= {"code": exchange.code, "retry_after": exchange.headers.get("retry-after")}
+        self.record["attempts"].append(note)
+
+    def end(self, rollout, verb, **body):
+        ending = {"rollout": rollout, "verb": verb, "timeline": self.world.timeline, "began": time.time()}
+        self.record["endings"].append(ending)
+        self.world.ack_received(rollout)
+        ending["status"] = self.cluster.post(f"rollouts/{rollout}/{verb}", **body).status
+        ending["ended"] = time.time()
+
+    def rewind(self, moment):
+        self.log, self.tries = [entry for entry in self.log if entry[0] < moment], 0
+        return self.log[-1][1]["tag"]

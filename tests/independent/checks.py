@@ -1,0 +1,369 @@
+"""Judges a record against each promise. A check yields (did it hold, what to say if not) for each case."""
+
+from collections import defaultdict
+from itertools import pairwise
+
+CHECKS = {}
+TOKENS = ("prompt_token_ids", "token_ids", "logprobs")
+
+
+def check(name):
+    return lambda function: CHECKS.setdefault(name, function)
+
+
+def brief(row):
+    return row and {k: v for k, v in row.items() if k not in TOKENS}
+
+
+class History:
+    """The record, indexed. Every time in it is from one machine's clock."""
+
+    def __init__(self, record):
+        self.__dict__ |= record
+        self.record = record
+        self.committed = [c for c in self.checkpoints if "rows" in c]
+        self.named = {c["name"]: c for c in self.committed}
+        self.closed = [t for t in self.timelines if "rows" in t]
+        self.pauses = [c for c in self.checkpoints if "c1" in c and c["final"].get("state") != "refused"]
+        self.receipts = sorted((a for a in self.attempts if a["id"]), key=lambda a: a["at"])
+        self.by_tag, self.made, self.got = defaultdict(list), defaultdict(list), defaultdict(dict)
+        for attempt in self.attempts:
+            self.by_tag[attempt["tag"]].append(attempt)
+        for generation in self.generations.values():
+            self.made[generation["tag"]].append(generation)
+        for receipt in self.receipts:
+            self.got[receipt["timeline"]].setdefault(receipt["id"], receipt)
+
+    def generation(self, row):
+        return self.generations.get(str(round(-row["logprobs"][0] * 1024))) if row.get("logprobs") else None
+
+    def tag(self, row):
+        return (self.generation(row) or {}).get("tag")
+
+    def inherited(self, timeline):
+        source = self.timelines[timeline - 1]["from"]
+        return {row["id"]: row for row in self.named[source]["rows"]} if source else {}
+
+    def paused(self, start, end):
+        return any(c["p1"] < start and end < c["c0"] for c in self.pauses)
+
+    def slipped(self, row, timeline, before):
+        """Could the reply have reached the kernel of a client in the instant of its plain close()?"""
+        made = self.generation(row)
+        return made and any(
+            a.get("unsure") and a["timeline"] == timeline and made["end"] < a["ended"] and a["began"] < before
+            for a in self.by_tag[made["tag"]]
+            if not any(c["p1"] < min(made["end"], a["ended"]) and a["ended"] < c["c0"] for c in self.pauses)
+        )
+
+    def disowned(self, receipt):
+        """The trainer's word that a call in doubt reached nobody outranks what the client saw."""
+        rollout, timeline = self.requests[receipt["tag"]]["rollout"], receipt["timeline"]
+        if not any(receipt["url"] in f["urls"] and f["mended"] > receipt["began"] for f in self.faults):
+            return False
+        return (receipt["conduct"] == "cancel") or any(
+            c["timeline"] == timeline
+            and c["on_doubt"] == "cancel"
+            and rollout in c["prepare"].get("doubted", [])
+            for c in self.checkpoints
+            if "prepare" in c
+        )
+
+
+@check("1 exact: holds every call delivered before the close")
+def nothing_missing(h):
+    for c in h.committed:
+        kinds = {row["id"]: row["kind"] for row in c["rows"]}
+        for call, receipt in h.got[c["timeline"]].items():
+            if receipt["at"] < c["p1"] and not h.disowned(receipt):
+                yield kinds.get(call) == "delivered", (c["name"], kinds.get(call), receipt)
+        for call, row in h.inherited(c["timeline"]).items():
+            if row["kind"] == "delivered":
+                yield kinds.get(call) == "delivered", (c["name"], "lacks inherited", call)
+
+
+@check("1 exact: holds every held call whose client stayed")
+def held_kept(h):
+    for c in h.committed:
+        kinds = {row["id"]: row["kind"] for row in c["rows"]}
+        idle = {w["name"] for w in c["workers"] if w["state"] == "closed" and not w.get("generating")}
+        for call, receipt in h.got[c["timeline"]].items():
+            if receipt["sent"] < c["p0"] and receipt["at"] > c["c0"] and h.workers[receipt["url"]] in idle:
+                made = [g for g in h.made[receipt["tag"]] if g["text"] == receipt["text"]]
+                ready = all(g["start"] < c["p0"] and g["end"] and g["end"] < c["c0"] for g in made)
+                if ready and any(g["start"] > receipt["began"] for g in made):
+                    yield kinds.get(call) == "held", (c["name"], kinds.get(call), receipt)
+
+
+@check("1 exact: holds no abandoned, carried or later call")
+def nothing_extra(h):
+    for c in h.committed:
+        inherited = h.inherited(c["timeline"])
+        for row in c["rows"]:
+            receipt, made = h.got[c["timeline"]].get(row["id"]), h.generation(row)
+            if inherited.get(row["id"], {}).get("kind") == "delivered":
+                continue
+            if row["kind"] == "delivered":
+                fine = (receipt and receipt["at"] < c["p1"]) or h.slipped(row, c["timeline"], c["p1"])
+            else:
+                fine = receipt and receipt["began"] < c["p1"] and c["c0"] < receipt["at"] < c["c1"]
+                fine = (fine or h.slipped(row, c["timeline"], c["p1"])) and made["end"] < c["c1"]
+            yield fine, (c["name"], {k: c[k] for k in ("p0", "p1", "c0", "c1")}, brief(row), receipt)
+
+
+@check("1 exact: a checkpoint never changes, and its counts and rollouts agree with its rows")
+def stable(h):
+    def fixed(rows):
+        return sorted(rows, key=lambda row: row["id"])
+
+    for c in h.committed:
+        if "later" in c:
+            changed = [
+                (brief(a), brief(b))
+                for a, b in zip(fixed(c["rows"]), fixed(c["later"]), strict=False)
+                if a != b
+            ]
+            yield (
+                fixed(c["rows"]) == fixed(c["later"]),
+                (c["name"], len(c["rows"]), len(c["later"]), changed[:1]),
+            )
+            yield c["later_state"] == c["final"], (c["final"], c["later_state"])
+        for kind in ("delivered", "held"):
+            yield c["final"]["counts"][kind] == sum(r["kind"] == kind for r in c["rows"]), (kind, c["final"])
+        yield len({row["id"] for row in c["rows"]}) == len(c["rows"]), (c["name"], "lists a call twice")
+        yield c["final"]["metadata"] == {"of": c["name"]}, c["final"]
+        own = defaultdict(dict)
+        for row in c["rows"]:
+            own[row["rollout"]][row["id"]] = row["kind"]
+        for entry in c["rollouts"]:
+            kinds = own[entry["rollout"]]
+            held = {call for call, kind in kinds.items() if kind == "held"}
+            yield (
+                set(entry["held"]) == held and entry["last_call"] in (kinds or [None]),
+                (c["name"], entry, kinds),
+            )
+        listed = {entry["rollout"] for entry in c["rollouts"]}
+        for e in h.endings:
+            if e["timeline"] == c["timeline"] and e.get("status") == 200 and e["ended"] < c["p0"]:
+                yield e["rollout"] not in listed, (c["name"], "lists an ended rollout", e)
+
+
+@check("1 exact: in a pause no reply reaches a client, and no new call the model")
+def silence(h):
+    for c in h.pauses:
+        leaked = [a for a in h.receipts if c["p1"] < a["at"] < c["c0"]]
+        yield not leaked, (c["name"], c["p1"], c["c0"], leaked[:2])
+        for made in h.generations.values():
+            if c["p1"] < made["start"] < c["c0"]:
+                yield any(a["began"] < c["p1"] for a in h.by_tag[made["tag"]]), (c["name"], brief(made))
+        for e in h.endings:
+            if e["verb"] == "cancel" and c["p1"] < e.get("ended", 0) < c["c0"]:
+                late = [a for a in h.got[c["timeline"]].values() if a["at"] > e["ended"]]
+                yield all(h.requests[a["tag"]]["rollout"] != e["rollout"] for a in late), ("reply after", e)
+
+
+@check("2 durable: every reply that a client got is in the ledger")
+def durable(h):
+    for t in h.closed:
+        rows = {row["id"]: row for row in t["rows"]}
+        for call, receipt in h.got[t["number"]].items():
+            row = rows.get(call)
+            fine = row and row["reply"] and row["reply"]["content"] == receipt["text"]
+            fine = fine and (row["fate"] in ("delivered", "in_doubt") or h.disowned(receipt))
+            yield fine and h.tag(row) == receipt["tag"], (receipt, brief(row))
+    if "reopened" in h.record:
+        rows = {row["id"]: row for row in h.reopened}
+        for row in h.closed[-1]["rows"]:
+            yield (
+                rows.get(row["id"]) == row,
+                ("after killing everything", brief(row), brief(rows.get(row["id"]))),
+            )
+
+
+@check("2 durable: rows have the model's own tokens, and an id names one reply")
+def faithful(h):
+    for holder in h.closed + h.committed:
+        for row in holder["rows"]:
+            if row["reply"]:
+                made = h.generation(row)
+                fine = made and not made["aborted"] and all(row[key] == made[key] for key in TOKENS)
+                yield fine and h.requests[made["tag"]]["rollout"] == row["rollout"], (row, made)
+    texts = {}
+    for receipt in h.receipts:
+        yield texts.setdefault(receipt["id"], receipt["text"]) == receipt["text"], receipt
+
+
+@check("fates: delivered only if a client had it, and final")
+def fates(h):
+    for t in h.closed:
+        inherited, rows = h.inherited(t["number"]), {row["id"]: row for row in t["rows"]}
+        for call, row in rows.items():
+            kind = inherited.get(call, {}).get("kind")
+            if row["fate"] == "delivered" and kind != "delivered":
+                yield call in h.got[t["number"]] or h.slipped(row, t["number"], float("inf")), brief(row)
+            if row["fate"] == "owed":
+                yield kind == "held" and call not in h.got[t["number"]], brief(row)
+        for c in h.committed:
+            if c["timeline"] == t["number"]:
+                lost = [r["id"] for r in c["rows"] if rows.get(r["id"], {}).get("fate") != "delivered"]
+                yield not lost, (c["name"], "no longer delivered", lost[:3])
+
+
+@check("3 continuous: a restore shows the checkpoint and nothing else")
+def restored(h):
+    earlier = set()
+    for t in h.timelines:
+        inherited = h.inherited(t["number"])
+        if t["from"]:
+            yield t["answer"].get("timeline") == t["number"], t["answer"]
+            want = {call: "owed" if r["kind"] == "held" else "delivered" for call, r in inherited.items()}
+            have = {row["id"]: row["fate"] for row in t["first_rows"]}
+            yield want == have, (t["number"], t["from"], sorted(want.items() ^ have.items())[:4])
+        seen = {row["id"] for row in t.get("rows", [])} | h.got[t["number"]].keys()
+        seen |= {row["parent"]["id"] for row in t.get("rows", [])} - {None}
+        seen |= {call for sample in t.get("samples", []) for call in sample["calls"]}
+        for call in seen if t["from"] else ():
+            yield call in inherited or call not in earlier, (t["number"], "came back", call)
+        earlier |= seen
+
+
+@check("3 continuous: a restored agent gets its held reply again")
+def replayed(h):
+    for t in h.timelines[1:]:
+        inherited = h.inherited(t["number"]).values()
+        for tag in t["pending"]:
+            rows = [row for row in inherited if h.tag(row) == tag]
+            tries = [a for a in h.by_tag[tag] if a["timeline"] == t["number"]]
+            owed = any(row["kind"] == "held" for row in rows)
+            if owed and tries and tries[0]["id"] and tries[0]["conduct"] != "overtake":
+                yield tries[0]["id"] in {row["id"] for row in rows}, (tries[0], [brief(r) for r in rows])
+
+
+def links(h):
+    for t in h.closed:
+        for row in t["rows"]:
+            if tag := h.tag(row):
+                yield row, h.requests[tag]
+
+
+@check("3 continuous: a faithful continuation is verified")
+def continuous(h):
+    asked = {receipt["id"]: receipt["tag"] for receipt in h.receipts}
+    disowned = {receipt["id"] for receipt in h.receipts if h.disowned(receipt)}
+    for row, request in links(h):
+        if request["parent"] and request["parent"] not in disowned:
+            twins = request["twin"] and len(h.made[asked[request["parent"]]]) > 1
+            fine = row["parent"]["link"] == "verified" or (twins and row["parent"]["reason"] == "ambiguous")
+            yield fine, (brief(row), request)
+
+
+@check("4 never wrong: each link names the call that the agent really continued")
+def never_wrong(h):
+    for row, request in links(h):
+        parent = row["parent"]
+        if len(request["turns"]) == 1:
+            fine = parent["link"] == "root" and parent["id"] is None
+        elif parent["link"] == "verified":
+            fine = parent["id"] == request["parent"]
+        else:
+            fine = parent["link"] == "unresolved" and parent["id"] is None and parent["reason"]
+        yield fine, (brief(row), request)
+
+
+@check("5 refused: a worker lost in a pause refuses that checkpoint")
+def refused(h):
+    for c in h.checkpoints:
+        for f in h.faults:
+            inside = "c1" in c and f["urls"] and c["p1"] < f["began"] and f["struck"] < c["c0"]
+            if inside and (f["kind"].startswith("kill") or f["mending"] > c["c1"]):
+                yield c["final"].get("state") != "committed", (c["final"], f)
+
+
+@check("5 refused: no call waits over 30 s for the model")
+def waits(h):
+    for a in h.attempts:
+        reached = [g["start"] for g in h.made[a["tag"]] if g["start"] > a["began"]]
+        end = min([*reached, a["at"] if a["status"] else a.get("silent", a["ended"])])
+        frozen = [f for f in h.faults if f["kind"].startswith("freeze") and a["url"] in f["urls"]]
+        start = max(
+            [a["sent"]] + [f["mended"] for f in frozen if f["began"] < end and f["mended"] > a["sent"]]
+        )
+        stalls = [round(b - s, 2) for s, b in h.stalls if start < b and s < end]
+        yield end - start <= 30, (f"waited {end - start:.2f} s; the checker itself stalled for {stalls}", a)
+
+
+@check("errors: an agent gets a reply, a 503 with Retry-After, or a 410 with a cause")
+def errors(h):
+    ended = {e["rollout"] for e in h.endings}
+    ended |= {r for c in h.checkpoints for k in ("prepare", "final") for r in c.get(k, {}).get("doubted", [])}
+    for a in h.attempts:
+        if a["status"] == 410 and a["code"] == "rollout_cancelled":
+            yield h.requests[a["tag"]]["rollout"] in ended, ("cancelled, and the trainer was never told", a)
+        elif a["status"] == 410:
+            yield a["code"] not in ("discarded_history", "timeline_ended"), a
+        elif a["status"] not in (None, 200):
+            yield a["status"] == 503 and a["retry_after"], a
+
+
+@check("recovery: the cluster serves and commits again after each fault")
+def recovery(h):
+    yield from ((True, None) for _ in h.recoveries)
+    yield from ((False, problem) for problem in h.stuck)
+
+
+@check("samples: longest runs, with each generated token trained on once")
+def samples(h):
+    for t in (t for t in h.closed if "samples" in t):
+        rows = {row["id"]: row for row in t["rows"] if row["fate"] == "delivered"}
+        whole = {call: row["prompt_token_ids"] + row["token_ids"] for call, row in rows.items()}
+        above = {call: row["parent"]["id"] for call, row in rows.items() if row["parent"]["id"] in rows}
+        extends = {c: p for c, p in above.items() if rows[c]["prompt_token_ids"][: len(whole[p])] == whole[p]}
+        trained, equal, quoted = defaultdict(int), defaultdict(list), {r["parent"]["id"] for r in t["rows"]}
+        for sample in t["samples"]:
+            calls = sample["calls"]
+            if not set(calls) <= rows.keys() or sample["token_ids"] != whole[calls[-1]]:
+                yield False, ("not the tokens of delivered calls", calls)
+                continue
+            mask, logprobs = [0] * len(sample["token_ids"]), [0] * len(sample["token_ids"])
+            for call in calls:
+                start, end = len(rows[call]["prompt_token_ids"]), len(whole[call])
+                if sample["loss_mask"][start]:
+                    trained[call] += 1
+                    mask[start:end], logprobs[start:end] = [1] * (end - start), rows[call]["logprobs"]
+            yield (mask, logprobs) == (sample["loss_mask"], sample["logprobs"]), ("mask or logprobs", calls)
+            yield [extends.get(call) for call in calls] == [None, *calls[:-1]], ("not a whole run", calls)
+        inner = {call for sample in t["samples"] for call in sample["calls"][:-1]}
+        yield from ((s["calls"][-1] not in inner, ("not longest", s["calls"])) for s in t["samples"])
+        for call, row in rows.items():
+            equal[h.tag(row)].append(call)
+        for tag, calls in equal.items():
+            yield any(trained[call] for call in calls), ("none of these is trained on", calls)
+            for call in calls:
+                if len(calls) == 1 or call in above.values():
+                    yield trained[call] == 1, (f"trained on {trained[call]} times", brief(rows[call]))
+                elif (
+                    call not in {*h.acks, *quoted}
+                    and not h.requests[tag]["twin"]
+                    and set(calls) & set(above.values())
+                ):
+                    yield not trained[call], ("a superseded call is trained on", t["number"], call, calls)
+
+
+@check("weights: a row has the version in force when it went to the model")
+def weights(h):
+    changes = [(0, 0, None), *h.weights, (float("inf"), float("inf"), None)]
+    for row, request in links(h) if h.weights else ():
+        end = h.generation(row)["start"]
+        start = min(a["began"] for a in h.by_tag[request["tag"]])
+        spans = pairwise(changes)
+        allowed = [now[2] for now, after in spans if now[0] < end and after[1] > start]
+        yield row.get("weight_version") in allowed, (allowed, brief(row))
+
+
+def judge(record):
+    """{promise: (cases, violations)}"""
+    history, verdicts = History(record), {}
+    for name, function in CHECKS.items():
+        cases = list(function(history))
+        verdicts[name] = len(cases), [why for held, why in cases if not held]
+    return verdicts

@@ -1,0 +1,143 @@
+"""Runs `rollbook up`, asks it things as a trainer would, and signals only the processes that belong to it."""
+
+import contextlib
+import hmac
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from tests.independent.wire import PATHS, Exchange
+
+
+class Stuck(Exception):
+    """The cluster did not do something that it must, however long we waited."""
+
+
+def until(condition, what, seconds=120):
+    deadline = time.time() + seconds
+    while not (value := condition()):
+        if time.time() > deadline:
+            raise Stuck(f"{what}: not within {seconds} s")
+        time.sleep(0.1)
+    return value
+
+
+def send_signal(pid, number):
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(pid, number)
+
+
+def processes():
+    """(pid, process group, arguments) of every live process."""
+    for entry in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            state, _, group = (entry / "stat").read_text().rpartition(")")[2].split()[:3]
+            if state != "Z":
+                yield int(entry.name), int(group), (entry / "cmdline").read_text(errors="replace")
+
+
+class Cluster:
+    def __init__(self, program, folder, port, control, upstream, hosts=3, workers=2):
+        self.folder, self.dir, self.revived = folder, folder / "cluster", []
+        self.command = [program, "up", "--dir", self.dir, "--port", port, "--control", control]
+        self.command += ["--hosts", hosts, "--workers", workers, "--upstream", upstream]
+        self.hosts, self.up = [], None
+
+    def spawn(self, command):
+        env = {k: v for k, v in os.environ.items() if k != "PYTHONDONTWRITEBYTECODE"}
+        with (self.folder / "output.log").open("a") as log:
+            return subprocess.Popen(
+                map(str, command), stdout=log, stderr=log, env=env, start_new_session=True
+            )
+
+    def start(self):
+        described = self.dir / "cluster.json"
+        described.unlink(missing_ok=True)
+        self.up = self.spawn(self.command)
+        until(lambda: described.exists() or self.up.poll() is not None, "cluster.json")
+        if not described.exists():
+            raise Stuck("`up` exited: " + (self.folder / "output.log").read_text()[-600:])
+        facts = json.loads(described.read_text())
+        self.token, self.hosts = facts["token"], facts["hosts"]
+        self.urls = [url for host in self.hosts for url in host["workers"]]
+
+    def stop(self):
+        for host in self.hosts:
+            self.kill(host)
+        self.up.terminate()
+        for process in [self.up, *self.revived]:
+            process.wait(60)
+
+    def members(self, host, word=""):
+        return [pid for pid, group, command in processes() if group == host["pid"] and word in command]
+
+    def control(self):
+        """The processes that are the control store: the SQLite file's broker, or every etcd member."""
+        brokers = [
+            p for p, _, command in processes() if "sqlite_broker" in command and f"{self.dir}/" in command
+        ]
+        return brokers or [pid for host in self.hosts for pid in self.members(host, "etcd\0--")]
+
+    def kill(self, host):
+        send_signal(-host["pid"], signal.SIGKILL)
+        until(lambda: not self.members(host), "a killed host's exit")
+
+    def keep_disk(self, host):
+        shutil.rmtree(self.folder / host["name"], ignore_errors=True)
+        subprocess.run(["cp", "-a", "--sparse=always", host["dir"], self.folder / host["name"]], check=True)
+
+    def revive(self, host, disk="whole"):
+        if disk != "whole":
+            shutil.rmtree(host["dir"])
+        if disk == "old":
+            subprocess.run(["cp", "-a", self.folder / host["name"], host["dir"]], check=True)
+        self.revived.append(self.spawn(host["command"]))
+        host["pid"] = self.revived[-1].pid
+
+    def health(self, url):
+        return Exchange(url, "GET", "/healthz").done(2)
+
+    def await_health(self):
+        until(lambda: all(self.health(url).status == 200 for url in self.urls), "every worker healthy")
+
+    def key(self, rollout):
+        return hmac.new(self.token.encode(), rollout.encode(), "sha256").hexdigest()
+
+    def call(self, rollout, body, dialect="chat", headers=None, url=None, prefix=""):
+        path = f"{prefix}/r/{rollout}/v1/{PATHS[dialect]}"
+        return Exchange(url or random.choice(self.urls), "POST", path, self.key(rollout), body, headers)
+
+    def ask(self, method, path, body=None, listing=False):
+        """Repeat a control request on any worker until it has a definite answer."""
+        deadline = time.time() + 150
+        while time.time() < deadline:
+            url = random.choice(self.urls)
+            answer = Exchange(url, method, path, self.token, body)
+            while not answer.wait(1) and time.time() < deadline and self.health(url).status:
+                pass
+            answer.done(0)
+            if answer.status not in (None, 503) and not (
+                listing and answer.status == 200 and answer.lines is None
+            ):
+                return answer
+            time.sleep(0.1)
+        raise Stuck(
+            f"{method} {path}: no definite answer in 150 s, last {answer.status} {answer.body[-300:]}"
+        )
+
+    def post(self, path, **body):
+        return self.ask("POST", "/v1/" + path, body)
+
+    def get(self, path):
+        return self.ask("GET", "/v1/" + path)
+
+    def rows(self, path):
+        answer = self.ask("GET", "/v1/" + path, listing=True)
+        if answer.lines is None:
+            raise Stuck(f"GET {path}: {answer.status} {answer.body[:300]}")
+        return answer.lines

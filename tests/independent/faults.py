@@ -1,0 +1,65 @@
+"""One failure at a time: strike, stay broken for a while, mend."""
+
+import threading
+import time
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+from tests.independent.cluster import send_signal
+
+KINDS = [f"{how} {what}" for how in ("kill", "freeze") for what in ("worker", "keeper", "host", "control")]
+KINDS += [
+    "kill host, old disk",
+    "kill host, empty disk",
+    "kill all",
+    "kill all, empty disk",
+    "kill all, old disk",
+]
+
+
+class Fault(threading.Thread):
+    def __init__(self, run, kind, phase, seconds=None):
+        super().__init__(daemon=True)
+        self.cluster, draw = run.cluster, run.random
+        self.how, self.what, *rest = kind.replace(",", "").split()
+        self.disk = rest[0] if rest else "whole"
+        self.host = draw.choice(self.cluster.hosts)
+        self.seconds = seconds or draw.choice([0.3, 1.5, 4, 8])
+        self.delay = draw.choice([0, 0.003, 0.01, 0.02, 0.05, 0.1]) if phase.startswith("in ") else 0
+        self.struck, self.mend = threading.Event(), threading.Event()
+        self.pids, urls = self.choose(draw)
+        self.note = {"kind": kind, "phase": phase, "host": self.host["name"], "urls": urls}
+        self.record = run.record
+
+    def choose(self, draw):
+        cluster, host = self.cluster, self.host
+        if self.what == "worker":
+            url = draw.choice(host["workers"])
+            return [cluster.health(url).json.get("pid") or cluster.members(host, "worker")[0]], [url]
+        if self.what == "keeper":
+            return cluster.members(host, "keeper"), []
+        if self.what == "control":
+            return cluster.control(), []
+        if self.what == "host":
+            return [-host["pid"]], host["workers"]
+        return [-h["pid"] for h in cluster.hosts], cluster.urls
+
+    def run(self):
+        time.sleep(self.delay)
+        self.note["began"] = time.time()
+        for pid in self.pids:
+            send_signal(pid, SIGKILL if self.how == "kill" else SIGSTOP)
+        self.note |= {"struck": time.time(), "pids": self.pids}
+        self.record["faults"].append(self.note)
+        self.struck.set()
+        self.mend.wait(self.seconds)
+        self.note["mending"] = time.time()
+        if self.how == "freeze":
+            for pid in self.pids:
+                send_signal(pid, SIGCONT)
+        elif self.what in ("host", "all"):
+            for host in self.cluster.hosts if self.what == "all" else [self.host]:
+                self.cluster.kill(host)
+                if self.disk == "whole" and host is self.host:
+                    self.cluster.keep_disk(host)
+                self.cluster.revive(host, self.disk if host is self.host else "whole")
+        self.note["mended"] = time.time()

@@ -1,0 +1,151 @@
+"""Shows that each check can fail, by planting one violation at a time in a copy of a real record."""
+
+import json
+
+from tests.independent.checks import CHECKS, History
+
+FORGERIES = []
+
+
+def forges(start_of_name):
+    (name,) = (name for name in CHECKS if name.startswith(start_of_name))
+    return lambda function: FORGERIES.append((name, function))
+
+
+def pick(holders, wanted):
+    return next((holder, row) for holder in holders for row in holder["rows"] if wanted(holder, row))
+
+
+def received(h, timeline, row):
+    return row["id"] in h.got[timeline] and not h.disowned(h.got[timeline][row["id"]])
+
+
+@forges("1 exact: holds every call")
+def drop_a_delivered_row(h):
+    c, row = pick(h.committed, lambda c, r: r["kind"] == "delivered" and received(h, c["timeline"], r))
+    c["rows"].remove(row)
+
+
+@forges("1 exact: holds every held")
+def drop_the_held_rows(h):
+    pick(h.committed, lambda c, r: r["kind"] == "held")
+    for c in h.committed:
+        c["rows"] = [row for row in c["rows"] if row["kind"] != "held"]
+
+
+@forges("1 exact: holds no")
+def keep_an_abandoned_call(h):
+    _, row = pick(h.closed, lambda t, r: r["fate"] == "abandoned" and not r["reply"])
+    h.committed[-1]["rows"].append(row | {"kind": "held"})
+
+
+@forges("1 exact: holds no")
+def keep_a_later_call(h):
+    last = h.committed[-1]
+    c = h.committed[0]
+    c["rows"].append(next(r for r in last["rows"] if h.generation(r)["start"] > c["c1"]) | {"kind": "held"})
+
+
+@forges("1 exact: a checkpoint never")
+def change_a_checkpoint(h):
+    next(c for c in h.committed if c.get("later"))["later"][0]["epoch"] += 1
+
+
+@forges("1 exact: in a pause")
+def leak_a_reply(h):
+    h.receipts[0]["at"] = (h.pauses[0]["p1"] + h.pauses[0]["c0"]) / 2
+
+
+@forges("2 durable: every")
+def lose_a_reply(h):
+    t, row = pick(h.closed, lambda t, r: received(h, t["number"], r))
+    t["rows"].remove(row)
+
+
+@forges("2 durable: rows")
+def change_a_token(h):
+    pick(h.closed, lambda t, r: r["reply"])[1]["token_ids"][0] ^= 1
+
+
+@forges("fates")
+def deliver_to_nobody(h):
+    pick(h.closed, lambda t, r: r["fate"] == "abandoned" and not r["reply"])[1]["fate"] = "delivered"
+
+
+@forges("3 continuous: a restore shows")
+def bring_back_a_discarded_call(h):
+    t = h.closed[-1]
+    t["rows"].append(pick(h.closed[:-1], lambda _, r: r["id"] not in h.inherited(t["number"]))[1])
+
+
+@forges("3 continuous: a restored agent")
+def generate_an_owed_reply_anew(h):
+    pick([h.named[t["from"]] for t in h.timelines[1:]], lambda c, r: r["kind"] == "held")
+    for receipt in h.receipts:
+        receipt["id"] += "x"
+
+
+@forges("3 continuous: a faithful")
+def lose_a_link(h):
+    row = pick(h.closed, lambda t, r: r["reply"] and r["parent"]["id"])[1]
+    row["parent"] = {"link": "unresolved", "id": None, "reason": "no_match"}
+
+
+@forges("4 never wrong")
+def link_to_another_call(h):
+    row = pick(h.closed, lambda t, r: r["reply"] and r["parent"]["id"])[1]
+    row["parent"]["id"] = row["id"]
+
+
+@forges("5 refused: a worker")
+def commit_without_a_worker(h):
+    c = h.committed[0]
+    h.faults.append({"kind": "kill", "urls": ["any"], "began": c["p1"] + 1e-6, "struck": c["c0"] - 1e-6})
+
+
+@forges("5 refused: no call")
+def wait_too_long(h):
+    h.attempts[0]["sent"] -= 30.5
+
+
+@forges("errors")
+def answer_500(h):
+    h.attempts[0] |= {"status": 500, "code": None}
+
+
+@forges("recovery")
+def never_recover(h):
+    h.stuck.append("no checkpoint")
+
+
+@forges("samples")
+def train_twice(h):
+    samples = next(t["samples"] for t in h.closed if t.get("samples"))
+    samples.extend(list(samples))
+
+
+@forges("samples")
+def train_on_a_prompt(h):
+    next(t["samples"] for t in h.closed if t.get("samples"))[0]["loss_mask"][0] = 1
+
+
+@forges("weights")
+def mislabel_the_weights(h):
+    pick(h.closed, lambda t, r: r["reply"] and any(w[2] for w in h.weights))[1]["weight_version"] = "other"
+
+
+def try_forgeries(record, verdicts):
+    """(forgeries tried, those that went unnoticed). One is skipped if its check had no case to spoil."""
+    text, tried, unnoticed = json.dumps(record), 0, []
+    for name, forge in FORGERIES:
+        cases, violations = verdicts[name]
+        forged = json.loads(text)
+        try:
+            forge(History(forged))
+        except StopIteration:
+            continue
+        if cases:
+            tried += 1
+            if sum(not held for held, _ in CHECKS[name](History(forged))) <= len(violations):
+                unnoticed.append(forge.__name__)
+    return tried, unnoticed

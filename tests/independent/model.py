@@ -1,0 +1,104 @@
+"""A vLLM-shaped model server that remembers when each call reached it and which tokens it gave.
+
+The last user turn steers it: its first word tags the request, and `wait=S`, `hold`, `twin`, `drift`,
+`abort-once`, `tool`, `big` and `status=N` do what they say. The first logprob numbers the generation.
+"""
+
+import collections
+import contextlib
+import itertools
+import json
+import threading
+import time
+import zlib
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+
+def text_of(message):
+    content = message.get("content") or ""
+    return content if isinstance(content, str) else "".join(part.get("text", "") for part in content)
+
+
+def tokens_of(text):
+    return [zlib.crc32(word.encode(errors="replace")) for word in text.split()]
+
+
+class Model(ThreadingHTTPServer):
+    request_queue_size = 1024
+
+    def __init__(self, port):
+        super().__init__(("127.0.0.1", port), Handler)
+        self.url = f"http://127.0.0.1:{port}/v1"
+        self.generations, self.requests = {}, {}
+        self.released = collections.defaultdict(threading.Event)
+        self.numbers = itertools.count(1)
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def handle_error(self, request, client_address):
+        """Workers are killed in mid-request all the time."""
+
+    def seen(self, tag):
+        return [g for g in list(self.generations.values()) if g["tag"] == tag]
+
+    def generate(self, request, headers):
+        start, number = time.time(), next(self.numbers)
+        words = text_of([m for m in request["messages"] if m["role"] == "user"][-1]).split() or ["empty"]
+        tag, options = words[0], dict(word.partition("=")[::2] for word in words[1:])
+        aborted = "abort-once" in options and tag not in self.requests
+        self.requests[tag] = request, headers
+        text = f"re {tag} é☃ " + ("same" if "twin" in options else f"g{number}")
+        text += " " + "x" * 8_000_000 if "big" in options else ""
+        prompt = [t for m in request["messages"] for t in tokens_of(f"<{m['role']}> {text_of(m)}")]
+        prompt += tokens_of("<assistant>")
+        tokens = tokens_of(text) + ([2**32 - 1] if "drift" in options else [])
+        logprobs = [-number / 1024] + [-0.1 * i for i in range(1, len(tokens))]
+        made = {"tag": tag, "start": start, "end": None, "text": text, "aborted": aborted}
+        made |= {"prompt_token_ids": prompt, "token_ids": tokens, "logprobs": logprobs}
+        self.generations[str(number)] = made
+        time.sleep(float(options.get("wait", 0)))
+        if "hold" in options:
+            self.released[tag].wait(120)
+        made["end"] = time.time()
+        if "status" in options:
+            return int(options["status"]), {"error": {"message": "the model says no", "code": 7}}
+        message, reason = {"role": "assistant", "content": text}, "abort" if aborted else "stop"
+        if "tool" in options and request["messages"][-1]["role"] == "user":
+            function = {"name": "run", "arguments": '{"n": 1.0, "s": "é"}'}
+            message["tool_calls"] = [{"id": f"call_{number}", "type": "function", "function": function}]
+            reason = "tool_calls"
+        scores = [{"token": "t", "logprob": p, "bytes": None, "top_logprobs": []} for p in logprobs]
+        choice = {"index": 0, "message": message, "finish_reason": reason, "token_ids": tokens}
+        usage = {"prompt_tokens": len(prompt), "completion_tokens": len(tokens)}
+        return 200, {
+            "id": "upstream-id",
+            "object": "chat.completion",
+            "created": 1,
+            "model": "m",
+            "choices": [choice | {"logprobs": {"content": scores}}],
+            "prompt_token_ids": prompt,
+            "usage": usage | {"total_tokens": len(prompt) + len(tokens)},
+        }
+
+
+class Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def do_GET(self):
+        self.answer(200, {"object": "list", "data": [{"id": "m", "object": "model"}]})
+
+    def do_POST(self):
+        request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        self.answer(*self.server.generate(request, {k.lower(): v for k, v in self.headers.items()}))
+
+    def answer(self, status, body):
+        data = json.dumps(body).encode()
+        with contextlib.suppress(OSError):
+            self.send_response(status)
+            self.send_header("Content-Type", "application/json")
+            self.send_header("Content-Length", str(len(data)))
+            self.end_headers()
+            self.wfile.write(data)
+
+    def log_message(self, *args):
+        """The record is the log."""

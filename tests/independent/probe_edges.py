@@ -1,0 +1,204 @@
+"""Narrow cases that random faults seldom reach, each staged on purpose."""
+
+import contextlib
+import json
+import socket
+import struct
+import subprocess
+import time
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+from tests.independent.cluster import send_signal, until
+from tests.independent.probe import RETRY, probe
+from tests.independent.wire import Exchange, request_body
+
+
+@contextlib.contextmanager
+def frozen(*pids):
+    try:
+        for pid in pids:
+            send_signal(pid, SIGSTOP)
+        yield
+    finally:
+        for pid in pids:
+            send_signal(pid, SIGCONT)
+
+
+def prepared(b, name, **body):
+    until(lambda: b.step(name, "prepare", **body)[0] == 200, "a prepared checkpoint")
+
+
+@probe("a reply read whole on a reused connection, then a close or a reset")
+def reused(b):
+    for reset in (False, True) * 4:
+        r, url = b.fresh(), b.cluster.urls[0]
+        with socket.create_connection(("127.0.0.1", int(url.rsplit(":", 1)[1]))) as sock:
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", reset, 0))
+            for turn in range(4):
+                body, path = request_body("chat", [f"reuse{turn}"]), f"/r/{r}/v1/chat/completions"
+                call, _ = Exchange(url, "POST", path, b.cluster.token, body, sock=sock.dup()).done().reply
+                if turn < 3:
+                    time.sleep(0.005)
+        until(lambda r=r: "open" not in b.fates(r), "settled calls")
+        outcome = b.step(r, "prepare")[1]
+        if outcome == "prepared":
+            b.step(r, "commit")
+            outcome = call in {row["id"] for row in b.rows(f"checkpoints/{r}/calls")}
+        b.equal(outcome in (True, "in_doubt"), True, f"reset={reset}: kept or refused, with {b.row(r, call)}")
+        b.tidy()
+
+
+@probe("a worker that wakes after it was fenced sends nothing")
+def zombie(b):
+    url = b.cluster.urls[0]
+    for event in ("pause", "restore", "cancel"):
+        b.cluster.await_health()
+        source, pid = b.checkpoint(), b.cluster.health(url).json["pid"]
+        exchange = b.generating(r := b.fresh(), r, url=url)
+        if event != "pause":
+            b.step(r, "prepare")
+            b.release(r, held=1)
+        with frozen(pid):
+            b.model.released[r].set()
+            if event == "restore":
+                b.equal(b.step(source, "restore")[0], 200, "a restore with a frozen worker")
+            elif event == "cancel":
+                b.post(f"rollouts/{r}/cancel")
+            else:
+                prepared(b, r)
+        if event != "pause":
+            b.step(r, "commit")
+        exchange.wait(4)
+        b.equal(exchange.reply, None, f"a reply from a worker that slept through a {event}")
+        exchange.close()
+        b.tidy()
+    b.cluster.await_health()
+
+
+@probe("a reply that was given up does not arrive in a later pause")
+def stragglers(b):
+    slow, silent = b.send("slow", ["slow big"]), b.generating("vanished", "vanished")
+    silent.go_silent()
+    b.release("vanished")
+    until(
+        lambda: b.fates("vanished") == ["in_doubt"] and b.fates("slow") == ["abandoned"], "both given up", 30
+    )
+    prepared(b, "stragglers", on_doubt="cancel")
+    silent.come_back()
+    b.equal([slow.done(5).reply, silent.done(8).reply], [None, None], "replies in the pause")
+
+
+@probe("repeats around restores")
+def around_restores(b):
+    first, text = b.say("ar", ["ar"])
+    b.post("rollouts/ar/abandon", request_id="once")
+    early = b.generating("ar2", "ar-early")
+    late, _ = b.say("ar2", ["ar-late"])
+    held = [b.generating("ar3", "ar-twins", "twin") for _ in range(2)]
+    child = b.send("ar", ["ar", text, "ar-child hold"])
+    until(lambda: b.model.seen("ar-child"), "the call at the model")
+    b.step("ar", "prepare")
+    b.release("ar-early")
+    b.release("ar-twins", held=3)
+    timeline = b.post("checkpoints/ar/commit").json["timeline"]
+    twins, early = {x.done().reply[0] for x in held}, early.done().reply
+    entry = next(e for e in b.rows("checkpoints/ar/rollouts") if e["rollout"] == "ar2")
+    b.equal(
+        entry, {"rollout": "ar2", "last_call": late, "held": [early[0]]}, "last_call is the last to arrive"
+    )
+    for leaving, want in [(0, 1), (1, 2), (0, 1)]:
+        answer = b.post("checkpoints/ar/restore", from_timeline=timeline + leaving).json
+        b.equal(answer, {"timeline": timeline + want}, "a restore, or its repeat after another")
+    b.equal(b.step("ar", "commit"), (200, "committed"), "a commit repeated after a restore")
+    b.equal(child.done(20).status, 410, "the carried call")
+    b.equal(b.say("ar", ["ar"])[0], first, "restored, with a child that the checkpoint lacks")
+    b.equal({b.say("ar3", ["ar-twins hold twin"])[0] for _ in range(2)}, twins, "two equal owed calls")
+    b.post("rollouts/ar2/abandon")
+    b.equal(b.row("ar2", early[0])["fate"], "owed", "owed, after abandon")
+    b.step("ar-b", "prepare")
+    leaver = b.send("ar2", ["ar-early hold "])
+    leaver.wait(0.5)
+    leaver.close()
+    time.sleep(0.5)
+    b.step("ar-b", "commit")
+    b.equal(b.say("ar2", ["ar-early hold "]), early, "owed, after a replay's client left at the gate")
+    b.step("ar", "restore")
+    b.equal(
+        b.row("ar2", b.say("ar2", ["ar-early hold ", early[1], "on"])[0])["parent"]["id"] in (None, early[0]),
+        True,
+        "a quote",
+    )
+    exchange = b.generating("ar", "ar-open")
+    b.post("rollouts/ar/abandon", request_id="once")
+    b.equal("open" in b.fates("ar"), True, "an abandon repeated after a restore")
+    exchange.close()
+
+
+@probe("a marked retry waits for a reply that is being sent")
+def being_sent(b):
+    first = b.send("bs", ["bs big"])
+    first.sock.recv(1, socket.MSG_PEEK)
+    again = b.send("bs", ["bs big"], RETRY)
+    b.equal(again.wait(0.3), False, "answered before the first had an outcome")
+    first.done()
+    b.equal((bool(again.done().reply), len(b.model.seen("bs"))), (True, 1), "a replay")
+
+
+@probe("replies survive a host that dies with its disk while another lags")
+def lagging(b):
+    cluster = b.cluster
+    for lost, lagger, third in (cluster.hosts[:3], cluster.hosts[:3][::-1]):
+        got = {}
+        with frozen(-lagger["pid"]):
+            for r in [b.fresh() for _ in range(12)]:
+                got[r] = until(
+                    lambda r=r, h=third: b.send(r, [r], url=h["workers"][0]).done().reply, "a reply"
+                )
+            cluster.kill(lost)
+        cluster.revive(lost, "empty")
+        cluster.await_health()
+        for r, (call, text) in got.items():
+            rows = {row["id"]: row["reply"] for row in b.rows(f"rollouts/{r}/calls?include=reply")}
+            b.equal((rows.get(call) or {}).get("content"), text, "a received reply")
+        b.tidy()
+
+
+@probe("30 s to the model when the trainer, the coordinator and the control store all die")
+def thirty(b):
+    cluster = b.cluster
+    coordinator = cluster.health(cluster.urls[0]).json["pid"]
+    stream = b.generating("long", "long", stream=True, url=cluster.urls[-1])
+    answer = Exchange(cluster.urls[0], "POST", "/v1/checkpoints/thirty/prepare", cluster.token).done()
+    b.equal(answer.status, 200, "prepare")
+    calls = {f"w{i}": b.send(f"w{i}", [f"w{i}"], url=url) for i, url in enumerate(cluster.urls[1:] * 3)}
+    with frozen(*cluster.control()):
+        send_signal(coordinator, SIGKILL)
+        for tag, exchange in calls.items():
+            exchange.done(40)
+            waits = [round(g["start"] - exchange.sent, 2) for g in b.model.seen(tag)]
+            b.equal(
+                bool(waits) and waits[0] <= 30,
+                True,
+                f"waited {waits}: {exchange.status} {exchange.body[:200]}",
+            )
+    stream.wait(4)
+    b.equal(b"re long" in stream.raw, False, "a keep-alive event with part of a reply")
+    b.release("long")
+    b.equal((stream.done().reply or [0, 0])[1], b.model.seen("long")[0]["text"], "a stream after keep-alives")
+    b.equal(b.step("thirty", "commit")[0], 409, "the commit")
+    cluster.await_health()
+
+
+@probe("export", chat_only=False)
+def export(b):
+    b.say("ex", ["ex", b.say("ex", ["ex"])[1], "on"])
+    name, target = b.checkpoint(), b.cluster.folder / "out.jsonl"
+    command = [b.cluster.command[0], "export", target, "--dir", b.cluster.dir, "--checkpoint", name]
+    statuses = [
+        subprocess.run(command + more, capture_output=True).returncode for more in ([], [], ["--force"])
+    ]
+    b.equal([status == 0 for status in statuses], [True, False, True], "export, again, and with --force")
+    keys = ("rollout", "calls", "token_ids", "loss_mask", "logprobs")
+    lists = map(json.loads, target.read_bytes().splitlines()), b.rows(f"checkpoints/{name}/samples")
+    written, served = (sorted([sample[key] for key in keys] for sample in samples) for samples in lists)
+    b.equal(written == served, True, "the file is what the API serves")

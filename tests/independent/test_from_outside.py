@@ -1,0 +1,10 @@
+from tests.independent.__main__ import main
+
+
+def test_the_promises_hold_through_a_killed_worker_a_restore_and_a_full_restart(capsys):
+    status = main(["--seed", "1", "--duration", "0", "--workers", "1", "--agents", "8", "--only", "faults"])
+    output = capsys.readouterr().out
+    assert status == 0, output
+    kept = [line for line in output.splitlines() if line.startswith("kept")]
+    for promise in ("1 exact", "2 durable", "3 continuous", "4 never wrong", "5 refused", "the checker"):
+        assert any(promise in line for line in kept), output

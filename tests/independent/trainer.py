@@ -1,0 +1,209 @@
+"""Checkpoints and restores under load, with a fault at one phase of each, and keeps the record."""
+
+import contextlib
+import random
+import re
+import threading
+import time
+from signal import SIGCONT, SIGSTOP
+
+from tests.independent.agents import Agent
+from tests.independent.cluster import Stuck, send_signal, until
+from tests.independent.faults import KINDS, Fault
+
+PHASES = ["before prepare", "in prepare", "pause", "in commit", "after commit", "in abort"]
+PHASES += ["in restore", "after restore"]
+FULL = "?include=reply,tokens"
+LISTS = "attempts checkpoints timelines faults endings acks weights stalls stuck recoveries"
+
+
+class Run:
+    def __init__(self, cluster, seed, agents, chat_only, pace):
+        self.cluster, self.seed, self.random, self.chat_only = cluster, seed, random.Random(seed), chat_only
+        self.dialects = ["chat"] if chat_only else ["chat", "responses", "messages"]
+        self.record = {"requests": {}, **{name: [] for name in LISTS.split()}}
+        self.record["timelines"].append({"number": 1, "from": None})
+        self.timeline, self.over, self.fault, self.pace = 1, False, None, pace
+        self.agents = [Agent(self, number) for number in range(agents)]
+
+    def play(self, seconds, wanted):
+        for host in self.cluster.hosts:
+            send_signal(-host["pid"], SIGSTOP)
+            self.cluster.keep_disk(host)
+            send_signal(-host["pid"], SIGCONT)
+        for thread in [*self.agents, threading.Thread(target=self.watch_clock, daemon=True)]:
+            thread.start()
+        deadline = time.time() + seconds
+        plan = [(kind, phase) for kind in KINDS for phase in PHASES if re.search(wanted, f"{kind} / {phase}")]
+        self.random.shuffle(plan)
+        plan.insert(0, ("kill worker", "pause"))
+        if seconds >= 120 and not wanted:
+            plan.insert(
+                3, (self.random.choice(["freeze control", "kill host", "kill keeper"]), "trainer dies")
+            )
+            plan.insert(5, ("kill host", "stays dead"))
+        try:
+            self.progress()
+            self.insist()
+            for kind, phase in plan * 100:
+                self.round(kind, phase)
+                if time.time() > deadline:
+                    break
+            self.insist()
+            self.restore()
+            self.progress()
+            self.insist()
+            with self.halted(self.agents):
+                self.close_timeline()
+                self.cluster.stop()
+                self.cluster.start()
+                self.record["reopened"] = self.cluster.rows("calls" + FULL)
+                for checkpoint in self.committed():
+                    checkpoint["later"] = self.cluster.rows(f"checkpoints/{checkpoint['name']}/calls{FULL}")
+                    checkpoint["later_state"] = self.cluster.get(f"checkpoints/{checkpoint['name']}").json
+                self.over = True
+        except Stuck as error:
+            self.record["stuck"].append(f"{error}, after {self.record['faults'][-1:]}")
+        finally:
+            self.over = True
+            if self.fault and self.fault.is_alive():
+                self.fault.mend.set()
+                self.fault.join()
+
+    def watch_clock(self):
+        """Evidence of starvation: every time that this process overslept."""
+        while not self.over:
+            before = time.time()
+            time.sleep(0.05)
+            if time.time() - before > 0.3:
+                self.record["stalls"].append((before, time.time()))
+
+    def round(self, kind, phase):
+        print(f"{time.strftime('%T')} {kind} / {phase}", flush=True)
+        self.fault = Fault(self, kind, phase, {"trainer dies": 34, "stays dead": 600}.get(phase))
+        if phase == "stays dead":
+            self.reach(phase)
+            self.progress()
+            self.insist()
+            self.fault.mend.set()
+        elif phase == "trainer dies":
+            self.checkpoint("vanish")
+            self.reach(phase)
+        elif "restore" in phase:
+            self.restore()
+        else:
+            self.checkpoint("abort" if "abort" in phase else "commit")
+            self.reach(phase)
+            self.checkpoint("commit")
+        self.fault.join()
+        self.cluster.await_health()
+        self.progress()
+        self.record["recoveries"].append(time.time() - self.fault.note["mended"])
+        self.insist()
+
+    def reach(self, phase):
+        if self.fault and self.fault.note["phase"] == phase and self.fault.ident is None:
+            self.fault.start()
+            if not phase.startswith("in "):
+                self.fault.struck.wait()
+
+    def progress(self):
+        attempts, start = self.record["attempts"], len(self.record["attempts"])
+        until(lambda: sum(bool(a["id"]) for a in attempts[start:]) > len(self.agents), "replies flowing")
+
+    def committed(self):
+        return [c for c in self.record["checkpoints"] if "rows" in c]
+
+    def insist(self):
+        until(lambda: self.checkpoint("commit"), "a committed checkpoint")
+
+    def checkpoint(self, verb):
+        cluster, draw, name = self.cluster, self.random, f"cp-{len(self.record['checkpoints'])}"
+        path, on_doubt = f"checkpoints/{name}", draw.choice(["refuse", "refuse", "cancel"])
+        self.reach("before prepare")
+        self.reach("in prepare")
+        note = {"name": name, "timeline": self.timeline, "on_doubt": on_doubt, "p0": time.time()}
+        self.record["checkpoints"].append(note)
+        answer = cluster.post(f"{path}/prepare", on_doubt=on_doubt, drain_s=draw.choice([0, 0, 0.5]))
+        note |= {"p1": answer.stamp, "prepare": answer.json, "final": answer.json}
+        if answer.status == 200 and verb != "vanish":
+            time.sleep(draw.choice([0, 0.3, 1, 1.5]))
+            if not self.chat_only and draw.random() < 0.4:
+                began = time.time()
+                cluster.post("weights", version=name, request_id=name)
+                self.record["weights"].append((began, time.time(), name))
+            note["workers"] = cluster.get("status").json.get("workers", [])
+            self.reach("pause")
+            self.reach(f"in {verb}")
+            body = {"metadata": {"of": name}} if verb == "commit" else {}
+            note["c0"] = time.time()
+            answer = cluster.post(f"{path}/{verb}", epoch=answer.json["epoch"], **body)
+            note |= {"c1": answer.stamp, "final": answer.json}
+            self.reach("after commit")
+        if note["final"].get("state") == "committed":
+            note["rollouts"] = cluster.rows(f"{path}/rollouts")
+            note["rows"] = cluster.rows(f"{path}/calls{FULL}")
+        elif note["final"].get("reason") == "in_doubt":
+            for rollout in note["final"]["doubted"]:
+                self.settle(rollout)
+        return "rows" in note
+
+    def was_ended(self, rollout):
+        named = any(rollout in c.get("final", {}).get("doubted", []) for c in self.record["checkpoints"])
+        if named or any(e["rollout"] == rollout for e in self.record["endings"]):
+            return True
+        return any(a["code"] == "rollout_cancelled" for a in self.attempts_of(rollout) if "code" in a)
+
+    def attempts_of(self, rollout):
+        requests = self.record["requests"]
+        return [a for a in self.record["attempts"] if requests[a["tag"]]["rollout"] == rollout]
+
+    def ack_received(self, rollout):
+        """Tell the truth about every reply that arrived and that the ledger is unsure of."""
+        got = {a["id"] for a in self.attempts_of(rollout) if a["timeline"] == self.timeline}
+        for row in self.cluster.rows(f"rollouts/{rollout}/calls"):
+            if row["id"] in got and row["fate"] in ("open", "in_doubt"):
+                self.record["acks"].append(row["id"])
+                self.cluster.post(f"rollouts/{rollout}/ack", call=row["id"])
+
+    def settle(self, rollout):
+        with self.halted([a for a in self.agents if rollout.startswith(a.prefix + ".")]):
+            self.ack_received(rollout)
+            self.cluster.post(f"rollouts/{rollout}/abandon", request_id=f"r{time.time_ns()}")
+
+    @contextlib.contextmanager
+    def halted(self, agents):
+        for agent in agents:
+            agent.halt.set()
+        with contextlib.ExitStack() as stack:
+            for agent in agents:
+                stack.enter_context(agent.busy)
+            yield
+        for agent in agents:
+            agent.halt.clear()
+
+    def close_timeline(self):
+        note = self.record["timelines"][-1]
+
+        def quiet():
+            note["rows"] = self.cluster.rows("calls" + FULL)
+            return all(row["fate"] != "open" for row in note["rows"])
+
+        until(quiet, "no open call once every client has left", 60)
+        if not self.chat_only:
+            note["samples"] = self.cluster.rows("samples")
+
+    def restore(self):
+        source = self.random.choice(self.committed()[-1:] * 3 + self.committed()[-6:])
+        with self.halted(self.agents):
+            self.close_timeline()
+            self.reach("in restore")
+            began = time.time()
+            answer = self.cluster.post(f"checkpoints/{source['name']}/restore", from_timeline=self.timeline)
+            self.reach("after restore")
+            self.timeline += 1
+            self.record["weights"].append((began, time.time(), source["final"].get("weight_version")))
+            note = {"number": self.timeline, "from": source["name"], "answer": answer.json}
+            note |= {"first_rows": self.cluster.rows("calls" + FULL)}
+            note["pending"] = [agent.rewind(source["c0"]) for agent in self.agents]
+            self.record["timelines"].append(note)

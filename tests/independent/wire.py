@@ -1,0 +1,154 @@
+"""HTTP over raw sockets, with the kernel's own arrival times, and the three dialects as clients see them."""
+
+import contextlib
+import ctypes
+import json
+import select
+import socket
+import struct
+import time
+
+SO_ATTACH_FILTER, SO_DETACH_FILTER, SO_TIMESTAMPNS = 26, 27, 35
+DROP_ALL = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+PATHS = {"chat": "chat/completions", "responses": "responses", "messages": "messages"}
+
+
+class Exchange:
+    """One request. `stamp` is when the kernel got the last byte, however late we read."""
+
+    def __init__(self, url, method, path, key=None, body=None, headers=None, sock=None):
+        self.raw, self.body, self.headers = b"", b"", {}
+        self.status = self.stamp = None
+        self.whole = self.over = False
+        data = body if isinstance(body, bytes) else b"" if body is None else json.dumps(body).encode()
+        fields = {"Host": "localhost", "Content-Type": "application/json", "Content-Length": len(data)}
+        fields |= ({"Authorization": f"Bearer {key}"} if key else {}) | (headers or {})
+        head = f"{method} {path} HTTP/1.1\r\n" + "".join(f"{k}: {v}\r\n" for k, v in fields.items())
+        self.sock = sock or socket.socket()
+        self.sock.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        self.sock.settimeout(20)
+        self.began = time.time()
+        try:
+            if not sock:
+                self.sock.connect(("127.0.0.1", int(url.rsplit(":", 1)[1])))
+            self.sock.sendall(head.encode() + b"\r\n" + data)
+        except OSError:
+            self.close()
+        self.sent = time.time()
+
+    def wait(self, seconds):
+        """Read for up to `seconds`, and say whether the exchange is over."""
+        deadline = time.time() + seconds
+        while not self.over:
+            poll = select.poll()
+            poll.register(self.sock, select.POLLIN)
+            if not poll.poll(max(0, deadline - time.time()) * 1000):
+                break
+            try:
+                data, extra, _, _ = self.sock.recvmsg(1 << 20, 64)
+            except OSError:
+                data = b""
+            if data:
+                self.raw += data
+                self.stamp = time.time()
+                for _, _, value in extra:
+                    whole_s, nanos = struct.unpack("qq", value)
+                    self.stamp = whole_s + nanos / 1e9
+                self._parse()
+            if self.whole or not data:
+                self.close()
+        return self.over
+
+    def done(self, seconds=60):
+        self.wait(seconds)
+        self.close()
+        return self
+
+    def _parse(self):
+        head, found, rest = self.raw.partition(b"\r\n\r\n")
+        if not found:
+            return
+        first, *lines = head.decode().split("\r\n")
+        self.headers = {k.lower(): v.strip() for k, _, v in (line.partition(":") for line in lines)}
+        if "content-length" in self.headers:
+            self.body, self.whole = rest, len(rest) >= int(self.headers["content-length"])
+        elif rest.endswith(b"0\r\n\r\n"):
+            parts, at = [], 0
+            while (end := rest.find(b"\r\n", at)) > 0 and not self.whole:
+                size = int(rest[at:end], 16)
+                parts.append(rest[end + 2 : end + 2 + size])
+                at, self.whole = end + 4 + size, size == 0
+            self.body = b"".join(parts)
+        if self.whole:
+            self.status = int(first.split()[1])
+
+    def go_silent(self):
+        """Drop every further packet, so that we know what got through. False if some already had."""
+        program = struct.pack("HL", 1, ctypes.addressof(DROP_ALL))
+        self.sock.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
+        time.sleep(0.002)
+        if not self.wait(0) and self.raw:
+            self.come_back()
+        return not (self.over or self.raw)
+
+    def come_back(self):
+        self.sock.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+
+    def close(self, reset=False):
+        if not self.over:
+            if reset:
+                self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            self.sock.close()
+            self.over, self.ended = True, time.time()
+
+    @property
+    def json(self):
+        with contextlib.suppress(ValueError):
+            return json.loads(self.body)
+        return {}
+
+    @property
+    def code(self):
+        return self.json.get("error", {}).get("code")
+
+    @property
+    def lines(self):
+        """A listing's rows, or None unless its closing line is there and counts them."""
+        rows = [json.loads(line) for line in self.body.splitlines()] if self.status == 200 else []
+        return rows[:-1] if rows and rows[-1].get("end") and rows[-1]["count"] == len(rows) - 1 else None
+
+    @property
+    def reply(self):
+        """(id, text) of a whole model reply in any dialect, streamed or not; else None."""
+        if self.status != 200:
+            return None
+        if "event-stream" not in self.headers["content-type"]:
+            return _read_reply(self.json)
+        events = [json.loads(x[5:]) for x in self.body.splitlines() if x.startswith(b"data: {")]
+        if any(e.get("error") or e.get("type") == "error" for e in events):
+            return None
+        if "response" in events[-1]:
+            return _read_reply(events[-1]["response"])
+        if "message" in events[0] or "type" in events[-1]:
+            start = next(e["message"] for e in events if "message" in e)
+            return start["id"], "".join(e.get("delta", {}).get("text", "") for e in events)
+        return events[-1]["id"], "".join(
+            c["delta"].get("content") or "" for e in events for c in e["choices"]
+        )
+
+
+def _read_reply(body):
+    if "choices" in body:
+        return body["id"], body["choices"][0]["message"]["content"]
+    blocks = (
+        body["content"] if "content" in body else [b for i in body["output"] for b in i.get("content", [])]
+    )
+    return body["id"], "".join(block.get("text", "") for block in blocks)
+
+
+def request_body(dialect, turns, **more):
+    """`turns` alternate between the user and the assistant."""
+    messages = [{"role": ("user", "assistant")[i % 2], "content": text} for i, text in enumerate(turns)]
+    if dialect == "responses":
+        return {"model": "m", "input": messages, "max_output_tokens": 99, **more}
+    return {"model": "m", "messages": messages, "max_tokens": 99, **more}
