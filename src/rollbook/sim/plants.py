@@ -71,7 +71,7 @@ PLANTS = {
     "pause_too_long": Plant(
         Session._start_timer,
         "(seconds, self._expire",
-        "(seconds + 9, self._expire",
+        "(seconds + 40, self._expire",
         Plant(Attempt._admission, "arrived + timing.ADMISSION", "arrived + 999"),
     ),
     "lost_worker_ignored": Plant(run.evict, "if not run.pause:", "if True:"),

@@ -73,7 +73,7 @@ class Trainer:
         self._snapshots[prepared.epoch] = self._fleet.snapshot()
         mean_s = 1.5 if world.chance(0.1) else shape.generate_s / 2
         await asyncio.sleep(min(world.about(mean_s), 10) if self._busy else 0)
-        if world.tends("walk_away", 0.25):
+        if world.tends("walk_away", 0.6 if shape.duration_s > shape.pause_limit_s > 20 else 0.25):
             if world.chance(0.4):
                 return prepared
             began_at = world.history.pauses[prepared.epoch].began_at

@@ -19,7 +19,7 @@ def check_silence(evidence: Evidence, pause: Pause) -> None:
         settled = fenced and (evidence.denied(exchange, start) or evidence.asked_again(exchange, start))
         if arrived or (start < exchange.written_at < end and not settled):
             raise Violation("silence", f"The reply to {exchange} was sent while {pause.name} was prepared.")
-        released = pause.committed and exchange.ready_at < end <= exchange.written_at
+        released = start < end and exchange.ready_at < end <= exchange.written_at
         if released and exchange.silent_at < end and not fenced:
             raise Violation("exact", f"{exchange} was released, though its client had vanished.")
         # A worker that does not know it is fenced may still use a permission while that is fresh.
