@@ -1,0 +1,51 @@
+# Bugs that the simulator found
+
+A seed belongs to one commit. To see a bug, check out the commit named and run
+`rollbook simulate --seed SEED --trace`.
+
+## Two damaged copies passed for short ones, and confirmed entries were lost
+
+- **Seed** 1217 at `1fb094f`. It failed 7 of the first 12,000 seeds. It takes two bad disks.
+- **Symptom.** `agreement`: after a bit flipped in each of two copies, the shard elected a leader with no complaint and
+  wrote new entries over confirmed ones.
+- **Cause.** Recovery tells damage from a torn tail by the `confirmed` field of the sound frames beyond it. It read
+  that field from the last frame only. A term's first frames say 0, so a log that ended just after an election vouched
+  for nothing.
+- **Fix.** Take the greatest over all those frames.
+
+## A checkpoint held, as delivered, a reply that was first read after the reopening
+
+- **Seed** 4831 at `1fb094f`. It failed 1 of 12,000 seeds.
+- **Symptom.** `exact`: the row was `delivered`, and no snapshot had it.
+- **Cause.** The first send was cut off before the close. The retry waited at the gate and was replayed in the next
+  epoch. That client read the reply and reset before acknowledging it, and a cut-off replay left the call's old stamp in
+  place. The client's next call quoted the reply just before the seal, which made it delivered under the old stamp.
+- **Fix.** A cut-off replay stamps the call as any other send does. A client that asks again did not have the reply.
+
+## A client of the new timeline got a 400 from a worker that had been cut off
+
+- **Seed** 1680 at `1fb094f`. It failed 2 of 12,000 seeds.
+- **Symptom.** `error`: `400 unknown_timeline`, which no SDK retries, for a request with the right `/t/{timeline}`.
+- **Cause.** A restore does not wait for a fenced worker. That worker took its own stale view for the truth.
+- **Fix.** A request from a later timeline makes the worker read the control store first. If it cannot, it answers 503.
+
+## `on_doubt=cancel` cancelled rollouts without naming them
+
+- **Seed** 659 at `e5d8c59`. It failed about 1 seed in 400, once the oracle demanded that they be named.
+- **Symptom.** `rollouts`: a checkpoint did not resume a rollout that the trainer had not ended, and `doubted` was empty.
+- **Cause.** Only the coordinator that cancelled a rollout knew of it until its own write. If the trainer repeated its
+  `prepare` on another worker, or the first one died, the attempt that answered found no doubt left.
+- **Fix.** Cancelling happens only inside the pause, after the names have been added to the pause's record by
+  compare-and-set. Every way of ending the attempt keeps them. It costs one write, and only when there is a doubt.
+
+## Not fixed: a torn write beside a bad disk stalls a shard
+
+- **Seed** 230 at `4fda379`, where it passes and is counted as `stall.bad_disk_and_torn_write`. One sweep counted 17
+  in 12,000 seeds.
+- **Symptom.** One disk was bad, another copy lost power while catching up, and the shard stayed stalled with "the copies
+  on h0, h2 are empty or damaged". No answer was wrong.
+- **Cause.** A lagging copy writes frames whose `confirmed` is past the start of that same write. If the write reaches
+  the disk with a gap in it, those frames vouch for the gap, and that is exactly what damage looks like. A copy that has
+  never finished a write looks emptied in the same way.
+- **Why it stays.** Telling the two apart needs each copy to record how much of its own file was synced, outside the
+  log that all copies share byte for byte. Stalling is safe, and `rollbook recover` exists for it.

@@ -1,0 +1,56 @@
+import os
+
+import pytest
+
+from rollbook.sim.batch import sweep
+from rollbook.sim.plants import PLANTS
+from rollbook.sim.run import simulate
+
+# For each bug, a check that catches it and a seed in which it does. Any change to the protocol's timing
+# deals the seeds afresh, and the test then searches on from seed 1. To save it that, put the new seed here.
+CAUGHT = {
+    "send_before_fsync": ("durable", 3),
+    "ack_before_fsync": ("durable", 23),
+    "one_copy_commit": ("durable", 1),
+    "no_term_fence": ("exception", 19),
+    "trusted_old_disk": ("progress", 2),
+    "trusted_empty_disks": ("agreement", 15),
+    "conflicting_tail_kept": ("progress", 28),
+    "unsafe_voter_drop": ("progress", 133),
+    "no_worker_fence": ("progress", 4),
+    "lost_send_guessed": ("exact", 64),
+    "written_means_delivered": ("exact", 9),
+    "no_second_probe": ("exact", 37),
+    "no_second_permission": ("abandoned", 165),
+    "stale_permission": ("silence", 393),
+    "retry_evicts_nothing": ("abandoned", 9),
+    "replies_not_held": ("silence", 1),
+    "admission_not_closed": ("exact", 1),
+    "vote_after_timer": ("silence", 65),
+    "no_pause_timer": ("progress", 30),
+    "pause_too_long": ("wait", 30),
+    "lost_worker_ignored": ("guessed", 7),
+    "seal_ignores_doubt": ("exact", 93),
+    "late_evidence": ("error", 197),
+    "no_owed_replay": ("owed", 1),
+    "restore_keeps_later_calls": ("error", 1),
+    "parent_guessed": ("parent", 182),
+}
+SEARCHED = range(1, 5001)
+
+
+@pytest.mark.timeout(1200)
+@pytest.mark.parametrize("plant", PLANTS)
+def test_a_planted_bug_is_caught(plant):
+    check, noted = CAUGHT[plant]
+    failure = simulate(noted, plant=plant).failure
+    seed = noted if failure and failure.check == check else search(plant, check)
+    assert simulate(seed).failure is None, "The seed fails without the bug too."
+
+
+def search(plant, check):
+    for part in sweep(SEARCHED, min(8, len(os.sched_getaffinity(0))), plant):
+        for seed, failure in part.failures.items():
+            if failure.check == check:
+                return seed
+    pytest.fail(f"No seed in {SEARCHED} catches {plant} by the check {check}.")

@@ -1,0 +1,65 @@
+import os
+import subprocess
+import sys
+
+import pytest
+
+from rollbook.sim.batch import run_seeds
+from rollbook.sim.run import simulate
+from rollbook.sim.shape import (
+    BAD_HABITS,
+    CONTROL_FAULTS,
+    DISK_FAULTS,
+    HABITS,
+    NETWORK_FAULTS,
+    PROCESS_FAULTS,
+)
+
+# The test runners share these out, and there is one runner for every few cores.
+SEEDS = min(3000, 250 * len(os.sched_getaffinity(0)))
+AT_A_TIME = 100
+UNCOUNTED = ("words", "rival", "equal_replies")  # They show in the trainer's counts and in ambiguous links.
+
+
+@pytest.mark.parametrize("first", range(1000, 1000 + SEEDS, AT_A_TIME))
+def test_every_promise_holds(first):
+    failures = run_seeds(range(first, first + AT_A_TIME)).failures
+    assert not failures, f"rollbook simulate --seed {min(failures)} --trace"
+
+
+def test_a_few_seeds_reach_every_kind_of_trouble():
+    summary = run_seeds(range(1, 151))
+    expected = [
+        *(f"fault.{name}" for name in PROCESS_FAULTS + NETWORK_FAULTS + CONTROL_FAULTS + DISK_FAULTS),
+        *(f"habit.{name}" for name in HABITS + BAD_HABITS if name not in UNCOUNTED),
+        *("run.calm", "fault.disaster", "fault.host_lost", "disk.torn_write", "disk.truncated"),
+        *("shard.takeover", "shard.voter_dropped", "shard.copy_moved", "worker.fenced"),
+        *("checkpoint.committed", "checkpoint.held_rows", "checkpoint.carried_calls", "trainer.restore"),
+        *("checkpoint.refused.busy", "checkpoint.refused.in_doubt", "checkpoint.refused.pause_limit"),
+        *("call.replayed", "send.cut", "send.unknown", "parent.ambiguous", "trainer.cancel"),
+    ]
+    assert not summary.failures
+    assert [name for name in expected if not summary.counts[name]] == []
+
+
+def test_neither_tracing_nor_an_earlier_run_changes_a_run():
+    traced = {seed: simulate(seed, tracing=True) for seed in range(1, 9)}
+    for seed in reversed(traced):
+        assert simulate(seed).counts == traced[seed].counts
+        assert simulate(seed, tracing=True).trace == traced[seed].trace
+
+
+def test_a_seed_gives_the_same_run_in_any_process():
+    program = """
+import hashlib
+from rollbook.sim.run import simulate
+for seed in range(1, 21):
+    trace = simulate(seed, tracing=True).trace
+    print(len(trace), hashlib.sha256(repr(trace).encode()).hexdigest())
+"""
+    first, second = (
+        subprocess.check_output([sys.executable, "-c", program], env=os.environ | {"PYTHONHASHSEED": salt})
+        for salt in ("1", "2")
+    )
+    assert first == second
+    assert len(set(first.splitlines())) == 20
