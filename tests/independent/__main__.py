@@ -48,7 +48,7 @@ def under_faults(options, folder):
 
 
 def line_by_line(options, folder):
-    for module in ("probe_calls", "probe_control", "probe_edges"):
+    for module in ("probe_calls", "probe_control", "probe_edges", "probe_operation"):
         importlib.import_module(f"tests.independent.{module}")
     with running(options, folder / "probes") as (cluster, model):
         return Bench(cluster, model).run(options.chat_only, options.probes)
@@ -65,9 +65,8 @@ def describe(record):
 
 def report(verdicts):
     for name, (cases, violations) in verdicts.items():
-        print(
-            f"{'BROKEN' if violations else 'kept' if cases else 'untried':8}{len(violations):5} of {cases:<7}{name}"
-        )
+        word = "BROKEN" if violations else "kept" if cases else "untried"
+        print(f"{word:8}{len(violations):5} of {cases:<7}{name}")
         for violation in violations[:6]:
             print(f"{'':10}{str(violation)[:1100]}")
 
@@ -75,9 +74,7 @@ def report(verdicts):
 def main(arguments=None):
     parser = argparse.ArgumentParser(description="Checks rollbook's promises from outside.")
     parser.add_argument("--rollbook", default=str(Path(sys.executable).with_name("rollbook")))
-    parser.add_argument(
-        "--seed", type=int, default=1, help="fixes the faults and the agents' choices, not the timing"
-    )
+    parser.add_argument("--seed", type=int, default=1, help="fixes the faults and choices, not the timing")
     parser.add_argument(
         "--duration", type=float, default=180, help="seconds of faults; from 120, the trainer dies too"
     )

@@ -1,7 +1,5 @@
 """Shows that each check can fail, by planting one violation at a time in a copy of a real record."""
 
-import json
-
 from tests.independent.checks import CHECKS, History
 
 FORGERIES = []
@@ -64,7 +62,8 @@ def lose_a_reply(h):
 
 @forges("2 durable: rows")
 def change_a_token(h):
-    pick(h.closed, lambda t, r: r["reply"])[1]["token_ids"][0] ^= 1
+    row = pick(h.closed, lambda t, r: r["reply"])[1]
+    row["token_ids"] = [row["token_ids"][0] ^ 1, *row["token_ids"][1:]]
 
 
 @forges("fates")
@@ -94,7 +93,7 @@ def lose_a_link(h):
 @forges("4 never wrong")
 def link_to_another_call(h):
     row = pick(h.closed, lambda t, r: r["reply"] and r["parent"]["id"])[1]
-    row["parent"]["id"] = row["id"]
+    row["parent"] = row["parent"] | {"id": row["id"]}
 
 
 @forges("5 refused: a worker")
@@ -126,7 +125,8 @@ def train_twice(h):
 
 @forges("samples")
 def train_on_a_prompt(h):
-    next(t["samples"] for t in h.closed if t.get("samples"))[0]["loss_mask"][0] = 1
+    sample = next(t["samples"] for t in h.closed if t.get("samples"))[0]
+    sample["loss_mask"] = [1, *sample["loss_mask"][1:]]
 
 
 @forges("weights")
@@ -134,15 +134,22 @@ def mislabel_the_weights(h):
     pick(h.closed, lambda t, r: r["reply"] and any(w[2] for w in h.weights))[1]["weight_version"] = "other"
 
 
+def copy_of(value, depth=4):
+    """Down to the rows. What is inside a row is shared, so a forgery replaces it and does not edit it."""
+    if isinstance(value, dict):
+        return {key: copy_of(item, depth - 1) for key, item in value.items()} if depth else dict(value)
+    return [copy_of(item, depth - 1) for item in value] if isinstance(value, list) and depth else value
+
+
 def try_forgeries(record, verdicts):
     """(forgeries tried, those that went unnoticed). One is skipped if its check had no case to spoil."""
-    text, tried, unnoticed = json.dumps(record), 0, []
+    tried, unnoticed = 0, []
     for name, forge in FORGERIES:
         cases, violations = verdicts[name]
-        forged = json.loads(text)
+        forged = copy_of(record)
         try:
             forge(History(forged))
-        except StopIteration:
+        except (StopIteration, IndexError):
             continue
         if cases:
             tried += 1

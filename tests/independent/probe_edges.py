@@ -167,7 +167,7 @@ def lagging(b):
 def thirty(b):
     cluster = b.cluster
     coordinator = cluster.health(cluster.urls[0]).json["pid"]
-    stream = b.generating("long", "long", stream=True, url=cluster.urls[-1])
+    stream = b.generating("quiet", "quiet", stream=True, url=cluster.urls[-1])
     answer = Exchange(cluster.urls[0], "POST", "/v1/checkpoints/thirty/prepare", cluster.token).done()
     b.equal(answer.status, 200, "prepare")
     calls = {f"w{i}": b.send(f"w{i}", [f"w{i}"], url=url) for i, url in enumerate(cluster.urls[1:] * 3)}
@@ -182,9 +182,11 @@ def thirty(b):
                 f"waited {waits}: {exchange.status} {exchange.body[:200]}",
             )
     stream.wait(4)
-    b.equal(b"re long" in stream.raw, False, "a keep-alive event with part of a reply")
-    b.release("long")
-    b.equal((stream.done().reply or [0, 0])[1], b.model.seen("long")[0]["text"], "a stream after keep-alives")
+    b.equal(b"re quiet" in stream.raw, False, "a keep-alive event with part of a reply")
+    b.release("quiet")
+    b.equal(
+        (stream.done().reply or [0, 0])[1], b.model.seen("quiet")[0]["text"], "a stream after keep-alives"
+    )
     b.equal(b.step("thirty", "commit")[0], 409, "the commit")
     cluster.await_health()
 

@@ -2,7 +2,8 @@ from tests.independent.__main__ import main
 
 
 def test_the_promises_hold_through_a_killed_worker_a_restore_and_a_full_restart(capsys):
-    status = main(["--seed", "1", "--duration", "0", "--workers", "1", "--agents", "8", "--only", "faults"])
+    small = ["--workers", "1", "--agents", "8", "--chat-only"]
+    status = main(["--seed", "1", "--duration", "0", "--only", "faults", *small])
     output = capsys.readouterr().out
     assert status == 0, output
     kept = [line for line in output.splitlines() if line.startswith("kept")]
