@@ -198,6 +198,7 @@ class Book:
             stamp=Stamp(fact.epoch),
             claim=Claim(fact.call, fact.holder),
             steps=fact.steps,
+            retry=fact.retry,
         )
         if quoted := fact.parent.id or fact.quotes:
             parent = branch.calls[quoted]

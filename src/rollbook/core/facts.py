@@ -54,6 +54,7 @@ class Arrived(_Fact, frozen=True, tag=5):
     """The fingerprint's, less those that a verified parent accounts for."""
     quotes: str | None = None
     """A call that the client named and so has, but which is not the parent because the history changed."""
+    retry: int = 0
 
 
 class Claimed(_Fact, frozen=True, tag=6):

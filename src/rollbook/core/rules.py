@@ -12,7 +12,6 @@ from rollbook.core.call import (
     DELIVERED,
     DENIED,
     IN_DOUBT,
-    OPEN,
     OWED,
     PROVEN,
     UNKNOWN,
@@ -97,6 +96,8 @@ class Decision:
             action, earlier = repeat
             if action is Action.WAIT:
                 return commands.Wait()
+            if action is Action.OVERTAKEN:
+                return commands.ABANDONED
             if action is not Action.NEW:
                 self._evict(earlier, "retried")
             if action is Action.REPLAY:
@@ -120,6 +121,7 @@ class Decision:
                 replaces,
                 steps=fingerprint.steps[fingerprint.quoted_size if parent.id else 0 :],
                 quotes=None if parent.id else fingerprint.follows,
+                retry=request.retry,
             )
         )
         return self._next_step(request.rollout, attempt)

@@ -89,7 +89,7 @@ def add_routes(
             rollout,
             chat.fingerprint,
             key=sha256(key.encode("utf-8", "surrogatepass")).digest()[:16] if key else None,
-            retry=bool(_POSITIVE.fullmatch(http.headers.get("x-stainless-retry-count", ""))),
+            retry=_retry_count(http.headers.get("x-stainless-retry-count", "")),
             timeline=timeline,
             id_prefix=kind.id_prefix,
         )
@@ -173,3 +173,7 @@ async def _read(http: web.Request) -> bytes:
         raise ApiError(413, "request_too_large", message) from None
     except web.RequestPayloadError:
         raise ApiError(400, "invalid_request", "The request's body does not match its encoding.") from None
+
+
+def _retry_count(text: str) -> int:
+    return int(text.lstrip("0")) if _POSITIVE.fullmatch(text) else 0
