@@ -1,5 +1,6 @@
 """`rollbook stub`: the stand-in model server."""
 
+from pathlib import Path
 from typing import Annotated, Literal
 
 import typer
@@ -30,6 +31,9 @@ def stub(
     tokenizer: Annotated[
         str | None, Option(metavar="NAME_OR_DIR", help="Use a real model's tokens and chat template.")
     ] = None,
+    script: Annotated[
+        Path | None, Option(metavar="FILE", help="Reply as this JSON file says, to drive a real agent.")
+    ] = None,
 ) -> None:
     """Serve a stand-in model like vLLM or SGLang, with deterministic tokens and tunable latency.
 
@@ -43,6 +47,7 @@ def stub(
 
     from rollbook.stub import LogNormal, Model
     from rollbook.stub.answers import Engine
+    from rollbook.stub.script import read_script
     from rollbook.stub.server import serve
     from rollbook.stub.vocabulary import Real, Toy
 
@@ -53,9 +58,13 @@ def stub(
             raise typer.BadParameter(str(error), param_hint=option) from error
 
     latency_s = distribution("--latency-p99", latency, latency_p99)
-    model = Model(
-        seed, latency_s, distribution("--tokens-p99", tokens, tokens_p99), tool_rate, reasoning_rate
-    )
+    lengths = distribution("--tokens-p99", tokens, tokens_p99)
+    try:
+        model = Model(
+            seed, latency_s, lengths, tool_rate, reasoning_rate, read_script(script) if script else None
+        )
+    except (OSError, ValueError) as error:
+        raise typer.BadParameter(str(error), param_hint="--script") from error
 
     try:
         imitated = Engine(engine == "sglang", routed_experts, Real(tokenizer) if tokenizer else Toy())

@@ -13,6 +13,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from rollbook.stub import template
+from rollbook.stub.script import Reply, Script
 from rollbook.stub.template import END, TOKEN_BYTES, Function, Message, ToolCall
 
 MAX_REPLY_TOKENS = 1_000_000
@@ -101,6 +102,7 @@ class Model:
     tokens: LogNormal = LogNormal(60, 180)
     tool_rate: float = 1.0
     reasoning_rate: float = 0.0
+    script: Script | None = None
 
     def generate(self, request: Request | Mapping[str, Any]) -> Generation:
         """What a stub with these settings answers. Tokens never depend on latency settings."""
@@ -135,6 +137,10 @@ class Model:
     def _compose(self, request: Request, steering: Steering, rng: random.Random) -> Message:
         tokens = steering.tokens or min(max(2, round(self.tokens.draw(rng))), MAX_REPLY_TOKENS)
         text = _sentence(rng, tokens - 1) if steering.text is None else steering.text
+        if self.script and not request.stub:
+            offered_names = {str(function.get("name")) for function in _functions(request)}
+            # Off the script there is only text: a real agent would run a made-up tool call.
+            return _scripted(self.script.reply_to(request.messages, offered_names) or Reply(text), rng)
 
         # An exact text is the whole reply, unless the request asks for more.
         free = steering.text is None
@@ -161,18 +167,33 @@ def _sentence(rng: random.Random, words: int) -> str:
     return " ".join(rng.choices(_WORDS, k=words)) + "." if words else ""
 
 
+def _scripted(reply: Reply, rng: random.Random) -> Message:
+    return Message(
+        "assistant",
+        content=None if reply.calls and not reply.text else reply.text,
+        reasoning=reply.reasoning or None,
+        tool_calls=[_call_of(call.name, call.arguments, rng) for call in reply.calls],
+    )
+
+
+def _functions(request: Request) -> list[dict[str, Any]]:
+    return [_object(tool.get("function")) for tool in request.tools or ()]
+
+
 def _tool_call(request: Request, rng: random.Random) -> ToolCall:
-    functions = [_object(tool.get("function")) for tool in request.tools or ()]
+    functions = _functions(request)
     if chosen := _object(_object(request.tool_choice).get("function")):
         functions = [each for each in functions if each.get("name") == chosen.get("name")] or [chosen]
     function = rng.choice(functions or [{}])
     properties = _object(_object(function.get("parameters")).get("properties")) or {"input": {}}
     # Sorted, so that the order in which the client spelled the schema changes nothing.
     arguments = {name: _argument(_object(properties[name]), rng) for name in sorted(properties)}
-    return ToolCall(
-        Function(str(function.get("name", "tool")), msgspec.json.encode(arguments).decode()),
-        id=f"chatcmpl-tool-{rng.getrandbits(64):016x}",
-    )
+    return _call_of(str(function.get("name", "tool")), arguments, rng)
+
+
+def _call_of(name: str, arguments: dict[str, Any] | str, rng: random.Random) -> ToolCall:
+    text = arguments if isinstance(arguments, str) else msgspec.json.encode(arguments).decode()
+    return ToolCall(Function(name, text), id=f"chatcmpl-tool-{rng.getrandbits(64):016x}")
 
 
 def _argument(schema: dict[str, Any], rng: random.Random) -> Any:
