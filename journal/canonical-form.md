@@ -34,7 +34,8 @@ These were argued, and each is held by a test in `tests/wire/test_fingerprints.p
 - **A prefill's own link is usually unresolved.** Its last assistant turn is one that no call produced. Linking it to
   the turn before would be the fall-back to a grandparent that we refuse everywhere else.
 - **An empty reply is still a turn**, or its child could not be told from a child of its parent.
-- **White space is meaning.** A trimmed newline changes the tokens.
+- **White space is meaning.** A trimmed newline changes the tokens. The one exception is blank text beside a tool call,
+  which [real clients](real-clients.md) drop.
 - **Integers are exact.** Node rounds those above 2^53, and then the link is unresolved.
 - **A blank setting equals an absent one only for known fields.** An empty JSON schema is a constraint.
 

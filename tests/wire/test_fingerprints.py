@@ -103,11 +103,12 @@ def changes(messages):
         return [*messages[:index], messages[index] | fields, *messages[index + 1 :]]
 
     for index, message in enumerate(messages):
-        yield edited(index, content=message["content"] + " ")
+        blank_beside_calls = message.get("tool_calls") and not message["content"].strip()
+        yield edited(index, content=message["content"] + ("." if blank_beside_calls else " "))
         yield edited(index, name="someone", role="user")
         yield [*messages[:index], user(""), *messages[index:]]
         yield [*messages[:index], *messages[index + 1 :]]
-        if message["content"]:
+        if message["content"] and not blank_beside_calls:
             yield edited(index, content=message["content"][1:])
         if message["role"] == "tool":
             yield edited(index, tool_call_id="another")

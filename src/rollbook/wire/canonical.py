@@ -5,14 +5,14 @@ field is tagged and length-prefixed, so no two different histories feed SHA-256 
 are stored in the ledger: any change to what is fed needs a new `_VERSION`.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from hashlib import sha256
 from typing import Any
 
 from msgspec import Struct
 
 from rollbook.core.lineage import Fingerprint, Mark, step
-from rollbook.wire.jsontext import dumps, respell
+from rollbook.wire.jsontext import dumps, loads, respell
 
 _VERSION = b"rollbook canonical form 1"
 _TIE_BREAK_BYTES = 16
@@ -41,6 +41,12 @@ class Turn(Struct, frozen=True, gc=False):
     """For a tool's result, the id of its call."""
 
 
+class Tools(Struct, frozen=True, gc=False):
+    digest: bytes
+    defaults: Mapping[str, Mapping[str, bytes]]
+    """By tool and argument, the spelling of each default that a schema declares."""
+
+
 def spelling(value: Any) -> bytes:
     """Equal for JSON values that are equal."""
     return respell(dumps(value))
@@ -54,9 +60,14 @@ def _field(tag: bytes, data: bytes) -> bytes:
     return b"%b%d:%b" % (tag, len(data), data)
 
 
-def _arguments(text: str) -> bytes:
+def _arguments(text: str, defaults: Mapping[str, bytes] | None) -> bytes:
+    """Harnesses echo arguments as their validator returned them, which is with the defaults filled in."""
     try:
-        return _field(b"J", respell(text if text.strip() else "{}"))
+        spelled = respell(text if text.strip() else "{}")
+        if defaults and spelled.startswith(b"{"):
+            given = loads(spelled).items()
+            spelled = spelling({k: v for k, v in given if k not in defaults or spelling(v) != defaults[k]})
+        return _field(b"J", spelled)
     except (ValueError, RecursionError):
         return _field(b"X", _utf8(text))  # Models do write arguments that are not JSON.
 
@@ -81,8 +92,9 @@ class History:
     its tool calls, and a reply that continues a prefill, whether the client then joins the two or not.
     """
 
-    def __init__(self, tools: bytes) -> None:
-        self._chain = sha256(_VERSION + _field(b"S", tools))
+    def __init__(self, tools: Tools) -> None:
+        self._defaults = tools.defaults
+        self._chain = sha256(_VERSION + _field(b"S", tools.digest))
         self._steps = [step("tools", self._chain.digest())]
         self._ids = sha256()
         self._thoughts = sha256()
@@ -156,9 +168,11 @@ class History:
         if turn.answers is not None:
             position = self._positions.get(turn.answers)
             feed(_field(b"U", _utf8(turn.answers)) if position is None else _field(b"P", b"%d" % position))
-        feed(_content(turn.parts))
+        # Models may write blank lines before a tool call, and Anthropic's clients drop such a block.
+        blank = turn.calls and all(isinstance(part, str) and not part.strip() for part in turn.parts)
+        feed(_content(() if blank else turn.parts))
         for call in turn.calls:
-            feed(_field(b"C", _utf8(call.name)) + _arguments(call.arguments))
+            feed(_field(b"C", _utf8(call.name)) + _arguments(call.arguments, self._defaults.get(call.name)))
             self._ids.update(_field(b"I", _utf8(call.id)))
             self._positions[call.id] = self._call_count
             self._call_count += 1

@@ -4,8 +4,8 @@ from collections.abc import Sequence
 
 from rollbook.core.lineage import Mark
 from rollbook.wire import rows
-from rollbook.wire.canonical import History, spelling
-from rollbook.wire.chat_turns import tools_digest, turn_of, without_billing_line
+from rollbook.wire.canonical import History, Tools, spelling
+from rollbook.wire.chat_turns import tools_of, turn_of, without_billing_line
 from rollbook.wire.engine import ASK_FOR, NOT_THE_CLIENTS, Generation, unusable
 from rollbook.wire.fields import Json, Malformed, flag, invalid, without_blanks
 from rollbook.wire.jsontext import dumps, dumps_for_tokenizer, loads
@@ -103,14 +103,14 @@ def history_in(line: Sequence[bytes]) -> list[Json]:
     return messages[1:] if request.get(_INSTRUCTED) else messages
 
 
-def _tools(body: Json) -> bytes:
+def _tools(body: Json) -> Tools:
     tools: list[object] = []
     for key in ("tools", "functions"):
         if not isinstance(listed := body.get(key) or [], list):
             raise invalid(f"`{key}` must be a list.")
         tools += listed
     try:
-        return tools_digest(tools)
+        return tools_of(tools)
     except Malformed as error:
         raise invalid(f"`tools` {error}.") from None
 

@@ -5,7 +5,7 @@ from functools import lru_cache
 from hashlib import sha256
 from typing import Any
 
-from rollbook.wire.canonical import Attachment, ToolCall, Turn, spelling
+from rollbook.wire.canonical import Attachment, ToolCall, Tools, Turn, spelling
 from rollbook.wire.fields import Malformed, string, without_blanks
 from rollbook.wire.jsontext import dumps, loads
 
@@ -103,13 +103,25 @@ def _call(call: Any) -> ToolCall:
     return ToolCall(string(call, "id"), string(target, "name"), arguments)
 
 
-def tools_digest(tools: list[Any]) -> bytes:
-    return _tools_digest(dumps(tools))
+def tools_of(tools: list[Any]) -> Tools:
+    return _tools_of(dumps(tools))
 
 
 @lru_cache(maxsize=32)  # A run has few sets of tools, and every request repeats one.
-def _tools_digest(text: bytes) -> bytes:
-    return sha256(spelling([_tool(tool) for tool in loads(text)])).digest()
+def _tools_of(text: bytes) -> Tools:
+    tools = [_tool(tool) for tool in loads(text)]
+    return Tools(sha256(spelling(tools)).digest(), {str(tool.get("name")): _defaults(tool) for tool in tools})
+
+
+def _defaults(tool: dict[str, Any]) -> dict[str, bytes]:
+    match tool.get("parameters"):
+        case {"properties": dict(properties)}:
+            return {
+                name: spelling(schema["default"])
+                for name, schema in properties.items()
+                if isinstance(schema, dict) and "default" in schema
+            }
+    return {}
 
 
 def _tool(tool: Any) -> dict[str, Any]:

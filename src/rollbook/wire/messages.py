@@ -7,7 +7,7 @@ from rollbook.wire.chat import ChatRequest
 from rollbook.wire.dialect import Dialect, engine_error, server_sent
 from rollbook.wire.fields import Json
 from rollbook.wire.jsontext import dumps, loads
-from rollbook.wire.messages_request import as_chat, input_of
+from rollbook.wire.messages_request import NO_THREADS, as_chat, input_of
 from rollbook.wire.translation import Reply, reply_of
 
 _ERROR_TYPES = {
@@ -41,7 +41,10 @@ class Messages(Dialect):
     @staticmethod
     def error(error: ApiError) -> Json:
         kind = _ERROR_TYPES.get(error.status, "api_error" if error.status >= 500 else "invalid_request_error")
-        return {"type": "error", "error": {"type": kind, "message": error.message, "code": error.code}}
+        fields: Json = {"type": kind, "message": error.message, "code": error.code}
+        if error.code == NO_THREADS:
+            fields["details"] = {"error_code": NO_THREADS}
+        return {"type": "error", "error": fields}
 
     @classmethod
     def rejection(cls, status: int, body: bytes) -> bytes:

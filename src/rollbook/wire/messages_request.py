@@ -4,6 +4,7 @@ from functools import partial
 
 import msgspec
 
+from rollbook.core.errors import ApiError
 from rollbook.wire.fields import Json, Malformed, blocks, each, flag, invalid, mapping, string, unsupported
 from rollbook.wire.jsontext import dumps
 from rollbook.wire.translation import (
@@ -20,9 +21,12 @@ _TRANSLATED = ("system", "messages", "tools", "tool_choice", "stop_sequences", "
 # These mean nothing to an engine. Some name the client's session, which must not hide a repeat.
 _IGNORED = (
     "metadata", "cache_control", "context_management", "service_tier", "speed", "inference_geo", "betas",
-    "diagnostics", "user_profile_id", "workspace_id",
+    "diagnostics", "user_profile_id", "workspace_id", "billing_policy", "fallbacks", "fallback_credit_token",
+    "resumption", "server_timeout_minutes",
 )  # fmt: skip
 _OWN_FIELDS = frozenset((*_TRANSLATED, "output_format", *_IGNORED))
+NO_THREADS = "thread_unsupported_request"
+"""On this code, the official SDKs' tool runners go on by sending whole histories."""
 _RAW = "_raw_arguments"
 _TEXT = {"type": "string"}
 _CLIENT_TOOLS: dict[str, tuple[str, Json]] = {
@@ -44,6 +48,10 @@ def as_chat(body: Json) -> Json:
     for key in ("container", "mcp_servers"):
         if body.get(key):
             raise unsupported(f"`{key}` needs tools that run at the provider, and rollbook runs none.")
+    if body.get("thread"):
+        raise ApiError(400, NO_THREADS, "`thread` is not supported: send the whole history in `messages`.")
+    if body.get("compaction"):
+        raise unsupported("`compaction` is not supported: ask the model for a summary in a message.")
     if not body.get("messages"):
         raise invalid("`messages` must be a list of at least one message.")
     conversation = Conversation()

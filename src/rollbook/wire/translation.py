@@ -1,5 +1,6 @@
 """What the Responses and Messages dialects share: writing a chat request, and reading a chat completion."""
 
+from itertools import groupby
 from typing import Any, NamedTuple
 
 from rollbook.wire.canonical import ToolCall
@@ -70,10 +71,23 @@ def effort(level: str) -> str:
 def chat_body(body: Json, own_fields: frozenset[str], translated: Json) -> Json:
     """Fields that are not the dialect's own, such as `top_k` or `seed`, pass through to the engine."""
     chat = {key: value for key, value in body.items() if key not in own_fields} | without_blanks(translated)
+    chat["messages"] = _results_in_call_order(chat["messages"])
     if "tools" not in chat:  # Engines refuse these without tools.
         chat.pop("tool_choice", None)
         chat.pop("parallel_tool_calls", None)
     return chat
+
+
+def _results_in_call_order(messages: list[Json]) -> list[Json]:
+    """Agents list results as their tools finish. Under a template that prints no ids, order is all."""
+    ordered: list[Json] = []
+    for role, group in groupby(messages, key=lambda message: message["role"]):
+        run = list(group)
+        if role == "tool" and len(run) > 1 and ordered:
+            places = {call.id: place for place, call in enumerate(turn_of(ordered[-1]).calls)}
+            run.sort(key=lambda result: places.get(result["tool_call_id"], len(places)))
+        ordered += run
+    return ordered
 
 
 class Reply(NamedTuple):
