@@ -49,11 +49,13 @@ from_apt() (
     chmod +x "$tools/bin/$1"
 )
 
-etcd_from_conda_forge() {
-    local conda
+# Arguments: a package, and those of its programs that go on PATH.
+from_conda_forge() {
+    local conda program
     conda=$(command -v micromamba || command -v mamba || command -v conda) &&
-        "$conda" create --quiet --yes --prefix "$tools/etcd" --override-channels --channel conda-forge etcd &&
-        ln -sf ../etcd/bin/etcd "$tools/bin/etcd"
+        "$conda" create --quiet --yes --prefix "$tools/$1" --override-channels --channel conda-forge "$1" || return
+    mkdir -p "$tools/bin"
+    for program in "${@:2}"; do ln -sf "../$1/bin/$program" "$tools/bin/$program"; done
 }
 
 # set_up_program PROGRAM DEBIAN_PACKAGE
@@ -61,6 +63,20 @@ set_up_program() {
     PATH=$PATH:/usr/sbin works command -v "$1" && return
     echo "Getting $1 into .tools/" >&2
     mkdir -p "$tools/bin"
-    from_apt "$@" || { [[ $1 == etcd ]] && etcd_from_conda_forge; } ||
+    from_apt "$@" || { [[ $1 == etcd ]] && from_conda_forge etcd etcd; } ||
         fail "Could not get $1. Put it on PATH and run this again."
+}
+
+have_node() { works npm --version || from_conda_forge nodejs node npm; }
+
+# The locked packages of this directory, unless they are there already.
+set_up_npm_packages() {
+    cmp -s "$1/package-lock.json" "$1/node_modules/.installed" && return
+    npm ci --prefix "$1" --no-audit --no-fund --loglevel error >&2
+    cp "$1/package-lock.json" "$1/node_modules/.installed"
+}
+
+# LiteLLM, in an environment of its own. Arguments go to `uv sync`.
+set_up_python_clients() {
+    UV_PROJECT_ENVIRONMENT=.venv uv sync --quiet --locked --inexact --directory tests/clients/python "$@"
 }

@@ -3,7 +3,7 @@ from pathlib import Path
 
 import pytest
 
-pytest.register_assert_rewrite("tests.support")
+pytest.register_assert_rewrite("tests.support", "tests.clients.harness")
 
 # Where the test command puts etcd when the machine has none.
 TOOLS = Path(__file__).parent.parent / ".tools" / "bin"

@@ -1,0 +1,144 @@
+"""Runs a real client as a process of its own, against a real cluster whose stub follows a script."""
+
+import asyncio
+import hmac
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+from contextlib import contextmanager, suppress
+from dataclasses import replace
+from itertools import pairwise
+from pathlib import Path
+
+import msgspec
+from aiohttp import web
+
+from rollbook.stub import LogNormal, Model
+from rollbook.stub.script import Script
+from tests.support.waiting import PATIENCE_S, until
+
+HERE = Path(__file__).parent
+RECIPES = HERE.parent.parent / "docs" / "clients.md"
+AGENTS, VENV = HERE / "agents/node_modules/.bin", HERE / "python/.venv/bin"
+NODE = shutil.which("node")
+
+
+def recipes(heading):
+    """The code blocks under a heading of the manual, so that what it says is what is tested."""
+    section = RECIPES.read_text().split(f"\n## {heading}\n")[1].split("\n## ")[0]
+    return re.findall(r"^```\w+\n(.*?)^```$", section, re.DOTALL | re.MULTILINE)
+
+
+class ScriptedModel:
+    """The stub, with a script that each test sets, and one reply that waits until it is let go."""
+
+    def __init__(self):
+        self.requests = []
+        self.stall_on, self.stalling = None, False
+        self._model = Model(latency_s=LogNormal(0, 0))
+
+    def follow(self, tasks):
+        self.requests.clear()
+        self._model = replace(self._model, script=msgspec.convert({"tasks": tasks}, Script))
+
+    def generate(self, request):
+        return self._model.generate(request)
+
+    @web.middleware
+    async def watch(self, request, handler):
+        if request.method == "POST":
+            self.requests.append(body := await request.json())
+            text = self.generate(body).message["content"]
+            while text and text == self.stall_on:
+                self.stalling = True
+                await asyncio.sleep(0.01)
+        return await handler(request)
+
+
+class Sandbox:
+    """A rollout's home and working directory. Its programs inherit nothing of this process's environment."""
+
+    def __init__(self, scene, directory):
+        self.scene, self.cluster, self.model = scene, scene.cluster, scene.upstream
+        self.ledger = scene.agent()
+        self.root, self._log = directory / "sandbox", directory / "client.log"
+        self.work = self.root / "work"
+        for name in "home", "tmp", "work":
+            (self.root / name).mkdir(parents=True)
+
+    @contextmanager
+    def running(self, command, task):
+        """Leaving the block waits for the program to succeed."""
+        rollout = self.ledger.rollout
+        programs = [AGENTS, VENV, *([Path(NODE).parent] if NODE else []), "/usr/bin", "/bin"]
+        environment = {
+            "PATH": os.pathsep.join(map(str, programs)),
+            "HOME": str(self.root / "home"),
+            "TMPDIR": str(self.root / "tmp"),
+            "LANG": "C.UTF-8",
+            "ROLLOUT_URL": f"{self.cluster.next_worker()}/r/{rollout}",
+            "ROLLOUT_KEY": hmac.new(self.cluster.token.encode(), rollout.encode(), "sha256").hexdigest(),
+            "TASK": task,
+        }
+        with open(self._log, "ab") as log:
+            streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
+            process = subprocess.Popen(command, cwd=self.work, env=environment, process_group=0, **streams)
+        try:
+            yield process
+            assert process.wait(PATIENCE_S) == 0
+        finally:
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+            process.wait()
+            print(self._log.read_text(errors="replace")[-6000:], file=sys.stderr)
+
+    def run(self, command, task):
+        with self.running(command, task):
+            pass
+
+    def run_through_checkpoint(self, command, task, held_text):
+        """Commits a checkpoint while the reply with this text is held, and checks that it has that reply."""
+        self.model.stall_on, self.model.stalling = held_text, False
+        with self.running(command, task) as process:
+            until(lambda: self.model.stalling or process.poll() is not None, "the call that is to be held")
+            assert self.model.stalling, "The client ended before it."
+            checkpoint = self.scene.checkpoint()
+            checkpoint.prepare().ok()
+            self.model.stall_on = None
+            self.cluster.wait_for_calls("held", 1)
+            assert checkpoint.commit().ok()["state"] == "committed"
+        assert checkpoint.kinds()[self.call_that_said(held_text)] == "held"
+
+    def rows(self):
+        self.cluster.wait_for_calls("sending", 0)
+        return self.ledger.rows("?include=reply,tokens")
+
+    def call_that_said(self, text):
+        [call] = [call for call, row in self.rows().items() if (row["reply"] or {}).get("content") == text]
+        return call
+
+    def line_to(self, text):
+        """The rows from a root to the call with this reply. Each must be verified, and all are delivered."""
+        rows = self.rows()
+        assert [row["parent"] for row in rows.values() if row["parent"]["link"] == "unresolved"] == []
+        line = [rows[self.call_that_said(text)]]
+        while line[0]["parent"]["link"] == "verified":
+            line.insert(0, rows[line[0]["parent"]["id"]])
+        assert {row["fate"] for row in line} == {"delivered"}
+        return line
+
+
+def check_line(line, replies):
+    assert [row["reply"]["content"] or "" for row in line] == [reply.get("text", "") for reply in replies]
+
+
+def token_breaks(line):
+    """Positions of the calls whose prompt does not extend the parent's tokens. Each one splits a sample."""
+    return [
+        position
+        for position, (parent, child) in enumerate(pairwise(line), 1)
+        if child["prompt_token_ids"][: len(seen := parent["prompt_token_ids"] + parent["token_ids"])] != seen
+    ]

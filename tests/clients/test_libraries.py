@@ -1,0 +1,86 @@
+"""The official SDKs and LiteLLM, each through a tool loop with a checkpoint in the middle."""
+
+import sys
+
+import pytest
+
+from tests.clients.harness import HERE, NODE, VENV, check_line, recipes, token_breaks
+
+TASK, HELD, LAST = "Which city has the best weather?", "One more.", "No."
+
+
+def weather(arguments):
+    return {"name": "weather", "arguments": arguments}
+
+
+REPLIES = [
+    {
+        "reasoning": "Two cities.\n",
+        "text": "\n\nLet me look 🌍.\n\n",
+        "calls": [weather('{"days": 1.0,  "city":"Zürich"}'), weather('{"city": "\\u00c5re", "days": 1e1}')],
+    },
+    {"calls": [weather({"city": "Oslo"})]},
+    {"reasoning": "Not yet.", "text": "\n\n", "calls": [weather({"city": "Lima"})]},
+    {"text": HELD, "calls": [weather({"city": 'a "quoted"\\\n one'})]},
+    {"reasoning": "Enough.", "text": "All are sunny.\n"},
+    {"text": LAST},
+]
+
+PROGRAMS = {
+    "python": (sys.executable, HERE / "python/sdk_agent.py"),
+    "node": (NODE, HERE / "node/sdk_agent.js"),
+    "litellm": (VENV / "python", HERE / "python/litellm_agent.py"),
+}
+STYLES = {
+    "python chat": "plain dump events helper",
+    "python responses": "plain dump events helper previous",
+    "python messages": "plain dump events helper runner",
+    "node chat": "plain events helper runner",
+    "node responses": "plain events helper previous",
+    "node messages": "plain events helper runner",
+    "litellm openai": "plain events",
+    "litellm hosted_vllm": "plain events",
+    "litellm anthropic": "plain events",
+}
+RESPELLED = {
+    # These leave out the reasoning.
+    "python chat events": [1, 3, 5],
+    "node chat events": [1, 3, 5],
+    "node chat runner": [1, 3, 5],
+    "node messages": [1],  # It writes 1.0 as 1.
+    "litellm anthropic": [3],  # It leaves out blank text.
+}
+"""The calls that are verified although their tokens do not extend their parent's."""
+
+
+def program_for(client):
+    if client == "node" and not NODE:
+        pytest.skip("This machine has no Node.js.")
+    return PROGRAMS[client]
+
+
+@pytest.mark.parametrize(
+    "case", [f"{client} {style}" for client in STYLES for style in STYLES[client].split()]
+)
+def test_every_continuation_is_verified(sandbox, case):
+    client, *arguments = case.split()
+    sandbox.model.follow([{"replies": REPLIES}])
+    sandbox.run_through_checkpoint([*program_for(client), *arguments], TASK, HELD)
+    check_line(line := sandbox.line_to(LAST), REPLIES)
+    assert len(sandbox.rows()) == len(REPLIES)
+    assert token_breaks(line) == next((at for start, at in RESPELLED.items() if case.startswith(start)), [])
+
+
+@pytest.mark.parametrize(
+    "client, heading", [("python", "Python SDKs"), ("node", "Node SDKs"), ("litellm", "LiteLLM")]
+)
+def test_the_manual_s_recipe(sandbox, client, heading):
+    interpreter, example = program_for(client)
+    [recipe] = recipes(heading)
+    (file := sandbox.work / ("recipe.mjs" if client == "node" else "recipe.py")).write_text(recipe)
+    (sandbox.work / "node_modules").symlink_to(example.with_name("node_modules"))
+    sandbox.model.follow([{"replies": [{"text": LAST}]}])
+    sandbox.run([interpreter, file], TASK)
+    assert [(row["fate"], row["reply"]["content"]) for row in sandbox.rows().values()] == [
+        ("delivered", LAST)
+    ] * 3
