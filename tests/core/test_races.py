@@ -160,3 +160,12 @@ def test_two_equal_owed_calls_each_get_their_own_replay(shard):
         shard.record(attempt, Stamp(2))
         shard.settle(attempt, TAKEN)
     assert shard.checkpoint(2) == {"x": "delivered", "y": "delivered"}
+
+
+def test_a_worker_that_outlives_a_lossy_recovery_does_not_stop_the_shard(shard):
+    """The surviving copy has both arrivals, and neither the rows nor the permission that followed."""
+    for attempt in ("sent", "held"):
+        shard.arrive(attempt, attempt)
+    shard.settle("sent", TAKEN)
+    assert shard.ask(commands.Record("r", "held", None, HELD)).code == "ledger_lost"
+    assert [(row.fate, row.cause) for row in shard.rows()] == [("abandoned", "ledger_lost")] * 2

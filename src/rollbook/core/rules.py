@@ -24,7 +24,6 @@ from rollbook.core.call import (
 )
 from rollbook.core.commands import ABANDONED, DISCARDED, Answer, Done, Refused
 from rollbook.core.divergence import explain
-from rollbook.core.errors import ensure
 from rollbook.core.lineage import Fingerprint, Link, best_matches
 from rollbook.core.repeats import Action, find_repeat
 from rollbook.core.run import Run
@@ -171,16 +170,20 @@ class Decision:
             self.row = draft.row
             size, crc, version = len(draft.row), crc32(draft.row), draft.weight_version
             self.add(facts.Recorded(call.rollout, call.id, draft.mark, draft.basis, size, crc, version))
+        if not call.stored:  # `rollbook recover` lost the row.
+            self._end_claim(call, UNSENT, "ledger_lost")
+            return Refused(503, "ledger_lost", "The ledger lost this call's row. Try again.")
         if command.stamp and not call.sending:
-            ensure(call.stored, "A worker asked to send a reply that is not recorded")
             self.add(facts.Permitted(call.rollout, call.id, command.stamp))
         return Done()
 
     def _settle(self, command: commands.Settle) -> Answer:
         branch = self._book.branch(command.rollout)
         if call := self._claimed(command.rollout, command.attempt):
-            ensure(call.sending or command.event is UNSENT, "A worker sent a reply without permission")
-            self._end_claim(call, command.event, command.cause)
+            if call.sending or command.event is UNSENT:
+                self._end_claim(call, command.event, command.cause)
+            else:  # `rollbook recover` lost the permission.
+                self._end_claim(call, UNSENT, "ledger_lost")
         elif command.attempt not in branch.calls and command.attempt not in branch.other_attempts:
             self.add(facts.Withdrawn(command.rollout, command.attempt))
         return Done()

@@ -89,7 +89,7 @@ class Candidate:
                 await replica.log.drain()
         if replica.term == won.term:
             logger.info("Leading shard %d in term %d.", replica.shard, won.term)
-            replica.current, replica.stalled = True, None
+            replica.caught_up()
             replica.leader = Leader(process, replica.shard, won.term, replica.log)
             process.crew.spawn(tend_copies(process, replica.leader, self._rebuild_after_s))
 

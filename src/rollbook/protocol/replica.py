@@ -61,6 +61,10 @@ class Replica:
             return self.stalled or "it has no leader"
         return None if self.current else "it is catching up"
 
+    def caught_up(self) -> None:
+        # Only after `rollbook recover` can the floor be above the log, and it must not stall takeovers then.
+        self.current, self.stalled, self.log.floor = True, None, 0
+
     def fence(self, term: int) -> None:
         """From now on, confirm nothing for any earlier term."""
         if term > self.term:
@@ -114,7 +118,7 @@ class Replica:
             return Declined(self.term)
         self.heard = now()
         if log.durable >= request.goal:
-            self.current = True
+            self.caught_up()
         if log.durable < max(end, request.goal):
             self.following_since = None
         elif self.following_since is None:
