@@ -23,7 +23,9 @@ from rollbook.protocol.messages import (
     Superseded,
 )
 from rollbook.protocol.process import Process
-from rollbook.protocol.waiting import Signal, ask, now, resolve
+from rollbook.protocol.waiting import Signal, ask, every, now, resolve
+
+_ROWS_AT_ONCE = 32
 
 
 @dataclass(slots=True)
@@ -121,13 +123,20 @@ class Leader:
             self._process.crew.spawn(ask(self._process.network, worker, Evict(attempt), timing.PEER))
         return await self._with_rows(answer)
 
-    async def _with_rows(self, answer: commands.Answer) -> commands.Answer:
+    async def _with_rows(self, answer: commands.Answer) -> Reply:
+        """A leader that is deposed meanwhile may be refolding its log, and cannot trust what it read."""
         if isinstance(answer, commands.Replay):
             answer.row = await self._log.row(answer.stored)
         elif isinstance(answer, commands.CallPage):
-            for row in answer.items:
-                row.data = await self._log.row(row.stored) if row.stored else None
-        return answer
+            for first in range(0, len(answer.items), _ROWS_AT_ONCE):
+                await every(map(self._fill, answer.items[first : first + _ROWS_AT_ONCE]))
+        else:
+            return answer
+        return NotLeader() if self.deposed else answer
+
+    async def _fill(self, row: commands.Row) -> None:
+        if row.stored and not self.deposed:
+            row.data = await self._log.row(row.stored)
 
     def _append(self, decision: Decision) -> None:
         frame = frames.encode(self.term, self._log.end, self.confirmed, decision.facts, decision.row)
