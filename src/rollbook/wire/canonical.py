@@ -74,15 +74,16 @@ def _arguments(text: str, defaults: Mapping[str, bytes] | None) -> bytes:
 
 def _content(parts: Iterable[str | Attachment]) -> bytes:
     """Adjacent pieces of text count as one."""
-    fields, text = b"", ""
+    fields: list[bytes] = []
+    text: list[str] = []
     for part in parts:
         if isinstance(part, str):
-            text += part
+            text.append(part)
         else:
-            fields += _field(b"T", _utf8(text)) + _field(b"K", _utf8(part.kind))
-            fields += _field(b"V", spelling(part.value))
-            text = ""
-    return fields + _field(b"T", _utf8(text))
+            fields += _field(b"T", _utf8("".join(text))), _field(b"K", _utf8(part.kind))
+            fields.append(_field(b"V", spelling(part.value)))
+            text = []
+    return b"".join([*fields, _field(b"T", _utf8("".join(text)))])
 
 
 class History:
