@@ -41,6 +41,7 @@ class Attempt:
         self._caller = caller
         self._gate = gate
         self._ledger = ledger
+        self._shard = ledger.shard_of(request.rollout)
         self._error: ApiError | None = None
         self._interruptible: asyncio.Task[object] | None = None
         self._written = False
@@ -72,8 +73,9 @@ class Attempt:
         cause = self._error.code if self._error else _CAUSES[outcome]
         if outcome is TAKEN and self._held_up:
             cause = TAKEN_SLOWLY
+        settle = commands.Settle(self._request.rollout, self.id, outcome, cause)
         with suppress(Fenced, TimelineEnded):  # The shard settles it then, without us.
-            await self._ask(commands.Settle(self._request.rollout, self.id, outcome, cause), math.inf)
+            await self._ledger.insist(self._shard, settle, self.timeline)
         return None if cause in _TURNED_AWAY else outcome
 
     async def _write_reply(self, arrived: float) -> None:
@@ -96,6 +98,8 @@ class Attempt:
 
     async def _admission(self, arrived: float) -> commands.Answer:
         """Arrive in the ledger at once, in a pause too, and then wait for the gate."""
+        if self._caller.presence() is Presence.GONE:
+            raise ClientLeft  # It waited in a stalled worker's socket, and must not displace its own retry.
         late = ApiError(503, "not_admitted", "The call could not be admitted within 30 s. Try again.")
         timer = asyncio.get_running_loop().call_at(arrived + timing.ADMISSION, self.stop, late)
         try:
@@ -166,8 +170,5 @@ class Attempt:
         withheld = self._caller.release(reset=bool(progress.unacknowledged))
         return TAKEN if not progress.unacknowledged else CUT if progress.closed or withheld else UNKNOWN
 
-    async def _ask(
-        self, command: commands.Command, patience: float = timing.LEDGER_PATIENCE
-    ) -> commands.Answer:
-        shard = self._ledger.shard_of(self._request.rollout)
-        return await self._ledger.ask(shard, command, self.timeline, patience)
+    async def _ask(self, command: commands.Command) -> commands.Answer:
+        return await self._ledger.ask(self._shard, command, self.timeline)

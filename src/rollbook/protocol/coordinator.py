@@ -20,7 +20,7 @@ from rollbook.protocol.messages import Observe, Poll, Polled, WorkerState
 from rollbook.protocol.process import Process
 from rollbook.protocol.session import Session
 from rollbook.protocol.view import Reading
-from rollbook.protocol.waiting import ask, every, now
+from rollbook.protocol.waiting import every, now
 
 _NAMES_SHOWN = 8
 
@@ -170,7 +170,7 @@ class Coordinator:
         async def poll(worker: str) -> Report | None:
             report = None
             while self._view.run.pause_in(run.epoch) and now() < deadline:
-                reply = await ask(self._process.network, worker, Poll(run, release), timing.PING_REPLY)
+                reply = await self._process.routes.ask(worker, Poll(run, release), timing.PING_REPLY)
                 if not isinstance(reply, Polled) or reply.incarnation != run.roster[worker]:
                     report = None
                     await self._view.changed.wait(timing.HEARTBEAT)
@@ -269,8 +269,8 @@ class Coordinator:
 
     async def _announce(self) -> list[str]:
         """Pass the run's record to every worker. Returns those that did not answer."""
-        run, network = self._view.run, self._process.network
-        replies = await every(ask(network, worker, Observe(run), timing.SURVEY) for worker in run.roster)
+        run, routes = self._view.run, self._process.routes
+        replies = await every(routes.ask(worker, Observe(run), timing.SURVEY) for worker in run.roster)
         return [w for w, reply in zip(run.roster, replies, strict=True) if not isinstance(reply, WorkerState)]
 
 

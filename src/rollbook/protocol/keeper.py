@@ -18,12 +18,13 @@ from rollbook.protocol.messages import (
     KeeperRequest,
     KeeperState,
     NotLeader,
+    Relay,
     Reply,
-    Vouch,
 )
 from rollbook.protocol.ports import ControlUnavailable, Disk
 from rollbook.protocol.process import Process
 from rollbook.protocol.replica import Replica
+from rollbook.protocol.routes import relay
 from rollbook.protocol.view import ControlWentBack
 from rollbook.protocol.watchdog import Watchdog
 
@@ -137,12 +138,12 @@ class Keeper:
         self._watchdog.observe()
 
     async def handle(self, request: KeeperRequest) -> Reply:
+        if isinstance(request, Relay):
+            return await relay(self._process.network, request)
         if not self.booted:
             return Declined()
         if isinstance(request, Inspect):
             return self._state()
-        if isinstance(request, Vouch):
-            return await self._watchdog.vouch(request.worker)
         replica = self.replicas.get(request.shard)
         if not isinstance(request, Ask):
             return await replica.handle(request) if replica else Declined()

@@ -1,6 +1,7 @@
 """A worker's way to the shards: finding each one's leader, and asking again until there is an answer."""
 
 import asyncio
+import math
 from typing import Any
 
 from rollbook.core.call import Incarnation
@@ -9,9 +10,10 @@ from rollbook.core.errors import ApiError
 from rollbook.core.placement import keeper_name, shard_of
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Ask, Declined, NotLeader, Outdated, Reply, Superseded
-from rollbook.protocol.ports import Unreachable
 from rollbook.protocol.process import Process
-from rollbook.protocol.waiting import fail, now, within
+from rollbook.protocol.waiting import now
+
+MAX_OVERDUE = 16
 
 
 class LedgerUnavailable(ApiError):
@@ -38,6 +40,7 @@ class Ledger:
         self._terms = [placement.term for placement in process.view.placements]
         self._targets = [placement.leader or placement.voters[0] for placement in process.view.placements]
         self._in_flight: list[dict[asyncio.Future[Any], None]] = [{} for _ in self._terms]
+        self._overdue = [0] * len(self._terms)
 
     @property
     def shards(self) -> range:
@@ -52,7 +55,8 @@ class Ledger:
             if placement.term != self._terms[shard] and placement.leader:
                 self._terms[shard], self._targets[shard] = placement.term, placement.leader
                 for answer in self._in_flight[shard]:
-                    fail(answer, Unreachable("replaced"))
+                    if not answer.done():
+                        answer.set_result(NotLeader())
 
     async def ask(
         self, shard: int, command: Command, timeline: int, patience: float = timing.LEDGER_PATIENCE
@@ -84,6 +88,23 @@ class Ledger:
                 backoff = min(2 * backoff, timing.HEARTBEAT / 2)
                 await view.changed.wait(backoff)
 
+    async def insist(self, shard: int, command: Command, timeline: int) -> None:
+        """Like `ask`, for as long as it takes."""
+        try:
+            await self.ask(shard, command, timeline)
+        except LedgerUnavailable:
+            self._overdue[shard] += 1
+            try:
+                await self.ask(shard, command, timeline, math.inf)
+            finally:
+                self._overdue[shard] -= 1
+
+    def require_room(self, rollout: str) -> None:
+        """Each call that fails at a stalled shard stays in memory until the shard has heard of that."""
+        shard = self.shard_of(rollout)
+        if self._overdue[shard] >= MAX_OVERDUE:
+            raise LedgerUnavailable(shard)
+
     def _after(self, shard: int, host: str) -> str:
         """Whom to try once `host` has failed. Only a worker that lacks the control store has to search."""
         view = self._process.view
@@ -96,12 +117,10 @@ class Ledger:
     async def _try(self, host: str, asked: Ask) -> Reply | None:
         draft = asked.command.draft if isinstance(asked.command, Record) else None
         transfer = len(draft.row) / timing.BYTES_PER_SECOND if draft else 0
-        answer = self._process.network.call(keeper_name(host), asked)
+        routes, keeper, seconds = self._process.routes, keeper_name(host), timing.PEER + transfer
+        answer = routes.send(keeper, asked, seconds)
         self._in_flight[asked.shard][answer] = None
         try:
-            reply: Reply = await within(timing.PEER + transfer, answer)
-            return reply
-        except Unreachable:
-            return None
+            return await routes.wait(keeper, answer, seconds)
         finally:
             del self._in_flight[asked.shard][answer]

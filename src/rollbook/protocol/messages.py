@@ -108,12 +108,6 @@ class Declined(Message):
     term: int = 0
 
 
-class Vouch(Message):
-    """Can you reach this worker? Answered by `Alive`, with 0 for no."""
-
-    worker: str
-
-
 # To workers
 
 
@@ -155,8 +149,25 @@ class Polled(Message):
     report: Report
 
 
+# Through a keeper
+
+Relayed = Ask | Ping | Observe | Poll
+
+
+class Relay(Message):
+    """Ask `peer` for me. Answered by its answer, or by `Unanswered`."""
+
+    peer: str
+    request: Relayed
+    seconds: float
+
+
+class Unanswered(Message):
+    pass
+
+
 Replication = Survey | Fetch | Follow | Append
-KeeperRequest = Ask | Inspect | Vouch | Replication
+KeeperRequest = Ask | Inspect | Relay | Replication
 WorkerRequest = Ping | Evict | Observe | Poll
 Request = KeeperRequest | WorkerRequest
 Reply = (
@@ -169,6 +180,7 @@ Reply = (
     | Fetched
     | Appended
     | Declined
+    | Unanswered
     | Alive
     | WorkerState
     | Polled

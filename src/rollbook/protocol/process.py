@@ -5,6 +5,7 @@ from random import Random
 
 from rollbook.core.placement import host_of
 from rollbook.protocol.ports import Network
+from rollbook.protocol.routes import Routes
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import Crew
 
@@ -16,6 +17,10 @@ class Process:
     view: View
     random: Random
     crew: Crew = field(default_factory=Crew)
+    routes: Routes = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.routes = Routes(self.host, self.network, self.view, self.random)
 
     @property
     def host(self) -> str:

@@ -57,6 +57,7 @@ class Session:
             if request.timeline < self.timeline:
                 raise TimelineEnded
             raise ApiError(400, "unknown_timeline", f"The run is in timeline {self.timeline}.")
+        self.ledger.require_room(request.rollout)
         self._count += 1
         unique = f"{self.incarnation.number:x}-{self._count:x}"
         # The random part keeps ids apart across clusters.

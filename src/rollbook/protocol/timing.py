@@ -22,6 +22,8 @@ BYTES_PER_SECOND = 5e6
 PING = 0.25
 PING_REPLY = 1.0
 WORKER_SILENCE = 3.0
+DETOUR = 10.0
+"""How long requests for a host that did not answer go through another."""
 CONTROL_PATIENCE = 4.0
 """Long enough for etcd to elect a leader."""
 

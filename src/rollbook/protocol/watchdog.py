@@ -6,9 +6,9 @@ from contextlib import suppress
 
 from rollbook.core import run as barrier
 from rollbook.core.call import Incarnation
-from rollbook.core.placement import host_of, keeper_name
+from rollbook.core.placement import host_of
 from rollbook.protocol import timing
-from rollbook.protocol.messages import Alive, Ping, Vouch
+from rollbook.protocol.messages import Alive, Ping, Relay
 from rollbook.protocol.ports import ControlUnavailable, Unreachable
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import ask, now, within
@@ -46,9 +46,6 @@ class Watchdog:
         running = {host_of(worker) for worker in run.roster}
         return [host for host in run.hosts[here + 1 :] + run.hosts[:here] if host in running]
 
-    async def vouch(self, worker: str) -> Alive:
-        return await ask(self._process.network, worker, Ping(), timing.PING_REPLY / 2) or Alive(0)
-
     async def _watch(self, target: Incarnation) -> None:
         misses, since = 0, 0.0
         while target in self._watched:
@@ -67,15 +64,13 @@ class Watchdog:
 
     async def _others_agree(self, target: Incarnation) -> bool:
         """Keeps a keeper that is itself cut off from evicting workers that everyone else can reach."""
-        home, process = host_of(target.worker), self._process
-        if home == process.host:
+        process = self._process
+        if host_of(target.worker) == process.host:
             return True
-        witnesses = [host for host in process.view.run.hosts if host not in (home, process.host)]
-        if not witnesses:
-            return False
-        witness = keeper_name(process.random.choice(witnesses))
-        reply = await ask(process.network, witness, Vouch(target.worker), timing.PING_REPLY)
-        return isinstance(reply, Alive) and reply.incarnation != target.number
+        witness = process.routes.third_keeper(target.worker)
+        ping = Relay(target.worker, Ping(), timing.PING_REPLY / 2)
+        reply = witness and await ask(process.network, witness, ping, timing.PING_REPLY)
+        return reply not in (None, Alive(target.number))
 
     async def _evict(self, target: Incarnation, how: str) -> None:
         view = self._process.view

@@ -176,6 +176,8 @@ class Connection:
         world, exchange = self._world, self.exchange
         if self._gone:
             return Presence.GONE
+        if exchange.admitted_at == NEVER:  # A look on arrival, which is no sign that a reply is ready.
+            return Presence.THERE
         silent = world.now > exchange.silent_at or world.chance(0.01)  # Or a probe is on its way.
         assert self._life and isinstance(self._life.program, Worker)
         session = self._life.program.session

@@ -1,0 +1,18 @@
+# Bugs found by reading
+
+A second model read the protocol for what random faults would miss, and reproduced each finding with a script. None was
+in the quorum rules or the barrier. They were in what surrounds them.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| After `rollbook recover`, 19 keeper crashes in 22 s | A surviving worker kept settling a send whose permission the recovery had lost. That was checked as an invariant, so it stopped each leader in turn | Such a call is abandoned as `ledger_lost`. What a peer says is input, not an invariant |
+| One cut link between two hosts refused 4 of 4 checkpoints, each after closing the gate for 8 s | Witnesses vouched for both sides, so nothing was fenced or replaced, and a send could never be settled. The simulator healed everything before it demanded progress | A request that gets no answer goes through a third host's keeper. The watchdog's second opinion became the same message |
+| A live retry got 410 | Its original, with the same `Idempotency-Key`, had waited in a stalled worker's socket and arrived second | A worker looks at the socket before the arrival |
+| A listing could have empty replies, and still end properly | A leader deposed while reading a page was refolding its log, and took every row for one in memory | It answers only if it still leads after the reads |
+| A recovered shard could not be taken over again | The damaged copy's floor stayed in memory | Catching up clears it |
+| A 3 MB request froze a worker until it was fenced | Fingerprinting was quadratic in the number of blocks | Linear now |
+| Memory grew for as long as a shard was stalled | Each failed call stays until the shard hears of it, and SDKs retry | With 16 overdue, new calls for that shard are refused at once |
+| A page of 1,000 rows took 2.4 s on a busy keeper, past its timeout | Rows were read one after another | 32 at a time |
+
+For the cut link, the smaller fix was for the stuck worker to fence itself. That was only argued: it turns every such
+send into a doubt, and the worker would rejoin and meet the same link.
