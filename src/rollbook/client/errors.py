@@ -65,7 +65,7 @@ class CheckpointRefused(RollbookError):
             more = f" and {len(found.doubted) - 10} more" if len(found.doubted) > 10 else ""
             lines.append(f"Rollouts in doubt: {', '.join(found.doubted[:10])}{more}.")
         lines.append(
-            "No recorded call is lost, and the last committed checkpoint is still the restore point: "
+            "The last committed checkpoint is still the restore point: "
             "keep its snapshots, and discard any taken for this attempt. The name may be prepared again."
         )
         return "\n".join(lines)
