@@ -5,6 +5,7 @@ It keeps no state between requests, so any of them may be repeated on any worker
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
+from itertools import compress
 
 from msgspec.structs import replace
 
@@ -16,7 +17,7 @@ from rollbook.core.run import Change, Checkpoint, Counts, OnDoubt, Pause, Reason
 from rollbook.core.tally import Tally
 from rollbook.protocol import timing
 from rollbook.protocol.ledger import LedgerUnavailable, TimelineEnded
-from rollbook.protocol.messages import Observe, Poll, Polled, WorkerState
+from rollbook.protocol.messages import Alive, Observe, Ping, Poll, Polled, WorkerState
 from rollbook.protocol.process import Process
 from rollbook.protocol.session import Session
 from rollbook.protocol.view import Reading
@@ -60,7 +61,8 @@ class Coordinator:
         attempt = Checkpoint(name, "preparing", run.epoch, run.timeline, request_id=request_id)
         if not run.pause and not (reading.stored and reading.stored.state == "committed"):
             try:  # A refusal that needs no pause costs the clients nothing.
-                await self._ask_shards(attempt, commands.ListDoubts(), "refuse", timing.EVIDENCE)
+                doubts = self._ask_shards(attempt, commands.ListDoubts(), "refuse", timing.EVIDENCE)
+                await every([self._roll_call(run), doubts])
             except _Refusal as refusal:
                 if (refusal.reason, on_doubt) != ("in_doubt", "cancel"):
                     attempt = refusal.of(attempt)
@@ -128,6 +130,20 @@ class Coordinator:
             if not reading.run.pause_in(attempt.epoch):
                 await self._announce()
                 raise NotReached(latest)
+
+    async def _roll_call(self, run: Run) -> None:
+        deadline = now() + timing.REPORT
+
+        async def absent(worker: str) -> bool:
+            number = run.roster[worker]
+            while self._view.run.roster.get(worker) == number and now() < deadline:
+                if await self._process.routes.ask(worker, Ping(), timing.PING_REPLY) == Alive(number):
+                    return False
+                await self._view.changed.wait(timing.HEARTBEAT)
+            return True
+
+        if missing := list(compress(run.roster, await every(map(absent, run.roster)))):
+            raise _Refusal("worker_unreachable", f"No answer came from {_names(missing)}.")
 
     async def _close(self, run: Run, drained: float) -> Checkpoint:
         assert run.pause
