@@ -6,7 +6,6 @@ import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from functools import partial
-from functools import partial
 from typing import TypeVar
 
 import aiohttp
