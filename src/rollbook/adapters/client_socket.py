@@ -13,6 +13,7 @@ import socket
 import struct
 import sys
 import termios
+from contextlib import suppress
 from typing import NamedTuple
 
 from rollbook.core.errors import ensure
@@ -20,7 +21,8 @@ from rollbook.protocol.ports import Presence, Progress
 
 log = logging.getLogger(__name__)
 
-_TCP_INFO = struct.Struct("=B2xB116xQ")  # tcpi_state, tcpi_probes, tcpi_bytes_acked
+_TCP_INFO = struct.Struct("=B2xB20xI92xQ")  # tcpi_state, tcpi_probes, tcpi_unacked, tcpi_bytes_acked
+_PROBES = 30
 _ESTABLISHED, _CLOSE = 1, 7
 _BACKLOG = 65535  # The kernel lowers it to net.core.somaxconn.
 _SIOCOUTQNSD, _SO_ATTACH_FILTER = 0x894B, 26
@@ -36,7 +38,7 @@ def listen(address: str, port: int) -> socket.socket:
     sock = socket.socket(family, socket.SOCK_STREAM, socket.IPPROTO_TCP)
     try:
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        keep_alive(sock, every_s=1, count=30)
+        keep_alive(sock, every_s=1, count=_PROBES)
         sock.bind(where)
         sock.listen(_BACKLOG)
     except OSError as error:
@@ -56,6 +58,8 @@ def keep_alive(sock: socket.socket, *, every_s: int, count: int) -> None:
 class _TcpInfo(NamedTuple):
     state: int
     probes: int
+    in_flight: int
+    """Packets sent and not acknowledged."""
     acknowledged: int
     """Bytes, over the connection's whole life."""
 
@@ -66,6 +70,26 @@ def _tcp_info(sock: socket.socket) -> _TcpInfo:
 
 def _bytes_in(sock: socket.socket, queue: int) -> int:
     return int(struct.unpack("i", fcntl.ioctl(sock, queue, bytes(4)))[0])
+
+
+def _send_for_prompt_ack(sock: socket.socket, data: bytes) -> int:
+    """Like `send`, with the last three bytes in segments of their own.
+
+    A Linux client delays its acknowledgement by 40 ms, in which a reset or our crash would hide that it
+    took the reply. But it acknowledges as soon as it has read two small segments. The third is for when
+    the first of them happens to be acknowledged along with the rest.
+    """
+    view, sent = memoryview(data), 0
+    for end in range(max(1, len(data) - 3), len(data) + 1):
+        more = socket.MSG_MORE if sent and end < len(data) else 0  # Holds each back until the next is queued.
+        try:
+            sent += sock.send(view[sent:end], socket.MSG_EOR | more)
+        except OSError:
+            if not sent:
+                raise
+        if sent < end:
+            break
+    return sent
 
 
 class _Connection:
@@ -130,6 +154,9 @@ class ClientSocket:
         self._size = 0
         self._end = 0
         """The connection's count of acknowledged bytes at which this reply is complete."""
+        self._trailer = b""
+        self.begun = False
+        """Bytes that carry nothing of the reply have gone ahead of it."""
 
     @property
     def written(self) -> bool:
@@ -146,9 +173,25 @@ class ClientSocket:
             sock.detach()
         if info.state != _ESTABLISHED:
             return Presence.GONE
-        return Presence.SILENT if info.probes else Presence.THERE
+        # The kernel sends no probes while data is unacknowledged, so then the data is the probe.
+        return Presence.SILENT if info.probes or (self.begun and info.in_flight) else Presence.THERE
 
-    def write(self, response: bytes) -> bool:
+    def write_aside(self, data: bytes) -> None:
+        """Sends bytes that are no part of a reply, and whose fate therefore decides nothing."""
+        ensure(not self.written, "Bytes were written after a reply")
+        if self._transport is None or self._transport.is_closing():
+            return
+        if not self.begun:  # Otherwise the kernel would retransmit to a vanished client for 15 minutes.
+            sock = self._transport.get_extra_info("socket")
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _PROBES * 1000)
+        self.begun = True
+        self._transport.write(data)
+
+    def write(self, response: bytes, trailer: bytes = b"") -> bool:
+        """`trailer` follows once the client's end has all of `response`. The connection cannot be reused.
+
+        A client that closed with the trailer unread would send a reset in place of its acknowledgement.
+        """
         ensure(not self.written, "A reply was written twice")
         transport = self._transport
         if transport is None or self.presence() is Presence.GONE:
@@ -163,7 +206,7 @@ class ClientSocket:
         _, start = connection.measure()
         try:
             # Directly, because a transport does not tell us when a send fails and no byte has left.
-            sent = 0 if transport.get_write_buffer_size() else connection.sock.send(response)
+            sent = 0 if transport.get_write_buffer_size() else _send_for_prompt_ack(connection.sock, response)
         except BlockingIOError:
             sent = 0
         except OSError:
@@ -172,6 +215,7 @@ class ClientSocket:
         if sent < len(response):
             transport.write(memoryview(response)[sent:])
         self._size, self._end = len(response), start + len(response)
+        self._trailer = trailer
         return True
 
     def progress(self) -> Progress:
@@ -188,6 +232,9 @@ class ClientSocket:
         if reset and self.progress().unacknowledged:  # Otherwise it may be serving the next request by now.
             withheld = connection.stall() and self.progress().unacknowledged > 0
             connection.reset()
+        elif self._trailer and not self.progress().unacknowledged:
+            with suppress(OSError):  # The client need not have waited for it.
+                connection.sock.send(self._trailer)
         self._connection = None
         connection.replies -= 1
         if not connection.replies:

@@ -55,6 +55,9 @@ class Event(Enum):
 OPEN, DELIVERED, DROPPED, CUT_OFF, IN_DOUBT, OWED = State
 UNSENT, TAKEN, CUT, UNKNOWN, PROVEN, DENIED = Event
 
+TAKEN_SLOWLY = "taken_slowly"
+"""The cause of `TAKEN` when the reply was on its way for longer than a delayed acknowledgement explains."""
+
 # fmt: off
 _LIFE: dict[State, tuple[State | None, ...]] = {
     #           UNSENT     TAKEN      CUT        UNKNOWN    PROVEN     DENIED
@@ -107,6 +110,8 @@ class Claim:
     attempt: str
     holder: Incarnation
     stamp: Stamp | None = None
+    permitted: int = 0
+    """The shard's `ticks` when it got the stamp."""
 
 
 @dataclass(slots=True)
@@ -124,12 +129,18 @@ class Call:
     """The retry count of the request that made it."""
     state: State = OPEN
     cause: str = ""
+    steps: bytes = b""
     mark: Mark | None = None
     basis: bytes = b""
     stored: Stored | None = None
+    weight_version: str | None = None
     has_child: bool = False
     acked_in: int = 0
     """The epoch in which the trainer acked it, if it has."""
+    quoted_in: int = 0
+    """The first epoch in which a request quoted it, whatever became of that request."""
+    delivery: int = 0
+    """The shard's `ticks` when its client got it, as nearly as that can be known."""
     retried: bool = False
     """A later call has taken its place."""
     restored_leaf: bool = False

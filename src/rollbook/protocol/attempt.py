@@ -6,9 +6,10 @@ import math
 from contextlib import suppress
 
 from rollbook.core import commands
-from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Event, Stamp
+from rollbook.core.call import CUT, TAKEN, TAKEN_SLOWLY, UNKNOWN, UNSENT, Event, Stamp
 from rollbook.core.errors import ApiError
 from rollbook.core.gate import Gate, Phase
+from rollbook.core.lineage import Link
 from rollbook.core.request import CallRequest
 from rollbook.protocol import timing
 from rollbook.protocol.ledger import Fenced, Ledger, TimelineEnded
@@ -18,7 +19,7 @@ from rollbook.protocol.waiting import Signal, fail, now, resolve
 logger = logging.getLogger(__name__)
 
 _CAUSES = {TAKEN: "taken", CUT: "cut_off", UNKNOWN: "client_silent"}
-_TURNED_AWAY = ("rollout_ended", "discarded_history")
+_TURNED_AWAY = ("rollout_ended", "discarded_history", "previous_response_not_found")
 
 
 class ClientLeft(ApiError):
@@ -35,13 +36,16 @@ class Attempt:
         self.answered: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         """Done once the reply has been written, or with the error to answer instead."""
         self.gate_moved = Signal()
+        self.unresolved: Link | None = None
         self._request = request
         self._caller = caller
         self._gate = gate
         self._ledger = ledger
+        self._shard = ledger.shard_of(request.rollout)
         self._error: ApiError | None = None
         self._interruptible: asyncio.Task[object] | None = None
         self._written = False
+        self._held_up = False
 
     def stop(self, error: ApiError) -> None:
         """Give up. A send under way runs to its outcome instead, as long as that can be recorded."""
@@ -67,8 +71,11 @@ class Attempt:
         self._interruptible = None
         outcome = await self._outcome() if self._written else UNSENT
         cause = self._error.code if self._error else _CAUSES[outcome]
+        if outcome is TAKEN and self._held_up:
+            cause = TAKEN_SLOWLY
+        settle = commands.Settle(self._request.rollout, self.id, outcome, cause)
         with suppress(Fenced, TimelineEnded):  # The shard settles it then, without us.
-            await self._ask(commands.Settle(self._request.rollout, self.id, outcome, cause), math.inf)
+            await self._ledger.insist(self._shard, settle, self.timeline)
         return None if cause in _TURNED_AWAY else outcome
 
     async def _write_reply(self, arrived: float) -> None:
@@ -91,12 +98,16 @@ class Attempt:
 
     async def _admission(self, arrived: float) -> commands.Answer:
         """Arrive in the ledger at once, in a pause too, and then wait for the gate."""
+        if self._caller.presence() is Presence.GONE:
+            raise ClientLeft  # It waited in a stalled worker's socket, and must not displace its own retry.
         late = ApiError(503, "not_admitted", "The call could not be admitted within 30 s. Try again.")
         timer = asyncio.get_running_loop().call_at(arrived + timing.ADMISSION, self.stop, late)
         try:
             arrive = commands.Arrive(self.id, self._request, self._gate.open_epoch)
             while isinstance(step := await self._ask(arrive), commands.Wait):
                 await asyncio.sleep(0.02)
+            if isinstance(step, commands.Generate):
+                self.unresolved = step.unresolved
             await self.gate_moved.until(lambda: self._gate.phase(self.id) is not Phase.QUEUED)
             return step
         finally:
@@ -145,8 +156,9 @@ class Attempt:
         """Watch the socket until the client's end has taken the whole reply, or never will."""
         stamp = self._gate.stamp(self.id)
         assert stamp
-        left, deadline, delay = math.inf, 0.0, 0.001
+        left, deadline, delay, written = math.inf, 0.0, 0.001, now()
         while (progress := self._caller.progress()).unacknowledged and not progress.closed:
+            self._held_up = now() > written + timing.DELAYED_ACK
             # A slow reader may take as long as it likes, unless a checkpoint is waiting for it.
             awaited = self._gate.open_epoch > stamp.epoch
             if progress.unacknowledged < left and (not awaited or not deadline):
@@ -158,8 +170,5 @@ class Attempt:
         withheld = self._caller.release(reset=bool(progress.unacknowledged))
         return TAKEN if not progress.unacknowledged else CUT if progress.closed or withheld else UNKNOWN
 
-    async def _ask(
-        self, command: commands.Command, patience: float = timing.LEDGER_PATIENCE
-    ) -> commands.Answer:
-        shard = self._ledger.shard_of(self._request.rollout)
-        return await self._ledger.ask(shard, command, self.timeline, patience)
+    async def _ask(self, command: commands.Command) -> commands.Answer:
+        return await self._ledger.ask(self._shard, command, self.timeline)

@@ -5,6 +5,7 @@ It keeps no state between requests, so any of them may be repeated on any worker
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
+from itertools import compress
 
 from msgspec.structs import replace
 
@@ -16,11 +17,11 @@ from rollbook.core.run import Change, Checkpoint, Counts, OnDoubt, Pause, Reason
 from rollbook.core.tally import Tally
 from rollbook.protocol import timing
 from rollbook.protocol.ledger import LedgerUnavailable, TimelineEnded
-from rollbook.protocol.messages import Observe, Poll, Polled, WorkerState
+from rollbook.protocol.messages import Alive, Observe, Ping, Poll, Polled, WorkerState
 from rollbook.protocol.process import Process
 from rollbook.protocol.session import Session
 from rollbook.protocol.view import Reading
-from rollbook.protocol.waiting import ask, every, now
+from rollbook.protocol.waiting import every, now
 
 _NAMES_SHOWN = 8
 
@@ -49,16 +50,19 @@ class Coordinator:
     async def find(self, name: str) -> Checkpoint:
         return _latest(await self._view.read(name), name)
 
-    async def prepare(self, name: str, drain_s: float, limit_s: float, on_doubt: OnDoubt) -> Checkpoint:
+    async def prepare(
+        self, name: str, drain_s: float, limit_s: float, on_doubt: OnDoubt, request_id: str | None = None
+    ) -> Checkpoint:
         session = self._session
         reading = await self._view.update(
             lambda run, _: barrier.expire(run, session.expired, session.incarnation.worker), name
         )
         run = reading.run
-        attempt = Checkpoint(name, "preparing", run.epoch, run.timeline)
+        attempt = Checkpoint(name, "preparing", run.epoch, run.timeline, request_id=request_id)
         if not run.pause and not (reading.stored and reading.stored.state == "committed"):
             try:  # A refusal that needs no pause costs the clients nothing.
-                await self._ask_shards(attempt, commands.ListDoubts(), "refuse", timing.EVIDENCE)
+                doubts = self._ask_shards(attempt, commands.ListDoubts(), "refuse", timing.EVIDENCE)
+                await every([self._roll_call(run), doubts])
             except _Refusal as refusal:
                 if (refusal.reason, on_doubt) != ("in_doubt", "cancel"):
                     attempt = refusal.of(attempt)
@@ -67,6 +71,9 @@ class Coordinator:
         attempt = _latest(reading, name)
         if attempt.state not in ("preparing", "prepared"):
             raise NotReached(attempt)
+        if request_id and attempt.request_id not in (None, request_id):
+            # Sharing the attempt would let one trainer commit while the other was still taking snapshots.
+            raise NotReached(pause.checkpoint.refused("busy", "Another request is preparing this name."))
         drained = now() + (drain_s if attempt.state == "preparing" else 0)
         return await self._drive(attempt, "prepared", lambda run: self._close(run, drained))
 
@@ -124,6 +131,20 @@ class Coordinator:
                 await self._announce()
                 raise NotReached(latest)
 
+    async def _roll_call(self, run: Run) -> None:
+        deadline = now() + timing.REPORT
+
+        async def absent(worker: str) -> bool:
+            number = run.roster[worker]
+            while self._view.run.roster.get(worker) == number and now() < deadline:
+                if await self._process.routes.ask(worker, Ping(), timing.PING_REPLY) == Alive(number):
+                    return False
+                await self._view.changed.wait(timing.HEARTBEAT)
+            return True
+
+        if missing := list(compress(run.roster, await every(map(absent, run.roster)))):
+            raise _Refusal("worker_unreachable", f"No answer came from {_names(missing)}.")
+
     async def _close(self, run: Run, drained: float) -> Checkpoint:
         assert run.pause
         while True:
@@ -165,7 +186,7 @@ class Coordinator:
         async def poll(worker: str) -> Report | None:
             report = None
             while self._view.run.pause_in(run.epoch) and now() < deadline:
-                reply = await ask(self._process.network, worker, Poll(run, release), timing.PING_REPLY)
+                reply = await self._process.routes.ask(worker, Poll(run, release), timing.PING_REPLY)
                 if not isinstance(reply, Polled) or reply.incarnation != run.roster[worker]:
                     report = None
                     await self._view.changed.wait(timing.HEARTBEAT)
@@ -244,19 +265,28 @@ class Coordinator:
         run = (await self._view.update(write)).run
         if not any((origin.timeline, origin.base) == (start + 1, checkpoint.scope) for origin in run.origins):
             raise ApiError(409, "timeline_changed", f"The run is in timeline {run.timeline}, not {start}.")
-        deadline = now() + timing.REPORT
-        while unaware := await self._announce():
-            if now() > deadline:
-                raise ApiError(503, "worker_unreachable", f"Restored, but {_names(unaware)} may not know it.")
-            await self._view.changed.wait(timing.HEARTBEAT)
+        await self._tell_everyone("Restored")
         # A worker that was dropped without hearing of it gets no further than the shards.
         await every(ledger.ask(shard, commands.ListDoubts(), 0) for shard in ledger.shards)
         return start + 1
 
+    async def set_weights(self, version: str, request_id: str | None) -> str | None:
+        """Returns the run's version, once every worker in the roster labels new calls with it."""
+        reading = await self._view.update(lambda run, _: barrier.set_weights(run, version, request_id))
+        await self._tell_everyone("The version is set")
+        return reading.run.weight_version
+
+    async def _tell_everyone(self, done: str) -> None:
+        deadline = now() + timing.REPORT
+        while unaware := await self._announce():
+            if now() > deadline:
+                raise ApiError(503, "worker_unreachable", f"{done}, but {_names(unaware)} may not know it.")
+            await self._view.changed.wait(timing.HEARTBEAT)
+
     async def _announce(self) -> list[str]:
         """Pass the run's record to every worker. Returns those that did not answer."""
-        run, network = self._view.run, self._process.network
-        replies = await every(ask(network, worker, Observe(run), timing.SURVEY) for worker in run.roster)
+        run, routes = self._view.run, self._process.routes
+        replies = await every(routes.ask(worker, Observe(run), timing.SURVEY) for worker in run.roster)
         return [w for w, reply in zip(run.roster, replies, strict=True) if not isinstance(reply, WorkerState)]
 
 

@@ -56,6 +56,7 @@ async def cluster_status(process: Process, workers_per_host: int) -> dict[str, A
         "cluster": run.cluster,
         "epoch": run.epoch,
         "timeline": run.timeline,
+        "weight_version": run.weight_version,
         "pause": pause and {"name": pause.name, "state": pause.state},
         "control": "unavailable" if problem else "ok",
         "control_problem": problem,

@@ -22,6 +22,8 @@ BYTES_PER_SECOND = 5e6
 PING = 0.25
 PING_REPLY = 1.0
 WORKER_SILENCE = 3.0
+DETOUR = 10.0
+"""How long requests for a host that did not answer go through another."""
 CONTROL_PATIENCE = 4.0
 """Long enough for etcd to elect a leader."""
 
@@ -36,9 +38,14 @@ ADMISSION = 29.5
 PROBE = 1.3
 """Long enough for a second keep-alive probe, in case the first was lost."""
 CLIENT_SILENCE = 3.0
+DELAYED_ACK = 0.25
+"""Longer than a client's kernel waits to acknowledge what it has."""
 FRESH_PERMISSION = 2.0
 """An older permission is asked for again. It is below `WORKER_SILENCE`, so that a worker that was frozen
 for long enough to be fenced finds that out before it sends."""
+
+FOLLOW = 0.1
+"""How often a worker asks the shards for ended rollouts, while a trainer waits for one."""
 
 # Checkpoints
 REPORT_REPLY = 0.5

@@ -13,6 +13,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from rollbook.stub import template
+from rollbook.stub.script import Reply, Script
 from rollbook.stub.template import END, TOKEN_BYTES, Function, Message, ToolCall
 
 MAX_REPLY_TOKENS = 1_000_000
@@ -35,7 +36,10 @@ class Steering(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Request(Struct):
-    messages: Annotated[list[Message], Meta(min_length=1)]
+    """A chat completion has `messages`, and a text completion has `prompt`."""
+
+    messages: list[Message] = []
+    prompt: Annotated[list[Annotated[int, Meta(ge=0)]], Meta(min_length=1)] | None = None
     model: str = "stub"
     tools: list[dict[str, Any]] | None = None
     tool_choice: str | dict[str, Any] | None = None
@@ -44,9 +48,17 @@ class Request(Struct):
     max_completion_tokens: Annotated[int, Meta(ge=1)] | None = None
     n: int | None = None
     stream: bool | None = None
-    logprobs: bool | None = None
+    logprobs: bool | int | None = None
     return_token_ids: bool | None = None
+    return_weight_versions: bool = False
+    return_routed_experts: bool = False
+    routed_experts_start_len: Annotated[int, Meta(ge=0)] = 0
+    routed_experts_prompt_start: Annotated[int, Meta(ge=0)] = 0
     stub: Steering | None = None
+
+    def __post_init__(self) -> None:
+        if bool(self.messages) == bool(self.prompt):
+            raise ValueError("Expected either `messages` or `prompt`, of length >= 1")
 
 
 @dataclass(frozen=True)
@@ -90,6 +102,7 @@ class Model:
     tokens: LogNormal = LogNormal(60, 180)
     tool_rate: float = 1.0
     reasoning_rate: float = 0.0
+    script: Script | None = None
 
     def generate(self, request: Request | Mapping[str, Any]) -> Generation:
         """What a stub with these settings answers. Tokens never depend on latency settings."""
@@ -97,7 +110,8 @@ class Model:
             request = msgspec.convert(request, Request)
         steering = request.stub or Steering()
         prompt = template.render_prompt(request.messages, request.tools)
-        rng = random.Random(f"{self.seed}/{request.seed}/{hashlib.sha256(prompt).hexdigest()}")
+        digest = hashlib.sha256(msgspec.json.encode(request.prompt) if request.prompt else prompt).hexdigest()
+        rng = random.Random(f"{self.seed}/{request.seed}/{digest}")
         latency_s = self.latency_s.draw(random.Random(rng.getrandbits(64)))
 
         message = self._compose(request, steering, rng)
@@ -110,12 +124,11 @@ class Model:
             generated = template.render_body(message)
 
         token_ids = template.encode(generated)
-        draws = struct.unpack(f"<{len(token_ids)}I", rng.randbytes(4 * len(token_ids)))
         return Generation(
             message=_wire_form(message),
             finish_reason=steering.finish_reason or finish_reason,
             token_ids=token_ids,
-            logprobs=[-((draw >> 8) + 1) / 2**22 for draw in draws],
+            logprobs=draw_logprobs(rng, len(token_ids)),
             latency_s=latency_s if steering.latency_s is None else steering.latency_s,
             rendered_prompt=prompt,
             rendered_reply=generated,
@@ -124,6 +137,10 @@ class Model:
     def _compose(self, request: Request, steering: Steering, rng: random.Random) -> Message:
         tokens = steering.tokens or min(max(2, round(self.tokens.draw(rng))), MAX_REPLY_TOKENS)
         text = _sentence(rng, tokens - 1) if steering.text is None else steering.text
+        if self.script and not request.stub:
+            offered_names = {str(function.get("name")) for function in _functions(request)}
+            # Off the script there is only text: a real agent would run a made-up tool call.
+            return _scripted(self.script.reply_to(request.messages, offered_names) or Reply(text), rng)
 
         # An exact text is the whole reply, unless the request asks for more.
         free = steering.text is None
@@ -142,22 +159,41 @@ class Model:
         )
 
 
+def draw_logprobs(rng: random.Random, count: int) -> list[float]:
+    return [-((draw >> 8) + 1) / 2**22 for draw in struct.unpack(f"<{count}I", rng.randbytes(4 * count))]
+
+
 def _sentence(rng: random.Random, words: int) -> str:
     return " ".join(rng.choices(_WORDS, k=words)) + "." if words else ""
 
 
+def _scripted(reply: Reply, rng: random.Random) -> Message:
+    return Message(
+        "assistant",
+        content=None if reply.calls and not reply.text else reply.text,
+        reasoning=reply.reasoning or None,
+        tool_calls=[_call_of(call.name, call.arguments, rng) for call in reply.calls],
+    )
+
+
+def _functions(request: Request) -> list[dict[str, Any]]:
+    return [_object(tool.get("function")) for tool in request.tools or ()]
+
+
 def _tool_call(request: Request, rng: random.Random) -> ToolCall:
-    functions = [_object(tool.get("function")) for tool in request.tools or ()]
+    functions = _functions(request)
     if chosen := _object(_object(request.tool_choice).get("function")):
         functions = [each for each in functions if each.get("name") == chosen.get("name")] or [chosen]
     function = rng.choice(functions or [{}])
     properties = _object(_object(function.get("parameters")).get("properties")) or {"input": {}}
     # Sorted, so that the order in which the client spelled the schema changes nothing.
     arguments = {name: _argument(_object(properties[name]), rng) for name in sorted(properties)}
-    return ToolCall(
-        Function(str(function.get("name", "tool")), msgspec.json.encode(arguments).decode()),
-        id=f"chatcmpl-tool-{rng.getrandbits(64):016x}",
-    )
+    return _call_of(str(function.get("name", "tool")), arguments, rng)
+
+
+def _call_of(name: str, arguments: dict[str, Any] | str, rng: random.Random) -> ToolCall:
+    text = arguments if isinstance(arguments, str) else msgspec.json.encode(arguments).decode()
+    return ToolCall(Function(name, text), id=f"chatcmpl-tool-{rng.getrandbits(64):016x}")
 
 
 def _argument(schema: dict[str, Any], rng: random.Random) -> Any:

@@ -1,0 +1,149 @@
+"""The JSON of samples, and of the feed of ended rollouts."""
+
+import asyncio
+import struct
+from collections import Counter
+from collections.abc import AsyncIterator, Mapping
+from typing import Annotated, Any, Literal, TypeVar
+
+from msgspec import Meta, MsgspecError, Raw, Struct, convert
+
+from rollbook.core.commands import Outline, Scope, Step
+from rollbook.core.errors import ApiError
+from rollbook.core.facts import Ended
+from rollbook.core.run import Run
+from rollbook.core.samples import TOKEN_BYTES, Builder, Sample, Span, sift
+from rollbook.protocol.harvest import Harvest, Places
+from rollbook.server.control_forms import experts_json
+from rollbook.wire import rows
+from rollbook.wire.engine_extras import Experts
+from rollbook.wire.jsontext import dumps
+
+MAX_WAIT_S = 25
+Lines = AsyncIterator[list[dict[str, Any]]]
+
+
+class Query(Struct, forbid_unknown_fields=True):
+    timeline: Annotated[int, Meta(ge=1)] | None = None
+
+
+class SamplesQuery(Query):
+    state: Literal["live", "cancelled", "finished"] | None = None
+    include: Literal["routed_experts"] | None = None
+
+
+class FeedQuery(Query):
+    cursor: str = ""
+    wait_s: Annotated[float, Meta(ge=0, le=MAX_WAIT_S)] = 0
+
+
+Q = TypeVar("Q", bound=Query)
+
+
+def parse(query: Mapping[str, str], kind: type[Q]) -> Q:
+    try:
+        return convert(dict(query), kind, strict=False)
+    except MsgspecError as error:
+        raise ApiError(400, "invalid_request", f"The request's query is not valid: {error}.") from None
+
+
+async def sample_lines(
+    harvest: Harvest,
+    outlines: AsyncIterator[list[Outline]],
+    scope: Scope | None,
+    query: SamplesQuery,
+    end: dict[str, Any],
+) -> Lines:
+    """One sample at a time, since each can be megabytes. The totals go in `end`."""
+    splits, omissions = Counter[str](), Counter[str]()
+    end |= {"timeline": scope.timeline if scope else harvest.timeline}
+    end |= {"split_counts": splits, "left_out_counts": omissions}
+    async for page in outlines:
+        chosen = [(o, *sift(o.steps)) for o in page if query.state in (None, _state(o.ended))]
+        stored = harvest.rows(scope, [(o.rollout, step) for o, included, _ in chosen for step in included])
+        for outline, included, left_out in chosen:
+            about = _rollout_json(outline.rollout, outline.ended) | {"left_out": left_out}
+            omissions.update(call.reason for call in left_out)
+            if end.get("rollout") == outline.rollout:
+                end |= about
+            async for line in _build(included, stored, with_experts=bool(query.include)):
+                splits[line["split"].reason] += 1
+                yield [about | line]
+        yield []
+
+
+async def _build(
+    included: list[Step], stored: AsyncIterator[bytes], *, with_experts: bool
+) -> AsyncIterator[dict[str, Any]]:
+    builder = Builder(included)
+    experts: dict[str, Experts | None] = {}
+    for step in included:
+        row = await anext(stored)
+        if with_experts:
+            experts[step.id] = rows.routed_experts_of(row, experts.get(step.parent.id or ""))
+        for sample in builder.add(step, rows.delta_of(row)):
+            extra = {"routed_experts": experts_json(experts[sample.spans[-1].call])} if with_experts else {}
+            yield _sample_json(sample) | extra
+        experts = {call: kept for call, kept in experts.items() if builder.awaits_child_of(call)}
+        await asyncio.sleep(0)
+
+
+def _state(ended: Ended | None) -> str:
+    return ended.ending if ended else "live"
+
+
+def _rollout_json(rollout: str, ended: Ended | None) -> dict[str, Any]:
+    metadata = ended.metadata if ended else b""
+    return {"rollout": rollout, "state": _state(ended), "metadata": Raw(metadata or b"{}")}
+
+
+def _sample_json(sample: Sample) -> dict[str, Any]:
+    """Most tokens are not trained on, so the mask and the logprobs are written as runs of text."""
+    mask, logprobs, at = list[bytes](), list[bytes](), 0
+    for span in sample.spans:
+        if span.trained and span.end > span.start:
+            mask += b"0," * (span.start - at), b"1," * (span.end - span.start)
+            logprobs += b"0.0," * (span.start - at), dumps(span.delta.logprobs)[1:-1], b","
+            at = span.end
+    length = len(sample.token_ids) // TOKEN_BYTES
+    return {
+        "calls": [span.call for span in sample.spans],
+        "split": sample.split,
+        "spans": [_span_json(span) for span in sample.spans],
+        "weight_versions": [
+            {"version": version, "start": span.start + start, "end": span.start + end}
+            for span in sample.spans
+            for version, start, end in span.delta.weights
+        ],
+        "token_ids": struct.unpack(f"<{length}I", sample.token_ids),
+        "loss_mask": Raw(b"[%b]" % b"".join([*mask, b"0," * (length - at)])[:-1]),
+        "logprobs": Raw(b"[%b]" % b"".join([*logprobs, b"0.0," * (length - at)])[:-1]),
+    }
+
+
+def _span_json(span: Span) -> dict[str, Any]:
+    shown = {field: getattr(span, field) for field in ("call", "start", "end", "trained")}
+    return shown | {"weight_version": span.delta.weights[0][0] if span.delta.weights else None}
+
+
+async def ending_lines(harvest: Harvest, query: FeedQuery, end: dict[str, Any]) -> Lines:
+    run = harvest.view.run
+    timeline, places = _read_cursor(query.cursor, run) if query.cursor else (None, (0,) * run.shards)
+    await harvest.require_timeline(query.timeline or timeline or harvest.timeline)
+    found, places, more = await harvest.endings(places, query.wait_s)
+
+    def position(places: Places) -> dict[str, Any]:
+        cursor = ".".join(["1", run.cluster, *map(str, (harvest.timeline, *places))])
+        return {"timeline": harvest.timeline, "cursor": cursor}
+
+    end |= position(places) | {"more": more}
+    yield [_rollout_json(ended.rollout, ended) | position(after) for ended, after in found]
+
+
+def _read_cursor(cursor: str, run: Run) -> tuple[int, Places]:
+    """A cursor is its format's version, the cluster, the timeline and a place for each shard."""
+    numbers = cursor.removeprefix(f"1.{run.cluster}.").split(".")
+    sound = all(number.isascii() and number.isdigit() and len(number) < 19 for number in numbers)
+    if not (sound and len(numbers) == 1 + run.shards and cursor.startswith(f"1.{run.cluster}.")):
+        raise ApiError(400, "invalid_cursor", "This cluster did not give out that cursor.")
+    return int(numbers[0]), tuple(map(int, numbers[1:]))
