@@ -31,9 +31,9 @@ def find_repeat(request: CallRequest, calls: Iterable[Call]) -> Repeat | None:
     if not equal:
         return None
     keyed = [call for call in equal if request.key and call.key == request.key]
-    marked = bool(keyed) or (request.retry > 0 and not request.key)
+    marked = bool(keyed) or bool(request.retry and not request.key)
     earlier = max(reversed(keyed or equal), key=_wants_repeat)
-    if marked and earlier.state is OPEN and 0 < request.retry < earlier.retry:
+    if marked and earlier.state is OPEN and request.retry is not None and request.retry < earlier.retry:
         return Repeat(Action.OVERTAKEN, earlier)
     return Repeat(_action(earlier, marked), earlier)
 

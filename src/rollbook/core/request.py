@@ -26,8 +26,8 @@ class CallRequest(Struct, frozen=True, array_like=True, gc=False):
     fingerprint: Fingerprint
     key: bytes | None = None
     """A digest of the `Idempotency-Key` header."""
-    retry: int = 0
-    """The SDK's retry count."""
+    retry: int | None = None
+    """The SDK's retry count, if it sent one."""
     timeline: int | None = None
     """The timeline named in the URL."""
     id_prefix: str = "chatcmpl-"

@@ -29,6 +29,8 @@ from rollbook.core.repeats import Action, find_repeat
 from rollbook.core.run import Run
 
 _CANDIDATES_SHOWN = 8
+# Worth retrying, because a loop around the SDK starts counting afresh and its client may well be waiting.
+_OVERTAKEN = Refused(503, "overtaken", "A later retry of this request is already open.")
 
 
 class Decision:
@@ -96,7 +98,7 @@ class Decision:
             if action is Action.WAIT:
                 return commands.Wait()
             if action is Action.OVERTAKEN:
-                return commands.ABANDONED
+                return _OVERTAKEN
             if action is not Action.NEW:
                 self._evict(earlier, "retried")
             if action is Action.REPLAY:
@@ -120,7 +122,7 @@ class Decision:
                 replaces,
                 steps=fingerprint.steps[fingerprint.quoted_size if parent.id else 0 :],
                 quotes=None if parent.id else fingerprint.follows,
-                retry=request.retry,
+                retry=request.retry or 0,
             )
         )
         return self._next_step(request.rollout, attempt)
