@@ -39,9 +39,9 @@ class Shard:
     def change(self, change):
         self.run = replace(change.run, serial=self.run.serial + 1)
 
-    def arrive(self, attempt, request="q", *, quote=None, retry=0, at=A):
+    def arrive(self, attempt, request="q", *, quote=None, retry=None, key=None, at=A):
         fingerprint = Fingerprint(request.encode(), quote and mark(quote))
-        return self.ask(commands.Arrive(attempt, CallRequest("r", fingerprint, retry=retry), 1), at)
+        return self.ask(commands.Arrive(attempt, CallRequest("r", fingerprint, key, retry), 1), at)
 
     def record(self, attempt, stamp, reply="reply"):
         return self.ask(commands.Record("r", attempt, commands.Draft(mark(reply), b"", b"row"), stamp))
@@ -89,12 +89,19 @@ def test_a_release_beats_a_later_cancel(shard):
     assert shard.checkpoint() == {"x": "held"}
 
 
-def test_a_retry_that_was_overtaken_leaves_the_later_one_alone(shard):
-    assert isinstance(shard.arrive("second", retry=2), commands.Generate)
-    assert shard.arrive("first", retry=1, at=B) == commands.ABANDONED
+@pytest.mark.parametrize(("count", "key"), [(1, None), (0, b"key")])
+def test_a_retry_that_was_overtaken_leaves_the_later_one_alone(shard, count, key):
+    assert isinstance(shard.arrive("second", retry=count + 1, key=key), commands.Generate)
+    assert shard.arrive("first", retry=count, key=key, at=B).code == "overtaken"
     shard.record("second", Stamp(1))
     shard.settle("second", TAKEN)
     assert shard.checkpoint() == {"second": "delivered"}
+
+
+def test_a_keyed_request_with_no_count_replaces_any_open_retry(shard):
+    shard.arrive("first", retry=2, key=b"key")
+    shard.arrive("second", key=b"key", at=B)
+    assert shard.fates() == {"first": "abandoned", "second": "open"}
 
 
 def test_a_retry_waits_for_a_send_and_then_replays_it_in_its_own_epoch(shard):

@@ -92,7 +92,7 @@ async def test_the_worker_learns_the_timeline_and_how_a_retry_is_marked(front):
     marked = {"x-api-key": front.token, "x-stainless-retry-count": "2", "Idempotency-Key": "k"}
     await post(front, "/t/3/r/a:b/v1/chat/completions", marked)
     plain, retry = front.worker.requests
-    assert (plain.rollout, plain.timeline, plain.retry, plain.key) == ("ep.1", None, False, None)
+    assert (plain.rollout, plain.timeline, plain.retry, plain.key) == ("ep.1", None, 0, None)
     assert (retry.rollout, retry.timeline, retry.retry, len(retry.key)) == ("a:b", 3, 2, 16)
 
 

@@ -160,6 +160,8 @@ def expire(run: Run, epoch: int, worker: str) -> Change | None:
     if not pause:
         return None
     what = f"It was not committed within {pause.limit_s:g} s, so worker {worker} reopened."
+    if pause.checkpoint.state == "preparing":
+        what += " It was still preparing: `drain_s` counts toward that limit."
     return _end_epoch(run, pause.checkpoint.refused("pause_limit", what))
 
 

@@ -19,7 +19,7 @@ from rollbook.protocol.waiting import Signal, fail, now, resolve
 logger = logging.getLogger(__name__)
 
 _CAUSES = {TAKEN: "taken", CUT: "cut_off", UNKNOWN: "client_silent"}
-_TURNED_AWAY = ("rollout_ended", "discarded_history", "previous_response_not_found")
+_TURNED_AWAY = ("rollout_ended", "overtaken", "discarded_history", "previous_response_not_found")
 
 
 class ClientLeft(ApiError):

@@ -175,5 +175,7 @@ async def _read(http: web.Request) -> bytes:
         raise ApiError(400, "invalid_request", "The request's body does not match its encoding.") from None
 
 
-def _retry_count(text: str) -> int:
-    return int(text.lstrip("0")) if _POSITIVE.fullmatch(text) else 0
+def _retry_count(text: str) -> int | None:
+    if text == "0":
+        return 0
+    return int(text.lstrip("0")) if _POSITIVE.fullmatch(text) else None
