@@ -99,10 +99,11 @@ class Agent(threading.Thread):
                 first.note["silent"] = time.time()
                 self.halt.wait(6 if conduct == "vanish" else 0)
                 first.close(reset=True)
-        for exchange in exchanges:
-            while not exchange.wait(0.2):
+        while waiting := [x for x in exchanges if not x.wait(0.05)]:
+            for exchange in waiting:
                 if (self.halt.is_set() or time.time() > exchange.sent + 60) and exchange.go_silent():
                     exchange.close(reset=True)
+        for exchange in exchanges:
             self.write_down(exchange, conduct)
         replies = sorted((x.stamp, x.reply) for x in exchanges if x.reply)
         if replies:
@@ -124,6 +125,7 @@ class Agent(threading.Thread):
             "ended": exchange.ended,
             "at": exchange.stamp,
         }
+        note["earliest"] = exchange.earliest
         if exchange.status not in (None, 200):
             note |= {"code": exchange.code, "retry_after": exchange.headers.get("retry-after")}
         self.record["attempts"].append(note)

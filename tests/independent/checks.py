@@ -88,7 +88,11 @@ def held_kept(h):
         kinds = {row["id"]: row["kind"] for row in c["rows"]}
         idle = {w["name"] for w in c["workers"] if w["state"] == "closed" and not w.get("generating")}
         for call, receipt in h.got[c["timeline"]].items():
-            if receipt["sent"] < c["p0"] and receipt["at"] > c["c0"] and h.workers[receipt["url"]] in idle:
+            if (
+                receipt["sent"] < c["p0"]
+                and receipt["earliest"] > c["c0"]
+                and h.workers[receipt["url"]] in idle
+            ):
                 made = [g for g in h.made[receipt["tag"]] if g["text"] == receipt["text"]]
                 ready = all(g["start"] < c["p0"] and g["end"] and g["end"] < c["c0"] for g in made)
                 if ready and any(g["start"] > receipt["began"] for g in made):
@@ -104,9 +108,10 @@ def nothing_extra(h):
             if inherited.get(row["id"], {}).get("kind") == "delivered":
                 continue
             if row["kind"] == "delivered":
-                fine = (receipt and receipt["at"] < c["p1"]) or h.slipped(row, c["timeline"], c["p1"])
+                fine = (receipt and receipt["earliest"] < c["p1"]) or h.slipped(row, c["timeline"], c["p1"])
             else:
-                fine = receipt and receipt["began"] < c["p1"] and c["c0"] < receipt["at"] < c["c1"]
+                fine = receipt and receipt["began"] < c["p1"] and c["c0"] < receipt["at"]
+                fine = fine and receipt["earliest"] < c["c1"]
                 fine = (fine or h.slipped(row, c["timeline"], c["p1"])) and made["end"] < c["c1"]
             yield fine, (c["name"], {k: c[k] for k in ("p0", "p1", "c0", "c1")}, brief(row), receipt)
 
@@ -151,14 +156,14 @@ def stable(h):
 @check("1 exact: in a pause no reply reaches a client, and no new call the model")
 def silence(h):
     for c in h.pauses:
-        leaked = [a for a in h.receipts if c["p1"] < a["at"] < c["c0"]]
+        leaked = [a for a in h.receipts if c["p1"] < a["earliest"] and a["at"] < c["c0"]]
         yield not leaked, (c["name"], c["p1"], c["c0"], leaked[:2])
         for made in h.generations.values():
             if c["p1"] < made["start"] < c["c0"]:
                 yield any(a["began"] < c["p1"] for a in h.by_tag[made["tag"]]), (c["name"], brief(made))
         for e in h.endings:
             if e["verb"] == "cancel" and c["p1"] < e.get("ended", 0) < c["c0"]:
-                late = [a for a in h.got[c["timeline"]].values() if a["at"] > e["ended"]]
+                late = [a for a in h.got[c["timeline"]].values() if a["earliest"] > e["ended"]]
                 yield all(h.requests[a["tag"]]["rollout"] != e["rollout"] for a in late), ("reply after", e)
 
 

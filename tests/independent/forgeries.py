@@ -51,7 +51,7 @@ def change_a_checkpoint(h):
 
 @forges("1 exact: in a pause")
 def leak_a_reply(h):
-    h.receipts[0]["at"] = (h.pauses[0]["p1"] + h.pauses[0]["c0"]) / 2
+    h.receipts[0]["at"] = h.receipts[0]["earliest"] = (h.pauses[0]["p1"] + h.pauses[0]["c0"]) / 2
 
 
 @forges("2 durable: every")

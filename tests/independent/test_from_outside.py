@@ -2,7 +2,7 @@ from tests.independent.__main__ import main
 
 
 def test_the_promises_hold_through_a_killed_worker_a_restore_and_a_full_restart(capsys):
-    small = ["--workers", "1", "--agents", "8", "--chat-only"]
+    small = ["--workers", "1", "--agents", "8"]
     status = main(["--seed", "1", "--duration", "0", "--only", "faults", *small])
     output = capsys.readouterr().out
     assert status == 0, output

@@ -18,7 +18,7 @@ class Exchange:
 
     def __init__(self, url, method, path, key=None, body=None, headers=None, sock=None):
         self.raw, self.body, self.headers = b"", b"", {}
-        self.status = self.stamp = None
+        self.status = self.stamp = self.earliest = None
         self.whole = self.over = False
         data = body if isinstance(body, bytes) else b"" if body is None else json.dumps(body).encode()
         fields = {"Host": "localhost", "Content-Type": "application/json", "Content-Length": len(data)}
@@ -27,7 +27,7 @@ class Exchange:
         self.sock = sock or socket.socket()
         self.sock.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         self.sock.settimeout(20)
-        self.began = time.time()
+        self.began = self.empty_at = time.time()
         try:
             if not sock:
                 self.sock.connect(("127.0.0.1", int(url.rsplit(":", 1)[1])))
@@ -40,9 +40,10 @@ class Exchange:
         """Read for up to `seconds`, and say whether the exchange is over."""
         deadline = time.time() + seconds
         while not self.over:
-            poll = select.poll()
+            poll, now = select.poll(), time.time()
             poll.register(self.sock, select.POLLIN)
             if not poll.poll(max(0, deadline - time.time()) * 1000):
+                self.empty_at = now
                 break
             try:
                 data, extra, _, _ = self.sock.recvmsg(1 << 20, 64)
@@ -54,6 +55,9 @@ class Exchange:
                 for _, _, value in extra:
                     whole_s, nanos = struct.unpack("qq", value)
                     self.stamp = whole_s + nanos / 1e9
+                # A FIN that joins unread data gives it the FIN's own time. Then we know only a range.
+                poll.modify(self.sock, select.POLLRDHUP)
+                self.earliest = self.empty_at if poll.poll(0) else self.stamp
                 self._parse()
             if self.whole or not data:
                 self.close()
