@@ -38,6 +38,18 @@ A seed belongs to one commit. To see a bug, check out the commit named and run
 - **Fix.** Cancelling happens only inside the pause, after the names have been added to the pause's record by
   compare-and-set. Every way of ending the attempt keeps them. It costs one write, and only when there is a doubt.
 
+## A fenced worker's reply could land inside the next pause
+
+- **Seed** None found it: the oracle excused it, and random faults seldom fence a worker within 2 s of a permission. The
+  `straggler` fault now does, and `--plant straggler_not_awaited` puts the bug back.
+- **Symptom.** `silence`: a reply is written after `prepare` has answered.
+- **Cause.** Fencing puts a send in doubt, and the doubt was all that kept a checkpoint back. A retry, an ack or a
+  cancel can settle it at once, while the worker's permission is still fresh.
+- **Fix.** The book counts the permissions that it gives up, at a fencing or a restore. A leader that sees the count
+  change notes a time 2.8 s ahead: the 2 s of a permission, with room for clocks that differ. `prepare` waits for it.
+- **Cost.** The log has no times, so a new leader takes every lost send to be recent. Putting a wall-clock time in the
+  log would save that wait, but would make silence rest on clocks agreeing, not only on their rates. Only argued.
+
 ## Not fixed: a torn write beside a bad disk stalls a shard
 
 - **Seed** 230 at `4fda379`, where it passes and is counted as `stall.bad_disk_and_torn_write`. One sweep counted 17

@@ -45,10 +45,10 @@ def test_a_reply_that_is_ready_while_its_client_is_frozen_is_held_for_it(scene):
     assert list(checkpoint.kinds().items()) == [(exchange.answer().id, "held")]
 
 
-def stuck_at_the_reopening(scene, agent, checkpoint, how):
+def stuck_at_the_reopening(scene, agent, checkpoint, how, **body):
     """Commits with a held reply that is sent and never acknowledged. Returns the commit's answer."""
     exchange = agent.generating(narrow=True)
-    checkpoint.prepare().ok()
+    checkpoint.prepare(**body).ok()
     agent.let_generate()
     scene.cluster.wait_for_calls("held", 1)
     with ThreadPoolExecutor() as pool:
@@ -76,6 +76,14 @@ def test_a_release_that_is_not_acknowledged_refuses_the_checkpoint(scene):
     [call] = agent.rows()
     assert agent.delivered(RETRY).id == call
     assert checkpoint.take().kinds() == {call: "delivered"}
+
+
+def test_a_release_that_is_not_acknowledged_cancels_its_rollout_if_the_trainer_chose_that(scene):
+    agent, checkpoint = scene.agent(stub=LONG_REPLY), scene.checkpoint()
+    committed = stuck_at_the_reopening(scene, agent, checkpoint, "vanishes", on_doubt="cancel").ok()
+    assert (committed["state"], committed["doubted"]) == ("committed", [agent.rollout])
+    assert checkpoint.kinds() == {}
+    assert list(agent.fates().values()) == ["abandoned"]
 
 
 @pytest.mark.parametrize("on_doubt", ["refuse", "cancel"])

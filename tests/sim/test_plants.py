@@ -23,6 +23,7 @@ CAUGHT = {
     "no_second_probe": ("exact", 37),
     "no_second_permission": ("abandoned", 165),
     "stale_permission": ("silence", 393),
+    "straggler_not_awaited": ("silence", 315),
     "retry_evicts_nothing": ("abandoned", 9),
     "replies_not_held": ("silence", 1),
     "admission_not_closed": ("exact", 1),

@@ -16,6 +16,7 @@ from rollbook.core.call import (
     OWED,
     TAKEN,
     TAKEN_SLOWLY,
+    WORKER_LOST,
     Call,
     Claim,
     Stamp,
@@ -99,6 +100,8 @@ class Book:
         self.arrivals = 0
         self.ticks = 0
         """Counts permissions and deliveries, to put them in one order."""
+        self.lost_sends = 0
+        """Counts permissions that were given up while their workers might still use them."""
 
     def branch(self, rollout: str, timeline: int = 0) -> Branch:
         """A rollout in `timeline`, by default the present one. An unknown rollout has an empty branch."""
@@ -149,6 +152,7 @@ class Book:
         self.timeline = fact.timeline
         self.timelines[fact.timeline] = Timeline(fact, kept)
         self.open_epoch = fact.first_epoch
+        self.lost_sends += sum(bool(call.sending) for call in self.unsettled.values())
         self.unsettled = {}
 
     def _apply_to_rollout(self, fact: facts.RolloutFact, position: int) -> None:
@@ -224,6 +228,8 @@ class Book:
         call.state, call.stamp = fact.state, fact.stamp
         if fact.event is TAKEN:
             call.restored_leaf = False
+        if call.sending and fact.cause == WORKER_LOST:
+            self.lost_sends += 1
         if fact.event.ends_claim:
             call.claim = None
         if not call.claim and call.state is not IN_DOUBT:

@@ -57,6 +57,8 @@ UNSENT, TAKEN, CUT, UNKNOWN, PROVEN, DENIED = Event
 
 TAKEN_SLOWLY = "taken_slowly"
 """The cause of `TAKEN` when the reply was on its way for longer than a delayed acknowledgement explains."""
+WORKER_LOST = "worker_lost"
+"""The cause when a claim ends because its holder was fenced."""
 
 # fmt: off
 _LIFE: dict[State, tuple[State | None, ...]] = {

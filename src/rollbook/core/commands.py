@@ -116,6 +116,8 @@ class Doubts(Message):
     """The rollout of each call."""
     tally: Tally
     """The calls delivered so far."""
+    straggling_s: float = 0.0
+    """For this long, a fenced worker may still send a reply, even one whose doubt has been settled."""
 
 
 class Cut(Message):

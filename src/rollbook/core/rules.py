@@ -16,6 +16,7 @@ from rollbook.core.call import (
     PROVEN,
     UNKNOWN,
     UNSENT,
+    WORKER_LOST,
     Call,
     Event,
     Incarnation,
@@ -64,7 +65,7 @@ class Decision:
             )
         for call in list(self._book.unsettled.values()):
             if call.claim and not run.enrols(call.claim.holder):
-                self._end_claim(call, UNKNOWN if call.sending else UNSENT, "worker_lost")
+                self._end_claim(call, UNKNOWN if call.sending else UNSENT, WORKER_LOST)
 
     def answer(self, command: commands.Command, sender: Incarnation) -> Answer:
         match command:

@@ -210,7 +210,7 @@ class Coordinator:
         on_doubt: OnDoubt,
         wait_s: float,
     ) -> list[commands.Doubts | commands.Cut]:
-        """Every shard's answer, once it has no doubts."""
+        """Every shard's answer, once it has no doubts and no fenced worker can still send."""
         ledger = self._session.ledger
 
         async def settle(shard: int) -> commands.Doubts | commands.Cut:
@@ -234,8 +234,9 @@ class Coordinator:
             raise _Refusal("ledger_unavailable", error.message) from error
         except TimelineEnded as error:
             raise _Refusal("restored", "The run was restored meanwhile.") from error
-        doubts = {c: r for a in answers if isinstance(a, commands.Doubts) for c, r in a.calls.items()}
-        if doubts:
+        unsealed = [answer for answer in answers if isinstance(answer, commands.Doubts)]
+        await asyncio.sleep(max((answer.straggling_s for answer in unsealed), default=0))
+        if doubts := {call: rollout for answer in unsealed for call, rollout in answer.calls.items()}:
             calls = _names([f"{call} of rollout {rollout}" for call, rollout in doubts.items()])
             raise _Refusal("in_doubt", f"These calls are in doubt: {calls}.", doubts.values())
         return answers

@@ -50,6 +50,9 @@ class Leader:
         self._followers: dict[str, _Follower] = {}
         self._waiters: deque[tuple[int, asyncio.Future[None]]] = deque()
         self._appended = Signal()
+        self._lost_sends = 0
+        """A new leader cannot tell how long ago a send was lost, so it takes them all to be recent."""
+        self._straggling_until = now()
 
         log.on_sync = self._count
         decision = Decision(log.book, log.end)
@@ -121,6 +124,8 @@ class Leader:
             return NotLeader()
         for worker, attempt in decision.evicted:
             self._process.crew.spawn(ask(self._process.network, worker, Evict(attempt), timing.PEER))
+        if isinstance(asked.command, commands.ListDoubts) and isinstance(answer, commands.Doubts):
+            answer.straggling_s = max(0.0, self._straggling_until - now())
         return await self._with_rows(answer)
 
     async def _with_rows(self, answer: commands.Answer) -> Reply:
@@ -142,6 +147,9 @@ class Leader:
         frame = frames.encode(self.term, self._log.end, self.confirmed, decision.facts, decision.row)
         self._log.append_own(self.term, frame)
         self._appended.fire()
+        if self._lost_sends != self._log.book.lost_sends:
+            self._lost_sends = self._log.book.lost_sends
+            self._straggling_until = now() + timing.FRESH_PERMISSION * timing.CLOCK_RATIO
 
     def _count(self) -> None:
         if self.deposed:

@@ -109,10 +109,9 @@ class Connection:
         exchange.arrived_at, self._waiting_since = self._world.now, self._life.loop.time_awake()
         fingerprint = Fingerprint(prompt.digest, prompt.quote)
         timeline = exchange.timeline if self.pinned else None
+        retry = 1 if exchange.marked else 0 if exchange.number % 2 else None  # Not every client counts.
         try:
-            await worker.serve(
-                CallRequest(prompt.rollout, fingerprint, prompt.key, int(exchange.marked), timeline), self
-            )
+            await worker.serve(CallRequest(prompt.rollout, fingerprint, prompt.key, retry, timeline), self)
         except ApiError as error:
             live.check_error(self._world, exchange, error)
             self._after(self._world.latency(), self._end, error.code)
@@ -178,7 +177,7 @@ class Connection:
         if self._gone:
             return Presence.GONE
         if exchange.admitted_at == NEVER:  # A look on arrival, which is no sign that a reply is ready.
-            return Presence.THERE
+            return Presence.SILENT if world.now > exchange.silent_at else Presence.THERE
         silent = world.now > exchange.silent_at or world.chance(0.01)  # Or a probe is on its way.
         assert self._life and isinstance(self._life.program, Worker)
         session = self._life.program.session

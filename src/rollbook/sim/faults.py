@@ -3,13 +3,19 @@
 import asyncio
 import errno
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from itertools import product
 
+from rollbook.core import run as barrier
+from rollbook.core.call import Incarnation
 from rollbook.core.placement import host_of, keeper_name
+from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.worker import Worker
 from rollbook.sim.cluster import Cluster
+from rollbook.sim.connection import Connection
 from rollbook.sim.damage import Vandal
+from rollbook.sim.history import NEVER
 from rollbook.sim.world import World
 
 Undo = Callable[[], object]
@@ -25,6 +31,11 @@ _DURATIONS_S = ((0.02, 0.4), (0.4, 2.5), (0.4, 2.5), (3, 9))
 
 def _each(undos: Sequence[Undo]) -> Undo:
     return lambda: [undo() for undo in undos]
+
+
+async def _fence(lost: Incarnation, witness: Worker) -> None:
+    with suppress(ControlUnavailable):
+        await witness.process.view.update(lambda run, _: barrier.evict(run, lost, "went silent"))
 
 
 class Faults:
@@ -103,16 +114,35 @@ class Faults:
 
     def coma(self, _: str) -> Undo:
         """The next worker to be given permission to send freezes before it hears so, and wakes up fenced."""
-        world = self._world
+        self._world.traps["Record answered"] = lambda name: self._fall(name, 2, 10)
+        return lambda: None
+
+    def straggler(self, _: str) -> Undo:
+        """Like `coma`, but it is fenced at once, as by a suspicion whose write was delayed.
+
+        Its clients ask again elsewhere, and it wakes as soon as a checkpoint is prepared.
+        """
+        world, cluster = self._world, self._cluster
 
         def fall(name: str) -> None:
-            wake = self.freeze(name)
-            self._active[wake] = f"coma {name}"
-            world.note("fault", "%s freezes", name)
-            world.scheduler.after(world.random.uniform(2, 10), self._end, wake)
+            if name not in self._store.run.roster or name not in cluster.lives:
+                return
+            lost, wake = Incarnation(name, self._store.run.roster[name]), self._fall(name, 0.2, 4)
+            world.traps["prepared"] = lambda _: world.scheduler.after(world.about(0.02), self._end, wake)
+            cluster.run_on(cluster.pick_worker(), partial(_fence, lost))
+            for each in cluster.lives[name].on_death:
+                if isinstance(each, Connection) and each.exchange.written_at == NEVER:
+                    each.leave("hidden")
 
         world.traps["Record answered"] = fall
         return lambda: None
+
+    def _fall(self, name: str, shortest_s: float, longest_s: float) -> Undo:
+        world, wake = self._world, self.freeze(name)
+        self._active[wake] = f"coma {name}"
+        world.note("fault", "%s freezes", name)
+        world.scheduler.after(world.random.uniform(shortest_s, longest_s), self._end, wake)
+        return wake
 
     def stop(self, name: str) -> Undo | None:
         """A graceful restart."""

@@ -62,6 +62,7 @@ PLANTS = {
         Attempt._write_reply, "_record(draft, None)", "_record(draft, Stamp(self._gate.epoch, True))"
     ),
     "stale_permission": Plant(Attempt._permission, "now() - asked < timing.FRESH_PERMISSION", "True"),
+    "straggler_not_awaited": Plant(Coordinator._ask_shards, "answer.straggling_s for", "0 for"),
     "retry_evicts_nothing": Plant(Decision._arrive, 'self._evict(earlier, "retried")', "pass"),
     # The barrier
     "replies_not_held": Plant(Gate.ready, "if self.closed:", "if False:"),
@@ -87,8 +88,8 @@ PLANTS = {
 
 
 @contextmanager
-def planted(name: str) -> Iterator[None]:
-    edits = [plant for plant in (PLANTS[name], PLANTS[name].backstop) if plant]
+def planted(bug: Plant) -> Iterator[None]:
+    edits = [plant for plant in (bug, bug.backstop) if plant]
     sound = [plant.function.__code__ for plant in edits]
     try:
         for plant in edits:

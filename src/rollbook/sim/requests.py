@@ -85,10 +85,12 @@ class Requests:
         if on_doubt == "cancel":
             self._history.cancelling_since = min(self._history.cancelling_since, self._world.now)
         what = f"prepare {name} within {limit_s:g} s, on doubt {on_doubt}"
-        checkpoint = await self._coordinate(what, lambda c: c.prepare(name, drain_s, limit_s, on_doubt))
+        id = f"{self._world.random.getrandbits(64):x}" if self._world.tends("request_ids", 0.8) else None
+        checkpoint = await self._coordinate(what, lambda c: c.prepare(name, drain_s, limit_s, on_doubt, id))
         if checkpoint.state == "prepared":
             pause = self._history.pauses[checkpoint.epoch]
             pause.prepared_at = min(pause.prepared_at, self._world.now)
+            self._world.moment("prepared", "trainer")
         return checkpoint
 
     async def commit(self, name: str, epoch: int) -> Checkpoint:

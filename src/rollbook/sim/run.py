@@ -3,14 +3,14 @@
 import gc
 import logging
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from contextlib import ExitStack, contextmanager
-from typing import NamedTuple
+from typing import Any, NamedTuple
 from unittest.mock import patch
 
 from rollbook.core import queries
 from rollbook.protocol import election, log, timing
-from rollbook.sim.plants import planted
+from rollbook.sim.plants import PLANTS, Plant, planted
 from rollbook.sim.story import Story
 from rollbook.sim.world import Failure, World
 
@@ -38,6 +38,16 @@ def simulate(seed: int, *, plant: str | None = None, tracing: bool = False) -> O
     """The same seed gives the same run, with or without tracing."""
     world = World(seed, tracing=tracing)
     world.note("seed", "%d: %s", seed, world.shape)
+    play(world, lambda: Story(world).run(), PLANTS[plant] if plant else None)
+    world.counts[f"run.{world.shape.weather}"] += 1
+    world.counts["run.virtual_s"] += round(world.now)
+    world.counts["run.callbacks"] += world.scheduler.steps
+    world.counts["call.requests"] += len(world.history.exchanges)
+    return Outcome(seed, world.failure, +world.counts, world.trace)
+
+
+def play(world: World, story: Callable[[], Coroutine[Any, Any, None]], plant: Plant | None) -> None:
+    """Run until the story stops the scheduler, or a check fails."""
     with ExitStack() as stack:
         stack.enter_context(_logs_traced(world))
         stack.enter_context(_no_collection())
@@ -47,16 +57,11 @@ def simulate(seed: int, *, plant: str | None = None, tracing: bool = False) -> O
             stack.enter_context(patch.object(module, name, size))
         for name in _HASTENED if world.shape.hasty else ():
             stack.enter_context(patch.object(timing, name, getattr(timing, name) / 4))
-        world.spawn(Story(world).run())
+        world.spawn(story())
         try:
             world.scheduler.run()
         except Exception as error:
             world.crashed("a callback", error)
-    world.counts[f"run.{world.shape.weather}"] += 1
-    world.counts["run.virtual_s"] += round(world.now)
-    world.counts["run.callbacks"] += world.scheduler.steps
-    world.counts["call.requests"] += len(world.history.exchanges)
-    return Outcome(seed, world.failure, +world.counts, world.trace)
 
 
 @contextmanager

@@ -6,7 +6,10 @@ from typing import Literal
 
 Weather = Literal["calm", "faulty", "disaster"]
 
-PROCESS_FAULTS = ("crash", "freeze", "coma", "stop", "host_crash", "host_freeze", "host_off", "power_cut")
+PROCESS_FAULTS = (
+    *("crash", "freeze", "coma", "straggler", "stop"),
+    *("host_crash", "host_freeze", "host_off", "power_cut"),
+)
 NETWORK_FAULTS = ("isolate", "partition", "one_way", "lossy", "delays")
 CONTROL_FAULTS = ("control_down", "control_cut", "control_slow", "control_flaky")
 DISK_FAULTS = ("slow_disk", "full_disk", "failing_sync", "empty_disk", "old_disk", "flipped_bit")
@@ -14,7 +17,7 @@ DISK_FAULTS = ("slow_disk", "full_disk", "failing_sync", "empty_disk", "old_disk
 # Clients and trainers do these on a good day too, and none of them may cost a refusal or an error.
 HABITS = (
     *("close", "reset", "hidden", "unmarked", "keys", "forks", "equal_replies", "rewritten_ids", "edits"),
-    *("slow_reader", "pinned", "abort", "restore", "words", "drain"),
+    *("slow_reader", "pinned", "abort", "restore", "words", "drain", "request_ids"),
 )
 BAD_HABITS = (
     *("silent", "never_reads", "lost_ack", "model_errors"),

@@ -29,7 +29,7 @@ class World:
         self.tracing = tracing
         self.trace: list[str] = []
         self.failure: Failure | None = None
-        self.traps: dict[str, Callable[[str], None]] = {}
+        self.traps: dict[str, Callable[[str], object]] = {}
 
     @property
     def now(self) -> float:

@@ -2,7 +2,6 @@
 
 from rollbook.core.call import Incarnation
 from rollbook.core.commands import Row
-from rollbook.protocol import timing
 from rollbook.sim.history import NEVER, Exchange, Pause
 from rollbook.sim.oracle.evidence import Evidence, Violation
 
@@ -16,17 +15,13 @@ def check_silence(evidence: Evidence, pause: Pause) -> None:
         fenced = exchange.sender and evidence.history.left_roster.get(exchange.sender, NEVER) < pause.began_at
         # A lost worker's kernel may go on sending a reply whose call was since settled by other means.
         arrived = start < exchange.taken_at < end and not evidence.unsure(exchange, start)
-        settled = fenced and (evidence.denied(exchange, start) or evidence.asked_again(exchange, start))
-        if arrived or (start < exchange.written_at < end and not settled):
+        if arrived or start < exchange.written_at < end:
             raise Violation("silence", f"The reply to {exchange} was sent while {pause.name} was prepared.")
         released = start < end and exchange.ready_at < end <= exchange.written_at
         if released and exchange.silent_at < end and not fenced:
             raise Violation("exact", f"{exchange} was released, though its client had vanished.")
-        # A worker that does not know it is fenced may still use a permission while that is fresh.
-        if fenced and exchange.written_at > start + timing.FRESH_PERMISSION / (1 - evidence.clock_skew):
-            raise Violation(
-                "silence", f"A worker answered {exchange} long after {pause.name} went on without it."
-            )
+        if fenced and exchange.written_at > start:
+            raise Violation("silence", f"A worker answered {exchange} after {pause.name} went on without it.")
 
 
 def check_roster(evidence: Evidence, pause: Pause) -> None:

@@ -47,8 +47,19 @@ def check_error(world: World, exchange: Exchange, error: ApiError) -> None:
     world.counts[f"error.{error.code}"] += 1
     if error.code in _CLIENTS_OWN_DOING:
         return
-    if world.shape.weather == "calm" or error.status not in (499, 503):
+    explained = (
+        _was_overtaken(world, exchange) if error.code == "overtaken" else world.shape.weather != "calm"
+    )
+    if not explained or error.status not in (499, 503):
         world.fail("error", f"{exchange} got {error.status} {error.code}: {error.message}")
+
+
+def _was_overtaken(world: World, exchange: Exchange) -> bool:
+    """It called itself a first try, though a retry with its key had reached a worker."""
+    retries = (each for each in world.history.exchanges if each.marked and each.arrived_at < NEVER)
+    return (
+        bool(exchange.prompt.key) and not exchange.marked and exchange.prompt in (r.prompt for r in retries)
+    )
 
 
 def check_control_error(world: World, what: str, error: ApiError) -> None:

@@ -1,0 +1,88 @@
+"""The simulator's cluster under a script, for faults that are too exact to leave to chance."""
+
+import asyncio
+from dataclasses import replace
+
+from rollbook.core.errors import ApiError
+from rollbook.protocol.coordinator import Coordinator, NotReached
+from rollbook.sim.agents import Fleet
+from rollbook.sim.cluster import Cluster
+from rollbook.sim.faults import Faults
+from rollbook.sim.oracle.verdict import judge
+from rollbook.sim.requests import Requests
+from rollbook.sim.run import play
+from rollbook.sim.world import World
+
+LONGEST_S = 300
+QUIET = {"weather": "faulty", "hosts": 3, "workers": 1, "shards": 1, "generate_s": 0.05, "hasty": False}
+
+
+def perform(script, seed, plant=None, **shape):
+    """Returns the failure, if any. The seed still draws latencies, clocks and buffer sizes."""
+    world = World(seed, tracing=False)
+    world.shape = replace(world.shape, **QUIET | shape)
+    world.habits.clear()
+    play(world, lambda: Stage(world).run(script), plant)
+    return world.failure
+
+
+class Stage:
+    def __init__(self, world):
+        self.world = world
+        self.cluster = Cluster(world)
+        self.faults = Faults(world, self.cluster)
+        self.fleet = Fleet(world, self.cluster)
+        self.requests = Requests(world, self.cluster)
+        self.workers = self.cluster.workers
+
+    async def run(self, script):
+        self.world.scheduler.after(LONGEST_S, self.world.fail, "progress", "The script never ended.")
+        for name in self.cluster.processes:
+            self.cluster.start(name)
+        await self.health()
+        await script(self)
+        judge(self.world)
+        self.world.scheduler.stopped = True
+
+    async def until(self, holds):
+        while not holds():
+            await asyncio.sleep(0.01)
+
+    async def health(self):
+        await self.until(lambda: not self.cluster.problem())
+
+    @property
+    def leader(self):
+        return self.cluster.store.placements[0].leader
+
+    def program(self, name):
+        return self.cluster.lives[name].program
+
+    def start(self, name, work):
+        """Runs a coroutine in that process. Returns a future that the script can wait for."""
+        result = self.world.loop.create_future()
+
+        async def carry():
+            try:
+                result.set_result(await work)
+            except NotReached as missed:
+                result.set_result(missed.checkpoint)
+            except (ApiError, AssertionError) as error:
+                result.set_exception(error)
+
+        self.cluster.lives[name].loop.create_task(carry())
+        return result
+
+    def prepare(self, worker, name, request_id=None):
+        """Once, on that worker. `requests.prepare` asks any worker until one answers."""
+        coordinator = Coordinator(self.program(worker).process, self.program(worker).session)
+        return self.start(worker, coordinator.prepare(name, 0, 28, "refuse", request_id))
+
+    def send(self, worker, prompt=None):
+        return self.fleet.send(prompt or self.fleet.first_prompt(), 1, worker, marked=False, pinned=False)
+
+    async def call(self, worker):
+        connection = self.send(worker)
+        await connection.over
+        assert connection.exchange.read, f"The call failed: {connection.exchange.error}"
+        return connection.exchange

@@ -1,0 +1,234 @@
+"""Each script must pass in every seed, and must fail in the way named once its fix is undone."""
+
+import asyncio
+from itertools import product
+
+import pytest
+
+from rollbook.core import commands, run
+from rollbook.core.placement import keeper_name
+from rollbook.core.rules import Decision
+from rollbook.protocol import timing
+from rollbook.protocol.attempt import Attempt
+from rollbook.protocol.coordinator import Coordinator
+from rollbook.protocol.leader import Leader
+from rollbook.protocol.ledger import MAX_OVERDUE, Ledger
+from rollbook.protocol.messages import Ask, NotLeader
+from rollbook.protocol.recovery import find_stall, recover
+from rollbook.protocol.replica import Replica
+from rollbook.protocol.routes import Routes
+from rollbook.sim.history import NEVER
+from rollbook.sim.plants import Plant
+from tests.sim.stage import perform
+
+SEEDS = range(1, 6)
+SEEDS_WITHOUT_FIX = range(1, 41)  # Some symptoms also need one message to overtake another.
+SCRIPTS = []
+
+
+def script(undone, symptom, **shape):
+    def register(function):
+        SCRIPTS.append(pytest.param(function, undone, symptom, shape, id=function.__name__))
+        return function
+
+    return register
+
+
+@script(Plant(Routes._via, "return route.via if", "return None if"), "ledger_unavailable", shards=3)
+async def one_link_stays_cut(stage):
+    links = list(product(stage.cluster.on("h0"), stage.cluster.on("h1")))
+    stage.cluster.network.cuts.update(links + [(b, a) for a, b in links])
+    for coordinator in 2 * stage.workers:
+        calls = [stage.world.spawn(stage.call(worker)) for worker in 6 * stage.workers]
+        for call in calls:
+            await call
+        name = f"c{stage.cluster.store.run.epoch}"
+        prepared = await stage.prepare(coordinator, name)
+        assert prepared.state == "prepared", prepared.detail
+        committed = await stage.requests.commit(name, prepared.epoch)
+        assert committed.counts.delivered == len(stage.world.history.exchanges), committed.detail
+        await asyncio.sleep(4)  # In all, longer than a detour lasts.
+    assert not stage.world.counts["worker.fenced"]
+
+
+@script(
+    Plant(
+        Leader._with_rows,
+        "NotLeader() if self.deposed else answer",
+        "answer",
+        Plant(Leader._fill, " and not self.deposed", ""),
+    ),
+    "empty rows",
+)
+async def a_leader_is_deposed_and_refolds_while_it_reads_a_page(stage):
+    for _ in range(40):  # More than are read at once.
+        await stage.call(stage.workers[0])
+    host, name = stage.leader, keeper_name(stage.leader)
+    keeper, reading = stage.program(name), []
+    log, refolding = keeper.replicas[0].log, stage.cluster.lives[name].loop.create_future()
+    row, size = log.row, log._file.size
+
+    async def slow_row(stored):
+        reading.append(stored)
+        data = await row(stored)
+        await refolding
+        return data
+
+    async def slow_size():
+        refolding.set_result(None)
+        await asyncio.sleep(0.1)
+        return await size()
+
+    def ask(command):
+        sender = stage.program(stage.workers[0]).session.incarnation
+        return stage.start(name, keeper.handle(Ask(0, sender, 1, 0, command)))
+
+    log.row, log._file.size = slow_row, slow_size
+    listing = ask(commands.ListCalls(None, None, with_data=True))
+    await stage.until(lambda: reading)
+    heal = stage.faults.isolate(name)
+    ask(commands.ListDoubts())  # An entry that only this copy has.
+    await stage.until(lambda: stage.leader != host)
+    await asyncio.sleep(0.5)
+    heal()
+    await stage.until(refolding.done)
+    reply = await listing
+    assert isinstance(reply, NotLeader) or all(item.data for item in reply.items), "It listed empty rows."
+    assert all(item.data for item in await stage.requests.calls(None))
+
+
+async def recover_from(stage, survivor):
+    """Every keeper is down. The two other disks come back empty."""
+    cluster, worker = stage.cluster, stage.workers[0]
+    cluster.confirmed.clear()  # Recovery gives up confirmed entries.
+    cluster.drives[survivor].files[0].confirmed = 0
+    for host in cluster.hosts:
+        if host != survivor:
+            stage.faults.vandal.empty(host)
+        cluster.start(keeper_name(host))
+    await asyncio.sleep(2)
+    process = stage.program(worker).process
+    stall = await stage.start(worker, find_stall(process, 0))
+    assert stall.survivor == survivor
+    assert await stage.start(worker, recover(process, stall))
+    await stage.health()
+
+
+@script(Plant(Decision._settle, "call.sending or command.event is UNSENT", "True"), "has no row")
+async def a_worker_settles_a_send_whose_permission_recovery_lost(stage):
+    cluster, leader = stage.cluster, stage.leader
+    other, survivor = (keeper_name(host) for host in cluster.hosts if host != leader)
+    cluster.kill(other)  # So the survivor has the call's arrival, and nothing after it.
+    connection = stage.send(stage.workers[0])
+    connection.at_step["ready"] = lambda: (cluster.kill(survivor), cluster.start(other))
+    connection.at_step["written"] = lambda: stage.faults.crash(keeper_name(leader), other)
+    await connection.over
+    assert connection.exchange.read
+    await recover_from(stage, survivor.partition("/")[0])
+    await stage.until(lambda: not stage.program(stage.workers[0]).session.attempts)
+    [row] = await stage.requests.calls(None)
+    assert (row.fate, row.cause) == ("abandoned", "ledger_lost")
+    assert not stage.world.counts["worker.fenced"]
+    await stage.call(stage.workers[0])
+
+
+@script(Plant(Replica.caught_up, "True, None, 0", "True, None, self.log.floor"), "ledger_unavailable")
+async def a_shard_recovered_from_a_damaged_copy_is_taken_over(stage):
+    for _ in range(60):
+        await stage.call(stage.workers[0])
+    await asyncio.sleep(0.5)
+    stage.faults.crash(*map(keeper_name, stage.cluster.hosts))
+    file = stage.cluster.drives["h2"].files[0]
+    file.flips[len(file.data) // 4] = 1
+    await recover_from(stage, "h2")
+    for _ in range(2):  # In one takeover at least, the damaged copy's keeper has a say.
+        thaw = stage.faults.freeze(keeper_name(stage.leader))
+        await stage.call(stage.workers[0])
+        thaw()
+        await asyncio.sleep(1)
+        await stage.health()
+
+
+@script(Plant(Ledger.require_room, ">= MAX_OVERDUE", "< 0"), "pile up")
+async def calls_do_not_pile_up_at_a_stalled_shard(stage):
+    worker = stage.workers[0]
+    attempts = stage.program(worker).session.attempts
+    restart = stage.faults.crash("h1/k", "h2/k")
+    for _ in range(MAX_OVERDUE):
+        stage.send(worker)
+    await asyncio.sleep(2.5 * timing.LEDGER_PATIENCE)  # Each has failed, and so has its first settling.
+    one_more = stage.send(worker).exchange
+    await asyncio.sleep(0.1)
+    assert len(attempts) == MAX_OVERDUE, "Calls pile up."
+    assert one_more.error == "ledger_unavailable"
+    restart()
+    await stage.until(lambda: not attempts)
+    await stage.call(worker)
+
+
+@script(Plant(Attempt._admission, "is Presence.GONE", "is None"), "call_abandoned", generate_s=2)
+async def a_dead_original_arrives_after_its_retry(stage):
+    prompt = stage.fleet.first_prompt()._replace(key=b"key")
+    thaw = stage.faults.freeze(stage.workers[0])
+    original = stage.send(stage.workers[0], prompt)
+    await asyncio.sleep(0.1)
+    original.leave("close")
+    await asyncio.sleep(0.1)
+    retry = stage.send(stage.workers[1], prompt)  # With no retry count, nothing shows which came first.
+    retry.at_step["admitted"] = thaw
+    await retry.over
+    assert retry.exchange.read, retry.exchange.error
+    assert [row.id for row in await stage.requests.calls(None)] == [retry.exchange.call]
+
+
+@script(Plant(run.begin, "attempt.request_id == latest.request_id", "False"), "closed the gate again")
+async def a_late_copy_of_a_prepare_starts_no_pause(stage):
+    first = await stage.prepare(stage.workers[0], "c", "one")
+    assert await stage.prepare(stage.workers[1], "c", "one") == first
+    aborted = await stage.requests.abort("c", first.epoch)
+    late = await stage.prepare(stage.workers[2], "c", "one")
+    assert not stage.cluster.store.run.pause, "It closed the gate again."
+    assert late == aborted
+    assert (await stage.prepare(stage.workers[2], "c", "two")).state == "prepared"
+
+
+@script(Plant(Coordinator.prepare, "if request_id and", "if False and"), "share an attempt")
+async def a_rival_under_the_same_name_is_busy(stage):
+    racing = [stage.prepare(worker, "c", f"from {worker}") for worker in stage.workers]
+    answers = [await each for each in racing]
+    winners = [answer for answer in answers if answer.state == "prepared"]
+    assert len(winners) == 1, "Rivals share an attempt."
+    assert [answer.reason for answer in answers if answer not in winners] == ["busy", "busy"]
+    assert (await stage.requests.commit("c", winners[0].epoch)).state == "committed"
+
+
+@script(Plant(Coordinator.prepare, "self._roll_call(run), ", ""), "gate was closed")
+async def the_roll_call_refuses_with_the_gate_open(stage):
+    stage.faults.freeze(stage.workers[2])
+    refused = await stage.prepare(stage.workers[0], "c")
+    assert refused.reason == "worker_unreachable"
+    assert not stage.world.history.pauses, "The gate was closed."
+    assert (await stage.prepare(stage.workers[0], "c")).state == "prepared"
+
+
+@script(Plant(Coordinator._release, "run.pause.on_doubt", '"refuse"'), "are in doubt", generate_s=3)
+async def a_doubt_that_arises_in_the_commit_is_cancelled(stage):
+    gone, stays = stage.send(stage.workers[0]), stage.send(stage.workers[1])
+    await stage.until(lambda: gone.exchange.call and stays.exchange.call)
+    prepared = await stage.requests.prepare("c", 0, 28, "cancel")
+    await stage.until(lambda: max(gone.exchange.ready_at, stays.exchange.ready_at) < NEVER)
+    gone.at_step["written"] = lambda: gone.leave("silent")
+    committed = await stage.requests.commit("c", prepared.epoch)
+    assert committed.state == "committed", committed.detail
+    assert committed.doubted == (gone.exchange.prompt.rollout,)
+    pause = stage.world.history.pauses[prepared.epoch]
+    await stage.requests.read_checkpoint(pause)
+    assert list(pause.rows) == [stays.exchange.call]
+
+
+@pytest.mark.parametrize(("function", "undone", "symptom", "shape"), SCRIPTS)
+def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
+    for seed in SEEDS:
+        assert perform(function, seed, **shape) is None, f"seed {seed}"
+    failures = (perform(function, seed, undone, **shape) for seed in SEEDS_WITHOUT_FIX)
+    assert any(failure and symptom in failure.message for failure in failures)
