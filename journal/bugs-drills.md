@@ -45,13 +45,50 @@ likely at best.
 - **Fix.** The earlier answer is kept.
 - **Reproduce.** The line `A prepare gets` of `rollbook drill run two-hosts --control etcd`.
 
-## Not explained
+## The checker took a late call for a ready one
 
-`rollbook drill run peak-silent --control etcd` once reported `missing` for its first checkpoint, before any fault. Two
-calls sent 5.5 s into the run, with generations of 1.5 s, were answered at 22.8 s, just after a pause from 20.0 to 21.8 s,
-and the checkpoint lacks them. Other calls were up to 13.6 s late then, on a machine with a load near 100. We suspect that
-they were still inside an overloaded stub at the reopening, and so were rightly carried: the checker's margin comes only
-from calls that met no pause. That is not shown, and the checker is unchanged.
+- **Symptom.** `rollbook drill run peak-silent --control etcd` reported `missing` for two calls, before any fault, at a
+  load near 100. They were sent at 5.4 and 5.5 s with generations of 1.6 and 1.4 s, and answered at 22.9 and 22.7 s. The
+  commit was sent at 21.54 s.
+- **Evidence.** A reply that is ready and wrongly left out leaves at the reopening, whatever its generation. These did not.
+  Eleven absent calls sent from 5.4 to 6.3 s, on nine workers, had generations of 0.4 to 14.7 s, and each arrived exactly
+  its generation after a moment between 21.33 and 21.55 s. So they began to generate together, and the two ended about a
+  second after the commit was sent. They were rightly carried.
+- **Where they waited.** Of 606 short calls sent from 3.5 to 5.5 s, 381 were over 5 s late and 225 under 1 s late. Both kinds
+  were on 62 of the 64 workers, and on every shard. That points to a backlog in some of the stub's processes. It is an
+  inference: the record has no times from the stub, and the ledgers were not kept.
+- **Cause.** The checker took a call to be ready after its nominal generation, plus the worst delay among calls that met no
+  pause. That delay was 13.6 s at the close and still growing, and no reply can show it during a pause.
+- **Fix.** The stub puts its finishing time in `system_fingerprint`, and a call is judged by that. The old rule remains for
+  a reply with no such time, and for a call that reached the model only after the reopening; its margin now includes the
+  backlog that other replies show. The original record has no times, so it still fails.
+- **Reproduce.** `never-read-large` with 40,000-token replies and no narrowed buffers, on two cores, overloads the stub. On
+  one such record the old rule reports 29 calls missing, and the new rule none.
+
+To compare strictness, we dropped each held row of a real record in turn, and raised `carried` to hide it:
+
+| record | held rows | old rule caught | new rule caught |
+| --- | --- | --- | --- |
+| `nginx-hiding`, 4 s holds | 199 | 58 | 178 |
+| the same, judged as with `--outside-faults` | 199 | 0 | 170 |
+| the overloaded stub | 38 | 15, beside its 29 false reports | 11 |
+| `freeze-worker`, short holds | 221 | 0 | 0 |
+
+A hold no longer than the margin of one second is judged only by the `carried` count.
+
+## Excuses that were too wide
+
+A review of the checks that had been changed after failures found each old check wrong, and these excuses wider than their
+reasons. `tests/drill/test_checks.py` has a doctored record for each.
+
+| Excuse | It also let through | Now |
+| --- | --- | --- |
+| A proxy took the reply for a client that had left. | A call made after the close, a client that had got an error, and a retry's own late call. | None of these is excused. |
+| The reply came after a restore began. | Any later reply of that timeline, and one with no row. | It must come by the restore's end, plus the margin. It needs a row if the stub had finished it before the ledger was read. |
+| An error counts in the round in which it ended. | One that ended between two rounds, and so counted in neither. | It counts in the round in which it was sent, unless it lasts until the next strike. |
+| The worker was frozen. | Any wait that touched a freeze, however short. | Only the time until it woke is taken off. |
+| With outside faults, the request got no answer. | A call that hung on a healthy worker. | Its worker must have been silent for 2 s. |
+| The call was left out near a fault. | Every absent call, whichever worker was hit. | The stub's time decides, unless that worker may not have heard the stub. |
 
 ## In the drill
 

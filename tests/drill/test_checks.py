@@ -5,7 +5,8 @@ from msgspec.structs import replace
 
 from rollbook.drill import record as records
 from rollbook.drill.checks import History
-from rollbook.drill.record import End, Link, Record
+from rollbook.drill.record import End, Fault, Link, Record, Strike
+from rollbook.drill.recovery import Recovery
 from rollbook.drill.report import Report
 
 LIES = []
@@ -58,6 +59,28 @@ class Run:
         for listing in self.history.listings("checkpoint"):
             listing.rows = [row for row in listing.rows if row.id != call]
 
+    def leave_out(self, *, sent_s, finished_s):
+        """Drop a held call, sent and finished that long before the reopening. None: it does not say."""
+        attempt, released = self.of_kind("held"), self.pause.released
+        attempt.sent, attempt.latency_s = released - sent_s, 1
+        if finished_s is None:
+            attempt.stub = None
+        else:
+            attempt.generated += released - finished_s - self.history.generated(attempt)
+            attempt.arrived = max(attempt.arrived, released - finished_s + 0.1)
+        self.drop_from_checkpoint(attempt.call)
+        self.pause.counts["carried"] += 1
+        return attempt
+
+    def depart_behind_a_proxy(self, attempt, **changes):
+        """Add a client that made the same request and left, unknown to the cluster."""
+        self.record.start.settings["proxy"] = {"program": "nginx", "hides": True}
+        gone = replace(attempt, call=None, stub=None, taken=False, status=None, left="close", latency_s=0)
+        self.record.attempts.append(replace(gone, **changes))
+
+    def violations(self):
+        return {kind for verdict in Report.of(self.record).verdicts for kind in verdict.violations}
+
 
 @lie("Exact", "phantom")
 def keeps_an_abandoned_call(run):
@@ -79,9 +102,65 @@ def drops_a_delivered_call(run):
 
 @lie("Exact", "missing")
 def drops_a_held_call_whose_client_stayed(run):
+    run.leave_out(sent_s=61, finished_s=60)  # Whatever the delays on this machine, it was ready in time.
+
+
+@lie("Exact", "missing")
+def drops_a_held_call_whose_reply_has_no_time(run):
+    run.leave_out(sent_s=61, finished_s=None)
+
+
+@lie("Exact", "missing")
+def drops_a_held_call_of_a_stub_whose_clock_is_ahead(run):
+    run.leave_out(sent_s=61, finished_s=60)
+    for attempt in run.record.attempts:
+        attempt.generated += 3600
+
+
+@lie("Exact", "missing")
+def drops_a_held_call_while_the_stub_is_slow_for_others(run):
+    held = run.leave_out(sent_s=61, finished_s=60)
+    run.attempt(lambda each: each is not held and each.sent > run.pause.ended).latency_s = -100
+
+
+@lie("Exact", "missing")
+def drops_a_held_call_while_another_worker_is_frozen(run):
+    run.leave_out(sent_s=61, finished_s=60)
+    run.record.faults.append(Fault("frozen", run.pause.began - 70, run.pause.ended, frozen=["another"]))
+
+
+@lie("Exact", "missing")
+def drops_a_held_call_among_outside_faults(run):
+    run.record.start.outside_faults = True
+    dropped = run.leave_out(sent_s=61, finished_s=60)
+    for attempt in run.taken:
+        attempt.worker = dropped.worker
+
+
+@lie("Exact", "missing")
+def keeps_an_early_call_from_the_model_until_the_reopening(run):
+    run.leave_out(sent_s=61, finished_s=-1.1)
+
+
+@lie("Exact", "phantom")
+def keeps_a_call_made_after_the_close_behind_a_proxy(run):
     held = run.of_kind("held")
-    held.sent = run.pause.began - 60  # Whatever the delays on this machine, it was ready in time.
-    run.drop_from_checkpoint(held.call)
+    run.depart_behind_a_proxy(held, sent=run.pause.prepared + 0.001)
+    run.add_to_checkpoint(replace(run.row(held), id="unseen"), "held")
+
+
+@lie("Exact", "phantom")
+def delivers_a_call_whose_client_got_an_error_behind_a_proxy(run):
+    attempt = run.after_the_pause()
+    run.depart_behind_a_proxy(attempt, status=503)
+    run.listing("audit", 1).rows.append(replace(run.row(attempt), id="unseen"))
+
+
+@lie("Exact", "late")
+def keeps_a_late_retry_in_place_of_the_call_that_a_proxy_took(run):
+    retry = run.after_the_pause()
+    run.depart_behind_a_proxy(retry, sent=run.pause.began - 1)
+    run.add_to_checkpoint(run.row(retry), "held")
 
 
 @lie("Exact", "late")
@@ -122,6 +201,20 @@ def ignores_a_cancel(run):
 @lie("Durable", "lost")
 def loses_a_reply(run):
     run.listing("audit", 1).rows.remove(run.row(run.after_the_pause()))
+
+
+@lie("Durable", "lost")
+def loses_a_reply_that_races_a_restore(run):
+    attempt, [restore] = run.after_the_pause(), run.record.restores
+    run.listing("audit", 1).rows.remove(run.row(attempt))
+    attempt.arrived = restore.ended
+
+
+@lie("Durable", "taken but not delivered")
+def replies_in_a_timeline_long_after_its_restore(run):
+    run.record.faults.clear()
+    attempt, [restore] = run.after_the_pause(), run.record.restores
+    run.row(attempt).fate, attempt.arrived = "open", restore.ended + 60
 
 
 @lie("Durable", "taken but not delivered")
@@ -211,6 +304,62 @@ def stays_closed_after_a_refusal(run):
 @lie("Refused, not guessed", "waited too long")
 def keeps_a_call_waiting(run):
     run.taken[-1].arrived += 31
+
+
+@lie("Refused, not guessed", "waited too long")
+def keeps_a_call_waiting_long_after_a_short_freeze(run):
+    attempt = run.taken[-1]
+    attempt.arrived = attempt.ended = attempt.arrived + 40
+    run.record.faults.append(Fault("frozen", attempt.sent, attempt.sent + 1, frozen=[attempt.worker]))
+
+
+def never_answer(run, *, others_served_at):
+    run.record.start.outside_faults = True
+    served, start = run.taken[-1], run.record.end.at + 100
+    hung = replace(served, sent=start, ended=start + 40, status=None, call=None, stub=None, taken=False)
+    others = [replace(served, sent=start + at - 1, arrived=start + at) for at in others_served_at]
+    run.record.attempts += [hung, *others]
+
+
+@lie("Refused, not guessed", "waited too long")
+def never_answers_one_call_while_it_serves_others(run):
+    never_answer(run, others_served_at=range(40))
+
+
+def test_a_wait_is_excused_if_its_worker_fell_silent(real_run):
+    run = Run(records.load(real_run))
+    never_answer(run, others_served_at=range(10, 40))
+    assert "waited too long" not in run.violations()
+
+
+def test_a_call_that_a_slow_stub_had_not_finished_is_not_missing(real_run):
+    run = Run(records.load(real_run))
+    run.leave_out(sent_s=20, finished_s=-0.5)
+    assert "missing" not in run.violations()
+
+
+def test_a_call_that_finished_while_its_worker_was_frozen_is_not_missing(real_run):
+    run = Run(records.load(real_run))
+    attempt = run.leave_out(sent_s=61, finished_s=60)
+    run.record.faults.append(Fault("frozen", attempt.sent, run.pause.released, frozen=[attempt.worker]))
+    assert "missing" not in run.violations()
+
+
+def test_a_proxy_excuses_one_row_for_a_client_that_left(real_run):
+    run = Run(records.load(real_run))
+    held = run.of_kind("held")
+    run.depart_behind_a_proxy(held, sent=run.pause.began, request="another")
+    run.add_to_checkpoint(replace(run.row(held), id="unseen"), "held")
+    assert "phantom" not in run.violations()
+
+
+@pytest.mark.parametrize(("ended_s", "errors"), [(5, [1, 0]), (15, [1, 0]), (25, [0, 1])])
+def test_an_error_elsewhere_counts_in_exactly_one_round(real_run, ended_s, errors):
+    real = records.load(real_run)
+    failed = replace(real.attempts[0], sent=1, ended=ended_s, error="503", left=None, role="next")
+    strikes = [Strike("open", [], 0, at, at + 10) for at in (0, 20)]
+    history = History(Record(real.start, attempts=[failed], strikes=strikes))
+    assert [sum(Recovery.of(history, each).errors_elsewhere.values()) for each in strikes] == errors
 
 
 def test_the_real_run_passes(real_run):

@@ -59,6 +59,9 @@ class Attempt(Struct, tag=True, omit_defaults=True):
     reply: str | None = None
     tokens: str | None = None
     """For a sample of calls, a digest of the tokens that the stub gives this request."""
+    stub: str | None = None
+    generated: float = 0.0
+    """Which stub made the reply, and when it finished by its own clock. Only Chat Completions carry this."""
 
 
 class Start(Struct, tag=True):

@@ -1,5 +1,6 @@
 """What each strike of the fault matrix cost the calls that it did not hit."""
 
+import math
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -23,7 +24,9 @@ class Recovery:
     @classmethod
     def of(cls, history: History, strike: Strike) -> "Recovery":
         elsewhere = [attempt for attempt in history.record.attempts if attempt.worker not in strike.victims]
-        spared = [attempt for attempt in elsewhere if strike.at < attempt.ended < strike.until]
+        # A call that outlasts this round still counts in it, unless it lasts until the next strike.
+        horizon = min((each.at for each in history.record.strikes if each.at > strike.at), default=math.inf)
+        spared = [each for each in elsewhere if each.sent < strike.until and strike.at < each.ended < horizon]
 
         def worst_wait(attempts: Iterable[Attempt]) -> float | None:
             waits = (

@@ -15,6 +15,8 @@ from rollbook.stub.vocabulary import Sampled, Toy, Vocabulary
 
 CONTEXT_TOKENS = 2**21
 _LAYERS, _TOP_K, _EXPERTS = 3, 2, 61
+_CLOCK = uuid.uuid4().hex[:8]
+"""Names this stub, with the processes that it forks, so that a reader can tell whose clock a time is from."""
 
 
 def routed_experts(token_ids: Sequence[int]) -> list[list[int]]:
@@ -47,6 +49,7 @@ class Engine:
             "object": "chat.completion" if chat else "text_completion",
             "created": int(time.time()),
             "model": request.model,
+            "system_fingerprint": f"stub-{_CLOCK}-{time.time():.4f}",
             "choices": [choice],
             "usage": {
                 "prompt_tokens": prompt_tokens,

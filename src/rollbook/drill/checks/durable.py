@@ -18,11 +18,7 @@ def check(history: History) -> Verdict:
 
 
 def _check_timeline(history: History, timeline: int, verdict: Verdict) -> None:
-    # A reply that races a restore is discarded by it, or is in a checkpoint and is judged there.
-    ended = min(
-        (each.began for each in history.record.restores if each.timeline > timeline), default=math.inf
-    )
-    taken = [attempt for attempt in history.attempts[timeline] if attempt.taken and attempt.arrived < ended]
+    taken = [attempt for attempt in history.attempts[timeline] if attempt.taken]
     rows = history.audit(timeline)
     if rows is None:
         if taken:
@@ -30,15 +26,29 @@ def _check_timeline(history: History, timeline: int, verdict: Verdict) -> None:
         return
     last_fault = max((fault.began for fault in history.record.faults), default=0.0)
     audited = max(listing.at for listing in history.listings("audit") if listing.timeline == timeline)
+    began, over = _restore_after(history, timeline)
     for attempt in taken:
         row = rows.get(attempt.call or "")
-        if not row:
+        if began < attempt.arrived < over:
+            # The restore discards it, or it is in a checkpoint and its fate is judged there.
+            verdict.count("replies that raced a restore")
+            if not row and (history.generated(attempt) or math.inf) < audited:
+                verdict.violate("lost", history.describe(attempt))
+        elif not row:
             verdict.violate("lost", history.describe(attempt))
         elif row.fate != "delivered":
             verdict.violate("taken but not delivered", f"{row.fate}: {history.describe(attempt)}")
         else:
             verdict.count("replies found")
             verdict.count("found after a later fault", attempt.arrived < last_fault < audited)
+
+
+def _restore_after(history: History, timeline: int) -> tuple[float, float]:
+    """When the restore that ended this timeline began, and when its last reply must have arrived."""
+    restore = next((each for each in history.record.restores if each.timeline > timeline), None)
+    if not restore:
+        return math.inf, math.inf
+    return restore.began, restore.ended + (history.slack_s(restore.began, restore.ended) or math.inf)
 
 
 def _check_contents(history: History, verdict: Verdict) -> None:

@@ -9,6 +9,9 @@ from rollbook.drill.checks.proxied import Proxied
 from rollbook.drill.checks.verdict import Verdict
 from rollbook.drill.record import Attempt, Pause, Row
 
+_ON_THE_EDGE = "left out on the edge of the pause, not judged"
+_NEAR_A_FAULT = "left out near a fault, not judged"
+
 
 def check(history: History) -> Verdict:
     verdict = Verdict("Exact", needs="held rows")
@@ -56,7 +59,7 @@ class _Cut:
         timely = any(
             got.sent < self._prepared and got.arrived < due for got in self._receipts.get(row.id, ())
         )
-        if not timely and self._proxied.excuses(row, before=due):
+        if not timely and self._proxied.excuses(row, asked_before=self._prepared, sent_before=due):
             self._verdict.count("rows that a proxy took for a client that had left")
             return
         if row.id not in self._receipts:
@@ -116,20 +119,63 @@ class _Cut:
             why = f"counts fewer as carried than the {len(admitted)} admitted calls that it lacks, such as"
             self._violate("missing", admitted[0], why)
 
-        slack_s = history.slack_s(pause.began, pause.ended)
-        if slack_s is None:
-            self._verdict.count(
-                "left out near a fault, not judged", sum(a.sent < self._prepared for a in left_out)
+        unseen = []
+        for attempt in left_out:
+            made = history.generated(attempt)
+            if made is None or made - attempt.latency_s > self._released:
+                unseen.append(attempt)
+            elif made < self._released:
+                self._check_finished_in_time(attempt, made, held)
+            else:
+                self._verdict.count("still in the model at the reopening")
+        self._check_sent_in_time(unseen, held, across)
+
+    def _check_finished_in_time(self, attempt: Attempt, made: float, held: list[Attempt]) -> None:
+        """The stub finished it before the reopening, so it is held unless its worker had yet to notice."""
+        slack_s = self._history.return_slack_s(self._pause.began, self._pause.ended)
+        if made + slack_s > self._released:
+            self._verdict.count(_ON_THE_EDGE)
+        elif self._may_not_have_heard(attempt, made + slack_s, held):
+            self._verdict.count(_NEAR_A_FAULT)
+        else:
+            why = f"lacks a call that the model finished {self._released - made:.2f} s before the reopening"
+            self._violate("missing", attempt, why)
+
+    def _may_not_have_heard(self, attempt: Attempt, due: float, held: list[Attempt]) -> bool:
+        """Whether a fault may have kept the stub's answer from this worker until the reopening."""
+        history = self._history
+        if not history.record.start.outside_faults:
+            return any(
+                attempt.worker in fault.frozen and fault.began < due and self._released - 1 < fault.ended
+                for fault in history.record.faults
             )
-            return
+        # The worker held a later answer, so it was running. And this one left with the held replies, so it
+        # was not waiting for a lost packet.
+        heard_later = any(
+            other.worker == attempt.worker and (history.generated(other) or 0) > due for other in held
+        )
+        return not (heard_later and attempt.arrived < self._pause.ended)
+
+    def _check_sent_in_time(self, unseen: list[Attempt], held: list[Attempt], across: list[Attempt]) -> None:
+        """Nothing shows these calls in the model before the reopening. Go by when they were sent."""
+        history, pause = self._history, self._pause
         # The close came no earlier than the last request that is listed as held.
         close = max([pause.began, *(attempt.sent for attempt in held if attempt.sent < self._prepared)])
-        for attempt in left_out:
+        due = [each for each in unseen if each.sent < close and each.sent + each.latency_s < self._released]
+        slack_s = history.slack_s(pause.began, pause.ended)
+        if slack_s is None:
+            self._verdict.count(_NEAR_A_FAULT, len(due))
+            return
+        # A backlog in the stub goes on growing during the pause, when no reply can show it.
+        for other in across:
+            if (made := history.generated(other)) and made - other.latency_s < self._released:
+                slack_s = max(slack_s, 1 + made - other.latency_s - self._latest_start(other))
+        for attempt in due:
             start = self._latest_start(attempt) + slack_s
             if start < close and start + attempt.latency_s < self._released:
-                self._violate("missing", attempt, "lacks a call that was ready, and whose client stayed")
-            elif attempt.sent < close and attempt.sent + attempt.latency_s < self._released:
-                self._verdict.count("left out on the edge of the pause, not judged")
+                self._violate("missing", attempt, "lacks a call sent in time, whose client stayed")
+            else:
+                self._verdict.count(_ON_THE_EDGE)
 
     def _latest_start(self, attempt: Attempt) -> float:
         """When it was sent, or when an earlier pause that may have queued it ended."""

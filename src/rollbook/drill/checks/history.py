@@ -1,5 +1,6 @@
 """Indexes over a record. Facts only: the judging is in the checkers."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -21,6 +22,8 @@ class History:
         """By timeline and call: the attempts whose socket got that whole reply, in order of arrival."""
         self.first_receipt: dict[str, Attempt] = {}
         """By call, in any timeline."""
+        self.arrivals: dict[str, list[float]] = defaultdict(list)
+        """By worker, when its replies arrived, in order."""
         self._twins: dict[tuple[str, str | None], set[str]] = defaultdict(set)
         for attempt in record.attempts:
             self.attempts[attempt.timeline].append(attempt)
@@ -29,13 +32,24 @@ class History:
             if attempt.call:
                 self.receipts[attempt.timeline].setdefault(attempt.call, []).append(attempt)
                 self.first_receipt.setdefault(attempt.call, attempt)
+                self.arrivals[attempt.worker].append(attempt.arrived)
                 self._twins[attempt.request, attempt.reply].add(attempt.call)
 
+        # No reply arrives before it is made, and the quickest just after. That sets each stub's clock.
+        self._clock_offset_s: dict[str, float] = defaultdict(lambda: math.inf)
+        for attempt in record.attempts:
+            if stub := attempt.stub:
+                offset_s = attempt.arrived - attempt.generated
+                self._clock_offset_s[stub] = min(self._clock_offset_s[stub], offset_s)
+
         self._worst_delay_s: dict[int, float] = defaultdict(float)
+        self._worst_return_s: dict[int, float] = defaultdict(float)
         for attempt in record.attempts:
             if attempt.taken and not self.meets_pause(attempt):
                 second, delay_s = int(attempt.arrived), attempt.arrived - attempt.sent - attempt.latency_s
                 self._worst_delay_s[second] = max(self._worst_delay_s[second], delay_s)
+                if (made := self.generated(attempt)) and made > attempt.sent:  # Not a replay.
+                    self._worst_return_s[second] = max(self._worst_return_s[second], attempt.arrived - made)
 
         self.checkpoints: dict[str, dict[str, Row]] = {}
         """Each checkpoint's rows, as first read."""
@@ -76,7 +90,15 @@ class History:
             fault.began < end and start < fault.ended + RECOVERY_S for fault in self.record.faults
         ):
             return None
-        return 1 + max(self._worst_delay_s.get(second, 0) for second in range(int(start) - 5, int(end) + 5))
+        return _margin_s(self._worst_delay_s, start, end)
+
+    def generated(self, attempt: Attempt) -> float | None:
+        """The latest that the stub can have finished its reply, by the drill's clock, if the reply says."""
+        return attempt.generated + self._clock_offset_s[attempt.stub] if attempt.stub else None
+
+    def return_slack_s(self, start: float, end: float) -> float:
+        """How long a running worker may have taken to notice that the stub had finished, in that span."""
+        return _margin_s(self._worst_return_s, start, end)
 
     def wait_s(self, attempt: Attempt) -> float:
         """At least as long as the call waited to reach the model.
@@ -115,3 +137,7 @@ class History:
                 else ""
             )
         )
+
+
+def _margin_s(worst_by_second: dict[int, float], start: float, end: float) -> float:
+    return 1 + max(worst_by_second.get(second, 0) for second in range(int(start) - 5, int(end) + 5))

@@ -19,21 +19,34 @@ class Proxied:
         self._proxy = history.record.start.settings.get("proxy")
         self._departed: dict[tuple[str, str | None], list[Attempt]] = defaultdict(list)
         for attempt in history.attempts[timeline] if self._proxy else ():
-            if attempt.left and not attempt.call:
+            if attempt.left and not attempt.call and attempt.status in (None, 200):
                 self._departed[attempt.rollout, attempt.parent].append(attempt)
 
-    def excuses(self, row: Row, before: float = math.inf) -> bool:
+    def excuses(self, row: Row, *, asked_before: float = math.inf, sent_before: float = math.inf) -> bool:
         """Whether the proxy may have taken this reply for a client that left. Each client excuses one row."""
         for (rollout, parent), attempts in self._departed.items():
             if rollout != row.rollout or (row.parent.link != "unresolved" and parent != row.parent.id):
                 continue
             for attempt in attempts:
+                if attempt.sent > asked_before or not self._may_have_made(attempt, row):
+                    continue
                 sent = self._earliest_reply(attempt, row)
                 slack_s = self._history.slack_s(attempt.sent, sent)
-                if sent < before and (slack_s is None or sent < self._made_known(attempt) + slack_s):
+                if sent < sent_before and (slack_s is None or sent < self._made_known(attempt) + slack_s):
                     attempts.remove(attempt)
                     return True
         return False
+
+    def _may_have_made(self, attempt: Attempt, row: Row) -> bool:
+        """A client that did get this reply must have got it as a replay of the same request."""
+        receipt = self._history.first_receipt.get(row.id)
+        if not receipt:
+            return True
+        if receipt.request != attempt.request:
+            return False
+        made = self._history.generated(receipt)
+        restored = row.id in self._history.base(self._timeline)
+        return restored or made is None or made < receipt.sent + receipt.latency_s
 
     def _earliest_reply(self, attempt: Attempt, row: Row) -> float:
         replay = row.id in self._history.base(self._timeline)

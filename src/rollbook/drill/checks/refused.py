@@ -1,5 +1,6 @@
 """Promise 5. A checkpoint that cannot be known is refused, the gate reopens, and no call waits over 30 s."""
 
+from bisect import bisect
 from itertools import pairwise
 
 from rollbook.drill.checks.history import LONGEST_WAIT_S, History
@@ -8,6 +9,8 @@ from rollbook.drill.record import Attempt, Pause
 
 REOPENING_S = 5.0
 """How soon replies must flow again after a worker is killed in a pause, or the pause reaches its limit."""
+OUTAGE_S = 2.0
+"""A worker that gives no reply for this long may have been cut off, or have lost power and restarted."""
 
 
 def check(history: History) -> Verdict:
@@ -103,8 +106,25 @@ def _check_catalogues(history: History, verdict: Verdict) -> None:
 def _worker_was_cut_off(history: History, attempt: Attempt) -> bool:
     """The promise starts when a call arrives, and none arrives at a frozen or unreachable worker."""
     if history.record.start.outside_faults and attempt.status is None:
-        return True
+        return not _served_throughout(history, attempt)
+    # Only the time until it woke is excused.
     return any(
-        attempt.worker in fault.frozen and fault.began < attempt.ended and attempt.sent < fault.ended
+        attempt.worker in fault.frozen
+        and fault.began < attempt.ended
+        and history.wait_s(attempt) - (fault.ended - attempt.sent) <= LONGEST_WAIT_S
         for fault in history.record.faults
     )
+
+
+def _served_throughout(history: History, attempt: Attempt) -> bool:
+    """Whether its worker kept answering others, or voting for checkpoints, for as long as this one waited."""
+    end = attempt.gave_up if attempt.left == "silent" else attempt.ended
+    arrivals = history.arrivals[attempt.worker]
+    alive = [(at, at) for at in arrivals[bisect(arrivals, attempt.sent) : bisect(arrivals, end)]]
+    alive += [(pause.began, pause.ended) for pause in history.committed if attempt.sent < pause.began < end]
+    seen = attempt.sent
+    for since, until in sorted([*alive, (end, end)]):
+        if since - seen > OUTAGE_S:
+            return False
+        seen = max(seen, until)
+    return True

@@ -3,6 +3,7 @@
 import asyncio
 import hmac
 import random
+import re
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -15,6 +16,8 @@ from rollbook.drill.traffic.connection import Pool, post
 from rollbook.drill.traffic.dialects import dialect_of
 from rollbook.drill.traffic.episode import Episode, Reply, Request, Script
 from rollbook.drill.traffic.profile import Profile
+
+_STUB_STAMP = re.compile(rb'"system_fingerprint": ?"stub-(\w+)-(\d+\.\d+)"')
 
 
 @dataclass
@@ -145,4 +148,6 @@ class Exchange:
             attempt.error = answer
             return None
         attempt.call, attempt.reply = answer.call, reply_digest(answer.message)
+        if stamp := _STUB_STAMP.search(response.body):
+            attempt.stub, attempt.generated = stamp[1].decode(), float(stamp[2])
         return answer
