@@ -6,6 +6,7 @@ from itertools import product
 import pytest
 
 from rollbook.core import commands, run
+from rollbook.core.book import Book
 from rollbook.core.placement import keeper_name
 from rollbook.core.rules import Decision
 from rollbook.protocol import timing
@@ -224,6 +225,45 @@ async def a_doubt_that_arises_in_the_commit_is_cancelled(stage):
     pause = stage.world.history.pauses[prepared.epoch]
     await stage.requests.read_checkpoint(pause)
     assert list(pause.rows) == [stays.exchange.call]
+
+
+async def freeze_with_a_permission(stage, worker):
+    """Returns how to fence the worker. It wakes in the next pause, if that comes before its 2 s are over."""
+    incarnation, witness = stage.program(worker).session.incarnation, stage.workers[0]
+    view, thaws = stage.program(witness).process.view, []
+    stage.world.traps["Record answered"] = lambda _: thaws.append(stage.faults.freeze(worker))
+    stage.world.traps["prepared"] = lambda _: stage.world.scheduler.after(0.01, thaws[0])
+    stage.send(worker)
+    await stage.until(lambda: thaws)
+    stage.cluster.network.cuts.update(product(stage.cluster.processes, [worker]))  # No news reaches it.
+    stage.cluster.pick_worker = lambda: witness
+    return lambda: stage.start(witness, view.update(lambda now, _: run.evict(now, incarnation, "is slow")))
+
+
+async def pause_for_a_second(stage):
+    prepared = await stage.requests.prepare("next", 0, 28, "refuse")
+    await asyncio.sleep(1)
+    assert (await stage.requests.commit("next", prepared.epoch)).state == "committed"
+
+
+@script(Plant(Leader.__init__, "_lost_sends = 0", "_lost_sends = log.book.lost_sends"), "was sent while")
+async def a_new_leader_waits_out_a_send_that_the_last_one_lost(stage):
+    fence = await freeze_with_a_permission(stage, stage.workers[2])
+    await fence()
+    await stage.requests.declare("abandon", stage.world.history.exchanges[0].prompt.rollout)
+    stage.cluster.kill(keeper_name(stage.leader))
+    await pause_for_a_second(stage)
+
+
+@script(Plant(Book._restore, "self.lost_sends +=", "_ ="), "was sent while")
+async def a_send_that_a_restore_gave_up_is_waited_out(stage):
+    await stage.requests.commit("c", (await stage.requests.prepare("c", 0, 28, "refuse")).epoch)
+    fence = await freeze_with_a_permission(stage, stage.workers[2])
+    restore = stage.world.spawn(stage.requests.restore("c"))
+    await stage.until(lambda: stage.cluster.store.run.timeline == 2)
+    await fence()
+    await restore
+    await pause_for_a_second(stage)
 
 
 @pytest.mark.parametrize(("function", "undone", "symptom", "shape"), SCRIPTS)
