@@ -16,3 +16,10 @@ in the quorum rules or the barrier. They were in what surrounds them.
 
 For the cut link, the smaller fix was for the stuck worker to fence itself. That was only argued: it turns every such
 send into a doubt, and the worker would rejoin and meet the same link.
+
+## A retry that overtakes its original
+
+This took three tries. Looking at the socket first covers an original whose client has closed. The fault matrix then met
+one whose socket stayed open, both requests having waited for a failover. Comparing retry counts fixed that, and the
+simulator failed at once (seed 3909): a loop around the SDK starts again at 0 with the same key, and is no older. A count
+of 0 now loses only if it also reached its worker first, which the leader works out from how long each has been asking.

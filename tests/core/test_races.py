@@ -27,8 +27,8 @@ class Shard:
         self.book, self.follower = Book(), Book()
         self.run = barrier.Run("c", ("h0",), 1, serial=3, roster={A.worker: A.number, B.worker: B.number})
 
-    def ask(self, command, sender=A):
-        decision = Decision(self.book, 0)
+    def ask(self, command, sender=A, asked_at=0):
+        decision = Decision(self.book, 0, asked_at)
         decision.align(self.run)
         answer = decision.answer(command, sender)
         for fact in frames.decode(frames.encode(1, 0, 0, decision.facts), 0, 0).facts:
@@ -39,9 +39,9 @@ class Shard:
     def change(self, change):
         self.run = replace(change.run, serial=self.run.serial + 1)
 
-    def arrive(self, attempt, request="q", *, quote=None, retry=None, key=None, at=A):
+    def arrive(self, attempt, request="q", *, quote=None, retry=None, key=None, at=A, asked_at=0):
         fingerprint = Fingerprint(request.encode(), quote and mark(quote))
-        return self.ask(commands.Arrive(attempt, CallRequest("r", fingerprint, key, retry), 1), at)
+        return self.ask(commands.Arrive(attempt, CallRequest("r", fingerprint, key, retry), 1), at, asked_at)
 
     def record(self, attempt, stamp, reply="reply"):
         return self.ask(commands.Record("r", attempt, commands.Draft(mark(reply), b"", b"row"), stamp))
@@ -92,15 +92,16 @@ def test_a_release_beats_a_later_cancel(shard):
 @pytest.mark.parametrize(("count", "key"), [(1, None), (0, b"key")])
 def test_a_retry_that_was_overtaken_leaves_the_later_one_alone(shard, count, key):
     assert isinstance(shard.arrive("second", retry=count + 1, key=key), commands.Generate)
-    assert shard.arrive("first", retry=count, key=key, at=B).code == "overtaken"
+    assert shard.arrive("first", retry=count, key=key, at=B, asked_at=-1).code == "overtaken"
     shard.record("second", Stamp(1))
     shard.settle("second", TAKEN)
     assert shard.checkpoint() == {"second": "delivered"}
 
 
-def test_a_keyed_request_with_no_count_replaces_any_open_retry(shard):
+@pytest.mark.parametrize("count", [None, 0])
+def test_a_keyed_request_that_counts_afresh_replaces_an_open_retry(shard, count):
     shard.arrive("first", retry=2, key=b"key")
-    shard.arrive("second", key=b"key", at=B)
+    shard.arrive("second", retry=count, key=b"key", at=B, asked_at=1)
     assert shard.fates() == {"first": "abandoned", "second": "open"}
 
 

@@ -5,7 +5,8 @@ the first claim and a replay holds a later one. A claim may send only once it ha
 which checkpoints the delivery belongs to.
 """
 
-from dataclasses import dataclass
+import math
+from dataclasses import dataclass, field
 from enum import Enum, IntEnum
 from typing import NamedTuple
 
@@ -114,6 +115,8 @@ class Claim:
     stamp: Stamp | None = None
     permitted: int = 0
     """The shard's `ticks` when it got the stamp."""
+    asked_at: float = field(default=-math.inf, compare=False)
+    """When its worker first asked, by the clock of the leader that it reached. It is not in the log."""
 
 
 @dataclass(slots=True)

@@ -24,7 +24,7 @@ class Repeat(NamedTuple):
     earlier: Call
 
 
-def find_repeat(request: CallRequest, calls: Iterable[Call]) -> Repeat | None:
+def find_repeat(request: CallRequest, calls: Iterable[Call], asked_at: float) -> Repeat | None:
     """For `REPLACE` and `REPLAY`, the caller first ends any claim that the earlier call has."""
     digest = request.fingerprint.request
     equal = [call for call in calls if call.request == digest and not call.retried]
@@ -33,9 +33,16 @@ def find_repeat(request: CallRequest, calls: Iterable[Call]) -> Repeat | None:
     keyed = [call for call in equal if request.key and call.key == request.key]
     marked = bool(keyed) or bool(request.retry and not request.key)
     earlier = max(reversed(keyed or equal), key=_wants_repeat)
-    if marked and earlier.state is OPEN and request.retry is not None and request.retry < earlier.retry:
+    if marked and _overtaken(request, asked_at, earlier):
         return Repeat(Action.OVERTAKEN, earlier)
     return Repeat(_action(earlier, marked), earlier)
+
+
+def _overtaken(request: CallRequest, asked_at: float, by: Call) -> bool:
+    if by.state is not OPEN or not by.claim or request.retry is None or request.retry >= by.retry:
+        return False
+    # A loop around the SDK counts from 0 again, so a 0 must also have been asked first.
+    return request.retry > 0 or asked_at < by.claim.asked_at
 
 
 def _wants_repeat(call: Call) -> int:

@@ -41,9 +41,10 @@ class Decision:
     that this leader was not deposed, and that what it read is durable.
     """
 
-    def __init__(self, book: Book, position: int) -> None:
+    def __init__(self, book: Book, position: int, asked_at: float = 0.0) -> None:
         self._book = book
         self._position = position
+        self._asked_at = asked_at
         self.facts: list[facts.Fact] = []
         self.row = b""
         self.evicted: list[tuple[str, str]] = []
@@ -94,7 +95,7 @@ class Decision:
             return parent
 
         replaces = None
-        if repeat := find_repeat(request, branch.calls.values()):
+        if repeat := find_repeat(request, branch.calls.values(), self._asked_at):
             action, earlier = repeat
             if action is Action.WAIT:
                 return commands.Wait()
@@ -126,6 +127,9 @@ class Decision:
                 retry=request.retry or 0,
             )
         )
+        claim = self._book.unsettled[attempt].claim
+        assert claim
+        claim.asked_at = self._asked_at
         return self._next_step(request.rollout, attempt)
 
     def _parent(self, rollout: str, fingerprint: Fingerprint) -> Link | Refused:

@@ -112,7 +112,7 @@ class Leader:
             return Superseded(run)
         if not self.working or not self.placement.floor:
             return NotLeader()
-        decision = Decision(book, self._log.end)
+        decision = Decision(book, self._log.end, now() - asked.waited_s)
         answer = decision.answer(asked.command, asked.sender)
         if isinstance(answer, commands.Wait):
             return answer

@@ -63,16 +63,16 @@ class Ledger:
     ) -> Answer:
         """Raises `ApiError` for a refusal. If cancelled, the command may still take effect."""
         view = self._process.view
-        deadline, backoff, with_run = now() + patience, 0.002, False
+        began, backoff, with_run = now(), 0.002, False
         while True:
             term, host, run = self._terms[shard], self._targets[shard], view.run
             if not run.enrols(self._sender):
                 raise Fenced
             if timeline and timeline < run.timeline:
                 raise TimelineEnded
-            if now() > deadline:
+            if (waited := now() - began) > patience:
                 raise LedgerUnavailable(shard)
-            asked = Ask(shard, self._sender, timeline, run.serial, command, run if with_run else None)
+            asked = Ask(shard, self._sender, timeline, run.serial, command, run if with_run else None, waited)
             reply = await self._try(host, asked)
             if isinstance(reply, Refused):
                 raise reply.error()

@@ -20,6 +20,8 @@ class Ask(Message):
     """The keeper must know the run's record at least this well."""
     command: Command
     run: Run | None = None
+    waited_s: float = 0.0
+    """Since the first try."""
 
 
 class Outdated(Message):
