@@ -19,7 +19,7 @@ from rollbook.protocol.recovery import find_stall, recover
 from rollbook.protocol.replica import Replica
 from rollbook.protocol.routes import Routes
 from rollbook.sim.history import NEVER
-from rollbook.sim.plants import Plant
+from rollbook.sim.plants import PLANTS, Plant
 from tests.sim.stage import perform
 
 SEEDS = range(1, 6)
@@ -225,6 +225,19 @@ async def a_doubt_that_arises_in_the_commit_is_cancelled(stage):
     pause = stage.world.history.pauses[prepared.epoch]
     await stage.requests.read_checkpoint(pause)
     assert list(pause.rows) == [stays.exchange.call]
+
+
+@script(PLANTS["vote_after_timer"], "was committed", generate_s=0.5)
+async def a_commit_comes_after_the_timers_and_before_their_refusal(stage):
+    held = stage.send(stage.workers[0]).exchange
+    await stage.until(lambda: held.call)
+    prepared = await stage.requests.prepare("c", 0, 5, "refuse")
+    restore_control = stage.faults.control_down("")
+    await stage.until(
+        lambda: held.read and not any(stage.program(w).session.gate.closed for w in stage.workers)
+    )
+    restore_control()
+    assert (await stage.requests.commit("c", prepared.epoch)).reason == "pause_limit", "It was committed."
 
 
 async def freeze_with_a_permission(stage, worker):
