@@ -55,11 +55,12 @@ def check_error(world: World, exchange: Exchange, error: ApiError) -> None:
 
 
 def _was_overtaken(world: World, exchange: Exchange) -> bool:
-    """It called itself a first try, though a retry with its key had reached a worker."""
-    retries = (each for each in world.history.exchanges if each.marked and each.arrived_at < NEVER)
-    return (
-        bool(exchange.prompt.key) and not exchange.marked and exchange.prompt in (r.prompt for r in retries)
-    )
+    """It is a first try, and reached its worker before a retry with its key did, as far as can be told."""
+    shape = world.shape
+    blur_s = 2 * (shape.latency_s + shape.lag_s) if shape.weather == "calm" else NEVER
+    retries = [each for each in world.history.exchanges if each.marked and each.prompt == exchange.prompt]
+    later = any(exchange.arrived_at - blur_s < each.arrived_at < NEVER for each in retries)
+    return bool(exchange.prompt.key) and not exchange.marked and later
 
 
 def check_control_error(world: World, what: str, error: ApiError) -> None:
