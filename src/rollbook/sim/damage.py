@@ -82,6 +82,9 @@ class Vandal:
     def wreck(self, host: str) -> None:
         """Damage that shows: the disk is empty, or is corrupt at a place that its later frames vouch for."""
         self._wrecked = True
+        for shard, confirmed in self._cluster.confirmed.items():
+            if not self._cluster.store.placements[shard].floor:
+                confirmed.clear()  # It has answered nobody yet, so it may start afresh.
         files = self._cluster.drives[host].files.values()
         if self._world.chance(0.5) or not all(file.confirmed for file in files):
             self.empty(host)
