@@ -27,8 +27,8 @@ class Shard:
         self.book, self.follower = Book(), Book()
         self.run = barrier.Run("c", ("h0",), 1, serial=3, roster={A.worker: A.number, B.worker: B.number})
 
-    def ask(self, command, sender=A):
-        decision = Decision(self.book, 0)
+    def ask(self, command, sender=A, asked_at=0):
+        decision = Decision(self.book, 0, asked_at)
         decision.align(self.run)
         answer = decision.answer(command, sender)
         for fact in frames.decode(frames.encode(1, 0, 0, decision.facts), 0, 0).facts:
@@ -39,9 +39,9 @@ class Shard:
     def change(self, change):
         self.run = replace(change.run, serial=self.run.serial + 1)
 
-    def arrive(self, attempt, request="q", *, quote=None, retry=False, at=A):
+    def arrive(self, attempt, request="q", *, quote=None, retry=None, key=None, at=A, asked_at=0):
         fingerprint = Fingerprint(request.encode(), quote and mark(quote))
-        return self.ask(commands.Arrive(attempt, CallRequest("r", fingerprint, retry=retry), 1), at)
+        return self.ask(commands.Arrive(attempt, CallRequest("r", fingerprint, key, retry), 1), at, asked_at)
 
     def record(self, attempt, stamp, reply="reply"):
         return self.ask(commands.Record("r", attempt, commands.Draft(mark(reply), b"", b"row"), stamp))
@@ -89,12 +89,28 @@ def test_a_release_beats_a_later_cancel(shard):
     assert shard.checkpoint() == {"x": "held"}
 
 
+@pytest.mark.parametrize(("count", "key"), [(1, None), (0, b"key")])
+def test_a_retry_that_was_overtaken_leaves_the_later_one_alone(shard, count, key):
+    assert isinstance(shard.arrive("second", retry=count + 1, key=key), commands.Generate)
+    assert shard.arrive("first", retry=count, key=key, at=B, asked_at=-1).code == "overtaken"
+    shard.record("second", Stamp(1))
+    shard.settle("second", TAKEN)
+    assert shard.checkpoint() == {"second": "delivered"}
+
+
+@pytest.mark.parametrize("count", [None, 0])
+def test_a_keyed_request_that_counts_afresh_replaces_an_open_retry(shard, count):
+    shard.arrive("first", retry=2, key=b"key")
+    shard.arrive("second", retry=count, key=b"key", at=B, asked_at=1)
+    assert shard.fates() == {"first": "abandoned", "second": "open"}
+
+
 def test_a_retry_waits_for_a_send_and_then_replays_it_in_its_own_epoch(shard):
     shard.arrive("x")
     shard.record("x", HELD)
-    assert shard.arrive("y", retry=True, at=B) == commands.Wait()
+    assert shard.arrive("y", retry=1, at=B) == commands.Wait()
     shard.settle("x", CUT)
-    assert isinstance(shard.arrive("y", retry=True, at=B), commands.Replay)
+    assert isinstance(shard.arrive("y", retry=1, at=B), commands.Replay)
     shard.record("y", Stamp(2))
     shard.settle("y", TAKEN)
     assert (shard.checkpoint(1), shard.checkpoint(2)) == ({}, {"x": "delivered"})
@@ -152,3 +168,12 @@ def test_two_equal_owed_calls_each_get_their_own_replay(shard):
         shard.record(attempt, Stamp(2))
         shard.settle(attempt, TAKEN)
     assert shard.checkpoint(2) == {"x": "delivered", "y": "delivered"}
+
+
+def test_a_worker_that_outlives_a_lossy_recovery_does_not_stop_the_shard(shard):
+    """The surviving copy has both arrivals, and neither the rows nor the permission that followed."""
+    for attempt in ("sent", "held"):
+        shard.arrive(attempt, attempt)
+    shard.settle("sent", TAKEN)
+    assert shard.ask(commands.Record("r", "held", None, HELD)).code == "ledger_lost"
+    assert [(row.fate, row.cause) for row in shard.rows()] == [("abandoned", "ledger_lost")] * 2

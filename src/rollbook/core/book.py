@@ -17,6 +17,7 @@ from rollbook.core.call import (
     OWED,
     TAKEN,
     TAKEN_SLOWLY,
+    WORKER_LOST,
     Call,
     Claim,
     Stamp,
@@ -122,6 +123,8 @@ class Book:
         self.arrivals = 0
         self.ticks = 0
         """Counts permissions and deliveries, to put them in one order."""
+        self.lost_sends = 0
+        """Counts permissions that were given up while their workers might still use them."""
 
     def branch(self, rollout: str, timeline: int = 0) -> Branch:
         """A rollout in `timeline`, by default the present one. An unknown rollout has an empty branch."""
@@ -182,6 +185,7 @@ class Book:
         self.timeline = fact.timeline
         self.timelines[fact.timeline] = Timeline(fact, kept)
         self.open_epoch = fact.first_epoch
+        self.lost_sends += sum(bool(call.sending) for call in self.unsettled.values())
         self.unsettled = {}
 
     def _rollout(self, id: str) -> Rollout:
@@ -259,6 +263,7 @@ class Book:
             stamp=Stamp(fact.epoch),
             claim=Claim(fact.call, fact.holder),
             steps=fact.steps,
+            retry=fact.retry,
         )
         if branch.index:
             branch.index.arrived(branch.calls[fact.call])
@@ -284,6 +289,8 @@ class Book:
         call.state, call.stamp = fact.state, fact.stamp
         if fact.event is TAKEN:
             call.restored_leaf = False
+        if call.sending and fact.cause == WORKER_LOST:
+            self.lost_sends += 1
         if fact.event.ends_claim:
             call.claim = None
         if not call.claim and call.state is not IN_DOUBT:

@@ -5,7 +5,8 @@ the first claim and a replay holds a later one. A claim may send only once it ha
 which checkpoints the delivery belongs to.
 """
 
-from dataclasses import dataclass
+import math
+from dataclasses import dataclass, field
 from enum import Enum, IntEnum
 from typing import NamedTuple
 
@@ -57,6 +58,8 @@ UNSENT, TAKEN, CUT, UNKNOWN, PROVEN, DENIED = Event
 
 TAKEN_SLOWLY = "taken_slowly"
 """The cause of `TAKEN` when the reply was on its way for longer than a delayed acknowledgement explains."""
+WORKER_LOST = "worker_lost"
+"""The cause when a claim ends because its holder was fenced."""
 
 # fmt: off
 _LIFE: dict[State, tuple[State | None, ...]] = {
@@ -115,6 +118,8 @@ class Claim:
     stamp: Stamp | None = None
     permitted: int = 0
     """The shard's `ticks` when it got the stamp."""
+    asked_at: float = field(default=-math.inf, compare=False)
+    """When its worker first asked, by the clock of the leader that it reached. It is not in the log."""
 
 
 @dataclass(slots=True)
@@ -128,6 +133,8 @@ class Call:
     stamp: Stamp
     """Its arrival's epoch, until sending gives it another. Fixed once it is delivered."""
     claim: Claim | None
+    retry: int = 0
+    """The retry count of the request that made it."""
     state: State = OPEN
     cause: str = ""
     steps: bytes = b""

@@ -15,6 +15,8 @@ class Action(Enum):
     """A new call, which takes the earlier one's place."""
     REPLAY = auto()
     WAIT = auto()
+    OVERTAKEN = auto()
+    """A later retry arrived first, so this request is the one that its client gave up on."""
 
 
 class Repeat(NamedTuple):
@@ -22,16 +24,25 @@ class Repeat(NamedTuple):
     earlier: Call
 
 
-def find_repeat(request: CallRequest, calls: Iterable[Call]) -> Repeat | None:
+def find_repeat(request: CallRequest, calls: Iterable[Call], asked_at: float) -> Repeat | None:
     """For `REPLACE` and `REPLAY`, the caller first ends any claim that the earlier call has."""
     digest = request.fingerprint.request
     equal = [call for call in calls if call.request == digest and not call.retried]
     if not equal:
         return None
     keyed = [call for call in equal if request.key and call.key == request.key]
-    marked = bool(keyed) or (request.retry and not request.key)
+    marked = bool(keyed) or bool(request.retry and not request.key)
     earlier = max(reversed(keyed or equal), key=_wants_repeat)
+    if marked and _overtaken(request, asked_at, earlier):
+        return Repeat(Action.OVERTAKEN, earlier)
     return Repeat(_action(earlier, marked), earlier)
+
+
+def _overtaken(request: CallRequest, asked_at: float, by: Call) -> bool:
+    if by.state is not OPEN or not by.claim or request.retry is None or request.retry >= by.retry:
+        return False
+    # A loop around the SDK counts from 0 again, so a 0 must also have been asked first.
+    return request.retry > 0 or asked_at < by.claim.asked_at
 
 
 def _wants_repeat(call: Call) -> int:

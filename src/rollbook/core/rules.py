@@ -12,11 +12,11 @@ from rollbook.core.call import (
     DELIVERED,
     DENIED,
     IN_DOUBT,
-    OPEN,
     OWED,
     PROVEN,
     UNKNOWN,
     UNSENT,
+    WORKER_LOST,
     Call,
     Event,
     Incarnation,
@@ -25,12 +25,13 @@ from rollbook.core.call import (
 )
 from rollbook.core.commands import ABANDONED, DISCARDED, Answer, Done, Refused
 from rollbook.core.divergence import explain, explainable
-from rollbook.core.errors import ensure
 from rollbook.core.lineage import Fingerprint, Link, best_matches
 from rollbook.core.repeats import Action, Repeat, find_repeat
 from rollbook.core.run import Run
 
 _CANDIDATES_SHOWN = 8
+# Worth retrying, because a loop around the SDK starts counting afresh and its client may well be waiting.
+_OVERTAKEN = Refused(503, "overtaken", "A later retry of this request is already open.")
 
 
 class Decision:
@@ -40,9 +41,10 @@ class Decision:
     that this leader was not deposed, and that what it read is durable.
     """
 
-    def __init__(self, book: Book, position: int) -> None:
+    def __init__(self, book: Book, position: int, asked_at: float = 0.0) -> None:
         self._book = book
         self._position = position
+        self._asked_at = asked_at
         self.facts: list[facts.Fact] = []
         self.row = b""
         self.evicted: list[tuple[str, str]] = []
@@ -64,7 +66,7 @@ class Decision:
             )
         for call in list(self._book.unsettled.values()):
             if call.claim and not run.enrols(call.claim.holder):
-                self._end_claim(call, UNKNOWN if call.sending else UNSENT, "worker_lost")
+                self._end_claim(call, UNKNOWN if call.sending else UNSENT, WORKER_LOST)
 
     def answer(self, command: commands.Command, sender: Incarnation) -> Answer:
         match command:
@@ -98,13 +100,17 @@ class Decision:
 
         replaces = None
         index = branch.indexed()
-        repeat = find_repeat(request, index.repeated_by(request) if index else branch.calls.values())
+        repeat = find_repeat(
+            request, index.repeated_by(request) if index else branch.calls.values(), self._asked_at
+        )
         if index and (refusal := _over_limit(branch, index.open_calls, repeat)):
             return refusal
         if repeat:
             action, earlier = repeat
             if action is Action.WAIT:
                 return commands.Wait()
+            if action is Action.OVERTAKEN:
+                return _OVERTAKEN
             if action is not Action.NEW:
                 self._evict(earlier, "retried")
             if action is Action.REPLAY:
@@ -129,8 +135,12 @@ class Decision:
                 replaces,
                 steps=steps if not index or explainable(branch) else b"",
                 quotes=None if parent.id else fingerprint.follows,
+                retry=request.retry or 0,
             )
         )
+        claim = self._book.unsettled[attempt].claim
+        assert claim
+        claim.asked_at = self._asked_at
         return self._next_step(request.rollout, attempt)
 
     def _parent(self, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
@@ -181,16 +191,20 @@ class Decision:
             self.row = draft.row
             size, crc, version = len(draft.row), crc32(draft.row), draft.weight_version
             self.add(facts.Recorded(call.rollout, call.id, draft.mark, draft.basis, size, crc, version))
+        if not call.stored:  # `rollbook recover` lost the row.
+            self._end_claim(call, UNSENT, "ledger_lost")
+            return Refused(503, "ledger_lost", "The ledger lost this call's row. Try again.")
         if command.stamp and not call.sending:
-            ensure(call.stored, "A worker asked to send a reply that is not recorded")
             self.add(facts.Permitted(call.rollout, call.id, command.stamp))
         return Done()
 
     def _settle(self, command: commands.Settle) -> Answer:
         branch = self._book.branch(command.rollout)
         if call := self._claimed(command.rollout, command.attempt):
-            ensure(call.sending or command.event is UNSENT, "A worker sent a reply without permission")
-            self._end_claim(call, command.event, command.cause)
+            if call.sending or command.event is UNSENT:
+                self._end_claim(call, command.event, command.cause)
+            else:  # `rollbook recover` lost the permission.
+                self._end_claim(call, UNSENT, "ledger_lost")
         elif command.attempt not in branch.calls and command.attempt not in branch.other_attempts:
             self.add(facts.Withdrawn(command.rollout, command.attempt))
         return Done()

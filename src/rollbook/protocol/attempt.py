@@ -21,6 +21,7 @@ logger = logging.getLogger(__name__)
 _CAUSES = {TAKEN: "taken", CUT: "cut_off", UNKNOWN: "client_silent"}
 _TURNED_AWAY = (
     "rollout_ended", "discarded_history", "previous_response_not_found", "rollout_busy", "too_many_calls",
+    "overtaken",
 )  # fmt: skip
 
 
@@ -43,6 +44,7 @@ class Attempt:
         self._caller = caller
         self._gate = gate
         self._ledger = ledger
+        self._shard = ledger.shard_of(request.rollout)
         self._error: ApiError | None = None
         self._interruptible: asyncio.Task[object] | None = None
         self._written = False
@@ -74,8 +76,9 @@ class Attempt:
         cause = self._error.code if self._error else _CAUSES[outcome]
         if outcome is TAKEN and self._held_up:
             cause = TAKEN_SLOWLY
+        settle = commands.Settle(self._request.rollout, self.id, outcome, cause)
         with suppress(Fenced, TimelineEnded):  # The shard settles it then, without us.
-            await self._ask(commands.Settle(self._request.rollout, self.id, outcome, cause), math.inf)
+            await self._ledger.insist(self._shard, settle, self.timeline)
         return None if cause in _TURNED_AWAY else outcome
 
     async def _write_reply(self, arrived: float) -> None:
@@ -98,6 +101,8 @@ class Attempt:
 
     async def _admission(self, arrived: float) -> commands.Answer:
         """Arrive in the ledger at once, in a pause too, and then wait for the gate."""
+        if self._caller.presence() is Presence.GONE:
+            raise ClientLeft  # It waited in a stalled worker's socket, and must not displace its own retry.
         late = ApiError(503, "not_admitted", "The call could not be admitted within 30 s. Try again.")
         timer = asyncio.get_running_loop().call_at(arrived + timing.ADMISSION, self.stop, late)
         try:
@@ -168,8 +173,5 @@ class Attempt:
         withheld = self._caller.release(reset=bool(progress.unacknowledged))
         return TAKEN if not progress.unacknowledged else CUT if progress.closed or withheld else UNKNOWN
 
-    async def _ask(
-        self, command: commands.Command, patience: float = timing.LEDGER_PATIENCE
-    ) -> commands.Answer:
-        shard = self._ledger.shard_of(self._request.rollout)
-        return await self._ledger.ask(shard, command, self.timeline, patience)
+    async def _ask(self, command: commands.Command) -> commands.Answer:
+        return await self._ledger.ask(self._shard, command, self.timeline)

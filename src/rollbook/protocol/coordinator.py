@@ -5,6 +5,7 @@ It keeps no state between requests, so any of them may be repeated on any worker
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
+from itertools import compress
 
 from msgspec.structs import replace
 
@@ -16,11 +17,11 @@ from rollbook.core.run import Change, Checkpoint, Counts, OnDoubt, Pause, Reason
 from rollbook.core.tally import Tally
 from rollbook.protocol import timing
 from rollbook.protocol.ledger import LedgerUnavailable, TimelineEnded
-from rollbook.protocol.messages import Observe, Poll, Polled, WorkerState
+from rollbook.protocol.messages import Alive, Observe, Ping, Poll, Polled, WorkerState
 from rollbook.protocol.process import Process
 from rollbook.protocol.session import Session
 from rollbook.protocol.view import Reading
-from rollbook.protocol.waiting import ask, every, now
+from rollbook.protocol.waiting import every, now
 
 _NAMES_SHOWN = 8
 
@@ -60,7 +61,8 @@ class Coordinator:
         attempt = Checkpoint(name, "preparing", run.epoch, run.timeline, request_id=request_id)
         if not run.pause and not (reading.stored and reading.stored.state == "committed"):
             try:  # A refusal that needs no pause costs the clients nothing.
-                await self._ask_shards(attempt, commands.ListDoubts(), "refuse", timing.EVIDENCE)
+                doubts = self._ask_shards(attempt, commands.ListDoubts(), "refuse", timing.EVIDENCE)
+                await every([self._roll_call(run), doubts])
             except _Refusal as refusal:
                 if (refusal.reason, on_doubt) != ("in_doubt", "cancel"):
                     attempt = refusal.of(attempt)
@@ -129,6 +131,20 @@ class Coordinator:
                 await self._announce()
                 raise NotReached(latest)
 
+    async def _roll_call(self, run: Run) -> None:
+        deadline = now() + timing.REPORT
+
+        async def absent(worker: str) -> bool:
+            number = run.roster[worker]
+            while self._view.run.roster.get(worker) == number and now() < deadline:
+                if await self._process.routes.ask(worker, Ping(), timing.PING_REPLY) == Alive(number):
+                    return False
+                await self._view.changed.wait(timing.HEARTBEAT)
+            return True
+
+        if missing := list(compress(run.roster, await every(map(absent, run.roster)))):
+            raise _Refusal("worker_unreachable", f"No answer came from {_names(missing)}.")
+
     async def _close(self, run: Run, drained: float) -> Checkpoint:
         assert run.pause
         while True:
@@ -175,7 +191,7 @@ class Coordinator:
         async def poll(worker: str) -> Report | None:
             report = None
             while self._view.run.pause_in(run.epoch) and now() < deadline and not left(worker):
-                reply = await ask(self._process.network, worker, Poll(run, release), timing.PING_REPLY)
+                reply = await self._process.routes.ask(worker, Poll(run, release), timing.PING_REPLY)
                 if not isinstance(reply, Polled) or reply.incarnation != run.roster[worker]:
                     report = None
                     await self._view.changed.wait(timing.HEARTBEAT)
@@ -200,7 +216,7 @@ class Coordinator:
         on_doubt: OnDoubt,
         wait_s: float,
     ) -> list[commands.Doubts | commands.Cut]:
-        """Every shard's answer, once it has no doubts."""
+        """Every shard's answer, once it has no doubts and no fenced worker can still send."""
         ledger = self._session.ledger
 
         async def settle(shard: int) -> commands.Doubts | commands.Cut:
@@ -224,8 +240,9 @@ class Coordinator:
             raise _Refusal("ledger_unavailable", error.message) from error
         except TimelineEnded as error:
             raise _Refusal("restored", "The run was restored meanwhile.") from error
-        doubts = {c: r for a in answers if isinstance(a, commands.Doubts) for c, r in a.calls.items()}
-        if doubts:
+        unsealed = [answer for answer in answers if isinstance(answer, commands.Doubts)]
+        await asyncio.sleep(max((answer.straggling_s for answer in unsealed), default=0))
+        if doubts := {call: rollout for answer in unsealed for call, rollout in answer.calls.items()}:
             calls = _names([f"{call} of rollout {rollout}" for call, rollout in doubts.items()])
             raise _Refusal("in_doubt", f"These calls are in doubt: {calls}.", doubts.values())
         return answers
@@ -278,8 +295,8 @@ class Coordinator:
 
     async def _announce(self) -> list[str]:
         """Pass the run's record to every worker. Returns those that did not answer."""
-        run, network = self._view.run, self._process.network
-        replies = await every(ask(network, worker, Observe(run), timing.SURVEY) for worker in run.roster)
+        run, routes = self._view.run, self._process.routes
+        replies = await every(routes.ask(worker, Observe(run), timing.SURVEY) for worker in run.roster)
         return [w for w, reply in zip(run.roster, replies, strict=True) if not isinstance(reply, WorkerState)]
 
 

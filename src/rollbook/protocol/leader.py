@@ -23,7 +23,9 @@ from rollbook.protocol.messages import (
     Superseded,
 )
 from rollbook.protocol.process import Process
-from rollbook.protocol.waiting import Signal, ask, now, resolve
+from rollbook.protocol.waiting import Signal, ask, every, now, resolve
+
+_ROWS_AT_ONCE = 32
 
 
 @dataclass(slots=True)
@@ -48,6 +50,9 @@ class Leader:
         self._followers: dict[str, _Follower] = {}
         self._waiters: deque[tuple[int, asyncio.Future[None]]] = deque()
         self._appended = Signal()
+        self._lost_sends = 0
+        """A new leader cannot tell how long ago a send was lost, so it takes them all to be recent."""
+        self._straggling_until = now()
 
         log.on_sync = self._count
         decision = Decision(log.book, log.end)
@@ -107,7 +112,7 @@ class Leader:
             return Superseded(run)
         if not self.working or not self.placement.floor:
             return NotLeader()
-        decision = Decision(book, self._log.end)
+        decision = Decision(book, self._log.end, now() - asked.waited_s)
         answer = decision.answer(asked.command, asked.sender)
         if isinstance(answer, commands.Wait):
             return answer
@@ -119,20 +124,32 @@ class Leader:
             return NotLeader()
         for worker, attempt in decision.evicted:
             self._process.crew.spawn(ask(self._process.network, worker, Evict(attempt), timing.PEER))
+        if isinstance(asked.command, commands.ListDoubts) and isinstance(answer, commands.Doubts):
+            answer.straggling_s = max(0.0, self._straggling_until - now())
         return await self._with_rows(answer)
 
-    async def _with_rows(self, answer: commands.Answer) -> commands.Answer:
+    async def _with_rows(self, answer: commands.Answer) -> Reply:
+        """A leader that is deposed meanwhile may be refolding its log, and cannot trust what it read."""
         if isinstance(answer, commands.Replay):
             answer.row = await self._log.row(answer.stored)
         elif isinstance(answer, commands.CallPage):
-            for row in answer.items:
-                row.data = await self._log.row(row.stored) if row.stored else None
-        return answer
+            for first in range(0, len(answer.items), _ROWS_AT_ONCE):
+                await every(map(self._fill, answer.items[first : first + _ROWS_AT_ONCE]))
+        else:
+            return answer
+        return NotLeader() if self.deposed else answer
+
+    async def _fill(self, row: commands.Row) -> None:
+        if row.stored and not self.deposed:
+            row.data = await self._log.row(row.stored)
 
     def _append(self, decision: Decision) -> None:
         frame = frames.encode(self.term, self._log.end, self.confirmed, decision.facts, decision.row)
         self._log.append_own(self.term, frame)
         self._appended.fire()
+        if self._lost_sends != self._log.book.lost_sends:
+            self._lost_sends = self._log.book.lost_sends
+            self._straggling_until = now() + timing.FRESH_PERMISSION * timing.CLOCK_RATIO
 
     def _count(self) -> None:
         if self.deposed:

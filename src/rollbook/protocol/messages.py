@@ -20,6 +20,8 @@ class Ask(Message):
     """The keeper must know the run's record at least this well."""
     command: Command
     run: Run | None = None
+    waited_s: float = 0.0
+    """Since the first try."""
 
 
 class Outdated(Message):
@@ -108,12 +110,6 @@ class Declined(Message):
     term: int = 0
 
 
-class Vouch(Message):
-    """Can you reach this worker? Answered by `Alive`, with 0 for no."""
-
-    worker: str
-
-
 # To workers
 
 
@@ -166,8 +162,25 @@ class Ran(Message):
     result: bytes
 
 
+# Through a keeper
+
+Relayed = Ask | Ping | Observe | Poll
+
+
+class Relay(Message):
+    """Ask `peer` for me. Answered by its answer, or by `Unanswered`."""
+
+    peer: str
+    request: Relayed
+    seconds: float
+
+
+class Unanswered(Message):
+    pass
+
+
 Replication = Survey | Fetch | Follow | Append
-KeeperRequest = Ask | Inspect | Vouch | Replication
+KeeperRequest = Ask | Inspect | Relay | Replication
 WorkerRequest = Ping | Evict | Observe | Poll | Errand
 Request = KeeperRequest | WorkerRequest
 Reply = (
@@ -180,6 +193,7 @@ Reply = (
     | Fetched
     | Appended
     | Declined
+    | Unanswered
     | Alive
     | WorkerState
     | Polled

@@ -22,6 +22,8 @@ BYTES_PER_SECOND = 5e6
 PING = 0.25
 PING_REPLY = 1.0
 WORKER_SILENCE = 3.0
+DETOUR = 10.0
+"""How long requests for a host that did not answer go through another."""
 CONTROL_PATIENCE = 4.0
 """Long enough for etcd to elect a leader."""
 
@@ -45,6 +47,9 @@ DELAYED_ACK = 0.25
 FRESH_PERMISSION = 2.0
 """An older permission is asked for again. It is below `WORKER_SILENCE`, so that a worker that was frozen
 for long enough to be fenced finds that out before it sends."""
+CLOCK_RATIO = 1.4
+"""How much faster one host's clock may run than another's. The silence of a pause rests on this and on
+`FRESH_PERMISSION`: a checkpoint waits until every fenced worker's permissions have run out."""
 
 FOLLOW = 0.1
 """How often a worker asks the shards for ended rollouts, while a trainer waits for one."""

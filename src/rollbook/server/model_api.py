@@ -96,8 +96,8 @@ def add_routes(
         kind: type[Dialect], http: web.Request, rollout: str, timeline: int | None
     ) -> web.StreamResponse:
         key = http.headers.get("Idempotency-Key")
-        retry = bool(_POSITIVE.fullmatch(http.headers.get("x-stainless-retry-count", "")))
-        with room.seat(rollout, retry=retry or bool(key)) as seat:
+        retry = _retry_count(http.headers.get("x-stainless-retry-count", ""))
+        with room.seat(rollout, retry=bool(retry or key)) as seat:
             dialect, chat, waited_s = await understand(kind, http, rollout, seat)
             digest = sha256(key.encode("utf-8", "surrogatepass")).digest()[:16] if key else None
             request = CallRequest(rollout, chat.fingerprint, digest, retry, timeline, kind.id_prefix)
@@ -189,3 +189,9 @@ def _timeline(http: web.Request) -> int | None:
     if not _POSITIVE.fullmatch(text):
         raise ApiError(400, "invalid_timeline", "The timeline after /t/ must be a whole number from 1 up.")
     return int(text.lstrip("0"))
+
+
+def _retry_count(text: str) -> int | None:
+    if text == "0":
+        return 0
+    return int(text.lstrip("0")) if _POSITIVE.fullmatch(text) else None

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.connection import Connection, digest
-from rollbook.sim.history import Exchange, Prompt
+from rollbook.sim.history import NEVER, Exchange, Prompt
 from rollbook.sim.world import World
 
 _STEPS = ("sent", "admitted", "ready", "ready", "released", "released", "written")
@@ -77,9 +77,11 @@ class Fleet:
         while True:
             await asyncio.sleep(world.about(world.shape.think_s))
             exchange = await self._call(agent)
-            if not exchange:
+            if not exchange or world.chance(0.07):  # An episode's last reply is never quoted.
                 break
             agent.prompt = self.next_prompt(exchange)
+            if exchange.silent_at < NEVER:  # Whatever lost its acknowledgement delays its next call too.
+                await asyncio.sleep(world.about(4))
             if (
                 agent in self.agents
                 and len(self.agents) < 2 * world.shape.agents
@@ -134,3 +136,12 @@ class Fleet:
                 else:
                     connection.at_step[step] = leave
                 return
+        connection.at_step["ready"] = partial(self._tire_of_pause, connection)
+
+    def _tire_of_pause(self, connection: Connection) -> None:
+        """Leaving while held is the case that matters most, so it gets more than its share."""
+        how = self._world.random.choice(("close", "reset", "hidden", "silent"))
+        if self._cluster.store.run.pause and self._world.tends(how, 0.4):
+            self._world.scheduler.after(
+                self._world.about(self._world.shape.generate_s / 2), connection.leave, how
+            )

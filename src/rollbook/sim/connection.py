@@ -62,7 +62,8 @@ class Connection:
         self._note("leaves: %s", how)
         resolve(self.over)
         if how == "silent":
-            self.exchange.silent_at = min(self.exchange.silent_at, self._world.now + _KEEP_ALIVE_S)
+            probe_at = self._world.now + _KEEP_ALIVE_S * self._world.random.random()
+            self.exchange.silent_at = min(self.exchange.silent_at, probe_at)
         elif how != "hidden" and not self._closed:
             self._closed = True
             self._after(self._world.latency(), self._hear_close, how == "reset")
@@ -80,7 +81,7 @@ class Connection:
             exchange.taken_at, exchange.read = world.now, not self.over.done()
             self._note("has the reply" if exchange.read else "is answered, but the agent has left")
             resolve(self.over)
-            if world.tends("lost_ack", 0.08):
+            if world.tends("lost_ack", 0.3 if self._cluster.store.run.pause else 0.06):
                 self.leave(world.random.choice(("silent", "reset")))
             else:
                 self._after(world.latency(), self._hear_ack, 0)
@@ -108,10 +109,9 @@ class Connection:
         exchange.arrived_at, self._waiting_since = self._world.now, self._life.loop.time_awake()
         fingerprint = Fingerprint(prompt.digest, prompt.quote)
         timeline = exchange.timeline if self.pinned else None
+        retry = 1 if exchange.marked else 0 if exchange.number % 2 else None  # Not every client counts.
         try:
-            await worker.serve(
-                CallRequest(prompt.rollout, fingerprint, prompt.key, exchange.marked, timeline), self
-            )
+            await worker.serve(CallRequest(prompt.rollout, fingerprint, prompt.key, retry, timeline), self)
         except ApiError as error:
             live.check_error(self._world, exchange, error)
             self._after(self._world.latency(), self._end, error.code)
@@ -176,14 +176,17 @@ class Connection:
         world, exchange = self._world, self.exchange
         if self._gone:
             return Presence.GONE
-        if world.now > exchange.silent_at or world.chance(0.01):  # Or a probe is on its way.
-            return Presence.SILENT
-        self._step("ready" if exchange.ready_at == NEVER else "released")
-        if exchange.ready_at == NEVER:
-            assert self._life and isinstance(self._life.program, Worker)
-            session = self._life.program.session
+        if exchange.admitted_at == NEVER:  # A look on arrival, which is no sign that a reply is ready.
+            return Presence.SILENT if world.now > exchange.silent_at else Presence.THERE
+        silent = world.now > exchange.silent_at or world.chance(0.01)  # Or a probe is on its way.
+        assert self._life and isinstance(self._life.program, Worker)
+        session = self._life.program.session
+        if exchange.ready_at < NEVER:
+            self._step("released")
+        elif not silent or (session and session.gate.closed):
             exchange.ready_at, exchange.sender = world.now, session.incarnation if session else None
-        return Presence.THERE
+            self._step("ready")
+        return Presence.SILENT if silent else Presence.THERE
 
     def write(self) -> bool:
         world = self._world

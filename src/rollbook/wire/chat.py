@@ -6,8 +6,8 @@ from rollbook.core import limits
 from rollbook.core.lineage import Mark
 from rollbook.wire import rows
 from rollbook.wire.bounds import too_complex, too_large
-from rollbook.wire.canonical import History, spelling
-from rollbook.wire.chat_turns import tools_digest, turn_of, without_billing_line
+from rollbook.wire.canonical import History, Tools, spelling
+from rollbook.wire.chat_turns import tools_of, turn_of, without_billing_line
 from rollbook.wire.engine import ASK_FOR, NOT_THE_CLIENTS, Generation, unusable
 from rollbook.wire.fields import Json, Malformed, flag, invalid, without_blanks
 from rollbook.wire.jsontext import dumps, dumps_for_tokenizer, loads
@@ -115,7 +115,7 @@ def history_in(line: Sequence[bytes]) -> list[Json]:
     return messages[1:] if request.get(_INSTRUCTED) else messages
 
 
-def _tools(body: Json) -> bytes:
+def _tools(body: Json) -> Tools:
     tools: list[object] = []
     for key in ("tools", "functions"):
         if not isinstance(listed := body.get(key) or [], list):
@@ -124,7 +124,7 @@ def _tools(body: Json) -> bytes:
     if len(tools) > limits.TOOLS:
         raise too_complex(f"{limits.TOOLS} tools")
     try:
-        return tools_digest(tools)
+        return tools_of(tools)
     except Malformed as error:
         raise invalid(f"`tools` {error}.") from None
 

@@ -6,7 +6,7 @@ from hashlib import sha256
 from typing import Any
 
 from rollbook.core.limits import MIB
-from rollbook.wire.canonical import Attachment, ToolCall, Turn, spelling
+from rollbook.wire.canonical import Attachment, ToolCall, Tools, Turn, spelling
 from rollbook.wire.fields import Malformed, string, without_blanks
 from rollbook.wire.jsontext import dumps, loads
 
@@ -104,17 +104,29 @@ def _call(call: Any) -> ToolCall:
     return ToolCall(string(call, "id"), string(target, "name"), arguments)
 
 
-def tools_digest(tools: list[Any]) -> bytes:
+def tools_of(tools: list[Any]) -> Tools:
     text = dumps(tools)
-    return _remembered_digest(text) if len(text) < MIB else _tools_digest(text)
+    return _remembered_tools(text) if len(text) < MIB else _tools_of(text)
 
 
-def _tools_digest(text: bytes) -> bytes:
-    return sha256(spelling([_tool(tool) for tool in loads(text)])).digest()
+def _tools_of(text: bytes) -> Tools:
+    tools = [_tool(tool) for tool in loads(text)]
+    return Tools(sha256(spelling(tools)).digest(), {str(tool.get("name")): _defaults(tool) for tool in tools})
+
+
+def _defaults(tool: dict[str, Any]) -> dict[str, bytes]:
+    match tool.get("parameters"):
+        case {"properties": dict(properties)}:
+            return {
+                name: spelling(schema["default"])
+                for name, schema in properties.items()
+                if isinstance(schema, dict) and "default" in schema
+            }
+    return {}
 
 
 # A run has few sets of tools, and every request repeats one.
-_remembered_digest = lru_cache(maxsize=32)(_tools_digest)
+_remembered_tools = lru_cache(maxsize=32)(_tools_of)
 
 
 def _tool(tool: Any) -> dict[str, Any]:

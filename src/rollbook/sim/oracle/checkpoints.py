@@ -1,7 +1,7 @@
 """A checkpoint is exact, and its pause is silent."""
 
+from rollbook.core.call import Incarnation
 from rollbook.core.commands import Row
-from rollbook.protocol import timing
 from rollbook.sim.history import NEVER, Exchange, Pause
 from rollbook.sim.oracle.evidence import Evidence, Violation
 
@@ -13,19 +13,21 @@ def check_silence(evidence: Evidence, pause: Pause) -> None:
         end = min(end, pause.ended_at, pause.began_at + pause.limit_s / (1 + evidence.clock_skew))
     for exchange in evidence.written:
         fenced = exchange.sender and evidence.history.left_roster.get(exchange.sender, NEVER) < pause.began_at
-        # A lost worker's kernel may go on sending. If its call was settled by other means, nothing shows that.
+        # A lost worker's kernel may go on sending a reply whose call was since settled by other means.
         arrived = start < exchange.taken_at < end and not evidence.unsure(exchange, start)
-        settled = fenced and (evidence.denied(exchange, start) or evidence.asked_again(exchange, start))
-        if arrived or (start < exchange.written_at < end and not settled):
+        if arrived or start < exchange.written_at < end:
             raise Violation("silence", f"The reply to {exchange} was sent while {pause.name} was prepared.")
-        released = pause.committed and exchange.ready_at < end <= exchange.written_at
+        released = start < end and exchange.ready_at < end <= exchange.written_at
         if released and exchange.silent_at < end and not fenced:
             raise Violation("exact", f"{exchange} was released, though its client had vanished.")
-        # A worker that does not know it is fenced may still use a permission while that is fresh.
-        if fenced and exchange.written_at > start + timing.FRESH_PERMISSION / (1 - evidence.clock_skew):
-            raise Violation(
-                "silence", f"A worker answered {exchange} long after {pause.name} went on without it."
-            )
+        if fenced and exchange.written_at > start:
+            raise Violation("silence", f"A worker answered {exchange} after {pause.name} went on without it.")
+
+
+def check_roster(evidence: Evidence, pause: Pause) -> None:
+    for worker, number in pause.roster.items() if pause.committed else ():
+        if evidence.history.left_roster.get(Incarnation(worker, number), NEVER) < pause.ended_at:
+            raise Violation("guessed", f"{pause.name} is committed, though {worker} was lost in its pause.")
 
 
 def check_rows(evidence: Evidence, pause: Pause) -> None:

@@ -47,8 +47,20 @@ def check_error(world: World, exchange: Exchange, error: ApiError) -> None:
     world.counts[f"error.{error.code}"] += 1
     if error.code in _CLIENTS_OWN_DOING:
         return
-    if world.shape.weather == "calm" or error.status not in (499, 503):
+    explained = (
+        _was_overtaken(world, exchange) if error.code == "overtaken" else world.shape.weather != "calm"
+    )
+    if not explained or error.status not in (499, 503):
         world.fail("error", f"{exchange} got {error.status} {error.code}: {error.message}")
+
+
+def _was_overtaken(world: World, exchange: Exchange) -> bool:
+    """It is a first try, and reached its worker before a retry with its key did, as far as can be told."""
+    shape = world.shape
+    blur_s = 2 * (shape.latency_s + shape.lag_s) if shape.weather == "calm" else NEVER
+    retries = [each for each in world.history.exchanges if each.marked and each.prompt == exchange.prompt]
+    later = any(exchange.arrived_at - blur_s < each.arrived_at < NEVER for each in retries)
+    return bool(exchange.prompt.key) and not exchange.marked and later
 
 
 def check_control_error(world: World, what: str, error: ApiError) -> None:

@@ -1,0 +1,57 @@
+import os
+
+import pytest
+
+from rollbook.sim.batch import sweep
+from rollbook.sim.plants import PLANTS
+from rollbook.sim.run import simulate
+
+# For each bug, a check that catches it and a seed in which it does. Any change to the protocol's timing
+# deals the seeds afresh, and the test then searches on from seed 1. To save it that, put the new seed here.
+CAUGHT = {
+    "send_before_fsync": ("durable", 3),
+    "ack_before_fsync": ("durable", 73),
+    "one_copy_commit": ("durable", 1),
+    "no_term_fence": ("exception", 7),
+    "trusted_old_disk": ("progress", 2),
+    "trusted_empty_disks": ("agreement", 15),
+    "conflicting_tail_kept": ("progress", 28),
+    "unsafe_voter_drop": ("progress", 827),
+    "no_worker_fence": ("progress", 3),
+    "lost_send_guessed": ("exact", 138),
+    "written_means_delivered": ("exact", 4),
+    "no_second_probe": ("exact", 58),
+    "no_second_permission": ("abandoned", 165),
+    "stale_permission": ("silence", 183),
+    "straggler_not_awaited": ("silence", 315),
+    "retry_evicts_nothing": ("abandoned", 21),
+    "replies_not_held": ("silence", 7),
+    "admission_not_closed": ("exact", 10),
+    "vote_after_timer": ("silence", 1780),
+    "no_pause_timer": ("progress", 73),
+    "pause_too_long": ("wait", 35),
+    "lost_worker_ignored": ("guessed", 5),
+    "seal_ignores_doubt": ("exact", 75),
+    "late_evidence": ("error", 35),
+    "no_owed_replay": ("owed", 29),
+    "restore_keeps_later_calls": ("error", 17),
+    "parent_guessed": ("parent", 72),
+}
+SEARCHED = range(1, 10_001)
+
+
+@pytest.mark.timeout(1200)
+@pytest.mark.parametrize("plant", PLANTS)
+def test_a_planted_bug_is_caught(plant):
+    check, noted = CAUGHT[plant]
+    failure = simulate(noted, plant=plant).failure
+    seed = noted if failure and failure.check == check else search(plant, check)
+    assert simulate(seed).failure is None, "The seed fails without the bug too."
+
+
+def search(plant, check):
+    for part in sweep(SEARCHED, min(8, len(os.sched_getaffinity(0))), plant):
+        for seed, failure in part.failures.items():
+            if failure.check == check:
+                return seed
+    pytest.fail(f"No seed in {SEARCHED} catches {plant} by the check {check}.")
