@@ -58,11 +58,10 @@ A stopping worker used to fail its open calls and exit, and stayed in the roster
 | For a worker that is idle in a pause (argued) | Against it |
 | --- | --- |
 | Leave, and refuse the checkpoint | A planned restart costs a checkpoint. |
-| Wait for the pause to end | Stopping an idle cluster can take 28 s. |
-| Leave, and let the pause go on | Chosen. With no open call and no timer fired, its report could change nothing. |
+| Wait for the pause to end | Chosen. Stopping a host can take 28 s, so `rollbook up` gives up after 3 s. |
+| Leave, and let the pause go on | Built first: with no open call and no timer fired, its report could change nothing. But a worker lost in a pause must refuse it, and the simulator said so (seed 10). It was also a second way out of the roster. |
 
-It still waits if it has abandoned or carried calls to count, and the last worker still refuses, as nobody would keep
-the timer. A node drains its workers with SIGUSR1, because a SIGTERM to the process group would otherwise reach each
+A node drains its workers with SIGUSR1, because a SIGTERM to the process group would otherwise reach each
 worker twice and mean "stop at once".
 
 ## What fuzzing found

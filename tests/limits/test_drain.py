@@ -70,14 +70,13 @@ def test_a_draining_worker_holds_its_reply_for_the_checkpoint(scene):
     until(lambda: not alive(pid), "the worker to stop")
 
 
-def test_an_idle_host_leaves_a_pause_without_refusing_it(scene):
+def test_an_idle_host_stays_until_the_pause_is_over(scene):
     agent, checkpoint, host = scene.agent(), scene.checkpoint(), scene.cluster.hosts[0]
     call = agent.turn()
     checkpoint.prepare().ok()
-    os.kill(host.pid, signal.SIGTERM)
-    host.state = "stopping"
-    until(lambda: not alive(host.pid), "the host to stop")
+    start_drain(scene, "host")
     checkpoint.commit().ok()
+    until(lambda: not alive(host.pid), "the host to stop")
     assert checkpoint.kinds() == {call: "delivered"}
 
 

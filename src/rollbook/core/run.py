@@ -199,16 +199,6 @@ def evict(run: Run, lost: Incarnation, how: str) -> Change | None:
     return _end_epoch(run, run.pause.checkpoint.refused("worker_unreachable", what))
 
 
-def leave(run: Run, leaver: Incarnation, *, unremarkable: bool) -> Change | None:
-    """A worker with no open call leaves. A pause goes on without it, if its report would be `unremarkable`.
-
-    The last worker cannot do that, since nobody would keep the pause's timer.
-    """
-    if run.enrols(leaver) and unremarkable and len(run.roster) > 1:
-        return Change(replace(run, roster={w: n for w, n in run.roster.items() if w != leaver.worker}))
-    return evict(run, leaver, "stopped")
-
-
 def restore(run: Run, checkpoint: Checkpoint) -> Change:
     # A loaded checkpoint can be ahead of this cluster.
     timeline, epoch = max(run.timeline, checkpoint.timeline) + 1, max(run.epoch, checkpoint.epoch) + 1

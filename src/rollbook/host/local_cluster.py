@@ -19,11 +19,13 @@ from rollbook.adapters.rendering import load_format
 from rollbook.config import Config, ConfigError, http_url, public_url
 from rollbook.host import certificates, machine
 from rollbook.host.local_config import CONFIG_NAME, LOOPBACK, Plan, Wishes, plan
-from rollbook.host.node import ONE_COPY, longest_drain_s
+from rollbook.host.node import ONE_COPY
 from rollbook.host.process import child, describe_exit, run_until_signalled, send
 from rollbook.protocol.ports import ControlUnavailable
 
 STOP_GRACE_S = 8.0
+DRAIN_S = 3.0
+"""With the whole cluster stopping, a call that finishes later has nowhere to go on."""
 POLL_S = 0.1
 REMINDER_S = 15.0
 
@@ -126,7 +128,7 @@ class _Cluster:
             for index in range(self._config.workers):
                 while node.returncode is None and await _listens(self._config.http_endpoint(name, index)):
                     waited = time.monotonic() - started
-                    if self._hurried or waited > longest_drain_s(self._config):
+                    if self._hurried or waited > DRAIN_S:
                         for each in nodes.values():
                             send(each, signal.SIGUSR2)
                         return

@@ -107,7 +107,7 @@ class Coordinator:
     async def _drive(
         self, attempt: Checkpoint, goal: str, phase: Callable[[Run], Awaitable[Checkpoint]]
     ) -> Checkpoint:
-        """Run a phase and write its outcome. A worker that joins or leaves makes the phase run again."""
+        """Run a phase and write its outcome. A worker that joins meanwhile makes the phase run again."""
         while True:
             polled = self._view.run
             outcome = attempt
@@ -183,14 +183,9 @@ class Coordinator:
         """Every worker's report, once it has no send left to settle. Silence is never an empty report."""
         deadline = now() + timing.REPORT
 
-        def left(worker: str) -> bool:
-            """Only a worker with nothing to report can leave the roster without ending the pause."""
-            latest = self._view.run
-            return bool(latest.pause_in(run.epoch)) and latest.roster.get(worker) != run.roster[worker]
-
         async def poll(worker: str) -> Report | None:
             report = None
-            while self._view.run.pause_in(run.epoch) and now() < deadline and not left(worker):
+            while self._view.run.pause_in(run.epoch) and now() < deadline:
                 reply = await self._process.routes.ask(worker, Poll(run, release), timing.PING_REPLY)
                 if not isinstance(reply, Polled) or reply.incarnation != run.roster[worker]:
                     report = None
@@ -200,7 +195,6 @@ class Coordinator:
             return report
 
         reports = dict(zip(run.roster, await every(map(poll, run.roster)), strict=True))
-        reports = {worker: report for worker, report in reports.items() if not left(worker)}
         if late := [w for w, report in reports.items() if report and report.reopened in ("timer", "decided")]:
             raise _Refusal("pause_limit", f"The pause outlasted its limit, and {_names(late)} reopened.")
         if silent := [worker for worker, report in reports.items() if not report]:

@@ -48,13 +48,6 @@ class Session:
         if run.pause and not self.fenced and self.gate.close(run.epoch):
             self._start_timer(run.epoch, run.pause.limit_s)
 
-    @property
-    def has_counts(self) -> bool:
-        """Whether the pause under way, if there is one, needs this worker's counts."""
-        run = self._process.view.run
-        report = self.gate.report(run.epoch)
-        return bool(run.pause and (report.abandoned or report.carried))
-
     def stop_all(self, error: ApiError) -> None:
         for attempt in self.attempts.values():
             attempt.stop(error)

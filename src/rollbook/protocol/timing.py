@@ -32,7 +32,7 @@ STOP = 1.0
 LEAVE = 1.0
 """How long it tries to leave the roster. Otherwise the keepers notice that it has gone."""
 DRAIN_IN_PAUSE = 30.0
-"""How much longer a draining worker stays for a pause that needs it."""
+"""How much longer a draining worker stays for a pause."""
 
 # Calls
 JOIN_PATIENCE = 1.0

@@ -127,12 +127,12 @@ class Worker:
     async def drain(self, seconds: float) -> None:
         """Take no new calls, let the open ones go on for up to `seconds`, and stop.
 
-        Control requests are still served, and a pause that holds calls here is seen to its end.
+        Control requests are still served, and a pause is seen to its end, since leaving refuses it.
         """
         self.draining = True
         logger.info("Draining %d calls.", len(self.session.attempts) if self.session else 0)
         deadline, pause = now() + seconds, None
-        while (session := self.session) and (session.attempts or session.has_counts):
+        while (session := self.session) and (session.attempts or self.process.view.run.pause):
             if now() >= deadline:
                 pause = pause or self.process.view.run.epoch
                 if not self.process.view.run.pause_in(pause) or now() >= deadline + timing.DRAIN_IN_PAUSE:
@@ -147,19 +147,11 @@ class Worker:
         if session := self.session:
             session.stop_all(_stopping())
             await session.settled.until(lambda: not session.attempts, timing.STOP)
+            # Leaving the roster spares the next checkpoint the wait for a keeper to notice.
+            leaver, view = session.incarnation, self.process.view
             with suppress(ControlUnavailable, TimeoutError):
                 async with asyncio.timeout(timing.LEAVE):
-                    await self._leave(session)
-
-    async def _leave(self, session: Session) -> None:
-        """Spares the next checkpoint the wait for a keeper to notice."""
-
-        def decide(run: barrier.Run, _: object) -> barrier.Change | None:
-            # With no call open and none to come, only its timer could still have spoilt the pause.
-            unremarkable = not (session.attempts or session.has_counts or session.expired == run.epoch)
-            return barrier.leave(run, session.incarnation, unremarkable=unremarkable)
-
-        await self.process.view.update(decide)
+                    await view.update(lambda run, _: barrier.evict(run, leaver, "stopped"))
 
     async def handle(self, request: WorkerRequest) -> Reply:
         if not isinstance(request, Ping | Evict):
