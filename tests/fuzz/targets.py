@@ -27,7 +27,7 @@ from rollbook.core.rules import Decision
 from rollbook.core.saved import SavedCall
 from rollbook.core.tally import Tally
 from rollbook.protocol.log import Log
-from rollbook.protocol.messages import Alive, Ask, KeeperRequest, Vouch
+from rollbook.protocol.messages import Alive, Ask, KeeperRequest, Ping, Relay
 from rollbook.protocol.waiting import Crew
 from rollbook.server import control_forms as forms
 from rollbook.wire import rows
@@ -311,7 +311,7 @@ TARGETS = {
     "frames": (frame_bytes, [LOG]),
     "log": (log_recovery, [struct.pack("<BHB", kind, 60, 9) * 2 for kind in range(5)]),
     "archive": (archive_index, [_sound_index()]),
-    "rpc": (peer_bytes, [_framed(_ASK) + _framed(Vouch("h0/w0")), _framed(Alive(1))]),
+    "rpc": (peer_bytes, [_framed(_ASK) + _framed(Relay("h0/w0", Ping(), 1)), _framed(Alive(1))]),
     **{name: (run, [json.dumps(s).encode() for s in seeds]) for name, (run, seeds) in JSON_TARGETS.items()},
 }
 """Each one's function, and inputs to start from."""

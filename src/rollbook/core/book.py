@@ -261,9 +261,8 @@ class Book:
             key=fact.key,
             parent=fact.parent,
             stamp=Stamp(fact.epoch),
-            claim=Claim(fact.call, fact.holder),
+            claim=Claim(fact.call, fact.holder, retry=fact.retry),
             steps=fact.steps,
-            retry=fact.retry,
         )
         if branch.index:
             branch.index.arrived(branch.calls[fact.call])

@@ -118,6 +118,8 @@ class Claim:
     stamp: Stamp | None = None
     permitted: int = 0
     """The shard's `ticks` when it got the stamp."""
+    retry: int = 0
+    """The SDK's retry count, for the request that made the call."""
     asked_at: float = field(default=-math.inf, compare=False)
     """When its worker first asked, by the clock of the leader that it reached. It is not in the log."""
 
@@ -133,8 +135,6 @@ class Call:
     stamp: Stamp
     """Its arrival's epoch, until sending gives it another. Fixed once it is delivered."""
     claim: Claim | None
-    retry: int = 0
-    """The retry count of the request that made it."""
     state: State = OPEN
     cause: str = ""
     steps: bytes = b""

@@ -39,7 +39,7 @@ def find_repeat(request: CallRequest, calls: Iterable[Call], asked_at: float) ->
 
 
 def _overtaken(request: CallRequest, asked_at: float, by: Call) -> bool:
-    if by.state is not OPEN or not by.claim or request.retry is None or request.retry >= by.retry:
+    if by.state is not OPEN or not by.claim or request.retry is None or request.retry >= by.claim.retry:
         return False
     # A loop around the SDK counts from 0 again, so a 0 must also have been asked first.
     return request.retry > 0 or asked_at < by.claim.asked_at
