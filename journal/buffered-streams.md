@@ -1,4 +1,4 @@
-# Streams are buffered, and a reply is one write
+# Streams are buffered, and a reply is sent all at once
 
 ## The problem
 

@@ -1,0 +1,34 @@
+# Faults on separate machines
+
+Loopback cannot show a partition, a power cut that drops unsynced pages under etcd, or a peer whose kernel is gone. So
+the drill also runs against 16 virtual machines of 4 cores, with 4 workers and a stub on each, etcd on the first three,
+and the load on a seventeenth. The machines are joined by tunnels that use their own cores, with a 2 ms round trip.
+
+    rollbook drill run full-size --config rollbook.toml --outside-faults --processes 6 \
+        --checkpoints 12 --restores 1 --play 12 --drain 2 --hold 5 --seed 2
+
+## The first run
+
+This was the code just after `f244f1b`, before TLS between hosts and before most of the bugs in this journal were fixed.
+
+With no fault (a 7 s prepare and a 20 s hold), two checkpoints held 1,646 and 1,639 calls at 512 calls/s. Each commit
+took 0.22 s and a restore 87 ms.
+
+Then a fault struck about every 30 s: five hosts were cut off from everything, one from the other hosts only, one in one
+direction (twice), and three lost power. Four of these eleven hit an etcd member.
+
+| | |
+| --- | --- |
+| Replies | 113,298, at 499 calls/s. All were found afterwards |
+| Checkpoints | 12 committed. 7 were refused for a lost worker and 1 for a doubt, and a later try committed each time |
+| Restores | 1, in 68 ms. All 1,318 held replies were replayed |
+| Calls in doubt | 4, for 3.5 s at most |
+| Promises | All five held |
+
+- **The longest wait was 65 s**, for requests that were on a worker when it was cut off or lost power. No answer can
+  reach such a client, so only its own timeout ends the wait. The promises page now says so.
+- **The checker of the day left 9,965 absent calls unjudged** as near a fault. It has since been narrowed.
+- **Reading the ledger back took longer than the run.** Listing replies moves whole rows, one shard after another: about
+  1,000 rows/s here, against 19,000 or more without replies.
+
+No machine was destroyed in this run.
