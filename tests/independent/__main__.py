@@ -12,7 +12,7 @@ import tempfile
 from pathlib import Path
 
 from tests.independent.checks import judge
-from tests.independent.cluster import Cluster, until
+from tests.independent.cluster import Cluster
 from tests.independent.forgeries import try_forgeries
 from tests.independent.model import Model
 from tests.independent.probe import Bench
@@ -21,11 +21,11 @@ from tests.support.ports import port_block
 
 
 @contextlib.contextmanager
-def running(options, folder):
+def running(options, folder, tls=False):
     folder.mkdir()
     with port_block() as port, Model(port + 999) as model:
         cluster = Cluster(
-            options.rollbook, folder, port, options.control, model.url, options.hosts, options.workers
+            options.rollbook, folder, port, options.control, model.url, options.hosts, options.workers, tls
         )
         try:
             cluster.start()
@@ -36,20 +36,17 @@ def running(options, folder):
 
 
 def under_faults(options, folder):
-    with running(options, folder / "faults") as (cluster, model):
-        workers = {
-            url: until(lambda url=url: cluster.health(url).json, "healthz")["worker"] for url in cluster.urls
-        }
+    with running(options, folder / "faults", options.tls) as (cluster, model):
         run = Run(cluster, options.seed, options.agents, options.chat_only, options.pace)
         run.play(options.duration, options.faults)
-        record = json.dumps(run.record | {"generations": dict(model.generations), "workers": workers})
+        record = json.dumps(run.record | {"generations": dict(model.generations)})
     (folder / "record.json").write_text(record)
     return json.loads(record)
 
 
 def line_by_line(options, folder):
-    for module in ("probe_calls", "probe_control", "probe_edges", "probe_operation"):
-        importlib.import_module(f"tests.independent.{module}")
+    for module in ("calls", "control", "edges", "limits", "operation", "draining", "archives"):
+        importlib.import_module(f"tests.independent.probe_{module}")
     with running(options, folder / "probes") as (cluster, model):
         return Bench(cluster, model).run(options.chat_only, options.probes)
 
@@ -58,8 +55,11 @@ def describe(record):
     outcomes = collections.Counter(
         c["final"].get("reason") or c["final"].get("state") for c in record["checkpoints"] if "final" in c
     )
-    print(", ".join(f"{len(record[key])} {key}" for key in ("attempts", "faults", "timelines")))
+    print(", ".join(f"{len(record[key])} {key}" for key in ("attempts", "faults", "timelines", "moves")))
     print(f"checkpoints: {dict(outcomes)}")
+    transfers = [move[verb] for move in record["moves"] for verb in ("save", "load")]
+    struck = sum(t["began"] < f["struck"] < t["ended"] for t in transfers for f in record["faults"])
+    print(f"faults that struck during a save or a load: {struck}")
     print(f"the checker's longest stall: {max((b - a for a, b in record['stalls']), default=0):.1f} s")
 
 
@@ -81,6 +81,7 @@ def main(arguments=None):
     parser.add_argument(
         "--control", choices=["sqlite", "etcd"], default="sqlite", help="etcd must be on PATH"
     )
+    parser.add_argument("--tls", action="store_true", help="run the faults over HTTPS, and TLS between hosts")
     parser.add_argument("--hosts", type=int, default=3)
     parser.add_argument("--workers", type=int, default=2)
     parser.add_argument("--agents", type=int, default=24)

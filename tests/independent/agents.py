@@ -74,6 +74,7 @@ class Agent(threading.Thread):
         exchange.note = {
             "tag": request["tag"],
             "url": url,
+            "worker": self.cluster.names[url],
             "timeline": self.world.timeline,
             "headers": headers,
         }
@@ -102,6 +103,7 @@ class Agent(threading.Thread):
         while waiting := [x for x in exchanges if not x.wait(0.05)]:
             for exchange in waiting:
                 if (self.halt.is_set() or time.time() > exchange.sent + 60) and exchange.go_silent():
+                    exchange.note["stopped"] = self.halt.is_set()
                     exchange.close(reset=True)
         for exchange in exchanges:
             self.write_down(exchange, conduct)

@@ -1,6 +1,7 @@
 """Judges a record against each promise. A check yields (did it hold, what to say if not) for each case."""
 
-from collections import defaultdict
+import json
+from collections import Counter, defaultdict
 from itertools import pairwise
 
 CHECKS = {}
@@ -88,11 +89,7 @@ def held_kept(h):
         kinds = {row["id"]: row["kind"] for row in c["rows"]}
         idle = {w["name"] for w in c["workers"] if w["state"] == "closed" and not w.get("generating")}
         for call, receipt in h.got[c["timeline"]].items():
-            if (
-                receipt["sent"] < c["p0"]
-                and receipt["earliest"] > c["c0"]
-                and h.workers[receipt["url"]] in idle
-            ):
+            if receipt["sent"] < c["p0"] and receipt["earliest"] > c["c0"] and receipt["worker"] in idle:
                 made = [g for g in h.made[receipt["tag"]] if g["text"] == receipt["text"]]
                 ready = all(g["start"] < c["p0"] and g["end"] and g["end"] < c["c0"] for g in made)
                 if ready and any(g["start"] > receipt["began"] for g in made):
@@ -314,6 +311,36 @@ def errors(h):
 def recovery(h):
     yield from ((True, None) for _ in h.recoveries)
     yield from ((False, problem) for problem in h.stuck)
+
+
+@check("draining: SIGTERM fails no call that had reached the model, and refuses no pause")
+def draining(h):
+    for f in (f for f in h.faults if "draining" in f):
+        yield "exited" in f, ("still running after 70 s", f)
+        for a in h.attempts:
+            if a["url"] in f["draining"] and a["conduct"] == "stay" and a["began"] < f["began"] < a["ended"]:
+                alone = all(
+                    b is a or b["ended"] < a["began"] or b["began"] > a["ended"] for b in h.by_tag[a["tag"]]
+                )
+                started = any(a["began"] < g["start"] < f["began"] for g in h.made[a["tag"]])
+                if alone and started and not a.get("stopped"):
+                    yield a["status"] in (200, 410), (a, f)
+        for c in h.checkpoints:
+            if c["p0"] < f["mended"] and f["began"] < c.get("c1", c.get("p1", 0)):
+                yield c["final"].get("reason") in (None, "in_doubt"), (c["final"], f)
+
+
+@check("archives: a fresh cluster of another size has the saved rows, tokens, rollouts and samples")
+def archives(h):
+    for move in h.moves:
+        for status, answer in move["save"]["answers"] + move["load"]["answers"]:
+            yield status == 200, answer
+        yield move["verify"][0] == 0, move["verify"]
+        yield not move["visible"], ("listed before the restore", move["visible"][:2])
+        for before, after in zip(move["before"], move["after"], strict=True):
+            for key in before:
+                want, have = (Counter(json.dumps(x, sort_keys=True) for x in s[key]) for s in (before, after))
+                yield from ((want[x] == have[x], (key, want[x], have[x], x)) for x in want | have)
 
 
 @check("samples: longest runs, with each generated token trained on once")

@@ -7,6 +7,7 @@ import os
 import random
 import shutil
 import signal
+import ssl
 import subprocess
 import time
 from pathlib import Path
@@ -42,11 +43,11 @@ def processes():
 
 
 class Cluster:
-    def __init__(self, program, folder, port, control, upstream, hosts=3, workers=2):
+    def __init__(self, program, folder, port, control, upstream, hosts=3, workers=2, tls=False):
         self.folder, self.dir, self.revived = folder, folder / "cluster", []
         self.command = [program, "up", "--dir", self.dir, "--port", port, "--control", control]
-        self.command += ["--hosts", hosts, "--workers", workers, "--upstream", upstream]
-        self.hosts, self.up = [], None
+        self.command += ["--upstream", upstream] + ["--tls"] * tls
+        self.size, self.hosts, self.up = (hosts, workers), [], None
 
     def spawn(self, command):
         env = {k: v for k, v in os.environ.items() if k != "PYTHONDONTWRITEBYTECODE"}
@@ -58,13 +59,16 @@ class Cluster:
     def start(self):
         described = self.dir / "cluster.json"
         described.unlink(missing_ok=True)
-        self.up = self.spawn(self.command)
+        self.up = self.spawn([*self.command, "--hosts", self.size[0], "--workers", self.size[1]])
         until(lambda: described.exists() or self.up.poll() is not None, "cluster.json")
         if not described.exists():
             raise Stuck("`up` exited: " + (self.folder / "output.log").read_text()[-600:])
         facts = json.loads(described.read_text())
         self.token, self.hosts = facts["token"], facts["hosts"]
+        if facts.get("ca"):
+            Exchange.trust = ssl.create_default_context(cafile=facts["ca"])
         self.urls = [url for host in self.hosts for url in host["workers"]]
+        self.names = {url: until(lambda u=url: self.health(u).json, "healthz")["worker"] for url in self.urls}
 
     def stop(self):
         for host in self.hosts:
@@ -72,6 +76,16 @@ class Cluster:
         self.up.terminate()
         for process in [self.up, *self.revived]:
             process.wait(60)
+
+    def replace(self, size):
+        """Lose every machine and its disk, and start a cluster that knows nothing of this one."""
+        self.stop()
+        shutil.rmtree(self.dir)
+        self.size = size
+        self.start()
+
+    def tool(self, *arguments):
+        return subprocess.run(map(str, [self.command[0], *arguments]), capture_output=True, text=True)
 
     def members(self, host, word=""):
         return [pid for pid, group, command in processes() if group == host["pid"] and word in command]

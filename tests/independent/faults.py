@@ -1,10 +1,11 @@
 """One failure at a time: strike, stay broken for a while, mend."""
 
+import contextlib
 import threading
 import time
-from signal import SIGCONT, SIGKILL, SIGSTOP
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
-from tests.independent.cluster import send_signal
+from tests.independent.cluster import Stuck, send_signal, until
 
 KINDS = [f"{how} {what}" for how in ("kill", "freeze") for what in ("worker", "keeper", "host", "control")]
 KINDS += [
@@ -13,7 +14,11 @@ KINDS += [
     "kill all",
     "kill all, empty disk",
     "kill all, old disk",
+    "term worker",
+    "term node",
+    "term host",
 ]
+SIGNALS = {"kill": SIGKILL, "freeze": SIGSTOP, "term": SIGTERM}
 
 
 class Fault(threading.Thread):
@@ -28,6 +33,8 @@ class Fault(threading.Thread):
         self.struck, self.mend = threading.Event(), threading.Event()
         self.pids, urls = self.choose(draw)
         self.note = {"kind": kind, "phase": phase, "host": self.host["name"], "urls": urls}
+        if self.how == "term":  # These workers are not lost, so no check makes allowances for them.
+            self.note |= {"urls": [], "draining": urls}
         self.record = run.record
 
     def choose(self, draw):
@@ -39,6 +46,8 @@ class Fault(threading.Thread):
             return cluster.members(host, "keeper"), []
         if self.what == "control":
             return cluster.control(), []
+        if self.what == "node":
+            return [host["pid"]], host["workers"]
         if self.what == "host":
             return [-host["pid"]], host["workers"]
         return [-h["pid"] for h in cluster.hosts], cluster.urls
@@ -47,19 +56,30 @@ class Fault(threading.Thread):
         time.sleep(self.delay)
         self.note["began"] = time.time()
         for pid in self.pids:
-            send_signal(pid, SIGKILL if self.how == "kill" else SIGSTOP)
+            send_signal(pid, SIGNALS[self.how])
         self.note |= {"struck": time.time(), "pids": self.pids}
         self.record["faults"].append(self.note)
         self.struck.set()
+        if self.how == "term":
+            self.await_exit()
         self.mend.wait(self.seconds)
         self.note["mending"] = time.time()
         if self.how == "freeze":
             for pid in self.pids:
                 send_signal(pid, SIGCONT)
-        elif self.what in ("host", "all"):
+        elif self.what in ("node", "host", "all"):
             for host in self.cluster.hosts if self.what == "all" else [self.host]:
                 self.cluster.kill(host)
                 if self.disk == "whole" and host is self.host:
                     self.cluster.keep_disk(host)
                 self.cluster.revive(host, self.disk if host is self.host else "whole")
         self.note["mended"] = time.time()
+
+    def await_exit(self):
+        def gone():
+            left = self.cluster.members(self.host)
+            return self.pids[0] not in left if self.what == "worker" else not left
+
+        with contextlib.suppress(Stuck):  # The record shows it.
+            until(gone, "a drained exit", 70)
+            self.note["exited"] = time.time()

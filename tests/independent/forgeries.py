@@ -117,6 +117,19 @@ def never_recover(h):
     h.stuck.append("no checkpoint")
 
 
+@forges("draining")
+def drop_the_calls_of_a_draining_worker(h):
+    next(f for f in h.faults if "draining" in f).pop("exited", None)
+    for attempt in h.attempts:
+        attempt["status"] = None
+
+
+@forges("archives")
+def load_a_sample_less(h):
+    move = h.moves[0]
+    move["after"] = [side | {"samples": side["samples"][1:]} for side in move["after"]]
+
+
 @forges("samples")
 def train_twice(h):
     samples = next(t["samples"] for t in h.closed if t.get("samples"))

@@ -223,3 +223,54 @@ def training(b):
     b.step(name, "restore")
     b.equal((b.get("weights").json, masked("t")), ({"version": None}, twins[-1:]), "after a restore")
     b.equal(b.get("endings?cursor=x").code, "invalid_cursor", "a bad cursor")
+
+
+@probe("two trainers, late copies and refused attempts")
+def attempts(b):
+    first = b.post("checkpoints/two/prepare", request_id="a").json
+    b.equal(b.step("two", "prepare", request_id="b"), (409, "busy"), "another trainer")
+    b.equal(b.post("checkpoints/two/prepare").json, first, "a prepare with no id joins")
+    b.step("two", "abort")
+    b.equal(b.step("two", "prepare", request_id="a"), (409, "aborted"), "a late copy")
+    b.equal(b.get("status").json["pause"], None, "the gate after a late copy")
+    b.equal([b.step("two", "prepare", request_id="c")[0], b.step("two", "abort")[0]], [200] * 2, "the next")
+    b.equal(b.step("two", "prepare", request_id="a"), (409, "aborted"), "a late copy, after the next attempt")
+    b.tidy()
+    b.step("slow", "prepare", pause_limit_s=1)
+    b.say("slow-trainer", ["slow-trainer"])
+    b.equal(b.step("slow", "commit"), (409, "pause_limit"), "a late commit")
+    b.equal(b.step("slow", "abort"), (200, "pause_limit"), "abort of a refused attempt")
+    exchange = b.generating(r := b.fresh(), r)
+    answer = b.post(f"checkpoints/{r}/prepare", drain_s=10, pause_limit_s=3)
+    b.equal(answer.status == 200 or b"drain_s" in answer.body or answer.json, True, "drain_s is named")
+    exchange.close()
+
+
+@probe("a doubt that the trainer gave up can still be delivered")
+def given_up(b):
+    for verb in ("abandon", "cancel"):
+        _, call = b.in_doubt(r := b.fresh())
+        b.post(f"rollouts/{r}/{verb}")
+        earlier = b.checkpoint()
+        b.equal(b.fates(r), ["abandoned"], f"after {verb}")
+        b.post(f"rollouts/{r}/ack", call=call)
+        b.equal([call in ids(b, name) for name in (earlier, b.checkpoint())], [False, True], f"{verb}, ack")
+
+
+@probe("on_doubt=cancel, with a held call whose client vanishes just before the commit")
+def last_second(b):
+    exchange = b.generating(r := b.fresh(), r)
+    b.step(r, "prepare", on_doubt="cancel")
+    b.release(r, held=1)
+    exchange.go_silent()
+    b.equal(b.step(r, "commit"), (200, "committed"), "the checkpoint goes ahead")
+    b.equal(b.fates(r), ["abandoned"], "the call")
+    exchange.close(reset=True)
+
+
+@probe("a retry that was overtaken leaves the later one alone")
+def overtaken(b):
+    later = b.generating(r := b.fresh(), r, headers={"x-stainless-retry-count": 2})
+    earlier = b.send(r, [f"{r} hold "], RETRY).done(10)
+    b.release(r)
+    b.equal((earlier.status, earlier.code, later.done().status), (503, "overtaken", 200), "both answers")

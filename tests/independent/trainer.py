@@ -12,9 +12,10 @@ from tests.independent.cluster import Stuck, send_signal, until
 from tests.independent.faults import KINDS, Fault
 
 PHASES = ["before prepare", "in prepare", "pause", "in commit", "after commit", "in abort"]
-PHASES += ["in restore", "after restore"]
+PHASES += ["in restore", "after restore", "in save", "in load"]
 FULL = "?include=reply,tokens"
-LISTS = "attempts checkpoints timelines faults endings acks weights stalls stuck recoveries"
+LISTS = "attempts checkpoints timelines faults endings acks weights stalls stuck recoveries moves"
+SIZES = [(3, 1), (3, 2), (4, 1), (4, 2), (5, 1)]
 
 
 class Run:
@@ -26,11 +27,14 @@ class Run:
         self.timeline, self.over, self.fault, self.pace = 1, False, None, pace
         self.agents = [Agent(self, number) for number in range(agents)]
 
-    def play(self, seconds, wanted):
+    def keep_disks(self):
         for host in self.cluster.hosts:
             send_signal(-host["pid"], SIGSTOP)
             self.cluster.keep_disk(host)
             send_signal(-host["pid"], SIGCONT)
+
+    def play(self, seconds, wanted):
+        self.keep_disks()
         for thread in [*self.agents, threading.Thread(target=self.watch_clock, daemon=True)]:
             thread.start()
         deadline = time.time() + seconds
@@ -58,9 +62,7 @@ class Run:
                 self.cluster.stop()
                 self.cluster.start()
                 self.record["reopened"] = self.cluster.rows("calls" + FULL)
-                for checkpoint in self.committed():
-                    checkpoint["later"] = self.cluster.rows(f"checkpoints/{checkpoint['name']}/calls{FULL}")
-                    checkpoint["later_state"] = self.cluster.get(f"checkpoints/{checkpoint['name']}").json
+                self.list_again()
                 self.over = True
         except Stuck as error:
             self.record["stuck"].append(f"{error}, after {self.record['faults'][-1:]}")
@@ -69,6 +71,11 @@ class Run:
             if self.fault and self.fault.is_alive():
                 self.fault.mend.set()
                 self.fault.join()
+
+    def list_again(self):
+        for checkpoint in self.committed():
+            checkpoint["later"] = self.cluster.rows(f"checkpoints/{checkpoint['name']}/calls{FULL}")
+            checkpoint["later_state"] = self.cluster.get(f"checkpoints/{checkpoint['name']}").json
 
     def watch_clock(self):
         """Evidence of starvation: every time that this process overslept."""
@@ -89,6 +96,8 @@ class Run:
         elif phase == "trainer dies":
             self.checkpoint("vanish")
             self.reach(phase)
+        elif phase in ("in save", "in load"):
+            self.move(kind, phase)
         elif "restore" in phase:
             self.restore()
         else:
@@ -112,7 +121,7 @@ class Run:
         until(lambda: sum(bool(a["id"]) for a in attempts[start:]) > len(self.agents), "replies flowing")
 
     def committed(self):
-        return [c for c in self.record["checkpoints"] if "rows" in c]
+        return [c for c in self.record["checkpoints"] if "rows" in c and "left_behind" not in c]
 
     def insist(self):
         until(lambda: self.checkpoint("commit"), "a committed checkpoint")
@@ -197,13 +206,55 @@ class Run:
         source = self.random.choice(self.committed()[-1:] * 3 + self.committed()[-6:])
         with self.halted(self.agents):
             self.close_timeline()
-            self.reach("in restore")
-            began = time.time()
-            answer = self.cluster.post(f"checkpoints/{source['name']}/restore", from_timeline=self.timeline)
-            self.reach("after restore")
-            self.timeline += 1
-            self.record["weights"].append((began, time.time(), source["final"].get("weight_version")))
-            note = {"number": self.timeline, "from": source["name"], "answer": answer.json}
-            note |= {"first_rows": self.cluster.rows("calls" + FULL)}
-            note["pending"] = [agent.rewind(source["c0"]) for agent in self.agents]
-            self.record["timelines"].append(note)
+            self.go_back(source, self.timeline)
+
+    def go_back(self, source, leaving):
+        self.reach("in restore")
+        began = time.time()
+        answer = self.cluster.post(f"checkpoints/{source['name']}/restore", from_timeline=leaving)
+        self.reach("after restore")
+        self.timeline += 1
+        self.record["weights"].append((began, time.time(), source["final"].get("weight_version")))
+        note = {"number": self.timeline, "from": source["name"], "answer": answer.json}
+        note |= {"first_rows": self.cluster.rows("calls" + FULL)}
+        note["pending"] = [agent.rewind(source["c0"]) for agent in self.agents]
+        self.record["timelines"].append(note)
+
+    def contents(self, name):
+        lists = {"calls": "calls" + FULL, "rollouts": "rollouts", "samples": "samples"}
+        found = {key: self.cluster.rows(f"checkpoints/{name}/{path}") for key, path in lists.items()}
+        return found | {"state": [self.cluster.get(f"checkpoints/{name}").json]}
+
+    def transfer(self, verb, checkpoints, body):
+        self.reach(f"in {verb}")
+        began = time.time()
+        answers = [self.cluster.post(f"checkpoints/{c['name']}/{verb}", **body) for c in checkpoints]
+        return {"began": began, "ended": time.time(), "answers": [(a.status, a.json) for a in answers]}
+
+    def move(self, kind, phase):
+        """Save the newest checkpoint and an older one, lose the cluster, and go on in one of another size."""
+        cluster, archive = self.cluster, str(self.cluster.folder / "archive")
+        self.insist()
+        kept = [self.committed()[-1], self.random.choice(self.committed()[:-1])]
+        note = {"before": [self.contents(c["name"]) for c in kept]}
+        note["save"] = self.transfer("save", kept, {"to": archive})
+        if phase == "in save":
+            self.fault.join()
+            cluster.await_health()
+        with self.halted(self.agents):
+            self.close_timeline()
+            self.list_again()
+            for checkpoint in self.committed():
+                if checkpoint not in kept:
+                    checkpoint["left_behind"] = True
+            cluster.replace(self.random.choice([size for size in SIZES if size[0] != cluster.size[0]]))
+            self.keep_disks()
+            if phase == "in load":
+                self.fault = Fault(self, kind, phase)
+            note["load"] = self.transfer("load", kept, {"from": archive})
+            note["visible"] = cluster.rows("calls")
+            note["after"] = [self.contents(c["name"]) for c in kept]
+            verified = cluster.tool("archive", "verify", archive)
+            note["verify"] = verified.returncode, verified.stderr
+            self.record["moves"].append(note)
+            self.go_back(kept[0], 1)

@@ -5,6 +5,7 @@ import ctypes
 import json
 import select
 import socket
+import ssl
 import struct
 import time
 
@@ -15,6 +16,8 @@ PATHS = {"chat": "chat/completions", "responses": "responses", "messages": "mess
 
 class Exchange:
     """One request. `stamp` is when the kernel got the last byte, however late we read."""
+
+    trust = None  # For https URLs. TLS runs in memory, so that the socket and its times stay ours.
 
     def __init__(self, url, method, path, key=None, body=None, headers=None, sock=None):
         self.raw, self.body, self.headers = b"", b"", {}
@@ -27,14 +30,36 @@ class Exchange:
         self.sock = sock or socket.socket()
         self.sock.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         self.sock.settimeout(20)
+        self.unsent, self.tls = head.encode() + b"\r\n" + data, None
+        if url.startswith("https"):
+            self.incoming, self.outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+            self.tls = self.trust.wrap_bio(self.incoming, self.outgoing, server_hostname="127.0.0.1")
         self.began = self.empty_at = time.time()
         try:
             if not sock:
                 self.sock.connect(("127.0.0.1", int(url.rsplit(":", 1)[1])))
-            self.sock.sendall(head.encode() + b"\r\n" + data)
+            if self.tls:
+                self._decrypt(b"")
+            else:
+                self.sock.sendall(self.unsent)
         except OSError:
             self.close()
         self.sent = time.time()
+
+    def _decrypt(self, data):
+        """The plain text that `data` completes. Sends the request as soon as the handshake allows."""
+        self.incoming.write(data)
+        plain = b""
+        with contextlib.suppress(ssl.SSLWantReadError):
+            if self.unsent:
+                self.tls.do_handshake()
+                self.tls.write(self.unsent)
+                self.unsent = b""
+            while part := self.tls.read(1 << 20):
+                plain += part
+        if self.outgoing.pending:
+            self.sock.sendall(self.outgoing.read())
+        return plain
 
     def wait(self, seconds):
         """Read for up to `seconds`, and say whether the exchange is over."""
@@ -47,10 +72,11 @@ class Exchange:
                 break
             try:
                 data, extra, _, _ = self.sock.recvmsg(1 << 20, 64)
+                plain = self._decrypt(data) if self.tls and data else data
             except OSError:
-                data = b""
-            if data:
-                self.raw += data
+                data = plain = b""
+            if plain:
+                self.raw += plain
                 self.stamp = time.time()
                 for _, _, value in extra:
                     whole_s, nanos = struct.unpack("qq", value)
