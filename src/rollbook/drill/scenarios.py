@@ -48,7 +48,11 @@ async def steady(trainer: Trainer) -> None:
     await trainer.play()
 
 
-@scenario("full-size", Settings(FULL_SIZE, hosts=16, workers=4, play_s=30, drain_s=7, hold_s=20))
+# More of each cycle is spent generating, so that a pause ends with about 2,000 calls held.
+_MOSTLY_GENERATING = Profile(rollouts=4000, latency_s=3.6, think_s=2.8)
+
+
+@scenario("full-size", Settings(_MOSTLY_GENERATING, hosts=16, workers=4, play_s=30, drain_s=7, hold_s=20))
 async def full_size(trainer: Trainer) -> None:
     """4,000 rollouts on 64 workers. A 7 s prepare and a 20 s snapshot, while hundreds of clients leave."""
     await steady(trainer)
