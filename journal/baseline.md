@@ -1,0 +1,33 @@
+# The baseline
+
+Speed is compared with the tag `baseline`, commit `25dec0c18fafc32ff6fd02d719963239417b98b1`. In a checkout of each commit:
+
+```sh
+unset PYTHONDONTWRITEBYTECODE
+bash -c 'source scripts/setup.sh; set_up_python; rollbook drill bench'
+```
+
+The figure to compare is `cpu_ms_per_call`. These are all the runs, in order, with no warm-up, on an otherwise idle
+32-core AMD EPYC VM with Python 3.11.7.
+
+| | `baseline` | `805354d` | `37758f9` |
+| --- | --- | --- | --- |
+| `cpu_ms_per_call`, median | **6.20** | 6.69 | 7.15 |
+| `cpu_ms_per_call` | 6.41, 6.20, 6.09 | 6.14, 6.69, 6.84 | 7.18, 7.15, 6.86 |
+| `worker_cpu_ms_per_call` | 4.07, 3.98, 3.92 | 3.91, 4.31, 4.38 | 4.69, 4.56, 4.38 |
+| `keeper_cpu_ms_per_call` | 2.34, 2.22, 2.16 | 2.23, 2.38, 2.46 | 2.49, 2.58, 2.48 |
+| `saturated_calls_per_s` | 1,335, 1,380, 1,386 | 1,389, 1,269, 1,223 | 1,178, 1,162, 1,248 |
+| `added_latency_p50_ms` | 12.1, 12.6, 12.7 | 13.9, 15.5, 13.9 | 15.3, 17.3, 15.7 |
+| `added_latency_p99_ms` | 43, 37, 44 | 37, 47, 42 | 39, 48, 37 |
+| `stall_median_ms` | 71, 85, 116 | 59, 54, 55 | 59, 66, 69 |
+| `stall_worst_ms` | 138, 133, 149 | 78, 69, 64 | 95, 108, 112 |
+
+The first two columns alternated on one VM, with a full-size drill after each run of `805354d`. Their CPU ranges overlap,
+so the 8% between their medians is not established. The later commit adds more latency at the median and stalls less, in
+every run.
+
+`37758f9` adds archives, limits and TLS. It ran on a second VM of the same kind, between full-size drills and not in turn
+with the baseline, so some of its 15% may be the machine's. We have not profiled it.
+
+The benchmark's settings are the same in all three, but the stub and the generator have changed since the tag. Their CPU
+is not counted, though their delays are part of the added latency.
