@@ -98,3 +98,14 @@ reasons. `tests/drill/test_checks.py` has a doctored record for each.
 | `waited too long`, for a socket that had its 410 within 0.6 s (`full-disk`). | The client never read it, and its wait was counted until it closed. | A whole answer ends the wait. |
 | Errors "elsewhere" that were the next round's victims (`empty-disk`). | A call was counted in the round in which it was sent. | It counts in the round in which it ended. |
 | Three of 61 cases hung while stopping their agents. | Python 3.11's `wait_for` can swallow a cancellation. | `asyncio.timeout`, also in the node's probe of etcd. |
+
+## After the samples check and request ids were merged in
+
+The matrix then passed 54 of 61 cases.
+
+- **Five cases reported `call in no sample`.** They read the ledger several times in one timeline, and the checker compared
+  every reading of samples with the last ledger, which had later calls. Each is now compared with the ledger read just
+  before it. Reproduce with `rollbook drill run bit-rot`.
+- **Two found a trainer refused by its own pause.** Its `prepare` had timed out while the control store was down, and the
+  next one had a new `request_id`. The client now keeps the id of a `prepare` whose outcome is unknown. Reproduce with
+  `rollbook drill run store-down --phase preparing`.

@@ -15,7 +15,7 @@ With no fault (a 7 s prepare and a 20 s hold), two checkpoints held 1,646 and 1,
 took 0.22 s and a restore 87 ms.
 
 Then a fault struck about every 30 s: five hosts were cut off from everything, one from the other hosts only, one in one
-direction (twice), and three lost power. Four of these eleven hit an etcd member.
+direction (twice), and three lost power. Five of these eleven hit an etcd member. The last came while the ledger was being read.
 
 | | |
 | --- | --- |

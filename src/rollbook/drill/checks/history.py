@@ -64,9 +64,9 @@ class History:
         """The rows of the checkpoint that this timeline was restored from."""
         return self._bases.get(timeline, {})
 
-    def audit(self, timeline: int) -> dict[str, Row] | None:
+    def audit(self, timeline: int, before: float = math.inf) -> dict[str, Row] | None:
         """The ledger as last read in this timeline, once its clients had stopped."""
-        audits = [listing for listing in self.listings("audit") if listing.timeline == timeline]
+        audits = [each for each in self.listings("audit") if each.timeline == timeline and each.at <= before]
         return {row.id: row for row in audits[-1].rows} if audits else None
 
     def is_plain(self, attempt: Attempt) -> bool:

@@ -27,7 +27,7 @@ def check(history: History, verdict: Verdict) -> None:
     for reading in history.record.samples:
         settings = msgspec.convert(history.record.start.settings, Settings)
         rows: dict[str, list[Row]] = defaultdict(list)
-        for row in (history.audit(reading.timeline) or {}).values():
+        for row in (history.audit(reading.timeline, before=reading.at) or {}).values():
             rows[row.rollout].append(row)
         verdict.count("rollouts whose samples were not read", reading.unread)
         for rollout, samples in reading.rollouts.items():
