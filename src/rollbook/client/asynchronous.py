@@ -62,7 +62,12 @@ class AsyncRollbook(ClientBase):
     ) -> Checkpoint:
         """Close admission and hold replies, until `commit`, `abort` or the pause limit."""
         body = {"drain_s": drain_s, "pause_limit_s": pause_limit_s, "on_doubt": on_doubt}
-        return await self._step(name, "prepare", body | {"request_id": uuid.uuid4().hex})
+        request_id = self._unanswered.pop(name, None) or uuid.uuid4().hex
+        try:
+            return await self._step(name, "prepare", body | {"request_id": request_id})
+        except Unavailable:
+            self._unanswered[name] = request_id  # Or the next try would find its own pause in the way.
+            raise
 
     async def commit(self, name: str, *, epoch: int | None = None, metadata: Any = None) -> Checkpoint:
         """Reopen, and make the checkpoint durable. `epoch` is `prepare`'s; by default, the latest."""

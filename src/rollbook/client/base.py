@@ -26,6 +26,8 @@ class ClientBase:
             raise ValueError(f"The timeout must be above 0 seconds, not {timeout_s}.")
         self._cluster = Cluster.at(urls, token, ca)
         self._timeout_s = timeout_s
+        self._unanswered: dict[str, str] = {}
+        """The request id of each checkpoint whose last `prepare` has an unknown outcome."""
 
     @classmethod
     def from_dir(cls, path: str | PathLike[str], *, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:

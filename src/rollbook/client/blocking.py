@@ -102,7 +102,9 @@ class Rollbook(ClientBase):
 
     @functools.cached_property
     def _async(self) -> AsyncRollbook:
-        return AsyncRollbook(self._cluster.urls, self._cluster.token, timeout_s=self._timeout_s, ca=self.ca)
+        twin = AsyncRollbook(self._cluster.urls, self._cluster.token, timeout_s=self._timeout_s, ca=self.ca)
+        twin._unanswered = self._unanswered
+        return twin
 
     checkpoint = _block(AsyncRollbook.checkpoint)
     prepare = _blocking(AsyncRollbook.prepare)
