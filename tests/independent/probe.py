@@ -83,6 +83,9 @@ class Bench:
         return name
 
     def tidy(self):
+        for host in self.cluster.hosts:
+            if not self.cluster.members(host):
+                self.cluster.revive(host)
         status = self.get("status").json
         if status["pause"]:
             self.step(status["pause"]["name"], "abort")
@@ -99,6 +102,8 @@ class Bench:
                     function(self)
                 except Exception:
                     self.equal(traceback.format_exc(-3)[-380:], "no exception", "the probe could not go on")
+                for failure in self.failures:
+                    print(f"{'':9}{failure}", flush=True)
                 self.tidy()
                 verdicts[f"api: {name}"] = self.cases, self.failures
         return verdicts

@@ -115,3 +115,20 @@ def everybody(b):
     cluster.start()
     b.equal([b.fates(r) for r in calls], [["delivered"]] * len(calls), "fates")
     b.checkpoint()
+
+
+@probe("draining: a prepare just as idle workers leave")
+def leaving(b):
+    for what in ("worker", "node", "group"):
+        for delay in (0, 0.002, 0.005, 0.02, 0.1, 0.5):
+            host, _, worker, pid = target(b, what)
+            send_signal(pid, SIGTERM)
+            time.sleep(delay)
+            path, began = f"/v1/checkpoints/{(name := b.fresh())}/prepare", time.time()
+            answer = Exchange(b.cluster.urls[-1], "POST", path, b.cluster.token).done()
+            outcome = b.step(name, "commit") if answer.status == 200 else (answer.status, answer.json)
+            if answer.status != 503:
+                took = f"{time.time() - began:.1f} s"
+                b.equal(outcome, (200, "committed"), f"{delay} s after a signal to the {what}, in {took}")
+            comes_back(b, what, host, worker)
+            b.tidy()

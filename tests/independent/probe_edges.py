@@ -75,6 +75,27 @@ def zombie(b):
     b.cluster.await_health()
 
 
+@probe("a trainer's request that a frozen worker reads after a restore")
+def late_requests(b):
+    """The trainer hung up on that worker and repeated the request on another, as the client does."""
+    for url, verb in zip(b.cluster.urls[::-1] * 2, ("cancel", "finish", "ack"), strict=False):
+        b.cluster.await_health()
+        exchange = b.generating(r := b.fresh(), r)
+        b.step(r, "prepare")
+        b.release(r, held=1)
+        b.step(r, "commit")
+        call, _ = exchange.done().reply
+        body = {"call": call} if verb == "ack" else {}
+        with frozen(b.cluster.health(url).json["pid"]):
+            Exchange(url, "POST", f"/v1/rollouts/{r}/{verb}", b.cluster.token, body).done(2.5)
+            b.post(f"rollouts/{r}/{verb}", **body)
+            b.post(f"checkpoints/{r}/restore", from_timeline=b.get("status").json["timeline"])
+            b.equal(b.fates(r), ["owed"], f"{verb}: after the restore")
+        b.cluster.await_health()
+        time.sleep(2)
+        b.equal(b.fates(r), ["owed"], f"{verb}: once the worker is awake")
+
+
 @probe("a reply that was given up does not arrive in a later pause")
 def stragglers(b):
     slow, silent = b.send("slow", ["slow big"]), b.generating("vanished", "vanished")
