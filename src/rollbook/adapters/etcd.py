@@ -16,6 +16,7 @@ REQUEST_LIMIT_S = 3.0
 WAIT_LIMIT_S = 5.0
 FIRST_HEDGE_S = 0.15
 RETRY_PAUSE_S = 0.05
+REST_S = 1.0
 
 
 class _Watch:
@@ -62,7 +63,7 @@ class EtcdStore:
         self._format_checked = False
         self._initialize = initialize
         self._limit_s = limit_s
-        self._gateway = Gateway(tls)
+        self._gateway = Gateway(tls, REST_S)
         self._watches: dict[tuple[str, str], _Watch] = {}
         self._news = asyncio.Event()
 

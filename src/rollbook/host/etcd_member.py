@@ -28,7 +28,7 @@ from aiohttp import web
 from rollbook import tls
 from rollbook.adapters.control import joining_marker
 from rollbook.adapters.etcd import EtcdStore
-from rollbook.adapters.etcd_gateway import Json
+from rollbook.adapters.etcd_gateway import WAITING, Json
 from rollbook.config import Config, http_url
 from rollbook.host.etcd_peers import DISK_METHOD, Peer, Peers
 from rollbook.host.machine import sync_dir
@@ -214,7 +214,7 @@ class Member:
             if request.path == f"/v3/{DISK_METHOD}":
                 response = web.json_response({"blank": not self._has_data()})
             else:
-                response = web.Response(status=503, text="this member is waiting to join")
+                response = web.Response(status=503, text=WAITING)
             # A connection that is in its handshake outlives this server. Kept open, it would hide etcd.
             response.force_close()
             return response
