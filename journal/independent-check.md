@@ -87,7 +87,7 @@ HTTPS. The commands in `docs/trainer.md` and the `curl` lines in `docs/api.md` w
 | A `prepare` that coincides with a draining worker's departure is refused as `worker_unreachable`, though the manual says that the worker waits for the pause. With idle workers: 20 of 48 within 20 ms of the signal, and 0 of 24 from 100 ms. In 3 of the 20 it was the `commit` that was refused. It is also the one broken case under faults | Safe. The trainer prepares again | `--probes 'idle workers'`. It can fail `'open calls go on'` too |
 | A late copy of a `prepare` starts a new pause if its name has had another attempt since. The manual says that the same `request_id` gets its own attempt, even once ended | Safe. Nobody ends that pause before its limit | `--probes 'two trainers'` |
 | `drain_s` above `pause_limit_s` is sometimes refused with "commit sooner", which does not name the cause | A misleading message | The same probe, now and then |
-| The README's example imports `openai`, which `pip install .` does not bring | `ModuleNotFoundError` | A fresh environment |
+| The README's example imports `openai`, which `pip install .` does not bring | `ModuleNotFoundError`, until the README named it | A fresh environment |
 | The README links to `docs/performance.md`, which that commit lacks | A dead link, until the page was added | |
 
 An earlier check found five more. Each has a probe, and the product now does what the manual says:
