@@ -101,6 +101,36 @@ def keeps_a_reply_that_no_agent_read(record):
     found.append(replace(found[0], calls=[*before, "twin"], trained=found[0].trained[-1:]))
 
 
+def read_earlier(record):
+    """Adds a copy of the first audit and of its samples, just before them. Returns the copies."""
+    audit = next(History(record).listings("audit"))
+    audit = replace(audit, at=audit.at - 0.002, rows=list(audit.rows))
+    reading = replace(record.samples[0], at=audit.at + 0.001, rollouts=dict(record.samples[0].rollouts))
+    record.listings.insert(0, audit)
+    record.samples.insert(0, reading)
+    return audit, reading
+
+
+@lie("not delivered when samples were read")
+def lists_nothing_until_a_later_audit(record):
+    audit, reading = read_earlier(record)
+    audit.rows, reading.rollouts = [], {}
+
+
+@lie("not delivered when samples were read")
+def leaves_a_rollout_out_until_a_later_audit(record):
+    audit, reading = read_earlier(record)
+    rollout = next(each.rollout for each in record.attempts if each.taken)
+    audit.rows = [row for row in audit.rows if row.rollout != rollout]
+    del reading.rollouts[rollout]
+
+
+@lie("undelivered call in a sample")
+def gives_samples_of_a_ledger_that_was_not_read(record):
+    audit, _ = read_earlier(record)
+    record.listings.remove(audit)
+
+
 @pytest.mark.parametrize(("doctor", "violation"), LIES)
 def test_a_cluster_that(real_run, doctor, violation):
     record = records.load(real_run)
@@ -108,6 +138,12 @@ def test_a_cluster_that(real_run, doctor, violation):
     report = Report.of(record)
     assert violation in report.verdicts[1].violations
     assert not report.passed
+
+
+def test_two_honest_readings_of_one_timeline_pass(real_run):
+    record = records.load(real_run)
+    read_earlier(record)
+    assert Report.of(record).passed
 
 
 def test_every_sample_of_a_real_run_is_checked_and_right(real_run):

@@ -14,7 +14,7 @@ import msgspec
 from rollbook import stub
 from rollbook.drill.checks.history import History
 from rollbook.drill.checks.verdict import Verdict
-from rollbook.drill.record import Row, SampleDigest, TrainedRun, digest
+from rollbook.drill.record import Row, SampleDigest, Samples, TrainedRun, digest
 from rollbook.drill.settings import Settings
 from rollbook.drill.traffic.episode import Episode, Reply, Script
 from rollbook.stub.template import TOKEN_BYTES
@@ -27,7 +27,9 @@ def check(history: History, verdict: Verdict) -> None:
     for reading in history.record.samples:
         settings = msgspec.convert(history.record.start.settings, Settings)
         rows: dict[str, list[Row]] = defaultdict(list)
-        for row in (history.audit(reading.timeline, before=reading.at) or {}).values():
+        ledger = history.audit(reading.timeline, before=reading.at) or {}
+        _check_ledger(history, reading, ledger, verdict)
+        for row in ledger.values():
             rows[row.rollout].append(row)
         verdict.count("rollouts whose samples were not read", reading.unread)
         for rollout, samples in reading.rollouts.items():
@@ -35,7 +37,16 @@ def check(history: History, verdict: Verdict) -> None:
             if truth is None:
                 verdict.count("rollouts whose samples cannot be foretold")
             else:
-                _Rollout(history, rows[rollout], truth, verdict).check(samples)
+                _Rollout(history, rollout, rows[rollout], truth, verdict).check(samples)
+
+
+def _check_ledger(history: History, reading: Samples, ledger: dict[str, Row], verdict: Verdict) -> None:
+    """Samples that agree with an incomplete ledger prove nothing, and a later audit would hide the gap."""
+    for attempt in history.attempts[reading.timeline]:
+        if attempt.taken and attempt.arrived < reading.at:
+            row = ledger.get(attempt.call or "")
+            if not row or row.fate != "delivered":
+                verdict.violate("not delivered when samples were read", history.describe(attempt))
 
 
 def _play_again(history: History, settings: Settings, rollout: str, rows: list[Row]) -> Truth | None:
@@ -69,9 +80,9 @@ def _play_again(history: History, settings: Settings, rollout: str, rows: list[R
 
 
 class _Rollout:
-    def __init__(self, history: History, rows: list[Row], truth: Truth, verdict: Verdict) -> None:
+    def __init__(self, history: History, name: str, rows: list[Row], truth: Truth, verdict: Verdict) -> None:
         self._history, self._truth, self._verdict = history, truth, verdict
-        self._name = rows[0].rollout
+        self._name = name
         self._quoted = {row.parent.id for row in rows}
         self._extends = {
             row.id: row.parent.id
