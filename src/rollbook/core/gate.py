@@ -32,7 +32,9 @@ class Report(Message):
 
     reopened: Reopening | None
     unsettled: int
-    """Sends stamped with this epoch or an earlier one, whose outcome is not yet in the ledger."""
+    """Sends stamped with this epoch or an earlier one, whose outcome is not yet in the ledger.
+
+    With the gate closed it also counts admitted calls that have yet to start, so that none starts later."""
     generating: int
     held: int
     abandoned: int
@@ -53,6 +55,7 @@ class Gate:
         self.outcomes: Counter[Event | None] = Counter()
         self._phases: dict[str, Phase] = {}
         self._stamps: dict[str, Stamp] = {}
+        self._unstarted: set[str] = set()
         self._ballot: _Ballot | None = None
         """The latest pause. It is kept after the reopening, so that a repeated commit gets the same vote."""
 
@@ -77,6 +80,11 @@ class Gate:
 
     def enter(self, attempt: str) -> None:
         self._phases[attempt] = Phase.QUEUED if self.closed else Phase.ADMITTED
+        self._unstarted.add(attempt)
+
+    def start(self, attempt: str) -> None:
+        """The shard has answered its arrival, and it goes to the model."""
+        self._unstarted.remove(attempt)
 
     def ready(self, attempt: str) -> None:
         ensure(self._phases[attempt] is Phase.ADMITTED, "A call that was not admitted has a reply")
@@ -88,6 +96,7 @@ class Gate:
     def leave(self, attempt: str, outcome: Event | None) -> None:
         """`outcome` is None for a request that the ledger turned away, which never was a call."""
         del self._phases[attempt]
+        self._unstarted.discard(attempt)
         self.outcomes[outcome] += 1
         stamp = self._stamps.pop(attempt, None)
         if (ballot := self._ballot) and outcome not in (None, TAKEN):
@@ -137,7 +146,10 @@ class Gate:
         )
 
     def unsettled(self, epoch: int) -> int:
-        return sum(stamp.epoch <= epoch for stamp in self._stamps.values())
+        sends = sum(stamp.epoch <= epoch for stamp in self._stamps.values())
+        if not self.closed or epoch != self.epoch:
+            return sends
+        return sends + sum(self._phases[attempt] is Phase.ADMITTED for attempt in self._unstarted)
 
     def _send(self, attempt: str, stamp: Stamp) -> None:
         self._phases[attempt] = Phase.SENDING

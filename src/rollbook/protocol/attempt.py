@@ -32,7 +32,14 @@ class ClientLeft(ApiError):
 
 class Attempt:
     def __init__(
-        self, id: str, request: CallRequest, caller: Caller, gate: Gate, ledger: Ledger, timeline: int
+        self,
+        id: str,
+        request: CallRequest,
+        caller: Caller,
+        gate: Gate,
+        ledger: Ledger,
+        timeline: int,
+        started: Signal,
     ) -> None:
         self.id = id
         self.timeline = timeline
@@ -43,6 +50,7 @@ class Attempt:
         self._request = request
         self._caller = caller
         self._gate = gate
+        self._started = started
         self._ledger = ledger
         self._shard = ledger.shard_of(request.rollout)
         self._error: ApiError | None = None
@@ -112,6 +120,8 @@ class Attempt:
             if isinstance(step, commands.Generate):
                 self.unresolved = step.unresolved
             await self.gate_moved.until(lambda: self._gate.phase(self.id) is not Phase.QUEUED)
+            self._gate.start(self.id)
+            self._started.fire()
             return step
         finally:
             timer.cancel()

@@ -200,7 +200,7 @@ class Coordinator:
         if silent := [worker for worker, report in reports.items() if not report]:
             raise _Refusal("worker_unreachable", f"No report came from {_names(silent)}.")
         if stuck := [worker for worker, report in reports.items() if report and report.unsettled]:
-            raise _Refusal("ledger_unavailable", f"The replies sent by {_names(stuck)} could not be settled.")
+            raise _Refusal("ledger_unavailable", f"The ledger has not answered {_names(stuck)}.")
         return [report for report in reports.values() if report]
 
     async def _ask_shards(

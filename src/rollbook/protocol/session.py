@@ -62,7 +62,9 @@ class Session:
         unique = f"{self.incarnation.number:x}-{self._count:x}"
         # The random part keeps ids apart across clusters.
         id = f"{request.id_prefix}{self._process.random.getrandbits(64):016x}-{unique}"
-        attempt = self.attempts[id] = Attempt(id, request, caller, self.gate, self.ledger, self.timeline)
+        attempt = self.attempts[id] = Attempt(
+            id, request, caller, self.gate, self.ledger, self.timeline, self.settled
+        )
         self.gate.enter(id)
         self._process.crew.spawn(self._carry(attempt, arrived))
         return attempt
