@@ -61,3 +61,17 @@ A seed belongs to one commit. To see a bug, check out the commit named and run
   never finished a write looks emptied in the same way.
 - **Why it stays.** Telling the two apart needs each copy to record how much of its own file was synced, outside the
   log that all copies share byte for byte. Stalling is safe, and `rollbook recover` exists for it.
+
+## Found by the first long sweep
+
+About 400,000 seeds at `fc90726` had 5 failures, of two kinds.
+
+**A call could reach the model after `prepare` had answered, and be in the checkpoint** (seeds 3009185, 12501656 and
+13703381; 12311449 had the same message). It had entered an open gate, and its arrival was still on its way to the shard
+at the close. We had accepted that, and the oracle counted such a call as admitted. But from outside it looks admitted
+after the close. The simulated trainer took it for discarded and let a stale agent quote it, which delivered an owed
+call that the restored agent never got. A worker now reports only once every admitted call has started.
+
+**The simulator called hidden damage visible** (seed 11904676). It flipped a bit in a place that later frames had vouched
+for, but a truncation had since removed those frames. With the other disk of that two-host cluster lost as well, nothing
+can tell this from a torn tail. The simulated disk now recounts after a truncation, and the promises page states the limit.

@@ -3,6 +3,7 @@
 import asyncio
 import errno
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -40,7 +41,12 @@ class File:
     def cut(self, size: int) -> None:
         del self.data[size:]
         self.flips = {at: bit for at, bit in self.flips.items() if at < size}
-        self.confirmed, self.holed = min(self.confirmed, size), False
+        # The frames that vouched for the rest may have gone with the tail.
+        left = []
+        with suppress(frames.BadFrame):
+            left = frames.split(bytes(self.data), 0)
+        self.confirmed = min(self.confirmed, max((frame.confirmed for frame in left), default=0))
+        self.holed = False
 
 
 class Drive:
