@@ -64,7 +64,7 @@ A seed belongs to one commit. To see a bug, check out the commit named and run
 
 ## Found by the first long sweep
 
-About 400,000 seeds at `fc90726` had 5 failures, of two kinds.
+467,500 seeds at `fc90726` had 6 failures, of three kinds.
 
 **A call could reach the model after `prepare` had answered, and be in the checkpoint** (seeds 3009185, 12501656 and
 13703381; 12311449 had the same message). It had entered an open gate, and its arrival was still on its way to the shard
@@ -75,3 +75,7 @@ call that the restored agent never got. A worker now reports only once every adm
 **The simulator called hidden damage visible** (seed 11904676). It flipped a bit in a place that later frames had vouched
 for, but a truncation had since removed those frames. With the other disk of that two-host cluster lost as well, nothing
 can tell this from a torn tail. The simulated disk now recounts after a truncation, and the promises page states the limit.
+
+**The oracle forgot a copy that a fault had destroyed** (seed 11716888). A row was synced on two hosts, a bit then flipped
+early in one of those logs, and that keeper was refilling from the damage when the reply left. The oracle already counted
+a disk that was swapped after its sync, and now counts one that was cut short at damage too.

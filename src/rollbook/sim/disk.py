@@ -57,7 +57,7 @@ class Drive:
         self.host = host
         self.files: dict[int, File] = {}
         self.destroyed: list[File] = []
-        """What it held before it was swapped for an old or an empty one."""
+        """What it held before it was swapped for an old or an empty one, or cut short at damage."""
         self.slowness_s = 0.0
         self.error = 0
         self.ever_faulty = False
@@ -149,6 +149,8 @@ class OpenFile:
         self._world.counts["disk.truncated"] += 1
         self._world.note(self._drive.host, "truncates shard %d to %d", self._shard, size)
         self._world.moment("disk truncate", f"{self._drive.host}/k")
+        if any(at >= size for at in self._file.flips):  # What follows the damage is lost to that fault.
+            self._drive.destroyed.append(self._file.copy())
         await self._mount.perform(1, lambda: self._file.cut(size))
 
     def _sync(self, start: int, data: bytes) -> None:
