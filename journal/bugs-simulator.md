@@ -64,7 +64,7 @@ A seed belongs to one commit. To see a bug, check out the commit named and run
 
 ## Found by the first long sweep
 
-467,500 seeds at `fc90726` had 6 failures, of three kinds.
+465,000 seeds at `fc90726` had 6 failures, of three kinds.
 
 **A call could reach the model after `prepare` had answered, and be in the checkpoint** (seeds 3009185, 12501656 and
 13703381; 12311449 had the same message). It had entered an open gate, and its arrival was still on its way to the shard
