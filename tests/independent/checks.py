@@ -6,6 +6,9 @@ from itertools import pairwise
 
 CHECKS = {}
 TOKENS = ("prompt_token_ids", "token_ids", "logprobs")
+LEAVING_S = (
+    0.1  # A worker that leaves this near to a `prepare` may refuse it: docs/deployment.md, "Stopping".
+)
 
 
 def check(name):
@@ -14,6 +17,10 @@ def check(name):
 
 def brief(row):
     return row and {k: v for k, v in row.items() if k not in TOKENS}
+
+
+def blames(checkpoint, worker):
+    return checkpoint.get("reason") == "worker_unreachable" and worker in checkpoint["detail"]
 
 
 class History:
@@ -56,6 +63,18 @@ class History:
             for a in self.by_tag[made["tag"]]
             if not any(c["p1"] < min(made["end"], a["ended"]) and a["ended"] < c["c0"] for c in self.pauses)
         )
+
+    def left_near(self, c, fault):
+        """Does the refusal name a worker that may have left as it was prepared?
+
+        The leaving cannot be seen. It follows the signal and the worker's last reply, and precedes its exit.
+        """
+        for url, (worker, exited) in fault.get("exits", {}).items():
+            replies = [a["earliest"] for a in self.receipts if a["url"] == url and a["at"] < exited]
+            idle = max([fault["began"], *replies])
+            if blames(c["final"], worker) and idle < c["p1"] + LEAVING_S and c["p0"] - LEAVING_S < exited:
+                return True
+        return False
 
     def disowned(self, receipt):
         """The trainer's word that a call in doubt reached nobody outranks what the client saw."""
@@ -313,7 +332,7 @@ def recovery(h):
     yield from ((False, problem) for problem in h.stuck)
 
 
-@check("draining: SIGTERM fails no call that had reached the model, and refuses no pause")
+@check("draining: SIGTERM fails no call that had reached the model, and refuses a pause only as it starts")
 def draining(h):
     for f in (f for f in h.faults if "draining" in f):
         yield "exited" in f, ("still running after 70 s", f)
@@ -327,7 +346,7 @@ def draining(h):
                     yield a["status"] in (200, 410), (a, f)
         for c in h.checkpoints:
             if c["p0"] < f["mended"] and f["began"] < c.get("c1", c.get("p1", 0)):
-                yield c["final"].get("reason") in (None, "in_doubt"), (c["final"], f)
+                yield c["final"].get("reason") in (None, "in_doubt") or h.left_near(c, f), (c["final"], f)
 
 
 @check("archives: a fresh cluster of another size has the saved rows, tokens, rollouts and samples")

@@ -124,6 +124,23 @@ def drop_the_calls_of_a_draining_worker(h):
         attempt["status"] = None
 
 
+@forges("draining")
+def refuse_for_a_worker_that_left_earlier(h):
+    f = next(f for f in h.faults if f.get("exits"))
+    worker, exited = next(iter(f["exits"].values()))
+    final = {"reason": "worker_unreachable", "detail": worker}
+    f["mended"] = exited + 1
+    h.checkpoints.append({"p0": exited + 0.15, "p1": exited + 0.2, "final": final})
+
+
+@forges("draining")
+def refuse_for_a_worker_that_left_in_the_pause(h):
+    f = next(f for f in h.faults if f.get("exits"))
+    worker, exited = next(iter(f["exits"].values()))
+    final = {"reason": "worker_unreachable", "detail": worker}
+    h.checkpoints.append({"p0": f["began"] - 0.2, "p1": f["began"] - 0.15, "c1": exited, "final": final})
+
+
 @forges("archives")
 def load_a_sample_less(h):
     move = h.moves[0]

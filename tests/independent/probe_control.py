@@ -233,8 +233,17 @@ def attempts(b):
     b.step("two", "abort")
     b.equal(b.step("two", "prepare", request_id="a"), (409, "aborted"), "a late copy")
     b.equal(b.get("status").json["pause"], None, "the gate after a late copy")
-    b.equal([b.step("two", "prepare", request_id="c")[0], b.step("two", "abort")[0]], [200] * 2, "the next")
-    b.equal(b.step("two", "prepare", request_id="a"), (409, "aborted"), "a late copy, after the next attempt")
+    b.checkpoint()
+    b.equal(b.step("two", "prepare", request_id="a"), (409, "aborted"), "a late copy, after another name")
+    b.equal(b.step("two", "prepare", request_id="c"), (200, "prepared"), "the next attempt")
+    b.equal(b.step("two", "prepare", request_id="a")[0], 409, "a late copy, in the next attempt")
+    b.equal(b.step("two", "abort"), (200, "aborted"), "the next attempt's end")
+    b.equal(b.step("two", "prepare", request_id="c"), (409, "aborted"), "a late copy of the next attempt")
+    late = b.post("checkpoints/two/prepare", request_id="a").json  # By now the id may be forgotten.
+    outcome = late["state"], late["epoch"] == first["epoch"]
+    b.equal(
+        outcome in [("aborted", True), ("prepared", False)] or late, True, "its own attempt, or a new one"
+    )
     b.tidy()
     b.step("slow", "prepare", pause_limit_s=1)
     b.say("slow-trainer", ["slow-trainer"])

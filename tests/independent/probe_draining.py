@@ -3,6 +3,7 @@
 import time
 from signal import SIGTERM, SIGUSR1
 
+from tests.independent.checks import LEAVING_S, blames
 from tests.independent.cluster import processes, send_signal, until
 from tests.independent.probe import probe
 from tests.independent.wire import Exchange
@@ -35,7 +36,10 @@ def open_calls(b):
     for what in ("worker", "node", "group"):
         host, url, worker, pid = target(b, what)
         held, carried = (b.generating(r, r, url=url) for r in (f"{what}-held", f"{what}-carried"))
+        idle = {b.cluster.health(u).json["pid"] for u in host["workers"] if u != url and what != "worker"}
         drain(b, pid, url)
+        until(lambda i=idle, h=host: not i & {*b.cluster.members(h)}, "the idle workers' exit", 10)
+        time.sleep(LEAVING_S)
         b.equal(b.cluster.health(url).status, 503, f"{what}: healthz")
         new = b.send(r := b.fresh(), [r], url=url).done()
         have = new.status, new.code, "retry-after" in new.headers, b.fates(r)
@@ -117,18 +121,38 @@ def everybody(b):
     b.checkpoint()
 
 
+def until_committed(b, name):
+    """Prepares on the last host, and commits. [(when it began, how it ended)] for each refusal."""
+    refusals = []
+    while len(refusals) < 5:
+        path, began = f"/v1/checkpoints/{name}/prepare", time.time()
+        answer = Exchange(b.cluster.urls[-1], "POST", path, b.cluster.token).done()
+        if answer.status == 503:
+            answer = b.post(f"checkpoints/{name}/prepare")
+        if answer.status == 200:
+            answer = b.post(f"checkpoints/{name}/commit")
+        if answer.json.get("state") == "committed":
+            break
+        refusals.append((began, answer.json))
+    return refusals
+
+
 @probe("draining: a prepare just as idle workers leave")
 def leaving(b):
     for what in ("worker", "node", "group"):
-        for delay in (0, 0.002, 0.005, 0.02, 0.1, 0.5):
-            host, _, worker, pid = target(b, what)
+        for delay in (0, 0.002, 0.005, 0.02, 0.1, 0.25, 0.5):
+            host, url, worker, pid = target(b, what)
+            exits = b.cluster.watch_exits([url] if what == "worker" else host["workers"])
             send_signal(pid, SIGTERM)
             time.sleep(delay)
-            path, began = f"/v1/checkpoints/{(name := b.fresh())}/prepare", time.time()
-            answer = Exchange(b.cluster.urls[-1], "POST", path, b.cluster.token).done()
-            outcome = b.step(name, "commit") if answer.status == 200 else (answer.status, answer.json)
-            if answer.status != 503:
-                took = f"{time.time() - began:.1f} s"
-                b.equal(outcome, (200, "committed"), f"{delay} s after a signal to the {what}, in {took}")
+            refusals = until_committed(b, name := b.fresh())
+            when = f"{delay} s after a signal to the {what}"
+            b.equal(b.get(f"checkpoints/{name}").json["state"], "committed", f"{when}, in the end")
             comes_back(b, what, host, worker)
+            for began, refusal in refusals:
+                near = any(blames(refusal, w) and began - LEAVING_S < at for w, at in exits.values())
+                print(f"{'':9}refused {when}", flush=True)
+                b.equal(
+                    near or (began, exits, refusal), True, f"{when}: names a worker that was just leaving"
+                )
             b.tidy()
