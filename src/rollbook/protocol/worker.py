@@ -13,6 +13,7 @@ from rollbook.core.placement import keeper_name
 from rollbook.core.request import CallRequest
 from rollbook.protocol import timing
 from rollbook.protocol.attempt import ClientLeft
+from rollbook.protocol.ledger import Fenced, TimelineEnded
 from rollbook.protocol.messages import (
     Alive,
     Declined,
@@ -106,6 +107,13 @@ class Worker:
         except asyncio.CancelledError:
             attempt.stop(ClientLeft())
             raise
+        except TimelineEnded:
+            # A restore does not wait for a worker that was fenced, so there the call may be a new client's.
+            if request.timeline is None:
+                await self._look_for_restore()
+                if session.fenced:
+                    raise Fenced from None
+            raise
 
     async def ancestry(self, rollout: str, call: str, *, from_parent: bool = False) -> list[bytes]:
         """The rows that hold a call's history, oldest first. Raises unless a client may go on from it."""
@@ -116,7 +124,7 @@ class Worker:
         return [row.data for row in page.items if row.data]
 
     async def _look_for_restore(self) -> None:
-        """A worker that was cut off has not heard of it, and must not call the new timeline unknown."""
+        """A worker that was cut off has not heard of it, and must not refuse the new timeline."""
         try:
             await self.process.view.read()
         except ControlUnavailable as error:
