@@ -79,3 +79,16 @@ can tell this from a torn tail. The simulated disk now recounts after a truncati
 **The oracle forgot a copy that a fault had destroyed** (seed 11716888). A row was synced on two hosts, a bit then flipped
 early in one of those logs, and that keeper was refilling from the damage when the reply left. The oracle already counted
 a disk that was swapped after its sync, and now counts one that was cut short at damage too.
+
+## Found by the second long sweep
+
+632,500 seeds at `15a6b42` had two new failures.
+
+**A restored client was told that its timeline had ended** (seed 13813952). Its worker had been cut off and fenced, so the
+restore did not wait for it. The worker took the call into the old timeline, and then got a delayed copy of the record
+from between the restore and its own eviction. It answered 410, which no SDK retries. Before that answer, a worker now
+reads the control store, and gives a 503 if it has been fenced.
+
+**The oracle missed a way to have an owed reply** (seed 12728402). One agent read a reply and reset, and its twin's repeat
+was held as a replay. After the restore the first agent, whose snapshot had the reply, quoted it, which rightly delivered
+it. The oracle knew only of replays.

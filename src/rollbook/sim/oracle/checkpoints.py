@@ -55,8 +55,19 @@ def check_rows(evidence: Evidence, pause: Pause) -> None:
             raise Violation("exact", f"{pause.name} lacks {word.ack}, which was acked before it.")
 
 
+def _snapshot_had(evidence: Evidence, pause: Pause, row: Row) -> bool:
+    """The owed reply was a replay for one agent, and another that had read it earlier has now quoted it."""
+    exchanges, base = evidence.history.exchanges, evidence.history.starts[pause.timeline].base
+    read = any(each.call == row.id and each.read and each.taken_at < base.prepared_at for each in exchanges)
+    quoted = any(
+        (each.timeline, each.prompt.parent) == (pause.timeline, row.id) and each.arrived_at < pause.ended_at
+        for each in exchanges
+    )
+    return read and quoted and not row.held
+
+
 def _check_no_phantom(evidence: Evidence, pause: Pause, row: Row, inherited: dict[str, Row]) -> None:
-    if row.id in inherited and not inherited[row.id].held:
+    if row.id in inherited and (not inherited[row.id].held or _snapshot_had(evidence, pause, row)):
         return
     sends = [each for each in evidence.by_call[pause.timeline, row.id] if each.taken_at < pause.ended_at]
     if not sends:
