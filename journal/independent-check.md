@@ -65,7 +65,7 @@ drew from every fault; 7505 to 7507 were shorter, and aimed SIGTERM at `prepare`
 
 `--only api` drove a quiet cluster through 568 expectations on each store. The 4 (SQLite) and 5 (etcd) that were not met
 were all the two known limits, which the probes did not yet allow. The three probes concerned now ask what the manual
-promises, and met all 58 (SQLite) and 63 (etcd) of their expectations.
+promises. With those changes, a whole run met all 578 expectations on SQLite and all 582 on etcd.
 
 | File | Promises |
 | --- | --- |
@@ -85,7 +85,7 @@ HTTPS. The commands in `docs/trainer.md` and the `curl` lines in `docs/api.md` w
 
 | Finding | Effect | To see it |
 | --- | --- | --- |
-| `drain_s` above `pause_limit_s` is sometimes refused with "commit sooner", which does not name the cause (1 of 6 tries) | A misleading message. The refusal and its `reason` are right | `--probes 'two trainers'`, now and then |
+| `drain_s` above `pause_limit_s` is sometimes refused with "commit sooner", which does not name the cause (1 of 8 tries) | A misleading message. The refusal and its `reason` are right | `--probes 'two trainers'`, now and then |
 | Two general sentences omit the second limit below: "a late copy cannot act a second time" in `docs/api.md`, and "they cannot act twice" in `docs/trainer.md` | Wording. The entry for `request_id` is exact | |
 
 ### Known limits
