@@ -10,7 +10,7 @@ from pathlib import Path
 # So blocks interleave: one's last port is the one that a later block leaves out. All are below the ephemeral
 # range, so that no outgoing connection takes a port while its owner restarts.
 OFFSETS = [*range(99), 999]
-FIRST_PORTS = range(10_000, 31_000, 100)
+FIRST_PORTS = range(10_000, 19_000, 100)  # The drill picks its own ports from 20,000 up.
 
 
 @contextmanager
