@@ -48,3 +48,13 @@ that has not arrived yet would have to wait or be wrongly taken for a new one. L
 
 obstore serves S3. Directories are written directly, to control the fsyncs and the files' modes. obstore's messages can
 quote a server's answer, so only the S3 error code is passed on.
+
+## Found later
+
+- **`rollbook archive prune` sometimes exited with SIGABRT after its work was done.** A script that made two of obstore's
+  async calls and exited aborted 27 times in 240 on a busy machine, and never when it skipped the interpreter's shutdown.
+  We now run its blocking calls in our own threads.
+- **Open: a stale client can spoil a restored client's link.** Once, in `rollbook drill run new-cluster --control etcd`, a
+  restored agent's call was `unresolved`. Its reply had been generated before its parent's, so it was a replay. It seems to
+  have been that of a stale agent from the lost cluster, which had sent the same request and been served unresolved. An
+  archive does not know the calls made after its checkpoint, so only stopping the old agents prevents this.

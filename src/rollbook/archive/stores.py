@@ -156,6 +156,8 @@ class Bucket:
                 retry_config={"max_retries": 6, "retry_timeout": timedelta(seconds=20)},
             )
 
+    # The library's own async calls run on threads that can abort the interpreter as it exits, so we use ours.
+
     @contextmanager
     def _errors(self, name: str) -> Iterator[None]:
         """The library's message is never passed on: it quotes answers, which can quote keys and tokens."""
@@ -171,34 +173,35 @@ class Bucket:
 
     async def read(self, name: str) -> bytes | None:
         with self._errors(name), suppress(FileNotFoundError, exceptions.NotFoundError):
-            return bytes(await (await self._store.get_async(name)).bytes_async())
+            return await asyncio.to_thread(lambda: bytes(self._store.get(name).bytes()))
         return None
 
     async def read_ranges(self, name: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
         starts, lengths = zip(*ranges, strict=True)
         with self._errors(name):
-            return list(map(bytes, await self._store.get_ranges_async(name, starts=starts, lengths=lengths)))
+            parts = await asyncio.to_thread(self._store.get_ranges, name, starts=starts, lengths=lengths)
+            return list(map(bytes, parts))
 
     async def size(self, name: str) -> int:
         with self._errors(name), suppress(FileNotFoundError, exceptions.NotFoundError):
-            return (await self._store.head_async(name))["size"]
+            return (await asyncio.to_thread(self._store.head, name))["size"]
         return 0
 
     async def write(self, name: str, data: bytes, *, replace: bool = True) -> bool:
         with self._errors(name), suppress(exceptions.AlreadyExistsError):
             mode = "overwrite" if replace else "create"
-            await self._store.put_async(name, data, mode=mode, use_multipart=False)  # type: ignore[arg-type]
+            await asyncio.to_thread(self._store.put, name, data, mode=mode, use_multipart=False)  # type: ignore[arg-type]
             return True
         return False
 
     async def entries(self, folder: str) -> dict[str, Entry]:
         with self._errors(folder):
-            listed = await self._store.list(folder).collect_async()
+            listed = await asyncio.to_thread(lambda: self._store.list(folder).collect())
         return {each["path"]: Entry(each["size"], each["last_modified"].timestamp()) for each in listed}
 
     async def delete(self, name: str) -> None:
         with self._errors(name), suppress(FileNotFoundError, exceptions.NotFoundError):
-            await self._store.delete_async(name)
+            await asyncio.to_thread(self._store.delete, name)
 
 
 _bucket = lru_cache(maxsize=8)(Bucket)
