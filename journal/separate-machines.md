@@ -1,7 +1,7 @@
 # Faults on separate machines
 
 Loopback cannot show a partition, a power cut that drops unsynced pages under etcd, or a peer whose kernel is gone. So
-the drill also runs against 16 virtual machines of 4 cores, with 4 workers and a stub on each, etcd on the first three,
+the drill also runs against 16 virtual machines, with 4 workers and a stub on each, etcd on the first three,
 and the load on a seventeenth. The machines are joined by tunnels that use their own cores, with a 2 ms round trip.
 
     rollbook drill run full-size --config rollbook.toml --outside-faults --processes 6 \
@@ -9,7 +9,7 @@ and the load on a seventeenth. The machines are joined by tunnels that use their
 
 ## The first run
 
-This was the code just after `f244f1b`, before TLS between hosts and before most of the bugs in this journal were fixed.
+The hosts had 4 cores each. This was the code just after `f244f1b`, before TLS between hosts and before most of the bugs in this journal were fixed.
 
 With no fault (a 7 s prepare and a 20 s hold), two checkpoints held 1,646 and 1,639 calls at 512 calls/s. Each commit
 took 0.22 s and a restore 87 ms.
@@ -32,3 +32,15 @@ direction (twice), and three lost power. Five of these eleven hit an etcd member
   1,000 rows/s here, against 19,000 or more without replies.
 
 No machine was destroyed in this run.
+
+## The second run
+
+[docs/failures.md](../docs/failures.md#on-separate-machines) has its command and figures. One host was destroyed, its
+neighbour lost power 92 s later, and an etcd member came back from a power cut with an empty disk.
+
+**At first the cluster never started.** By now etcd needed TLS, and the supervisor that stands in for a member closed each
+connection. Eighty processes retrying every 50 ms kept it too busy to hear the other two say that they had no data: one
+host had 2,359 sockets on that port. Every test on one machine had passed, since none has 16 hosts and etcd on two cores.
+A process now leaves a waiting member alone for a second or two, and the cluster was whole in about 20 s.
+
+Added latency was 65 ms at the median and 0.87 s at p99, on these small machines and with the faults included.
