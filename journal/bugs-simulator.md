@@ -82,7 +82,7 @@ a disk that was swapped after its sync, and now counts one that was cut short at
 
 ## Found by the second long sweep
 
-772,500 seeds at `15a6b42` had two new failures, and two more of the kind just above, whose fix came later.
+770,000 seeds at `15a6b42` had two new failures, and two more of the kind just above, whose fix came later.
 
 **A restored client was told that its timeline had ended** (seed 13813952). Its worker had been cut off and fenced, so the
 restore did not wait for it. The worker took the call into the old timeline, and then got a delayed copy of the record

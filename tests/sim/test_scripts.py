@@ -18,9 +18,10 @@ from rollbook.protocol.messages import Ask, NotLeader
 from rollbook.protocol.recovery import find_stall, recover
 from rollbook.protocol.replica import Replica
 from rollbook.protocol.routes import Routes
+from rollbook.protocol.worker import Worker
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import PLANTS, Plant
-from tests.sim.stage import perform
+from tests.sim.stage import LONGEST_S, perform
 
 SEEDS = range(1, 6)
 SEEDS_WITHOUT_FIX = range(1, 41)  # Some symptoms also need one message to overtake another.
@@ -277,6 +278,26 @@ async def a_send_that_a_restore_gave_up_is_waited_out(stage):
     await fence()
     await restore
     await pause_for_a_second(stage)
+
+
+@script(Plant(Worker.serve, "if session.fenced:", "if False:"), "timeline_ended")
+async def a_fenced_worker_hears_of_a_restore_before_its_own_eviction(stage):
+    await stage.requests.commit("c", (await stage.requests.prepare("c", 0, 28, "refuse")).epoch)
+    witness, worker = stage.workers[0], stage.workers[2]
+    view = stage.program(worker).process.view
+    view.refresh = lambda: asyncio.sleep(LONGEST_S)
+    await asyncio.sleep(1)
+    stage.cluster.network.cuts.update(product(stage.cluster.processes, [worker]))
+    stage.cluster.pick_worker = lambda: witness
+    restore = stage.world.spawn(stage.requests.restore("c"))
+    await stage.until(lambda: stage.cluster.store.run.timeline == 2)
+    between = stage.cluster.store.run
+    await restore
+    connection = stage.fleet.send(stage.fleet.first_prompt(), 2, worker, marked=False, pinned=False)
+    await stage.until(lambda: stage.program(worker).session.attempts)
+    stage.cluster.lives[worker].loop.call_soon(view.learn, between)
+    await connection.over
+    assert connection.exchange.error == "worker_fenced", connection.exchange.error
 
 
 @pytest.mark.parametrize(("function", "undone", "symptom", "shape"), SCRIPTS)
