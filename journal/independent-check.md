@@ -10,8 +10,9 @@ It prints `kept`, `BROKEN` or `untried` for each check, with counts, and exits 1
 and `record.json`, which `--recheck` judges again. The seed fixes the faults and the agents' choices, but not the timing.
 Restarted processes load the source afresh, so put a copy on `PYTHONPATH` if you will edit it meanwhile.
 
-The results below are for commit `6116253`. None of the five promises was broken. Two [known limits](#known-limits) remain,
-both in the manual, and one misleading message, which now and then makes a whole run exit 1.
+The results below are for commit `9d81ac4`, unless they name another. None of the five promises was broken, and all four
+runs exited 0. Two [known limits](#known-limits) remain, both in the manual. One misleading message, which now and then made a
+whole run exit 1 at `6116253`, did not appear in the one run of its probe.
 
 ## How it knows
 
@@ -35,37 +36,36 @@ faults over HTTPS, with TLS between hosts.
 
 | Promise | Check | Cases |
 | --- | --- | --- |
-| A checkpoint has every call delivered before the close | Against each receipt, and what the timeline inherited | 189,292 |
-| It has every held call whose client stayed | For calls whose worker had nothing generating before the commit | 515 |
-| It has no abandoned, carried or later call | Each row needs a receipt at the right time for its kind | 136,842 |
-| It never changes; counts and rollouts agree | Listed again before a move, or after all restores and a full restart | 21,075 |
-| A pause is silent, and admits nothing | Arrival times at clients and at the model | 246 |
-| A received reply survives | In the ledger before each restore, and after a full restart | 32,284 |
-| Tokens are the model's; an id is unique; no aborted generation | Against the model's own record | 248,568 |
-| `delivered` and `owed` mean what they say | Against receipts and checkpoints | 17,255 |
-| A restore shows the checkpoint, and nothing else returns | Rows, links, replays and samples | 30,017 |
-| A restored agent gets its held reply | Agents are rewound to the pause | 87 |
-| A continuation links to its call | `verified`, unless the model gave equal replies | 31,951 |
-| A link is never wrong | Against the id that the agent really continued | 39,617 |
-| A worker lost in a pause refuses it | Against the times of faults | 8 |
-| No call waits over 30 s | To the model or an error; time on a frozen worker is not counted | 26,598 |
-| Errors are 503 with `Retry-After`, or a 410 with a cause | Every answer that is not a reply | 1,014 |
-| The cluster recovers | Health, replies and a commit after each fault | 67 |
-| SIGTERM fails no call that the model has, refuses a checkpoint only by leaving near its `prepare`, and ends within 70 s | Against the times of signals and exits | 154 |
-| A loaded checkpoint equals the saved one, and shows nothing before its restore | Rows with tokens, rollouts, samples and state; `archive verify` | 15,876 |
-| Samples are longest runs, and train on each token once | Recomputed from the rows | 107,084 |
-| Rows have the weight version in force | Against the trainer's changes and restores | 39,617 |
+| A checkpoint has every call delivered before the close | Against each receipt, and what the timeline inherited | 53,625 |
+| It has every held call whose client stayed | For calls whose worker had nothing generating before the commit | 265 |
+| It has no abandoned, carried or later call | Each row needs a receipt at the right time for its kind | 25,580 |
+| It never changes; counts and rollouts agree | Listed again before a move, or after all restores and a full restart | 4,729 |
+| A pause is silent, and admits nothing | Arrival times at clients and at the model | 101 |
+| A received reply survives | In the ledger before each restore, and after a full restart | 11,414 |
+| Tokens are the model's; an id is unique; no aborted generation | Against the model's own record | 77,274 |
+| `delivered` and `owed` mean what they say | Against receipts and checkpoints | 6,342 |
+| A restore shows the checkpoint, and nothing else returns | Rows, links, replays and samples | 14,399 |
+| A restored agent gets its held reply | Agents are rewound to the pause | 74 |
+| A continuation links to its call | `verified`, unless the model gave equal replies | 13,112 |
+| A link is never wrong | Against the id that the agent really continued | 16,489 |
+| A worker lost in a pause refuses it | Against the times of faults | 5 |
+| No call waits over 30 s | To the model or an error; time on a frozen worker is not counted | 11,171 |
+| Errors are 503 with `Retry-After`, or a 410 with a cause | Every answer that is not a reply | 414 |
+| The cluster recovers | Health, replies and a commit after each fault | 28 |
+| SIGTERM fails no call that the model has, refuses a checkpoint only by leaving near its `prepare`, and ends within 70 s | Against the times of signals and exits | 7 |
+| A loaded checkpoint equals the saved one, and shows nothing before its restore | Rows with tokens, rollouts, samples and state; `archive verify` | 4,654 |
+| Samples are longest runs, and train on each token once | Recomputed from the rows | 44,796 |
+| Rows have the weight version in force | Against the trainer's changes and restores | 16,489 |
 
-No case was broken. They are from 7 runs, four on etcd (one with TLS) and three on SQLite: 26,598 requests, 67 faults (28 of
-them SIGTERM), 183 committed checkpoints, 14 restores and 5 moves, each with its fault during the save or the load. A row
-counts once for each listing that it is in. All 154 planted violations were noticed. Seeds 7501 to 7504 ran for 150 s and
-drew from every fault; 7505 to 7507 were shorter, and aimed SIGTERM at `prepare`. The runs shared 8 cores of a busy machine.
+No case was broken. They are from 3 runs of 120 s, on SQLite (seed 9101), etcd (9102) and etcd with TLS (9103): 11,171
+requests, 28 faults (3 of them SIGTERM), 64 committed checkpoints, 9 restores and 3 moves, each with its fault during the save
+or the load. The TLS run drew no SIGTERM and no move. A row counts once for each listing that it is in. All 68 planted
+violations were noticed. The runs shared 6 cores of a busy machine with the probes below.
 
 ## Promises staged one by one
 
-`--only api` drove a quiet cluster through 568 expectations on each store. The 4 (SQLite) and 5 (etcd) that were not met
-were all the two known limits, which the probes did not yet allow. The three probes concerned now ask what the manual
-promises. With those changes, a whole run met all 578 expectations on SQLite and all 582 on etcd.
+`--only api` drove a quiet cluster on etcd through 582 expectations, once, and all were met. They allow the two known limits.
+It was not repeated on SQLite at this commit.
 
 | File | Promises |
 | --- | --- |
@@ -83,10 +83,12 @@ HTTPS. The commands in `docs/trainer.md` and the `curl` lines in `docs/api.md` w
 
 ## What it found
 
+The runs at `9d81ac4` found nothing new. The findings and figures in this section are from earlier commits.
+
 | Finding | Effect | To see it |
 | --- | --- | --- |
 | `drain_s` above `pause_limit_s` is sometimes refused with "commit sooner", which does not name the cause (1 of 8 tries) | A misleading message. The refusal and its `reason` are right | `--probes 'two trainers'`, now and then |
-| Two general sentences omit the second limit below: "a late copy cannot act a second time" in `docs/api.md`, and "they cannot act twice" in `docs/trainer.md` | Wording. The entry for `request_id` is exact | |
+| Two general sentences omit the second limit below: "a late copy cannot act a second time" in `docs/api.md`, and "they cannot act twice" in `docs/trainer.md` | Wording. The entry for `request_id` is exact. At `9d81ac4` the first adds "within the limits below"; the second reads "they do not act twice" | |
 
 ### Known limits
 
@@ -108,6 +110,9 @@ probe requires that the id outlasts its attempt and checkpoints of other names, 
 alone, and that the latest id is remembered. See `--probes 'two trainers'`.
 
 ### Earlier rounds
+
+At `6116253`, 7 runs with 26,598 requests and 67 faults (28 of them SIGTERM) broke no case. With the probes revised to allow
+the two known limits, a whole run met all 578 expectations on SQLite and all 582 on etcd.
 
 At `b059c8f`, 17 runs with 116,173 requests and 219 faults broke none of the five promises. That round found the two limits
 and the message above, and two slips in the README, since mended: it did not name `openai`, and it had a dead link.
