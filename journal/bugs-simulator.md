@@ -92,3 +92,6 @@ reads the control store, and gives a 503 if it has been fenced.
 **The oracle missed a way to have an owed reply** (seed 12728402). One agent read a reply and reset, and its twin's repeat
 was held as a replay. After the restore the first agent, whose snapshot had the reply, quoted it, which rightly delivered
 it. The oracle knew only of replays.
+
+The third sweep, at `0418a6b`, was clean: 943,500 seeds in ranges from 10,000,001 up, most of which the earlier sweeps had
+also run, and 120,000 from 3,000,001. With about one new failure in 300,000 seeds so far, a longer one may well find more.
