@@ -101,6 +101,16 @@ class Declared(Message):
     state: str
 
 
+class Delete(Message):
+    """Leave an ended rollout out of the present timeline, and of checkpoints from `epoch` on.
+
+    Answered by `Declared`, or by `Wait` while one of its replies is being sent.
+    """
+
+    rollout: str
+    epoch: int
+
+
 class ListDoubts(Message):
     """Answered by `Doubts`."""
 

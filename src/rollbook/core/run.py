@@ -111,6 +111,12 @@ class Run(Struct, frozen=True):
     """The ids of the latest requests that set it, so that a late repeat does not undo a newer one."""
     autosaved: int = 0
     """The epoch of the last checkpoint that the `archive` setting has dealt with."""
+    deletions: int = 0
+    """Rises whenever a checkpoint or an unfinished load is deleted, so that shards look for what to free."""
+    loading: dict[str, Scope] = {}
+    """The loads under way, by checkpoint name. Shards keep their frozen timelines."""
+    crowded: dict[str, Literal["low", "full"]] = {}
+    """The hosts that are short of disk space."""
     format: Literal[1] = 1
 
     def enrols(self, incarnation: Incarnation) -> bool:
