@@ -11,7 +11,7 @@ from typer import Argument, Option
 
 from rollbook.cli.checkpoint import Name, print_checkpoint
 from rollbook.cli.connect import DEFAULT_TIMEOUT_S, Config, Dir, Exit, Json, Timeout, Urls, connect, fail
-from rollbook.cli.output import plain, print_json, print_table
+from rollbook.cli.output import plain, print_json, print_table, working
 
 if TYPE_CHECKING:
     from rollbook.archive.files import Archive
@@ -29,13 +29,14 @@ def absolute(location: str) -> str:
 
 
 @contextmanager
-def opened(location: str) -> Iterator["Archive"]:
+def opened(location: str, doing: str | None = "Reading the archive") -> Iterator["Archive"]:
     """Its errors become messages and exit codes."""
     from rollbook.archive.files import Archive
     from rollbook.core.errors import ApiError
 
     try:
-        yield Archive(absolute(location))
+        with working(doing):
+            yield Archive(absolute(location))
     except ApiError as error:
         fail(error, Exit.USAGE if error.status == 400 else Exit.FAILED)
 
@@ -55,7 +56,7 @@ def save(
     Example:
       rollbook checkpoint save step-120 --dir run --to s3://runs/larkspur
     """
-    with connect(directory, config, urls, DEFAULT_TIMEOUT_S, as_json) as book:
+    with connect(directory, config, urls, DEFAULT_TIMEOUT_S, as_json, doing=f"Saving {name}") as book:
         saved = book.save(name, to, timeout_s=timeout)
     if as_json:
         print_json(saved.as_json())
@@ -82,7 +83,7 @@ def load(
       rollbook checkpoint load step-120 --dir run2 --from s3://runs/larkspur
       rollbook checkpoint restore step-120 --dir run2
     """
-    with connect(directory, config, urls, DEFAULT_TIMEOUT_S, as_json) as book:
+    with connect(directory, config, urls, DEFAULT_TIMEOUT_S, as_json, doing=f"Loading {name}") as book:
         print_checkpoint(book.load(name, source, timeout_s=timeout), as_json)
 
 
@@ -122,6 +123,7 @@ def list_saved(location: Location, as_json: Json = False) -> None:
 def verify(
     location: Location,
     names: Annotated[list[str] | None, Argument(metavar="[NAME]...", show_default="all")] = None,
+    as_json: Json = False,
 ) -> None:
     """Read checkpoints as a load would, and name the first damaged file of each.
 
@@ -141,9 +143,14 @@ def verify(
         for name in wanted:
             try:
                 await upkeep.verify(archive, await archive.manifest(name))
-                print(f"{plain(name)}: sound")
+                damage = None
             except Damaged as error:
+                damage = str(error)
                 problems.append(f"{name}: {error}")
+            if as_json:
+                print_json({"name": name, "sound": not damage, "problem": damage})
+            elif not damage:
+                print(f"{plain(name)}: sound")
         return problems
 
     with opened(location) as archive:
@@ -161,6 +168,7 @@ def prune(
         list[str] | None, Option(metavar="NAME", help="Remove this one. May be repeated.")
     ] = None,
     dry_run: Annotated[bool, Option("--dry-run", help="Only say what would go.")] = False,
+    as_json: Json = False,
 ) -> None:
     """Remove checkpoints, and the files that no remaining one needs. It is safe while a cluster saves.
 
@@ -174,8 +182,12 @@ def prune(
 
     with opened(location) as archive:
         pruned = asyncio.run(upkeep.prune(archive, keep, drop or (), dry_run=dry_run))
-    size = _megabytes(sum(pruned.files.values()))
-    what = f"{len(pruned.dropped)} checkpoints and {len(pruned.files):,} files ({size})"
+    size = sum(pruned.files.values())
+    if as_json:
+        removed = {"dropped": list(pruned.dropped), "files": len(pruned.files), "bytes": size}
+        print_json(removed | {"dry_run": dry_run, "put_off": pruned.put_off})
+        return
+    what = f"{len(pruned.dropped)} checkpoints and {len(pruned.files):,} files ({_megabytes(size)})"
     print(f"{'Would remove' if dry_run else 'Removed'} {what}.")
     for name in pruned.dropped:
         print(f"  {plain(name)}")

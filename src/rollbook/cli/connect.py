@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Annotated, NoReturn
 import typer
 from typer import Option
 
-from rollbook.cli.output import plain, print_json
+from rollbook.cli.output import plain, print_json, working
 
 if TYPE_CHECKING:
     from rollbook.client import Rollbook
@@ -28,7 +28,7 @@ Urls = Annotated[
     ),
 ]
 Timeout = Annotated[float, Option("--timeout", metavar="SECONDS", help="How long to try for an answer.")]
-Json = Annotated[bool, Option("--json", help="Print the cluster's JSON, one object a line.")]
+Json = Annotated[bool, Option("--json", help="Print JSON, one object a line.")]
 
 
 class Exit(IntEnum):
@@ -46,13 +46,23 @@ def fail(message: object, code: Exit) -> NoReturn:
 
 @contextmanager
 def connect(
-    directory: Path | None, config: Path | None, urls: list[str] | None, timeout_s: float, as_json: bool
+    directory: Path | None,
+    config: Path | None,
+    urls: list[str] | None,
+    timeout_s: float,
+    as_json: bool,
+    *,
+    doing: str | None = "Waiting for the cluster",
 ) -> Iterator["Rollbook"]:
-    """A client for the cluster that the options name. Its errors become messages and exit codes."""
+    """A client for the cluster that the options name. Its errors become messages and exit codes.
+
+    While the block lasts, stderr says what it is `doing`. A command with progress of its own passes None.
+    """
     from rollbook.client import CheckpointRefused, IncompleteListing, RollbookError, Unavailable
 
     try:
-        yield _find(directory, config, urls, timeout_s)
+        with working(doing):
+            yield _find(directory, config, urls, timeout_s)
     except CheckpointRefused as refusal:
         if as_json:
             print_json(refusal.checkpoint.as_json())

@@ -10,7 +10,7 @@ import typer
 from typer import Argument, Option
 
 from rollbook.cli.connect import Config, Exit, Urls, fail
-from rollbook.cli.output import plain, print_json, print_table
+from rollbook.cli.output import plain, print_json, print_table, working
 
 if TYPE_CHECKING:
     from rollbook.client.cluster import Cluster
@@ -113,25 +113,39 @@ def run(
 
 
 @app.command("list")
-def list_scenarios() -> None:
-    """List the scenarios."""
+def list_scenarios(as_json: Json = False) -> None:
+    """List the scenarios.
+
+    \b
+    Example:
+      rollbook drill list
+    """
     from rollbook.drill.catalogue import SCENARIOS
 
-    print_table(
-        ("SCENARIO", "WHAT HAPPENS"), ((name, each.script.__doc__) for name, each in SCENARIOS.items())
-    )
+    stories = {name: each.script.__doc__ for name, each in SCENARIOS.items()}
+    if as_json:
+        print_json(stories)
+    else:
+        print_table(("SCENARIO", "WHAT HAPPENS"), stories.items())
 
 
 @app.command()
 def check(
     directory: Annotated[Path, Argument(metavar="DIR", help="The --out of a run.")], as_json: Json = False
 ) -> None:
-    """Check a finished run again, from its record."""
+    """Check a finished run again, from its record.
+
+    \b
+    Example:
+      rollbook drill check run1
+    """
     from rollbook.drill import record
     from rollbook.drill.report import Report
 
     with drill_errors():
-        conclude(Report.of(record.load(directory)), as_json=as_json)
+        with working("Checking the record"):
+            report = Report.of(record.load(directory))
+        conclude(report, as_json=as_json)
 
 
 @app.command()
@@ -149,6 +163,10 @@ def bench(
 
     Requests average 128 KB, with about 32,000 prompt ids and 300 generated. CPU is that of every rollbook
     process, without the stub and the generator. Figures are printed only if no promise was broken.
+
+    \b
+    Example:
+      rollbook drill bench --seconds 30 --json
     """
     from rollbook.drill import bench as benchmark
     from rollbook.drill.session import perform

@@ -13,7 +13,8 @@ import typer
 from typer import Argument, Option
 
 from rollbook.cli.archive import opened
-from rollbook.cli.connect import Config, Dir, Exit, Timeout, Urls, connect, fail
+from rollbook.cli.connect import Config, Dir, Exit, Json, Timeout, Urls, connect, fail
+from rollbook.cli.output import print_json
 
 SUFFIXES = (".parquet", ".jsonl", ".ndjson")
 TIMEOUT_S = 30.0
@@ -40,6 +41,7 @@ def export(
     config: Config = None,
     urls: Urls = None,
     timeout: Timeout = TIMEOUT_S,
+    as_json: Json = False,
 ) -> None:
     """Write training samples as Parquet or JSON Lines. FILE appears only once it is complete.
 
@@ -66,13 +68,13 @@ def export(
         if archive is not None:
             from rollbook.cli.saved_rows import saved_calls, saved_samples
 
-            saved = source.enter_context(opened(archive))
+            saved = source.enter_context(opened(archive, doing=None))
             listed, samples = (
                 partial(saved_calls, saved, checkpoint),
                 partial(saved_samples, saved, checkpoint),
             )
         else:
-            book = source.enter_context(connect(directory, config, urls, timeout, as_json=False))
+            book = source.enter_context(connect(directory, config, urls, timeout, as_json, doing=None))
             every = book.calls if checkpoint is None else partial(book.checkpoint_calls, checkpoint)
             listed = partial(every, reply=True, tokens=True)
             samples = partial(book.all_samples, checkpoint=checkpoint)
@@ -90,7 +92,10 @@ def export(
                 size = out.tell()
         except OSError as error:
             fail(f"Cannot write {file}: {error.strerror or error}.", Exit.FAILED)
-        typer.echo(f"Wrote {file}: {progress.describe(size)}")
+        if as_json:
+            print_json({"file": str(file), "bytes": size, **progress.counts()})
+        else:
+            typer.echo(f"Wrote {file}: {progress.describe(size)}")
 
 
 class _Progress:
@@ -100,6 +105,9 @@ class _Progress:
         self._noun = noun
         self._rows = self._rollouts = 0
         self._started = time.monotonic()
+
+    def counts(self) -> dict[str, int]:
+        return {self._noun: self._rows, "rollouts": self._rollouts}
 
     def describe(self, size: int) -> str:
         seconds = time.monotonic() - self._started

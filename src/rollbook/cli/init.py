@@ -6,6 +6,9 @@ from typing import Annotated
 
 import typer
 
+from rollbook.cli.connect import Json
+from rollbook.cli.output import print_json
+
 
 def init(
     config: Annotated[Path, typer.Option(metavar="FILE", help="The cluster's TOML file.")] = Path(
@@ -26,6 +29,7 @@ def init(
     workers: Annotated[int | None, typer.Option(help="Workers on each host.", show_default="4")] = None,
     port: Annotated[int | None, typer.Option(help="Each host's first port.", show_default="8400")] = None,
     https: Annotated[bool, typer.Option("--https", help="Serve agents and the trainer over TLS.")] = False,
+    as_json: Json = False,
 ) -> None:
     """Write what every host of a cluster needs: its TOML file, a token, a CA and a certificate.
 
@@ -38,7 +42,7 @@ def init(
       # After writing or editing the file yourself:
       rollbook init --config /etc/rollbook.toml
     """
-    from rollbook.config import ConfigError
+    from rollbook.config import ConfigError, load
     from rollbook.host.doors import initialize
 
     entries = [entry.strip().partition("=") for listed in host or () for entry in listed.split(",")]
@@ -54,7 +58,11 @@ def init(
         "engine": {"api_key": key} if key and upstream else None,
     }
     try:
-        typer.echo(initialize(config, {name: value for name, value in given.items() if value is not None}))
+        said = initialize(config, {name: value for name, value in given.items() if value is not None})
     except ConfigError as error:
         typer.echo(f"rollbook init: {error}", err=True)
         raise typer.Exit(1) from error
+    if as_json:
+        print_json({"config": str(config.absolute()), "certificates": load(config).certificates})
+    else:
+        typer.echo(said)

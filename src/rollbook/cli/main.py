@@ -23,6 +23,17 @@ from rollbook.cli import (
 app = typer.Typer(
     name="rollbook",
     help="A checkpoint-consistent admission gate and ledger for the model calls of agent training runs.",
+    epilog="""Every command takes --json, and has examples in its --help.
+
+    \b
+    Exit codes:
+      0  done
+      1  it failed, or a check did
+      2  bad usage
+      3  the checkpoint was refused
+      4  no whole answer came, so the outcome is unknown: ask again
+      5  the cluster answers, but has a problem
+    """,
     no_args_is_help=True,
     add_completion=False,
     rich_markup_mode=None,

@@ -10,8 +10,8 @@ import typer
 from typer import Argument, Option
 
 from rollbook.cli.connect import Exit, fail
-from rollbook.cli.drill import Control, Phases, checked_phases, drill_errors
-from rollbook.cli.output import plain, print_table
+from rollbook.cli.drill import Control, Json, Phases, checked_phases, drill_errors
+from rollbook.cli.output import plain, print_json, print_table
 
 
 def matrix(
@@ -28,6 +28,7 @@ def matrix(
     out: Annotated[
         Path | None, Option(metavar="DIR", help="Keep the records here. Otherwise they go if all pass.")
     ] = None,
+    as_json: Json = False,
 ) -> None:
     """Run each process, disk and control-store fault at each phase, with each control store.
 
@@ -68,12 +69,19 @@ def matrix(
         run_until_signalled(run())
         if not results:
             raise KeyboardInterrupt
-    print_table(table.HEADER, (result.row() for result in results))
     failed = [result for result in results if result.failures]
-    for result in failed:
-        print(f"\nrollbook {shlex.join(result.case.arguments)}    # {directory / result.case.name}")
-        print("\n".join(f"  {plain(failure)}" for failure in result.failures))
-    print(f"\n{len(results) - len(failed)} of {len(results)} cases passed.")
+    if as_json:
+        rows = [
+            dict(zip(map(str.lower, table.HEADER), result.row(), strict=True)) | {"failures": result.failures}
+            for result in results
+        ]
+        print_json({"passed": not failed, "cases": rows})
+    else:
+        print_table(table.HEADER, (result.row() for result in results))
+        for result in failed:
+            print(f"\nrollbook {shlex.join(result.case.arguments)}    # {directory / result.case.name}")
+            print("\n".join(f"  {plain(failure)}" for failure in result.failures))
+        print(f"\n{len(results) - len(failed)} of {len(results)} cases passed.")
     if failed:
         raise typer.Exit(Exit.FAILED)
     if not out:

@@ -1,5 +1,6 @@
 """`rollbook node`."""
 
+import os
 import socket
 from pathlib import Path
 from typing import Annotated
@@ -20,6 +21,7 @@ def node(
     log: Annotated[
         Path | None, typer.Option(metavar="FILE", help="Append all output here.", show_default="stderr")
     ] = None,
+    as_json: Annotated[bool, typer.Option("--json", help="Log JSON lines, even to a terminal.")] = False,
 ) -> None:
     """Run one host of a cluster: its workers, its keeper and its etcd member.
 
@@ -33,7 +35,10 @@ def node(
     """
     from rollbook.config import ConfigError
     from rollbook.host.node import run_node
+    from rollbook.logs import FORMAT_VARIABLE
 
+    if as_json:
+        os.environ[FORMAT_VARIABLE] = "json"
     try:
         run_node(config, host or socket.gethostname(), log)
     except ConfigError as error:

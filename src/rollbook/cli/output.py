@@ -1,17 +1,41 @@
-"""Printing what a cluster answered."""
+"""What commands print: results on stdout, and signs of life on stderr."""
 
 import json
-from collections.abc import Iterable, Sequence
+import sys
+import threading
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any
 
+from rollbook.text import plain as plain
 
-def plain(text: object) -> str:
-    """Users' text with its control characters escaped, so that it cannot drive the terminal."""
-    return "".join(each if each.isprintable() else repr(each)[1:-1] for each in str(text))
+FIRST_SIGN_S = 3.0
+NEXT_SIGN_S = 10.0
+
+
+@contextmanager
+def working(what: str | None) -> Iterator[None]:
+    """Says now and then that a block is still running. `None` is for one that shows its own progress."""
+    done, began = threading.Event(), time.monotonic()
+
+    def remind() -> None:
+        wait_s = FIRST_SIGN_S
+        while what and not done.wait(wait_s):
+            print(f"{plain(what)} ({time.monotonic() - began:.0f} s so far)", file=sys.stderr, flush=True)
+            wait_s = NEXT_SIGN_S
+
+    thread = threading.Thread(target=remind, daemon=True)
+    thread.start()
+    try:
+        yield
+    finally:
+        done.set()
+        thread.join()
 
 
 def print_json(value: Any) -> None:
-    print(json.dumps(value))
+    print(json.dumps(value), flush=True)
 
 
 def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:

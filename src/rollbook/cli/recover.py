@@ -5,6 +5,9 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from rollbook.cli.connect import Json
+from rollbook.cli.output import print_json, working
+
 if TYPE_CHECKING:
     from rollbook.config import Config
 
@@ -17,6 +20,7 @@ def recover(
     accept_loss: Annotated[
         bool, typer.Option("--accept-loss", help="Go ahead. Without this, nothing is changed.")
     ] = False,
+    as_json: Json = False,
 ) -> None:
     """Restart stalled shards from their best surviving copies, which may lose confirmed calls.
 
@@ -35,14 +39,15 @@ def recover(
     from rollbook.protocol.ports import ControlUnavailable
 
     try:
-        done = asyncio.run(_recover(load(config), shard, accept_loss))
+        with working("Asking the keepers"):
+            done = asyncio.run(_recover(load(config), shard, accept_loss, as_json))
     except (ConfigError, ControlUnavailable) as error:
         typer.echo(f"rollbook recover: {error}", err=True)
         raise typer.Exit(1) from error
     raise typer.Exit(0 if done else 1)
 
 
-async def _recover(config: "Config", shards: list[int] | None, accept_loss: bool) -> bool:
+async def _recover(config: "Config", shards: list[int] | None, accept_loss: bool, as_json: bool) -> bool:
     from rollbook.protocol import recovery
     from rollbook.protocol.waiting import every
     from rollbook.server.launch import open_process
@@ -66,7 +71,11 @@ async def _recover(config: "Config", shards: list[int] | None, accept_loss: bool
                 outcome = "It changed meanwhile, so it was left alone. Run this again."
             else:
                 outcome = f"With --accept-loss, it would carry on from the copy on {stall.survivor}."
-            typer.echo(f"Shard {stall.shard} is stalled: {stall.why}. {outcome}")
-        if not stalls:
+            if as_json:
+                facts = {"shard": stall.shard, "why": stall.why, "survivor": stall.survivor}
+                print_json(facts | {"recovered": recovered, "outcome": outcome})
+            else:
+                typer.echo(f"Shard {stall.shard} is stalled: {stall.why}. {outcome}")
+        if not stalls and not as_json:
             typer.echo("No shard needs recovering.")
         return not left

@@ -6,6 +6,9 @@ from typing import Annotated, Literal
 import typer
 from typer import Option
 
+from rollbook.cli.connect import Json
+from rollbook.cli.output import print_json
+
 _P99_DEFAULT = "3 x the median"
 
 
@@ -34,6 +37,7 @@ def stub(
     script: Annotated[
         Path | None, Option(metavar="FILE", help="Reply as this JSON file says, to drive a real agent.")
     ] = None,
+    as_json: Json = False,
 ) -> None:
     """Serve a stand-in model like vLLM or SGLang, with deterministic tokens and tunable latency.
 
@@ -79,7 +83,11 @@ def stub(
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (10_240 if hard == resource.RLIM_INFINITY else hard, hard))
 
-    typer.echo(f"Stub model at http://{f'[{listen}]' if ':' in listen else listen}:{port}/v1", err=True)
+    url = f"http://{f'[{listen}]' if ':' in listen else listen}:{port}/v1"
+    if as_json:
+        print_json({"url": url})
+    else:
+        typer.echo(f"Stub model at {url}", err=True)
     try:
         serve(model, imitated, listen, port, processes)
     except OSError as error:

@@ -9,6 +9,7 @@ from typing import Annotated, Literal
 import typer
 
 from rollbook.cli.archive import absolute
+from rollbook.cli.output import print_json
 
 
 def up(
@@ -82,6 +83,10 @@ def up(
             show_default="300",
         ),
     ] = None,
+    as_json: Annotated[
+        bool,
+        typer.Option("--json", help="Print events as JSON. `ready` names cluster.json."),
+    ] = False,
 ) -> None:
     """Run a whole cluster on this machine, until SIGINT or SIGTERM.
 
@@ -122,12 +127,17 @@ def up(
         archive and absolute(archive),
     )
     try:
-        run_cluster(directory, wishes, stub_arguments, _say)
+        run_cluster(directory, wishes, stub_arguments, _say_json if as_json else _say)
     except ConfigError as error:
         typer.echo(f"rollbook up: {error}", err=True)
         raise typer.Exit(1) from error
 
 
-def _say(message: str) -> None:
+def _say(message: str, **_: object) -> None:
     with suppress(BrokenPipeError):  # Losing the reader of our output is no reason to stop a cluster.
         typer.echo(message, err=True)
+
+
+def _say_json(message: str, **facts: object) -> None:
+    with suppress(BrokenPipeError):
+        print_json({"msg": message, **facts})

@@ -40,9 +40,7 @@ class _Part:
     process: asyncio.subprocess.Process | None = None
 
 
-def run_cluster(
-    directory: Path, wishes: Wishes, stub_args: Sequence[str], say: Callable[[str], None]
-) -> None:
+def run_cluster(directory: Path, wishes: Wishes, stub_args: Sequence[str], say: Callable[..., None]) -> None:
     """Runs until signalled. Raises `ConfigError` if the cluster cannot start."""
     directory = directory.resolve()
     machine.raise_open_file_limit()
@@ -70,7 +68,7 @@ def run_cluster(
 
 class _Cluster:
     def __init__(
-        self, directory: Path, planned: Plan, stub_args: Sequence[str], say: Callable[[str], None]
+        self, directory: Path, planned: Plan, stub_args: Sequence[str], say: Callable[..., None]
     ) -> None:
         self._directory = directory
         self._config: Config = planned.config
@@ -202,7 +200,8 @@ class _Cluster:
             f"Ready in {took_s:.1f} s: {len(hosts)} x {config.workers} workers, "
             f"control store {config.control}, model {model}.\n"
             f"Agents' base URL: {config.worker_urls('h0')[0]}/r/ROLLOUT/v1\n"
-            f"The token and the other workers are in {path}. Ctrl-C stops the cluster."
+            f"The token and the other workers are in {path}. Ctrl-C stops the cluster.",
+            ready=str(path),
         )
 
 

@@ -11,6 +11,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
 
+from rollbook import logs
 from rollbook.config import Config, ConfigError, load
 from rollbook.host import machine
 from rollbook.host.doors import require_closed
@@ -43,7 +44,7 @@ def run_node(config_path: Path, host: str, log_path: Path | None = None) -> None
                 _send_output_to(log_path)
         except OSError as error:
             raise ConfigError(f"Cannot start host {host}: {error}") from error
-        logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {host} %(levelname)s %(message)s")
+        logs.start(host, config)
         log.info(
             "starting %d workers, with data in %s and %d open files", config.workers, directory, open_files
         )

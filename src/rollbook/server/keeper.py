@@ -22,4 +22,4 @@ async def serve(config: Config, host: str) -> None:
 
 if __name__ == "__main__":
     config, host, _ = arguments()
-    launch(keeper_name(host), serve(config, host))
+    launch(keeper_name(host), config, serve(config, host))

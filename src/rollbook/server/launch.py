@@ -15,6 +15,7 @@ from typing import Any, NoReturn
 
 import uvloop
 
+from rollbook import logs
 from rollbook.adapters.control import open_control
 from rollbook.adapters.rpc import TcpNetwork
 from rollbook.config import Config, load
@@ -73,7 +74,7 @@ async def run_until_stopped(
     os._exit(1)
 
 
-def launch(name: str, main: Coroutine[Any, Any, None]) -> None:
-    logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {name} %(levelname)s %(message)s")
+def launch(name: str, config: Config, main: Coroutine[Any, Any, None]) -> None:
+    logs.start(name, config)
     gc.freeze()
     uvloop.run(main)

@@ -70,4 +70,4 @@ async def serve(config: Config, host: str, index: int) -> None:
 
 if __name__ == "__main__":
     config, host, index = arguments()
-    launch(worker_name(host, index), serve(config, host, index))
+    launch(worker_name(host, index), config, serve(config, host, index))

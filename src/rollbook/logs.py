@@ -1,0 +1,72 @@
+"""The log of a host's processes: one line for each event, with no secret in it.
+
+The keys `ts`, `level` and `msg` are those of etcd, whose lines go to the same place.
+"""
+
+import json
+import logging
+import os
+import sys
+from datetime import UTC, datetime
+from typing import Any
+from urllib.parse import unquote, urlsplit
+
+from rollbook.config import Config
+from rollbook.text import plain
+
+FORMAT_VARIABLE = "ROLLBOOK_LOG"
+"""`json` or `text`. A node's children inherit it."""
+_SHORTEST_SECRET = 8
+"""Hiding a shorter one, such as vLLM's customary key `EMPTY`, would garble ordinary words."""
+
+
+class Lines(logging.Formatter):
+    """A call site adds keys with `extra={"fields": {...}}`."""
+
+    def __init__(self, process: str, secrets: list[str], *, as_json: bool) -> None:
+        super().__init__()
+        self._process = process
+        self._secrets = sorted(secrets, key=len, reverse=True)
+        self._as_json = as_json
+
+    def format(self, record: logging.LogRecord) -> str:
+        time = datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds")
+        entry: dict[str, Any] = {
+            "ts": time.replace("+00:00", "Z"),
+            "level": record.levelname.lower(),
+            "process": self._process,
+            "logger": record.name,
+            "msg": record.getMessage(),
+            **getattr(record, "fields", {}),
+        }
+        if record.exc_info:
+            entry["stacktrace"] = self.formatException(record.exc_info)
+        entry = {key: self._hide(value) if isinstance(value, str) else value for key, value in entry.items()}
+        if self._as_json:
+            return json.dumps(entry)  # ASCII, so that no reader finds a line break or an escape in a value.
+        lines = [f"{entry['ts']} {self._process} {record.levelname} {entry['msg']}"]
+        lines += (f"    {line}" for line in entry.get("stacktrace", "").splitlines())
+        return "\n".join(map(plain, lines))
+
+    def _hide(self, text: str) -> str:
+        for secret in self._secrets:
+            text = text.replace(secret, "[secret]")
+        return text
+
+
+def secrets_of(config: Config) -> list[str]:
+    passwords = [urlsplit(url).password or "" for url in (*config.upstreams, *config.etcd)]
+    found = [config.token, config.engine.api_key or "", *passwords, *map(unquote, passwords)]
+    return [secret for secret in found if len(secret) >= _SHORTEST_SECRET]
+
+
+def start(process: str, config: Config) -> None:
+    """Everything goes to stderr, warnings and a crash's traceback too: as text if that is a terminal."""
+    as_json = os.environ.get(FORMAT_VARIABLE, "text" if sys.stderr.isatty() else "json") != "text"
+    handler = logging.StreamHandler()
+    handler.setFormatter(Lines(process, secrets_of(config), as_json=as_json))
+    logging.basicConfig(level=logging.INFO, handlers=[handler])
+    logging.captureWarnings(True)
+    sys.excepthook = lambda kind, error, trace: logging.critical(
+        "Stopping: %s", error, exc_info=(kind, error, trace)
+    )
