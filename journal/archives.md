@@ -54,7 +54,13 @@ quote a server's answer, so only the S3 error code is passed on.
 - **`rollbook archive prune` sometimes exited with SIGABRT after its work was done.** A script that made two of obstore's
   async calls and exited aborted 27 times in 240 on a busy machine, and never when it skipped the interpreter's shutdown.
   We now run its blocking calls in our own threads.
-- **Open: a stale client can spoil a restored client's link.** Once, in `rollbook drill run new-cluster --control etcd`, a
-  restored agent's call was `unresolved`. Its reply had been generated before its parent's, so it was a replay. It seems to
-  have been that of a stale agent from the lost cluster, which had sent the same request and been served unresolved. An
-  archive does not know the calls made after its checkpoint, so only stopping the old agents prevents this.
+- **A stale client spoiled a restored client's link.** Once, in `rollbook drill run new-cluster --control etcd`, a restored
+  agent's call was `unresolved`, and had been generated before its parent. A stale agent of the lost cluster had sent the
+  same request and been served unresolved. The stub then gave the restored agent the lost parent's reply again, so its next
+  request was equal too. Some agents derive their `Idempotency-Key` from the turn, which made it a marked retry, and it got
+  a replay. A stale call that was cut off or in doubt does the same to an unmarked request. `tests/core/test_races.py` has
+  all four transcripts. We first wrote that only stopping the old agents prevents this, which was wrong: a request whose
+  parent is verified now is no repeat of a call that matched nothing, or matched another parent. Refusing every replay whose
+  link differs would be too much, since a true retry turns `ambiguous` when its parent gets a twin, and may be owed.
+- **The drill's rule for those stale clients was looser than it had to be.** It took any `unresolved` link, where only
+  `no_match` is right, and it saw the replay above only when that was a first continuation. It now checks both.

@@ -177,3 +177,28 @@ def test_a_worker_that_outlives_a_lossy_recovery_does_not_stop_the_shard(shard):
     shard.settle("sent", TAKEN)
     assert shard.ask(commands.Record("r", "held", None, HELD)).code == "ledger_lost"
     assert [(row.fate, row.cause) for row in shard.rows()] == [("abandoned", "ledger_lost")] * 2
+
+
+@pytest.mark.parametrize(
+    ("outcome", "marks"), [(TAKEN, {"retry": 1}), (TAKEN, {"key": b"k"}), (CUT, {}), (UNKNOWN, {})]
+)
+def test_a_restored_client_is_not_given_the_call_of_a_lost_clusters_client(shard, outcome, marks):
+    shard.arrive("stale", "second", quote="reply", key=marks.get("key"))
+    shard.record("stale", Stamp(1), "other")
+    shard.settle("stale", outcome)
+    shard.send("parent", Stamp(1), TAKEN, "first")  # The model gives the lost reply again.
+    assert isinstance(shard.arrive("child", "second", quote="reply", **marks), commands.Generate)
+    assert {row.id: row.parent.id for row in shard.rows()} == {
+        "stale": None,
+        "parent": None,
+        "child": "parent",
+    }
+
+
+def test_a_call_is_replayed_though_its_parent_has_since_got_a_twin(shard):
+    shard.send("parent", Stamp(1), TAKEN, "first")
+    shard.arrive("child", "second", quote="reply")
+    shard.record("child", Stamp(1), "other")
+    shard.settle("child", CUT)
+    shard.send("twin", Stamp(1), TAKEN, "first")
+    assert isinstance(shard.arrive("again", "second", quote="reply"), commands.Replay)

@@ -262,6 +262,29 @@ def serves_a_stale_client(run):
     run.attempt(lambda each: each.timeline == 2 and each.call not in run.rows).role = "stale"
 
 
+def stale_in_a_new_cluster(run, link):
+    run.record.restores[0].new_cluster = True
+    stale = run.attempt(lambda each: each.timeline == 2 and each.parent and each.call not in run.rows)
+    stale.role, run.row(stale).parent = "stale", link or run.row(stale).parent
+    return stale
+
+
+@lie("Continuous", "discarded history linked")
+def links_a_lost_clusters_client(run):
+    stale_in_a_new_cluster(run, None)
+
+
+@lie("Continuous", "discarded history linked")
+def finds_candidates_for_a_lost_clusters_client(run):
+    stale_in_a_new_cluster(run, Link("unresolved", reason="ambiguous"))
+
+
+@lie("Continuous", "stale client's call replayed")
+def replays_a_lost_clusters_call_to_a_restored_client(run):
+    stale = stale_in_a_new_cluster(run, Link("unresolved", reason="no_match"))
+    run.record.attempts.append(replace(stale, role=run.taken[0].role))
+
+
 @lie("Never wrong", "wrong parent")
 def links_to_the_grandparent(run):
     rows = run.history.audit(1)

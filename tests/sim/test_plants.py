@@ -27,6 +27,7 @@ CAUGHT = {
     "retry_evicts_nothing": ("abandoned", 10),
     "replies_not_held": ("silence", 7),
     "admission_not_closed": ("exact", 1),
+    "start_not_awaited": ("admission", 98),
     "vote_after_timer": ("silence", 1780),
     "no_pause_timer": ("progress", 92),
     "pause_too_long": ("wait", 35),

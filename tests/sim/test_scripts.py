@@ -7,6 +7,7 @@ import pytest
 
 from rollbook.core import commands, run
 from rollbook.core.book import Book
+from rollbook.core.errors import ApiError
 from rollbook.core.placement import keeper_name
 from rollbook.core.rules import Decision
 from rollbook.protocol import timing
@@ -18,6 +19,7 @@ from rollbook.protocol.messages import Ask, NotLeader
 from rollbook.protocol.recovery import find_stall, recover
 from rollbook.protocol.replica import Replica
 from rollbook.protocol.routes import Routes
+from rollbook.protocol.waiting import Signal
 from rollbook.protocol.worker import Worker
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import PLANTS, Plant
@@ -280,11 +282,10 @@ async def a_send_that_a_restore_gave_up_is_waited_out(stage):
     await pause_for_a_second(stage)
 
 
-@script(Plant(Worker.serve, "if session.fenced:", "if False:"), "timeline_ended")
-async def a_fenced_worker_hears_of_a_restore_before_its_own_eviction(stage):
+async def restore_without(stage, worker):
+    """Returns how to tell that worker of the restore, and not of its eviction."""
     await stage.requests.commit("c", (await stage.requests.prepare("c", 0, 28, "refuse")).epoch)
-    witness, worker = stage.workers[0], stage.workers[2]
-    view = stage.program(worker).process.view
+    witness, view = stage.workers[0], stage.program(worker).process.view
     view.refresh = lambda: asyncio.sleep(LONGEST_S)
     await asyncio.sleep(1)
     stage.cluster.network.cuts.update(product(stage.cluster.processes, [worker]))
@@ -293,11 +294,111 @@ async def a_fenced_worker_hears_of_a_restore_before_its_own_eviction(stage):
     await stage.until(lambda: stage.cluster.store.run.timeline == 2)
     between = stage.cluster.store.run
     await restore
+    return lambda: stage.cluster.lives[worker].loop.call_soon(view.learn, between)
+
+
+@script(Plant(Worker.serve, "await self._require_enrolled(session)", "pass"), "timeline_ended")
+async def a_fenced_worker_hears_of_a_restore_before_its_own_eviction(stage):
+    worker = stage.workers[2]
+    tell = await restore_without(stage, worker)
     connection = stage.fleet.send(stage.fleet.first_prompt(), 2, worker, marked=False, pinned=False)
     await stage.until(lambda: stage.program(worker).session.attempts)
-    stage.cluster.lives[worker].loop.call_soon(view.learn, between)
+    tell()
     await connection.over
     assert connection.exchange.error == "worker_fenced", connection.exchange.error
+
+
+@script(Plant(Worker.ancestry, "await self._require_enrolled(session)", "pass"), "timeline_ended")
+async def a_fenced_worker_hears_of_a_restore_while_it_reads_a_history(stage):
+    worker = stage.workers[2]
+    earlier = await stage.call(worker)
+    tell = await restore_without(stage, worker)
+    reading = stage.start(worker, stage.program(worker).ancestry(earlier.prompt.rollout, earlier.call))
+    await asyncio.sleep(0.01)
+    tell()
+    await stage.until(reading.done)
+    assert reading.exception().code == "worker_fenced", reading.exception().code
+
+
+@script(Plant(Worker._look_for_restore, "self._next_look or ", ""), "reads", generate_s=100)
+async def the_calls_that_a_restore_ends_share_one_read(stage):
+    await stage.requests.commit("c", (await stage.requests.prepare("c", 0, 28, "refuse")).epoch)
+    view, reads = stage.program(stage.workers[2]).process.view, []
+    read = view.read
+    view.read = lambda: reads.append(1) or read()
+    exchanges = [stage.send(stage.workers[2]).exchange for _ in range(20)]
+    await stage.until(lambda: all(each.call for each in exchanges))
+    stage.cluster.pick_worker = lambda: stage.workers[0]
+    await stage.requests.restore("c")
+    await stage.until(lambda: all(each.error or each.read for each in exchanges))
+    assert {each.error for each in exchanges} - {None} == {"timeline_ended"}
+    assert len(reads) == 1, f"It took {len(reads)} reads."
+
+
+@script(
+    Plant(Attempt.run, "isinstance(self._error, TurnedAway)", 'cause == "rollout_busy"'), "abandoned 2 calls"
+)
+async def only_the_ledger_says_that_no_call_was_made(stage):
+    async def fail_in_the_pause(call, basis):
+        await pause.wait()
+        raise ApiError(503, "rollout_busy", "An engine may use any code.")
+
+    pause, worker, ended = Signal(), stage.workers[0], stage.fleet.first_prompt()
+    await stage.requests.declare("cancel", ended.rollout)
+    failing = stage.send(worker)
+    failing.generate = fail_in_the_pause
+    await asyncio.sleep(1)
+    prepared = await stage.requests.prepare("c", 0, 28, "refuse")
+    pause.fire()
+    for connection in (failing, stage.send(worker, ended), stage.send(worker, ended)):
+        await connection.over
+    await stage.until(lambda: not stage.program(worker).session.attempts)
+    abandoned = (await stage.requests.commit("c", prepared.epoch)).counts.abandoned
+    assert abandoned == 1, f"It abandoned {abandoned} calls."
+
+
+@script(Plant(run.Checkpoint.refused, '"preparing"', '"never"'), "commit sooner", generate_s=1000)
+async def a_drain_that_outlasts_the_limit_is_blamed_for_it(stage):
+    exchanges = [stage.send(worker).exchange for worker in stage.workers]
+    await stage.until(lambda: all(each.call for each in exchanges))
+    for round in range(6):  # Either a worker's timer or the coordinator writes the refusal.
+        refused = await stage.requests.prepare(f"c{round}", 5, 1, "refuse")
+        assert "`drain_s`" in refused.detail and "commit sooner" not in refused.detail, refused.detail
+
+
+async def prepare_while_workers_leave(stage):
+    """Each one starts to leave a little later, from before the `prepare` until its pause."""
+
+    async def drain(name, delay_s):
+        await asyncio.sleep(delay_s)
+        await stage.start(name, stage.program(name).drain(1))
+        stage.cluster.kill(name)
+
+    async def prepare():
+        await asyncio.sleep(step_s * len(leavers) / 2)
+        return await stage.prepare(stage.workers[0], "c")
+
+    coordinator, *leavers = stage.workers
+    stage.cluster.pick_worker = lambda: coordinator
+    step_s = stage.world.shape.latency_s
+    drains = [stage.world.spawn(drain(name, step_s * at)) for at, name in enumerate(leavers)]
+    prepared = await prepare()
+    assert prepared.state == "prepared", prepared.detail
+    await asyncio.sleep(2)
+    committed = await stage.requests.commit("c", prepared.epoch)
+    assert committed.state == "committed", committed.detail
+    for each in drains:
+        await each
+
+
+@script(Plant(run.leave, "None if patient else ", ""), "stopped during the pause", workers=4)
+async def a_worker_that_leaves_too_late_stays_for_the_pause(stage):
+    await prepare_while_workers_leave(stage)
+
+
+@script(Plant(Coordinator._roll_call, "last_loss > run.serial", "serial"), "No answer came", workers=4)
+async def a_worker_that_leaves_in_time_is_not_missed(stage):
+    await prepare_while_workers_leave(stage)
 
 
 @pytest.mark.parametrize(("function", "undone", "symptom", "shape"), SCRIPTS)

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from rollbook.core.call import Event, Stamp, Stored
-from rollbook.core.errors import ApiError
+from rollbook.core.errors import ApiError, TurnedAway
 from rollbook.core.facts import Ended, Ending, SavedRollout
 from rollbook.core.lineage import Link, Mark
 from rollbook.core.request import CallRequest
@@ -22,12 +22,16 @@ class Refused(Message):
     status: int
     code: str
     message: str
+    made_call: bool = False
+    """The request had become a call, or a replay of one, which this ends."""
 
     def error(self) -> ApiError:
-        return ApiError(self.status, self.code, self.message)
+        return (ApiError if self.made_call else TurnedAway)(self.status, self.code, self.message)
 
 
-ABANDONED = Refused(410, "call_abandoned", "A retry of this request, or the trainer, abandoned this call.")
+ABANDONED = Refused(
+    410, "call_abandoned", "A retry of this request, or the trainer, abandoned this call.", made_call=True
+)
 DISCARDED = Refused(
     410,
     "discarded_history",

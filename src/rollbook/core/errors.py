@@ -11,6 +11,10 @@ class ApiError(Exception):
         self.message = message
 
 
+class TurnedAway(ApiError):
+    """The ledger refused a request, and made no call of it."""
+
+
 class BrokenInvariant(Exception):
     """Our own logic is wrong. The process stops rather than answer."""
 

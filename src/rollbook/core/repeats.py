@@ -5,6 +5,7 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from rollbook.core.call import CUT_OFF, DELIVERED, DROPPED, IN_DOUBT, OPEN, OWED, Call
+from rollbook.core.lineage import Link
 from rollbook.core.request import CallRequest
 
 
@@ -24,10 +25,12 @@ class Repeat(NamedTuple):
     earlier: Call
 
 
-def find_repeat(request: CallRequest, calls: Iterable[Call], asked_at: float) -> Repeat | None:
+def find_repeat(request: CallRequest, parent: Link, calls: Iterable[Call], asked_at: float) -> Repeat | None:
     """For `REPLACE` and `REPLAY`, the caller first ends any claim that the earlier call has."""
     digest = request.fingerprint.request
     equal = [call for call in calls if call.request == digest and not call.retried]
+    # An open call is only ever replaced, and its replacement gets a link of its own.
+    equal = [call for call in equal if call.state is OPEN or not _continues_another(call, parent)]
     if not equal:
         return None
     keyed = [call for call in equal if request.key and call.key == request.key]
@@ -36,6 +39,14 @@ def find_repeat(request: CallRequest, calls: Iterable[Call], asked_at: float) ->
     if marked and _overtaken(request, asked_at, earlier):
         return Repeat(Action.OVERTAKEN, earlier)
     return Repeat(_action(earlier, marked), earlier)
+
+
+def _continues_another(call: Call, parent: Link) -> bool:
+    """Its client quoted an equal reply from elsewhere, such as a lost cluster, before `parent` gave it.
+
+    A replay would put that call's link in place of the true one.
+    """
+    return parent.id not in (None, call.parent.id) and call.parent.reason != "ambiguous"
 
 
 def _overtaken(request: CallRequest, asked_at: float, by: Call) -> bool:

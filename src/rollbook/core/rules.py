@@ -101,7 +101,7 @@ class Decision:
         replaces = None
         index = branch.indexed()
         repeat = find_repeat(
-            request, index.repeated_by(request) if index else branch.calls.values(), self._asked_at
+            request, parent, index.repeated_by(request) if index else branch.calls.values(), self._asked_at
         )
         if index and (refusal := _over_limit(branch, index.open_calls, repeat)):
             return refusal
@@ -193,7 +193,7 @@ class Decision:
             self.add(facts.Recorded(call.rollout, call.id, draft.mark, draft.basis, size, crc, version))
         if not call.stored:  # `rollbook recover` lost the row.
             self._end_claim(call, UNSENT, "ledger_lost")
-            return Refused(503, "ledger_lost", "The ledger lost this call's row. Try again.")
+            return Refused(503, "ledger_lost", "The ledger lost this call's row. Try again.", made_call=True)
         if command.stamp and not call.sending:
             self.add(facts.Permitted(call.rollout, call.id, command.stamp))
         return Done()

@@ -28,6 +28,7 @@ _ADVICE: dict[Reason, str] = {
     "ledger_unavailable": "See `rollbook status`, bring hosts back, and prepare again.",
     "restored": "Prepare again in the new timeline.",
 }
+_DRAIN_ADVICE = "It was still preparing, and `drain_s` counts toward the limit. Prepare again with less."
 
 
 class Counts(Struct, frozen=True):
@@ -72,7 +73,8 @@ class Checkpoint(Struct, frozen=True):
         return self.loaded_from or holder, self.epoch
 
     def refused(self, reason: Reason, what: str) -> "Checkpoint":
-        return replace(self, state="refused", reason=reason, detail=f"{what} {_ADVICE[reason]}")
+        advice = _DRAIN_ADVICE if (reason, self.state) == ("pause_limit", "preparing") else _ADVICE[reason]
+        return replace(self, state="refused", reason=reason, detail=f"{what} {advice}")
 
     def doubting(self, rollouts: list[str]) -> "Checkpoint":
         return replace(self, doubted=tuple(sorted({*self.doubted, *rollouts})))
@@ -117,6 +119,8 @@ class Run(Struct, frozen=True):
     """The loads under way, by checkpoint name. Shards keep their frozen timelines."""
     crowded: dict[str, Literal["low", "full"]] = {}
     """The hosts that are short of disk space."""
+    last_loss: int = 0
+    """The serial of the last change that dropped a worker which had not asked to leave."""
     format: Literal[1] = 1
 
     def enrols(self, incarnation: Incarnation) -> bool:
@@ -181,8 +185,6 @@ def expire(run: Run, epoch: int, worker: str) -> Change | None:
     if not pause:
         return None
     what = f"It was not committed within {pause.limit_s:g} s, so worker {worker} reopened."
-    if pause.checkpoint.state == "preparing":
-        what += " It was still preparing: `drain_s` counts toward that limit."
     return _end_epoch(run, pause.checkpoint.refused("pause_limit", what))
 
 
@@ -197,12 +199,23 @@ def evict(run: Run, lost: Incarnation, how: str) -> Change | None:
     """Shards fence it before they next answer anyone who has seen this change."""
     if not run.enrols(lost):
         return None
-    run = replace(run, roster={worker: n for worker, n in run.roster.items() if worker != lost.worker})
+    run = replace(_without(run, lost), last_loss=run.serial + 1)
     if not run.pause:
         return Change(run)
     # It may have held calls, or released them, and nobody can report for it.
     what = f"Worker {lost.worker} {how} during the pause."
     return _end_epoch(run, run.pause.checkpoint.refused("worker_unreachable", what))
+
+
+def leave(run: Run, leaver: Incarnation, *, patient: bool) -> Change | None:
+    """Either this comes before a pause, which then goes on without the worker, or the pause comes first."""
+    if run.pause:
+        return None if patient else evict(run, leaver, "stopped")
+    return Change(_without(run, leaver)) if run.enrols(leaver) else None
+
+
+def _without(run: Run, gone: Incarnation) -> Run:
+    return replace(run, roster={worker: n for worker, n in run.roster.items() if worker != gone.worker})
 
 
 def restore(run: Run, checkpoint: Checkpoint) -> Change:

@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from rollbook.core import commands
 from rollbook.core.call import CUT, TAKEN, TAKEN_SLOWLY, UNKNOWN, UNSENT, Event, Stamp
-from rollbook.core.errors import ApiError
+from rollbook.core.errors import ApiError, TurnedAway
 from rollbook.core.gate import Gate, Phase
 from rollbook.core.lineage import Link
 from rollbook.core.request import CallRequest
@@ -19,10 +19,6 @@ from rollbook.protocol.waiting import Signal, fail, now, resolve
 logger = logging.getLogger(__name__)
 
 _CAUSES = {TAKEN: "taken", CUT: "cut_off", UNKNOWN: "client_silent"}
-_TURNED_AWAY = (
-    "rollout_ended", "discarded_history", "previous_response_not_found", "rollout_busy", "too_many_calls",
-    "overtaken",
-)  # fmt: skip
 
 
 class ClientLeft(ApiError):
@@ -87,7 +83,7 @@ class Attempt:
         settle = commands.Settle(self._request.rollout, self.id, outcome, cause)
         with suppress(Fenced, TimelineEnded):  # The shard settles it then, without us.
             await self._ledger.insist(self._shard, settle, self.timeline)
-        return None if cause in _TURNED_AWAY else outcome
+        return None if isinstance(self._error, TurnedAway) else outcome
 
     async def _write_reply(self, arrived: float) -> None:
         step = await self._admission(arrived)

@@ -140,7 +140,8 @@ class Coordinator:
                 if await self._process.routes.ask(worker, Ping(), timing.PING_REPLY) == Alive(number):
                     return False
                 await self._view.changed.wait(timing.HEARTBEAT)
-            return True
+            # One that has left of its own accord has settled its calls, and is not missed.
+            return self._view.run.roster.get(worker) == number or self._view.run.last_loss > run.serial
 
         if missing := list(compress(run.roster, await every(map(absent, run.roster)))):
             raise _Refusal("worker_unreachable", f"No answer came from {_names(missing)}.")

@@ -43,6 +43,7 @@ class Worker:
         self.draining = False
         """It takes no new calls."""
         self._stopping = False
+        self._next_look: asyncio.Task[ControlUnavailable | None] | None = None
         self.run_errand: Callable[[bytes], Awaitable[Reply]] | None = None
 
     @property
@@ -108,29 +109,41 @@ class Worker:
             attempt.stop(ClientLeft())
             raise
         except TimelineEnded:
-            # A restore does not wait for a worker that was fenced, so there the call may be a new client's.
             if request.timeline is None:
-                await self._look_for_restore()
-                if session.fenced:
-                    raise Fenced from None
+                await self._require_enrolled(session)
             raise
 
     async def ancestry(self, rollout: str, call: str, *, from_parent: bool = False) -> list[bytes]:
         """The rows that hold a call's history, oldest first. Raises unless a client may go on from it."""
         ledger = (session := await self.enrolled()).ledger
         query = ReadAncestry(rollout, call, from_parent)
-        page = await ledger.ask(ledger.shard_of(rollout), query, session.timeline)
+        try:
+            page = await ledger.ask(ledger.shard_of(rollout), query, session.timeline)
+        except TimelineEnded:
+            await self._require_enrolled(session)
+            raise
         assert isinstance(page, CallPage)
         return [row.data for row in page.items if row.data]
 
+    async def _require_enrolled(self, session: Session) -> None:
+        """A restore does not wait for a worker that was fenced, so there a call may be a new client's."""
+        await self._look_for_restore()
+        if session.fenced:
+            raise Fenced from None
+
     async def _look_for_restore(self) -> None:
         """A worker that was cut off has not heard of it, and must not refuse the new timeline."""
+        self._next_look = self._next_look or self.process.crew.spawn(self._look())
+        if error := await asyncio.shield(self._next_look):
+            raise ApiError(503, "control_unavailable", f"The control store did not answer: {error}")
+
+    async def _look(self) -> ControlUnavailable | None:
+        self._next_look = None  # A read that has begun is too old for whoever asks later.
         try:
             await self.process.view.read()
         except ControlUnavailable as error:
-            raise ApiError(
-                503, "control_unavailable", f"The control store did not answer: {error}"
-            ) from error
+            return error
+        return None
 
     async def drain(self, seconds: float) -> None:
         """Take no new calls, let the open ones go on for up to `seconds`, and stop.
@@ -147,19 +160,29 @@ class Worker:
                     logger.warning("The drain ran out of time, with %d calls open.", len(session.attempts))
                     break
             await session.settled.wait(timing.HEARTBEAT)
-        await self.stop()
+        await self._leave(deadline + timing.DRAIN_IN_PAUSE)
 
     async def stop(self) -> None:
-        """Turn calls away, and give the sends under way a moment to be settled, so none is left in doubt."""
+        """Leave at once, in a pause too."""
         self.draining = self._stopping = True
+        await self._leave(now())
+
+    async def _leave(self, deadline: float) -> None:
+        """Leaving the roster spares the next checkpoint the wait for a keeper to notice.
+
+        A pause that was written first is seen to its end, until `deadline`.
+        """
         if session := self.session:
+            # The sends under way get a moment to be settled, so that none is left in doubt.
             session.stop_all(_stopping())
             await session.settled.until(lambda: not session.attempts, timing.STOP)
-            # Leaving the roster spares the next checkpoint the wait for a keeper to notice.
             leaver, view = session.incarnation, self.process.view
             with suppress(ControlUnavailable, TimeoutError):
-                async with asyncio.timeout(timing.LEAVE):
-                    await view.update(lambda run, _: barrier.evict(run, leaver, "stopped"))
+                while not session.fenced:
+                    async with asyncio.timeout(timing.LEAVE):
+                        await view.update(lambda run, _: barrier.leave(run, leaver, patient=now() < deadline))
+                    await view.changed.until(lambda: session.fenced or not view.run.pause, deadline - now())
+        self._stopping = True
 
     async def handle(self, request: WorkerRequest) -> Reply:
         if not isinstance(request, Ping | Evict):

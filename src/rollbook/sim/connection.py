@@ -149,6 +149,9 @@ class Connection:
     def _admit(self, call: str, *, replay: bool) -> None:
         self._stop_waiting()
         self.exchange.admitted_at, self.exchange.call, self.exchange.replay = self._world.now, call, replay
+        assert self._life and isinstance(self._life.program, Worker)
+        session = self._life.program.session
+        self.exchange.admitted_by = session.incarnation if session else None
         self._note("is replayed" if replay else "reaches the model")
         self._step("admitted")
 

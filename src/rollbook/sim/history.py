@@ -36,6 +36,7 @@ class Exchange:
     arrived_at: float = NEVER
     admitted_at: float = NEVER
     """When it reached the model, or its replay was read."""
+    admitted_by: Incarnation | None = None
     call: str = ""
     replay: bool = False
     ready_at: float = NEVER

@@ -67,6 +67,7 @@ PLANTS = {
     # The barrier
     "replies_not_held": Plant(Gate.ready, "if self.closed:", "if False:"),
     "admission_not_closed": Plant(Gate.enter, "if self.closed", "if False"),
+    "start_not_awaited": Plant(Gate.unsettled, "if not self.closed or epoch != self.epoch:", "if True:"),
     "vote_after_timer": Plant(Coordinator._poll_workers, '("timer", "decided")', '("decided",)'),
     "no_pause_timer": Plant(Session._expire, 'self._reopen(epoch, "timer")', "return"),
     "pause_too_long": Plant(

@@ -86,13 +86,16 @@ def _check_nothing_returns(history: History, restore: Restore, verdict: Verdict)
     )
     discarded = earlier - base.keys()
     verdict.count("discarded calls", len(discarded))
+    stale = {each.call for each in history.attempts[restore.timeline] if each.role == "stale" and each.call}
     for attempt in history.attempts[restore.timeline]:
         if attempt.call in discarded:
             verdict.violate("reappeared", history.describe(attempt))
+        elif attempt.role != "stale" and attempt.call in stale:
+            verdict.violate("stale client's call replayed", history.describe(attempt))
         elif attempt.role == "stale" and attempt.call and restore.new_cluster:
             # This cluster never saw that history, so it cannot tell it from one that a harness rewrote.
             row = (history.audit(restore.timeline) or {}).get(attempt.call)
-            if row and row.parent.link == "unresolved":
+            if row and (row.parent.link, row.parent.reason) == ("unresolved", "no_match"):
                 verdict.count("stale clients of a lost cluster left unresolved")
             else:
                 verdict.violate("discarded history linked", history.describe(attempt))

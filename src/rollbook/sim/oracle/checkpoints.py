@@ -6,11 +6,26 @@ from rollbook.sim.history import NEVER, Exchange, Pause
 from rollbook.sim.oracle.evidence import Evidence, Violation
 
 
-def check_silence(evidence: Evidence, pause: Pause) -> None:
-    """From the answer to `prepare` until the reopening, no reply reaches a client."""
-    start, end = pause.prepared_at, pause.commit_asked_at
+def _surely_closed(evidence: Evidence, pause: Pause) -> tuple[float, float]:
+    end = pause.commit_asked_at
     if not pause.committed:
         end = min(end, pause.ended_at, pause.began_at + pause.limit_s / (1 + evidence.clock_skew))
+    return pause.prepared_at, end
+
+
+def check_admission(evidence: Evidence, pause: Pause) -> None:
+    """From the answer to `prepare` until the reopening, no call of a worker that counts reaches the model."""
+    start, end = _surely_closed(evidence, pause)
+    for exchange in evidence.history.exchanges:
+        worker = exchange.admitted_by
+        counts = worker and evidence.history.left_roster.get(worker, NEVER) >= pause.began_at
+        if counts and start < exchange.admitted_at < end:
+            raise Violation("admission", f"{exchange} reached the model while {pause.name} was prepared.")
+
+
+def check_silence(evidence: Evidence, pause: Pause) -> None:
+    """From the answer to `prepare` until the reopening, no reply reaches a client."""
+    start, end = _surely_closed(evidence, pause)
     for exchange in evidence.written:
         fenced = exchange.sender and evidence.history.left_roster.get(exchange.sender, NEVER) < pause.began_at
         # A lost worker's kernel may go on sending a reply whose call was since settled by other means.

@@ -13,6 +13,7 @@ def judge(world: World) -> None:
             checkpoints.check_roster(evidence, pause)
             checkpoints.check_rows(evidence, pause)
             checkpoints.check_rollouts(evidence, pause)
+            checkpoints.check_admission(evidence, pause)
         calls.check_rows(evidence)
         calls.check_restores(evidence)
         calls.check_evictions(evidence)
