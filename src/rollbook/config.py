@@ -48,6 +48,21 @@ class Engine(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
             raise ValueError("`renderer` needs `tokenizer`")
 
 
+class Disk(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """When a host counts as short of space."""
+
+    low_mib: Annotated[int, Meta(ge=0)] | None = None
+    """With less than this free, it warns. The default is 10 GiB, or 30% of a smaller disk."""
+    full_mib: Annotated[int, Meta(ge=0)] | None = None
+    """With less than this free, new calls are refused. The default is 1 GiB, or 10% of a smaller disk."""
+    quota_mib: Annotated[int, Meta(ge=1)] | None = None
+    """Treat each host's ledger as if it had a disk of this size."""
+
+    def __post_init__(self) -> None:
+        if self.quota_mib and (self.full_mib or 0) > self.quota_mib / 2:
+            raise ValueError("`full_mib` is the room to keep free, so it is at most half of `quota_mib`")
+
+
 class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """A host uses `ports_per_host` ports from its `port` up, starting with one HTTP port per worker."""
 
@@ -83,6 +98,7 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
     archive: Annotated[str, Meta(min_length=1)] | None = None
     """Where every committed checkpoint is saved: a directory that all hosts share, or s3://BUCKET/PREFIX."""
     engine: Engine = Engine()
+    disk: Disk = Disk()
 
     def __repr__(self) -> str:
         return f"<Config of {[host.name for host in self.hosts]}>"  # Never the token.
@@ -219,6 +235,7 @@ def _hint(error: Exception, text: str) -> str:
     if unknown := re.search(r"unknown field `(.*?)`", str(error)):
         known = dict.fromkeys(Host.__struct_fields__, " in one of the `hosts`")
         known |= dict.fromkeys(Engine.__struct_fields__, " under [engine]")
+        known |= dict.fromkeys(Disk.__struct_fields__, " under [disk]")
         known |= dict.fromkeys(Config.__struct_fields__, " before the first [table]")
         for key in get_close_matches(unknown[1].lower(), known, n=1):
             return f". Did you mean `{key}`{known[key] if key == unknown[1] else ''}?"

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from rollbook.archive.archivist import Archivist
 from rollbook.core.errors import ApiError
-from rollbook.core.run import Change, Checkpoint
+from rollbook.core.run import Change, Checkpoint, Run
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
 from rollbook.protocol.view import View
@@ -39,6 +39,7 @@ async def save_every_checkpoint(process: Process, archivist: Archivist, location
 
 
 async def _save(view: View, archivist: Archivist, checkpoint: Checkpoint, location: str) -> None:
+    given_up = False
     try:
         saved = await archivist.save(checkpoint, location)
         logger.info("Saved checkpoint %s, in %d new bytes.", checkpoint.name, saved.written)
@@ -46,4 +47,11 @@ async def _save(view: View, archivist: Archivist, checkpoint: Checkpoint, locati
         if error.code not in _HOPELESS:
             raise
         logger.error("Checkpoint %s will not be saved: %s", checkpoint.name, error)
-    await view.update(lambda run, _: Change(replace(run, autosaved=max(run.autosaved, checkpoint.epoch))))
+        given_up = True
+
+    def note(run: Run, stored: Checkpoint | None) -> Change:
+        if given_up and stored == checkpoint and checkpoint.name not in run.unsaved:
+            run = replace(run, unsaved=(*run.unsaved, checkpoint.name))  # So that no deletion loses it.
+        return Change(replace(run, autosaved=max(run.autosaved, checkpoint.epoch)))
+
+    await view.update(note, checkpoint.name)

@@ -7,6 +7,7 @@ import typer
 from rollbook.cli import (
     archive,
     checkpoint,
+    delete,
     demo,
     drill,
     export,
@@ -73,6 +74,8 @@ app.command()(simulate.simulate)
 app.add_typer(checkpoint.app, name="checkpoint")
 checkpoint.app.command()(archive.save)
 checkpoint.app.command()(archive.load)
+checkpoint.app.command("delete")(delete.checkpoints)
+app.add_typer(delete.rollout_app, name="rollout")
 app.add_typer(archive.app, name="archive")
 app.add_typer(drill.app, name="drill")
 drill.app.command()(matrix.matrix)

@@ -56,6 +56,15 @@ def up(
             show_default=False,
         ),
     ] = None,
+    disk_quota: Annotated[
+        int | None,
+        typer.Option(
+            min=0,
+            metavar="MIB",
+            help="The most that each host's ledger may store. 0 takes the quota away again.",
+            show_default=False,
+        ),
+    ] = None,
     tokenizer: Annotated[
         str | None,
         typer.Option(
@@ -125,6 +134,7 @@ def up(
         tls,
         engine,
         archive and absolute(archive),
+        quota_mib=disk_quota,
     )
     try:
         run_cluster(directory, wishes, stub_arguments, _say_json if as_json else _say)

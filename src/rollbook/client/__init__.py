@@ -10,7 +10,7 @@ from rollbook.client.errors import (
     TimelineEnded,
     Unavailable,
 )
-from rollbook.client.records import Call, Checkpoint, CheckpointRollout, Rollout, Saved, Status
+from rollbook.client.records import Call, Checkpoint, CheckpointRollout, Deletion, Rollout, Saved, Status
 from rollbook.client.samples import EndedRollout, Sample
 
 __all__ = [
@@ -20,6 +20,7 @@ __all__ = [
     "Checkpoint",
     "CheckpointRefused",
     "CheckpointRollout",
+    "Deletion",
     "EndedRollout",
     "IncompleteListing",
     "RequestRejected",

@@ -2,6 +2,7 @@
 
 import os
 import uuid
+from collections.abc import Iterable
 from functools import cached_property, partial
 from types import TracebackType
 from typing import Any, Literal, Self
@@ -10,12 +11,13 @@ from urllib.parse import quote
 import msgspec
 
 from rollbook.client.base import ClientBase
-from rollbook.client.errors import CheckpointRefused, RollbookError, Unavailable
+from rollbook.client.errors import CheckpointRefused, RequestRejected, RollbookError, Unavailable
 from rollbook.client.follow import Feed, query
 from rollbook.client.records import (
     Call,
     Checkpoint,
     CheckpointRollout,
+    Deletion,
     Restored,
     Rollout,
     RolloutState,
@@ -23,13 +25,14 @@ from rollbook.client.records import (
     Status,
     WeightVersion,
 )
-from rollbook.client.samples import Sample
+from rollbook.client.samples import Ending, Sample
 from rollbook.client.transport import Listing, Transport, parse
 
 OnDoubt = Literal["refuse", "cancel"]
 Location = str | os.PathLike[str]
 MAX_PAUSE_S = 28.0
 TRANSFER_TIMEOUT_S = 3600.0
+DELETIONS_AT_ONCE = 500
 
 
 class AsyncRollbook(ClientBase):
@@ -194,6 +197,63 @@ class AsyncRollbook(ClientBase):
         """Declare that the client has this reply."""
         return await self._tell(rollout, "ack", {"call": call})
 
+    async def endings(self, cursor: str | None = None, *, timeline: int | None = None) -> list[Ending]:
+        """The rollouts that have ended and are not deleted, without their samples. See `follow`."""
+        found: list[Ending] = []
+        while True:
+            path = f"/v1/endings{query(cursor=cursor, timeline=timeline)}"
+            endings, end = await self._transport.whole(path, Ending)
+            found += endings
+            cursor, timeline = end["cursor"], end["timeline"]
+            if not end["more"]:
+                return found
+
+    async def delete_rollout(self, rollout: str, *, timeline: int | None = None) -> None:
+        """Delete an ended rollout. Earlier checkpoints keep it, and later ones omit it."""
+        await self._transport.request("DELETE", _rollout(rollout) + query(timeline=timeline))
+
+    async def delete_rollouts(
+        self, rollouts: Iterable[str], *, timeline: int | None = None, dry_run: bool = False
+    ) -> list[Deletion]:
+        """Any that has not ended is `kept`. With `timeline`, raises `TimelineEnded` after a restore."""
+        options = {"timeline": timeline, "dry_run": dry_run}
+        bodies = [options | {"rollouts": batch} for batch in _batches(rollouts)]
+        return await self._delete("rollouts", bodies)
+
+    async def delete_checkpoint(self, name: str, *, epoch: int | None = None, force: bool = False) -> None:
+        """Delete it, if it exists. With `force`, even if the cluster's `archive` has not got it yet."""
+        try:
+            attempt = await self._attempt(name, epoch)
+        except RequestRejected as error:
+            if error.code != "unknown_checkpoint":
+                raise
+            attempt = {}  # It may be a load that was cut short.
+        await self._transport.request("DELETE", _checkpoint(name) + query(**attempt, force=force or None))
+
+    async def delete_checkpoints(
+        self, names: Iterable[str], *, force: bool = False, dry_run: bool = False
+    ) -> list[Deletion]:
+        """Any that is being prepared, or that the cluster's `archive` has not got yet, is `kept`."""
+        batches = _batches(names)
+        epochs = {each.name: each.epoch async for each in self.checkpoints()}
+        options = {"force": force, "dry_run": dry_run}
+        bodies = [
+            options | {"names": batch, "epochs": {name: epochs[name] for name in batch if name in epochs}}
+            for batch in batches
+        ]
+        return await self._delete("checkpoints", bodies)
+
+    async def keep_last(
+        self, count: int, *, prefix: str = "", force: bool = False, dry_run: bool = False
+    ) -> list[Deletion]:
+        """Delete, once, the checkpoints before the last `count` that committed, of those with `prefix`."""
+        body = {"keep_last": count, "prefix": prefix, "force": force, "dry_run": dry_run}
+        return await self._delete("checkpoints", [body])
+
+    async def _delete(self, kind: str, bodies: Iterable[dict[str, Any]]) -> list[Deletion]:
+        answers = [await self._transport.request("POST", f"/v1/{kind}/delete", body) for body in bodies]
+        return [parse(Deletion, each) for _, answer in answers for each in answer["results"]]
+
     async def status(self) -> Status:
         _, answer = await self._transport.request("GET", "/v1/status")
         return parse(Status, answer)
@@ -257,6 +317,13 @@ class Attempt:
 
 def _checkpoint(name: str) -> str:
     return f"/v1/checkpoints/{_segment(name, 'checkpoint name')}"
+
+
+def _batches(names: Iterable[str]) -> list[list[str]]:
+    if isinstance(names, str):  # Its letters may be names too.
+        raise TypeError(f"Give a list of names, such as [{names!r}].")
+    every = list(dict.fromkeys(names))
+    return [every[start : start + DELETIONS_AT_ONCE] for start in range(0, len(every), DELETIONS_AT_ONCE)]
 
 
 def _location(location: Location | None) -> str | None:

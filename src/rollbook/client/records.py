@@ -92,6 +92,16 @@ class Rollout(Record):
     state: RolloutState
 
 
+class Deletion(Record):
+    """What became of one checkpoint or rollout, or in a dry run what would."""
+
+    name: str
+    state: Literal["deleted", "absent", "kept"]
+    reason: str | None = None
+    """Why it was kept."""
+    detail: str | None = None
+
+
 class Restored(Record):
     timeline: int
 
@@ -137,6 +147,8 @@ class Status(Record):
     control_problem: str | None = None
     silent_hosts: list[str] = []
     """Those whose keeper does not answer."""
+    crowded: dict[str, str] = {}
+    """The hosts whose disk is `low` or `full`."""
     pause: Pause | None = None
     workers: list[WorkerStatus] = []
     shards: list[ShardStatus] = []
@@ -147,7 +159,17 @@ class Status(Record):
         why = f": {self.control_problem}" if self.control_problem else ""
         found = [] if self.control == "ok" else [f"the control store is {self.control}{why}"]
         found += [f"the keeper of host {host} does not answer" for host in self.silent_hosts]
+        found += self._disks("full", "is full, so new calls are refused")
         found += [f"worker {worker.name} is missing" for worker in self.workers if worker.state == "missing"]
         found += [f"shard {shard.shard}: {shard.problem}" for shard in self.shards if shard.problem]
         found += [f"call {doubt.call} of rollout {doubt.rollout} is in doubt" for doubt in self.in_doubt]
         return found
+
+    def warnings(self) -> list[str]:
+        """What will go wrong if nothing is done."""
+        return self._disks("low", "is nearly full")
+
+    def _disks(self, level: str, state: str) -> list[str]:
+        remedy = "delete ended rollouts and old checkpoints, or add space"
+        hosts = (host for host, theirs in self.crowded.items() if theirs == level)
+        return [f"the disk of host {host} {state}: {remedy}" for host in hosts]

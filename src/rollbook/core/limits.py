@@ -7,6 +7,8 @@ BODY_BYTES = 64 * MIB
 """As sent, once decompressed, and with the history that `previous_response_id` stands for."""
 CONTROL_BODY_BYTES = MIB
 """A checkpoint's metadata is kept in the control store, and etcd takes no more than 1.5 MiB at a time."""
+DELETIONS = 1000
+"""Of the rollouts or checkpoints that one request names."""
 COMMAS = 2_000_000
 BRACKETS = 750_000
 """Opening ones. Both are counted before parsing, in strings too, to bound its memory and time."""

@@ -113,6 +113,8 @@ class Run(Struct, frozen=True):
     """The ids of the latest requests that set it, so that a late repeat does not undo a newer one."""
     autosaved: int = 0
     """The epoch of the last checkpoint that the `archive` setting has dealt with."""
+    unsaved: tuple[str, ...] = ()
+    """The checkpoints that it gave up on, by name."""
     deletions: int = 0
     """Rises whenever a checkpoint or an unfinished load is deleted, so that shards look for what to free."""
     loading: dict[str, Scope] = {}
@@ -135,6 +137,8 @@ class Change(NamedTuple):
 
     run: Run | None
     decided: Checkpoint | None = None
+    deleted: str | None = None
+    """The name whose record is removed."""
 
 
 def latest_attempt(run: Run, stored: Checkpoint | None, name: str) -> Checkpoint | None:

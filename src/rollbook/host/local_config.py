@@ -31,6 +31,8 @@ class Wishes:
     """Fields of `Engine`. An empty text takes a stored one away."""
     archive: str | None = None
     """An empty text takes a stored one away."""
+    quota_mib: int | None = None
+    """0 takes a stored one away."""
 
 
 @dataclass(frozen=True)
@@ -96,6 +98,9 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
         changes["archive"] = (stored or config).archive if wishes.archive is None else wishes.archive or None
         if wishes.rebuild_after_s is not None:
             changes["rebuild_after_s"] = wishes.rebuild_after_s
+        disk = (stored or config).disk
+        quota_mib = disk.quota_mib if wishes.quota_mib is None else wishes.quota_mib or None
+        changes["disk"] = msgspec.to_builtins(disk) | {"quota_mib": quota_mib}
         engine = msgspec.to_builtins(stored.engine if stored else Engine()) | wishes.engine
         changes["engine"] = {key: value for key, value in engine.items() if value != ""}
         config = msgspec.convert(msgspec.to_builtins(config) | msgspec.to_builtins(changes), Config)

@@ -261,10 +261,12 @@ class Coordinator:
         if tuple(cuts) != checkpoint.cuts:
             raise ApiError(500, "checkpoint_lost", f"The ledger no longer matches the digests of {name}.")
 
-        def write(run: Run, _: object) -> Change | None:
+        def write(run: Run, stored: Checkpoint | None) -> Change | None:
+            if run.timeline == start and stored != checkpoint:  # The shards may be freeing its calls.
+                raise ApiError(404, "checkpoint_deleted", f"Checkpoint {name} was deleted meanwhile.")
             return barrier.restore(run, checkpoint) if run.timeline == start else None
 
-        run = (await self._view.update(write)).run
+        run = (await self._view.update(write, name)).run
         started = [
             each.timeline for each in run.origins if (each.left, each.base) == (start, checkpoint.scope)
         ]

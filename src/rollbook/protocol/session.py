@@ -8,6 +8,7 @@ from rollbook.core.call import Incarnation
 from rollbook.core.errors import ApiError
 from rollbook.core.gate import Gate, Reopening, Report
 from rollbook.core.request import CallRequest
+from rollbook.core.space import require_space
 from rollbook.protocol import timing
 from rollbook.protocol.attempt import Attempt
 from rollbook.protocol.ledger import Fenced, Ledger, TimelineEnded
@@ -58,6 +59,8 @@ class Session:
                 raise TimelineEnded
             raise ApiError(400, "unknown_timeline", f"The run is in timeline {self.timeline}.")
         self.ledger.require_room(request.rollout)
+        if (view := self._process.view).run.crowded:
+            require_space(view.run, view.placements[self.ledger.shard_of(request.rollout)])
         self._count += 1
         unique = f"{self.incarnation.number:x}-{self._count:x}"
         # The random part keeps ids apart across clusters.

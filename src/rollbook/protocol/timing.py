@@ -15,6 +15,8 @@ PEER = 2.0
 DROP_VOTER = 5.0
 SCRUB = 0.25
 """How often a keeper reads back one chunk of its logs, to find damage while the other copies are sound."""
+SPACE = 0.5
+"""How often a keeper measures its free space."""
 BYTES_PER_SECOND = 5e6
 """The slowest transfer that is not taken for silence."""
 

@@ -179,6 +179,9 @@ class View:
         if decided := change.decided:
             put[_checkpoint_key(decided.name)] = msgpack.encode(decided)
             stored = decided if decided.name == name else stored
+        if change.deleted:
+            put[_checkpoint_key(change.deleted)] = None
+            stored = None if change.deleted == name else stored
         version = await self._store.swap({_RUN: before.version}, put)
         if version is None:
             return None

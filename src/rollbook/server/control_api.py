@@ -14,11 +14,13 @@ from rollbook.core import limits
 from rollbook.core.commands import Declare
 from rollbook.core.errors import ApiError
 from rollbook.core.request import checked_name
+from rollbook.core.retention import Outcome, Target
 from rollbook.core.run import Checkpoint
 from rollbook.protocol.coordinator import Coordinator, NotReached, committed
 from rollbook.protocol.harvest import Harvest
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.records import Records
+from rollbook.protocol.retention import CheckpointDeleter, RolloutDeleter
 from rollbook.protocol.status import cluster_status
 from rollbook.protocol.worker import Worker
 from rollbook.server import control_forms as forms
@@ -37,6 +39,10 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
         ("POST", f"{checkpoint}/restore", _Request.restore),
         ("POST", f"{checkpoint}/save", _Request.save),
         ("POST", f"{checkpoint}/load", _Request.load),
+        ("DELETE", checkpoint, _Request.delete_checkpoint),
+        ("POST", "/v1/checkpoints/delete", _Request.delete_checkpoints),
+        ("DELETE", rollout, _Request.delete_rollout),
+        ("POST", "/v1/rollouts/delete", _Request.delete_rollouts),
         ("GET", "/v1/checkpoints", _Request.checkpoints),
         ("GET", checkpoint, _Request.checkpoint),
         ("GET", f"{checkpoint}/calls", _Request.checkpoint_calls),
@@ -76,7 +82,7 @@ def _handler(route: Route, worker: Worker, config: Config) -> Handler:
 
     async def handle(http: web.Request) -> web.StreamResponse:
         # A change runs to its end even if the trainer hangs up, so that no commit is left half done.
-        return await (asyncio.shield(respond(http)) if http.method == "POST" else respond(http))
+        return await (asyncio.shield(respond(http)) if http.method in ("POST", "DELETE") else respond(http))
 
     return handle
 
@@ -91,6 +97,16 @@ def _error(error: ApiError) -> web.Response:
     return web.Response(
         status=error.status, body=forms.error_json(error), content_type="application/json", headers=headers
     )
+
+
+def _distinct(kind: str, names: list[str]) -> list[str]:
+    return [checked_name(kind, name) for name in dict.fromkeys(names)]
+
+
+def _unless_kept(outcome: Outcome) -> Outcome:
+    if outcome.reason:
+        raise ApiError(503 if outcome.reason == "sending" else 409, outcome.reason, outcome.detail or "")
+    return outcome
 
 
 class _Request:
@@ -150,6 +166,53 @@ class _Request:
             )
             raise ApiError(400, "invalid_request", message)
         return location
+
+    async def _options(self, kind: type[forms.B]) -> forms.B:
+        """Many clients cannot give a DELETE a body, and a `dry_run` that went unread would do harm."""
+        body = await self._body(kind)
+        if self._http.query and body != kind():
+            raise ApiError(400, "invalid_request", "Give the options in the query or the body, not in both.")
+        return sample_forms.parse(self._http.query, kind) if self._http.query else body
+
+    async def _batch(self, kind: type[forms.B]) -> forms.B:
+        if self._http.query:
+            raise ApiError(400, "invalid_request", "This request takes its options in the body.")
+        return await self._body(kind)
+
+    def _checkpoint_deleter(self, *, force: bool, dry_run: bool) -> CheckpointDeleter:
+        must_be_saved = bool(self._config.archive) and not force
+        return CheckpointDeleter(self._worker.process.view, must_be_saved=must_be_saved, dry_run=dry_run)
+
+    async def delete_checkpoint(self) -> dict[str, Any]:
+        body = await self._options(forms.DeleteCheckpoint)
+        deleter = self._checkpoint_deleter(force=body.force, dry_run=body.dry_run)
+        outcome = _unless_kept(await deleter.delete(Target(self._name, body.epoch)))
+        return {"name": outcome.name, "state": outcome.state, "dry_run": body.dry_run}
+
+    async def delete_checkpoints(self) -> dict[str, Any]:
+        body = await self._batch(forms.DeleteCheckpoints)
+        deleter = self._checkpoint_deleter(force=body.force, dry_run=body.dry_run)
+        if body.keep_last:
+            outcomes = await deleter.keep_last(body.keep_last, body.prefix)
+        else:
+            names = _distinct("checkpoint", body.names or [])
+            outcomes = [await deleter.delete(Target(name, body.epochs.get(name))) for name in names]
+        return {"results": outcomes, "dry_run": body.dry_run}
+
+    async def delete_rollout(self) -> dict[str, Any]:
+        body = await self._options(forms.DeleteRollout)
+        outcome = _unless_kept(*await self._delete_rollouts([self._rollout], body))
+        return {"rollout": outcome.name, "state": outcome.state, "dry_run": body.dry_run}
+
+    async def delete_rollouts(self) -> dict[str, Any]:
+        body = await self._batch(forms.DeleteRollouts)
+        outcomes = await self._delete_rollouts(_distinct("rollout", body.rollouts), body)
+        return {"results": outcomes, "dry_run": body.dry_run}
+
+    async def _delete_rollouts(self, rollouts: list[str], body: forms.DeleteRollout) -> list[Outcome]:
+        deleter = RolloutDeleter(await self._worker.enrolled(), self._worker.process.view)
+        await deleter.require_timeline(body.timeline or deleter.timeline)
+        return await deleter.delete(rollouts, dry_run=body.dry_run)
 
     async def checkpoint(self) -> Checkpoint:
         return await (await self._coordinator()).find(self._name)

@@ -8,6 +8,7 @@ from msgspec import Meta, MsgspecError, Raw, Struct, field, json
 
 from rollbook.core.commands import Row
 from rollbook.core.errors import ApiError
+from rollbook.core.limits import DELETIONS
 from rollbook.core.run import MAX_PAUSE_S, Checkpoint, OnDoubt
 from rollbook.wire import rows
 from rollbook.wire.engine_extras import Experts
@@ -45,6 +46,37 @@ class Save(Body):
 
 class Load(Body):
     source: str | None = field(default=None, name="from")
+
+
+class Deletion(Body):
+    dry_run: bool = False
+
+
+class DeleteCheckpoint(Deletion):
+    epoch: int | None = None
+    force: bool = False
+
+
+class DeleteCheckpoints(Deletion):
+    names: Annotated[list[str], Meta(max_length=DELETIONS)] | None = None
+    epochs: dict[str, int] = {}
+    keep_last: Annotated[int, Meta(ge=1)] | None = None
+    prefix: str = ""
+    force: bool = False
+
+    def __post_init__(self) -> None:
+        if (self.names is None) == (self.keep_last is None):
+            raise ValueError("Give either `names` or `keep_last`")
+        if (self.prefix and not self.keep_last) or not self.epochs.keys() <= set(self.names or ()):
+            raise ValueError("`prefix` goes with `keep_last`, and each key of `epochs` is one of `names`")
+
+
+class DeleteRollout(Deletion):
+    timeline: Annotated[int, Meta(ge=1)] | None = None
+
+
+class DeleteRollouts(DeleteRollout, kw_only=True):
+    rollouts: Annotated[list[str], Meta(max_length=DELETIONS)]
 
 
 class Finish(Body):

@@ -1,20 +1,32 @@
 """The keeper process."""
 
 import asyncio
+from pathlib import Path
 
 from rollbook.adapters.disk import Directory
 from rollbook.adapters.rpc import serve_peers
-from rollbook.config import Config
+from rollbook.adapters.space import LedgerSpace
+from rollbook.config import Config, Disk
+from rollbook.core.limits import MIB
 from rollbook.core.placement import keeper_name
+from rollbook.core.space import Marks
 from rollbook.protocol import timing
 from rollbook.protocol.keeper import Keeper
+from rollbook.protocol.process import Process
+from rollbook.protocol.space import watch_space
 from rollbook.server.launch import arguments, launch, open_process, run_until_stopped
+
+
+def _watch_space(process: Process, ledger: Path, disk: Disk) -> None:
+    low, full, quota = (mib and mib * MIB for mib in (disk.low_mib, disk.full_mib, disk.quota_mib))
+    process.crew.spawn(watch_space(process, LedgerSpace(ledger, quota), Marks(low, full)))
 
 
 async def serve(config: Config, host: str) -> None:
     async with open_process(config, keeper_name(host)) as process:
         hosts = tuple(each.name for each in config.hosts)
         keeper = Keeper(process, Directory(config.host_dir(host) / "ledger"), hosts, config.rebuild_after_s)
+        _watch_space(process, config.host_dir(host) / "ledger", config.disk)
         async with await serve_peers(config, process.name, process.crew, keeper.handle):
             # Workers that are stopping at the same time have their last outcomes to record.
             await run_until_stopped(process, keeper.run(), lambda: asyncio.sleep(timing.STOP / 2))

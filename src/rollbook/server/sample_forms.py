@@ -37,7 +37,7 @@ class FeedQuery(Query):
     wait_s: Annotated[float, Meta(ge=0, le=MAX_WAIT_S)] = 0
 
 
-Q = TypeVar("Q", bound=Query)
+Q = TypeVar("Q", bound=Struct)
 
 
 def parse(query: Mapping[str, str], kind: type[Q]) -> Q:

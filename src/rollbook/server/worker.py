@@ -45,6 +45,8 @@ async def serve(config: Config, host: str, index: int) -> None:
             if not problem and not control_copy_ready(config, host):
                 problem = "This host's etcd member is catching up."
             body = {"worker": process.name, "pid": os.getpid()}
+            if level := process.view.run.crowded.get(host):
+                body["disk"] = level  # Still a 200: the requests that free space must get through.
             return web.json_response(
                 body | {"problem": problem} if problem else body, status=503 if problem else 200
             )

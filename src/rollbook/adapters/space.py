@@ -1,0 +1,35 @@
+"""Measuring a host's free space."""
+
+import asyncio
+import os
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+from rollbook.core.space import Room
+
+
+class LedgerSpace:
+    def __init__(self, ledger: Path, quota: int | None) -> None:
+        self._ledger = ledger
+        self._quota = quota
+        ledger.mkdir(mode=0o700, parents=True, exist_ok=True)
+
+    async def measure(self) -> list[Room]:
+        return await asyncio.to_thread(self._measure)
+
+    def _measure(self) -> list[Room]:
+        usage = shutil.disk_usage(self._ledger)
+        rooms = [Room(usage.free, usage.total)]
+        if self._quota:
+            rooms.append(Room(max(0, self._quota - bytes_under(self._ledger)), self._quota))
+        return rooms
+
+
+def bytes_under(directory: Path) -> int:
+    total = 0
+    for folder, _, names in os.walk(directory):
+        for name in names:
+            with suppress(FileNotFoundError):  # Compaction has just removed it.
+                total += os.lstat(os.path.join(folder, name)).st_blocks * 512
+    return total

@@ -1,0 +1,63 @@
+"""A host that runs out of space. A file beside the ledger's takes up its quota."""
+
+import pytest
+
+from rollbook import Rollbook
+from tests.support.cluster import health, running_cluster
+from tests.support.scene import Scene
+from tests.support.waiting import until
+
+QUOTA_MIB = 40
+
+
+@pytest.fixture
+def cramped(upstream, tmp_path):
+    options = ["--disk-quota", QUOTA_MIB]
+    with running_cluster(tmp_path / "run", workers=1, upstreams=[upstream.url], options=options) as cluster:
+        scene = Scene(cluster, upstream)
+        yield scene
+        scene.hang_up()
+        print(cluster.logs())
+
+
+def fill(cluster, host, share, level):
+    (host.dir / "ledger" / "ballast").write_bytes(bytes(int(share * QUOTA_MIB * 2**20)))
+    expected = {host.name: level} if level else {}
+
+    def known_to_all():
+        return all(cluster.get("/v1/status", at=url).ok()["crowded"] == expected for url in cluster.workers)
+
+    until(known_to_all, lambda: f"{level}: {cluster.status()}")
+
+
+def test_it_warns_then_refuses_only_new_calls_and_recovers(cramped):
+    cluster, (agent, busy) = cramped.cluster, cramped.agents(2)
+    host, book = cluster.hosts[1], Rollbook.from_dir(cluster.dir)
+    fill(cluster, host, 0.75, "low")
+    first = agent.turn()
+    assert "host h1 is nearly full" in book.status().warnings()[0]
+    assert "host h1 is nearly full" in cluster.logs()
+
+    exchange = busy.generating()
+    fill(cluster, host, 0.95, "full")
+    refusal = agent.ask()
+    assert (refusal.status, refusal.json["error"]["code"]) == (503, "disk_full")
+    assert "host h1" in refusal.json["error"]["message"]
+    assert refusal.headers["retry-after"]
+    assert health(host.workers[0])["disk"] == "full"
+    assert "host h1 is full" in book.status().problems()[0]
+    busy.let_generate()
+    last = exchange.answer().id
+    busy.tell("finish", last_call=last).ok()
+    assert cramped.checkpoint().take().kinds() == {first: "delivered", last: "delivered"}
+
+    fill(cluster, host, 0, None)
+    assert agent.link(agent.turn()) == ("verified", first)
+
+
+def test_a_host_that_dies_while_it_is_full_does_not_stop_calls(cramped):
+    cluster, agent = cramped.cluster, cramped.agent()
+    fill(cluster, cluster.hosts[2], 0.95, "full")
+    assert agent.ask().status == 503
+    cluster.hosts[2].kill()
+    until(lambda: agent.ask().status == 200, "calls to be taken again")
