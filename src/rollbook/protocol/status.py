@@ -62,6 +62,7 @@ async def cluster_status(process: Process, workers_per_host: int) -> dict[str, A
         "pause": pause and {"name": pause.name, "state": pause.state},
         "control": "unavailable" if problem else "ok",
         "control_problem": problem,
+        "crowded": {host: level for host, level in run.crowded.items() if host in run.hosts},
         "silent_hosts": [
             h for h, r in zip(run.hosts, replies, strict=False) if not isinstance(r, KeeperState)
         ],
