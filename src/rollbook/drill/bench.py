@@ -2,8 +2,10 @@
 
 import asyncio
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from rollbook.drill import processes
 from rollbook.drill.cluster import LocalCluster
@@ -12,6 +14,7 @@ from rollbook.drill.figures import Spread
 from rollbook.drill.report import Report
 from rollbook.drill.scenarios import Scenario
 from rollbook.drill.settings import Settings
+from rollbook.drill.traffic.fleet import Fleet
 from rollbook.drill.traffic.profile import Profile
 from rollbook.drill.trainer import Trainer
 
@@ -40,37 +43,48 @@ def _profile(rollouts: int, latency_s: float, think_s: float) -> Profile:
     )
 
 
+SATURATING = _profile(16, latency_s=0, think_s=0)
+"""One worker's callers, with no thinking and no generation time."""
+CpuTimes = dict[tuple[int, str], float]
+"""Seconds, by process id and kind of process."""
+
+
 @dataclass
 class Cost:
-    """What the cluster spent while it was saturated."""
+    """What a gateway spent while it was saturated."""
 
     seconds: float = 0
     calls: int = 0
     cpu_s: dict[str, float] = field(default_factory=dict)
     """By kind of process."""
+    busiest: float = 0
+    """The share of a core that its busiest process used. Well under 1, something else was the limit."""
+
+    async def measure(self, fleet: Fleet, cpu_s: Callable[[], CpuTimes], seconds: float) -> None:
+        before, calls, began = cpu_s(), await fleet.replies(), time.monotonic()
+        await asyncio.sleep(seconds)
+        now, self.calls = cpu_s(), await fleet.replies() - calls
+        self.seconds = time.monotonic() - began
+        if now.keys() != before.keys() or not self.calls:
+            raise DrillError("Nothing was served, or a process restarted, while it was timed.")
+        for (pid, kind), total_s in now.items():
+            spent_s = total_s - before[pid, kind]
+            self.cpu_s[kind] = self.cpu_s.get(kind, 0) + spent_s
+            self.busiest = max(self.busiest, spent_s / self.seconds)
 
 
-def saturation(base: Settings, seconds: float, cost: Cost) -> Scenario:
-    """Sixteen callers for each worker, with no thinking and no generation time. Fills in `cost`."""
+def saturation(base: Settings, seconds: float, cost: Cost, each_worker: Profile = SATURATING) -> Scenario:
+    """Fills in `cost`."""
 
     async def script(trainer: Trainer) -> None:
         await trainer.play(WARM_UP_S)
-        before, calls, began = _cpu_s(trainer.cluster), await trainer.fleet.replies(), time.monotonic()
-        await asyncio.sleep(seconds)
-        now, cost.calls = _cpu_s(trainer.cluster), await trainer.fleet.replies() - calls
-        cost.seconds = time.monotonic() - began
-        if now.keys() != before.keys() or not cost.calls:
-            raise DrillError(
-                "The cluster served nothing, or one of its processes restarted, while it was timed."
-            )
-        for (pid, kind), spent_s in now.items():
-            cost.cpu_s[kind] = cost.cpu_s.get(kind, 0) + spent_s - before[pid, kind]
+        await cost.measure(trainer.fleet, lambda: _cpu_s(trainer.cluster), seconds)
         await trainer.checkpoint()
         await trainer.play(1)
 
     workers = base.hosts * base.workers
-    settings = _like(base, _profile(16 * workers, 0, 0), base.processes or workers)
-    return Scenario("bench at saturation", script, settings)
+    profile = replace(each_worker, rollouts=each_worker.rollouts * workers)
+    return Scenario("bench at saturation", script, _like(base, profile, base.processes or workers))
 
 
 def fixed_rate(base: Settings, seconds: float, calls_per_s: int) -> Scenario:
@@ -91,7 +105,7 @@ def _like(base: Settings, profile: Profile, count: int) -> Settings:
     return Settings(profile, base.seed, count, base.hosts, base.workers, base.control, hold_s=0, leave=0)
 
 
-def _cpu_s(cluster: LocalCluster) -> dict[tuple[int, str], float]:
+def _cpu_s(cluster: LocalCluster) -> CpuTimes:
     """Of `rollbook up`, all that it started but the stub, and anything else that names its directory."""
     everyone = {process.pid: process for process in processes.running()}
 
@@ -116,6 +130,7 @@ def results(cost: Cost, saturated: Report, paced: Report) -> Iterator[tuple[str,
     durable = Spread.of([(each.prepare_s or 0) + (each.commit_s or 0) for each in paced.figures.pauses])
     yield "request_kb", saturated.figures.mean_request_kb
     yield "saturated_calls_per_s", cost.calls / cost.seconds
+    yield "busiest_process_cores", cost.busiest
     yield from ((f"{kind}_cpu_ms_per_call", cpu_ms.get(kind, 0)) for kind in ("worker", "keeper", "other"))
     yield "cpu_ms_per_call", sum(cpu_ms.values())
     yield "calls_per_s_per_core", 1000 / sum(cpu_ms.values())

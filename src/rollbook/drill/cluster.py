@@ -62,7 +62,7 @@ class LocalCluster:
     async def start(self) -> None:
         """Start it, or reopen it after `stop`."""
         settings, description = self._settings, self.directory / "cluster.json"
-        self._port = self._port or _free_ports((settings.hosts + SPARE_HOSTS) * (2 * settings.workers + 3))
+        self._port = self._port or free_ports((settings.hosts + SPARE_HOSTS) * (2 * settings.workers + 3))
         description.unlink(missing_ok=True)
         up = await self._spawn(
             [
@@ -146,7 +146,7 @@ async def _is_healthy(session: aiohttp.ClientSession, url: str) -> bool:
     return False
 
 
-def _free_ports(count: int) -> int:
+def free_ports(count: int) -> int:
     """A value for `up --port`, below the ports that the kernel hands to outgoing connections."""
     for first in random.SystemRandom().sample(range(20_000, 31_000, 100), 100):
         with contextlib.suppress(OSError), contextlib.ExitStack() as claims:

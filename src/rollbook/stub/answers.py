@@ -96,6 +96,9 @@ class Engine:
             {"token": piece.decode(), "logprob": logprob, "bytes": [*piece], "top_logprobs": ()}
             for piece, logprob in zip(sampled.pieces, sampled.logprobs, strict=True)
         ]
+        if request.return_tokens_as_token_ids:
+            for entry, token in zip(entries, sampled.token_ids, strict=True):
+                entry["token"] = f"token_id:{token}"
         logprobs = {"content": entries} if request.logprobs else None
         return {"message": message, "logprobs": logprobs, "finish_reason": sampled.finish_reason}
 

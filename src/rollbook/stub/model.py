@@ -50,6 +50,7 @@ class Request(Struct):
     stream: bool | None = None
     logprobs: bool | int | None = None
     return_token_ids: bool | None = None
+    return_tokens_as_token_ids: bool | None = None
     return_weight_versions: bool = False
     return_routed_experts: bool = False
     routed_experts_start_len: Annotated[int, Meta(ge=0)] = 0

@@ -109,7 +109,9 @@ class Script:
         )
         steering = {"latency_s": round(latency_s, 4), "tokens": profile.reply_tokens, "reasoning": False}
         steering["tool_calls"] = rng.choices((0, 1, 2), (3, 6, 1))[0]
-        rest = b'],"tools":%b,"seed":%d,"stub":%b' % (_TOOLS, seed, _encode(steering))
+        rest = b'],"tools":%b,"seed":%d' % (_TOOLS, seed) + profile.steered * (
+            b',"stub":' + _encode(steering)
+        )
         body = [b'{"model":"stub","messages":[', *episode.messages, rest]
         identity = digest(episode.rollout, episode.history, seed)
         return Request(body, identity, f"{identity}-{role}", role, round(latency_s, 4))

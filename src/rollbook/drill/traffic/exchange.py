@@ -86,7 +86,8 @@ class Exchange:
         stream = rng.random() < profile.stream
         key = hmac.new(harness.token.encode(), episode.rollout.encode(), "sha256").hexdigest()
         headers = f"x-stainless-retry-count: {retry}\r\n" + keyed * f"Idempotency-Key: {request.key}\r\n"
-        path = profile.pinned * f"/t/{harness.timeline}" + f"/r/{episode.rollout}/v1/{self._dialect.path}"
+        route = profile.pinned * f"/t/{harness.timeline}" + profile.route.format(rollout=episode.rollout)
+        path = f"{route}/v1/{self._dialect.path}"
         data = post(worker, path, key, self._dialect.spell(request.parts(stream=stream)), headers)
         narrow = profile.narrow and not read
         self.connection = harness.pool.take(worker, reuse=self._keep_alive and not narrow)

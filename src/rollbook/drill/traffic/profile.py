@@ -41,6 +41,10 @@ class Profile(Struct, frozen=True):
     pinned: bool = False
     """Calls name their timeline in the URL."""
     token_sample: float = 0.01
+    steered: bool = True
+    """Requests tell the stub how long to take and what to say, in a field that other gateways may refuse."""
+    route: str = "/r/{rollout}"
+    """What comes before `/v1`. Other gateways have their own."""
 
     @property
     def cycle_s(self) -> float:

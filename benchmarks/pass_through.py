@@ -1,0 +1,28 @@
+"""The floor for a gateway on aiohttp: it asks for token ids and relays the answer, and parses nothing."""
+
+import sys
+
+import aiohttp
+import uvloop
+from aiohttp import web
+
+
+async def make_app(upstream: str) -> web.Application:
+    session = aiohttp.ClientSession(headers={"Content-Type": "application/json"})
+
+    async def relay(request: web.Request) -> web.Response:
+        body = (await request.read())[:-1] + b',"return_token_ids":true,"logprobs":true}'
+        async with session.post(f"{upstream}/chat/completions", data=body) as answer:
+            return web.Response(body=await answer.read(), status=answer.status)
+
+    app = web.Application(client_max_size=64 << 20)
+    app.router.add_post("/r/{rollout}/v1/chat/completions", relay)
+    app.on_cleanup.append(lambda _: session.close())
+    return app
+
+
+if __name__ == "__main__":
+    _, port, upstream = sys.argv
+    web.run_app(
+        make_app(upstream), host="127.0.0.1", port=int(port), access_log=None, loop=uvloop.new_event_loop()
+    )
