@@ -29,6 +29,13 @@ class Counts(Struct):
     carried: int = 0
 
 
+class Stall(Struct):
+    prepare_s: float | None = None
+    closed_s: float | None = None
+    """The longest that any worker's gate was closed, the trainer's snapshots included."""
+    commit_s: float | None = None
+
+
 class Checkpoint(Record):
     name: str
     state: CheckpointState
@@ -41,6 +48,7 @@ class Checkpoint(Record):
     """Rollouts that had a call in doubt."""
     metadata: Any = None
     weight_version: str | None = None
+    stall: Stall = field(default_factory=Stall)
 
 
 class Saved(Checkpoint, kw_only=True):
@@ -139,6 +147,28 @@ class Doubt(Struct):
     call: str
 
 
+class Gate(Struct):
+    age_s: float | None = None
+    """Since it last closed or reopened."""
+    reopens_in_s: float | None = None
+    """In a pause, until its limit."""
+
+
+class Traffic(Struct):
+    delivered_per_s: float = 0.0
+    """Over the last 10 s."""
+    undelivered_per_s: float = 0.0
+    latency_s: dict[str, float | None] = {}
+    """`p50`, `p90` and `p99` of the last minute's delivered calls, generation and pauses included."""
+
+
+class Unresolved(Struct):
+    reason: str
+    detail: str | None
+    calls: int
+    example: str
+
+
 class Status(Record):
     cluster: str
     epoch: int
@@ -150,6 +180,9 @@ class Status(Record):
     crowded: dict[str, str] = {}
     """The hosts whose disk is `low` or `full`."""
     pause: Pause | None = None
+    gate: Gate = field(default_factory=Gate)
+    traffic: Traffic = field(default_factory=Traffic)
+    unresolved: list[Unresolved] = []
     workers: list[WorkerStatus] = []
     shards: list[ShardStatus] = []
     in_doubt: list[Doubt] = []

@@ -39,6 +39,8 @@ class Report(Message):
     held: int
     abandoned: int
     carried: int
+    closed_s: float = 0.0
+    """How long the gate was closed, once it has reopened."""
 
 
 @dataclass(slots=True)

@@ -23,8 +23,16 @@ def host_of(process: str) -> str:
     return process.partition("/")[0]
 
 
+def rollout_digest(rollout: str) -> bytes:
+    return blake2b(rollout.encode(), digest_size=8).digest()
+
+
 def shard_of(rollout: str, shards: int) -> int:
-    return int.from_bytes(blake2b(rollout.encode(), digest_size=8).digest()) % shards
+    return shard_with(rollout_digest(rollout), shards)
+
+
+def shard_with(digest: bytes, shards: int) -> int:
+    return int.from_bytes(digest) % shards
 
 
 class Placement(Struct, frozen=True):

@@ -38,6 +38,17 @@ class Counts(Struct, frozen=True):
     carried: int = 0
 
 
+class Stall(Struct, frozen=True):
+    """Each is measured on one process's clock, and is None until that step has succeeded."""
+
+    prepare_s: float | None = None
+    """From writing the pause until every worker and shard had reported. It includes any drain."""
+    closed_s: float | None = None
+    """The longest that any worker's gate was closed. It includes the trainer's snapshots."""
+    commit_s: float | None = None
+    """From the order to reopen until every shard had sealed. Calls flow meanwhile."""
+
+
 class Checkpoint(Struct, frozen=True):
     """One attempt at a checkpoint. No two attempts that close the gate have the same epoch."""
 
@@ -58,6 +69,7 @@ class Checkpoint(Struct, frozen=True):
     """That of the `prepare` that began it."""
     loaded_from: str | None = None
     """The cluster that committed it, if it came here from an archive."""
+    stall: Stall = Stall()
     format: Literal[1] = 1
 
     @property

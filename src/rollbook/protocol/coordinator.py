@@ -13,7 +13,7 @@ from rollbook.core import commands
 from rollbook.core import run as barrier
 from rollbook.core.errors import ApiError
 from rollbook.core.gate import Report
-from rollbook.core.run import Change, Checkpoint, Counts, OnDoubt, Pause, Reason, Run
+from rollbook.core.run import Change, Checkpoint, Counts, OnDoubt, Pause, Reason, Run, Stall
 from rollbook.core.tally import Tally
 from rollbook.protocol import timing
 from rollbook.protocol.ledger import LedgerUnavailable, TimelineEnded
@@ -148,6 +148,7 @@ class Coordinator:
 
     async def _close(self, run: Run, drained: float) -> Checkpoint:
         assert run.pause
+        began = now()
         while True:
             reports = await self._poll_workers(run, release=False)
             if any(report.reopened == "commit" for report in reports):
@@ -162,11 +163,12 @@ class Coordinator:
             held=sum(report.held for report in reports),
             abandoned=sum(report.abandoned for report in reports),
         )
-        return replace(run.pause.checkpoint, state="prepared", counts=counts)
+        return replace(run.pause.checkpoint, state="prepared", counts=counts, stall=Stall(now() - began))
 
     async def _release(self, run: Run, metadata: bytes) -> Checkpoint:
         """The votes come after the release, so no client can leave after its call has been counted."""
         assert run.pause
+        began = now()
         votes = await self._poll_workers(run, release=True)
         seal = commands.Seal(run.epoch)
         answers = await self._ask_shards(run.pause.checkpoint, seal, run.pause.on_doubt, timing.EVIDENCE)
@@ -178,7 +180,10 @@ class Coordinator:
             abandoned=sum(vote.abandoned for vote in votes),
             carried=sum(vote.carried for vote in votes),
         )
-        return replace(run.pause.checkpoint, state="committed", counts=counts, metadata=metadata, cuts=cuts)
+        attempt = run.pause.checkpoint
+        closed_s = max((vote.closed_s for vote in votes), default=0.0)
+        stall = replace(attempt.stall, closed_s=closed_s, commit_s=now() - began)
+        return replace(attempt, state="committed", counts=counts, metadata=metadata, cuts=cuts, stall=stall)
 
     async def _poll_workers(self, run: Run, *, release: bool) -> list[Report]:
         """Every worker's report, once it has no send left to settle. Silence is never an empty report."""

@@ -3,6 +3,7 @@
 from rollbook.core.call import Incarnation
 from rollbook.core.commands import Answer, Command, Message
 from rollbook.core.gate import Report
+from rollbook.core.pulse import Traffic
 from rollbook.core.run import Run
 from rollbook.core.takeover import Standing, Terms
 
@@ -135,8 +136,25 @@ class Observe(Message):
 
 class WorkerState(Message):
     incarnation: int
+
+
+class Look(Message):
+    """Answered by `Vitals`, with this many seconds of history."""
+
+    seconds: int
+
+
+class Vitals(Message):
     closed: bool
+    gate_age_s: float
+    """Since the gate last closed or reopened, or since the worker joined."""
+    reopens_in_s: float | None
     calls: dict[str, int]
+    traffic: Traffic
+    unresolved: list[tuple[str, str, int, str]]
+    """The reason, the detail, how many calls since it joined, and the latest of them."""
+    rollouts: list[str]
+    """Those of its latest calls."""
 
 
 class Poll(Message):
@@ -181,7 +199,7 @@ class Unanswered(Message):
 
 Replication = Survey | Fetch | Follow | Append
 KeeperRequest = Ask | Inspect | Relay | Replication
-WorkerRequest = Ping | Evict | Observe | Poll | Errand
+WorkerRequest = Ping | Evict | Observe | Look | Poll | Errand
 Request = KeeperRequest | WorkerRequest
 Reply = (
     Answer
@@ -196,6 +214,7 @@ Reply = (
     | Unanswered
     | Alive
     | WorkerState
+    | Vitals
     | Polled
     | Ran
 )

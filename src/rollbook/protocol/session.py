@@ -1,20 +1,25 @@
 """One incarnation of a worker: its gate, its pause timer and its open calls."""
 
 import asyncio
-from collections import Counter
+from collections import Counter, deque
 
 from rollbook.core import run as barrier
-from rollbook.core.call import Incarnation
+from rollbook.core.call import TAKEN, Incarnation
 from rollbook.core.errors import ApiError
 from rollbook.core.gate import Gate, Reopening, Report
+from rollbook.core.placement import rollout_digest
+from rollbook.core.pulse import Pulse
 from rollbook.core.request import CallRequest
 from rollbook.core.space import require_space
 from rollbook.protocol import timing
 from rollbook.protocol.attempt import Attempt
 from rollbook.protocol.ledger import Fenced, Ledger, TimelineEnded
+from rollbook.protocol.messages import Vitals
 from rollbook.protocol.ports import Caller, ControlUnavailable
 from rollbook.protocol.process import Process
-from rollbook.protocol.waiting import Signal
+from rollbook.protocol.waiting import Signal, now
+
+_ROLLOUTS_SHOWN = 4
 
 
 class Session:
@@ -30,6 +35,10 @@ class Session:
         """Ended calls whose link was unresolved, by its reason and detail."""
         self.expired = 0
         """The last epoch whose pause timer fired here."""
+        self._pulse = Pulse(now())
+        self._last_unresolved: dict[tuple[str, str], str] = {}
+        self._last_rollouts: deque[str] = deque(maxlen=_ROLLOUTS_SHOWN)
+        self._closed_at = self._opened_at = now()
         self._count = 0
         self._timer: asyncio.TimerHandle | None = None
         self.observe()
@@ -45,8 +54,10 @@ class Session:
         if self.fenced or run.timeline > self.timeline:
             self.timeline = run.timeline
             self.stop_all(Fenced() if self.fenced else TimelineEnded())
+        self._reopen(min(self.gate.epoch, run.epoch - 1), "decided")
         self._wake(self.gate.catch_up(run.epoch))
         if run.pause and not self.fenced and self.gate.close(run.epoch):
+            self._closed_at = now()
             self._start_timer(run.epoch, run.pause.limit_s)
 
     def stop_all(self, error: ApiError) -> None:
@@ -62,20 +73,25 @@ class Session:
         if (view := self._process.view).run.crowded:
             require_space(view.run, view.placements[self.ledger.shard_of(request.rollout)])
         self._count += 1
-        unique = f"{self.incarnation.number:x}-{self._count:x}"
-        # The random part keeps ids apart across clusters.
+        unique = f"{self.incarnation.number:x}-{self._count:x}-{rollout_digest(request.rollout).hex()}"
+        # The random part keeps ids apart across clusters. With the digest, an id alone finds its call.
         id = f"{request.id_prefix}{self._process.random.getrandbits(64):016x}-{unique}"
         attempt = self.attempts[id] = Attempt(
             id, request, caller, self.gate, self.ledger, self.timeline, self.settled
         )
         self.gate.enter(id)
+        self._last_rollouts.append(request.rollout)
         self._process.crew.spawn(self._carry(attempt, arrived))
         return attempt
 
     async def _carry(self, attempt: Attempt, arrived: float) -> None:
-        self.gate.leave(attempt.id, await attempt.run(arrived))
+        outcome = await attempt.run(arrived)
+        self.gate.leave(attempt.id, outcome)
+        if outcome:
+            self._pulse.ended(ended := now(), ended - arrived, delivered=outcome is TAKEN)
         if link := attempt.unresolved:
-            self.unresolved[link.reason or "", link.detail or ""] += 1
+            self.unresolved[why := (link.reason or "", link.detail or "")] += 1
+            self._last_unresolved[why] = attempt.id
         del self.attempts[attempt.id]
         self.settled.fire()
 
@@ -84,12 +100,28 @@ class Session:
         if release and self._reopen(epoch, "commit"):
             self._start_timer(epoch, timing.DECISION)
         await self.settled.until(lambda: not self.gate.unsettled(epoch), timing.REPORT_REPLY)
-        return self.gate.report(epoch)
+        report = self.gate.report(epoch)
+        report.closed_s = max(0.0, self._opened_at - self._closed_at)
+        return report
+
+    def vitals(self, seconds: int) -> Vitals:
+        closed = self.gate.closed
+        return Vitals(
+            closed,
+            gate_age_s=now() - max(self._closed_at, self._opened_at),
+            reopens_in_s=self._timer.when() - now() if closed and self._timer else None,
+            calls={phase.value: count for phase, count in self.gate.census().items()},
+            traffic=self._pulse.traffic(now(), seconds),
+            unresolved=[(*why, count, self._last_unresolved[why]) for why, count in self.unresolved.items()],
+            rollouts=list(self._last_rollouts),
+        )
 
     def _reopen(self, epoch: int, why: Reopening) -> bool:
         before = self.gate.epoch
         self._wake(self.gate.reopen(epoch, why))
-        return self.gate.epoch > before
+        if reopened := self.gate.epoch > before:
+            self._opened_at = now()
+        return reopened
 
     def _wake(self, attempts: list[str]) -> None:
         for id in attempts:

@@ -1,16 +1,21 @@
 """The cluster's state as its processes report it. It is for people and probes: nothing is decided by it."""
 
 import asyncio
+from collections import Counter
 from typing import Any
 
 from rollbook.core.gate import Phase
 from rollbook.core.placement import COPIES, Placement, keeper_name, worker_name
+from rollbook.core.pulse import combined
 from rollbook.protocol import timing
-from rollbook.protocol.messages import CopyState, Inspect, KeeperState, Observe, WorkerState
+from rollbook.protocol.messages import CopyState, Inspect, KeeperState, Look, Vitals
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import ask, every
 from rollbook.protocol.worker import Worker
+
+RATE_WINDOW_S = 10
+_ROLLOUTS_SHOWN = 12
 
 
 async def health_problem(worker: Worker) -> str | None:
@@ -31,17 +36,18 @@ async def health_problem(worker: Worker) -> str | None:
     return None
 
 
-async def cluster_status(process: Process, workers_per_host: int) -> dict[str, Any]:
+async def cluster_status(process: Process, workers_per_host: int, history_s: int = 0) -> dict[str, Any]:
     problem = None
     try:  # A trainer takes `from_timeline` from here, so it must not lag.
         await asyncio.wait_for(process.view.refresh(), timing.PING_REPLY)
     except (ControlUnavailable, TimeoutError) as error:
         problem = str(error) or process.view.problem or "It did not answer in time."
     run, network = process.view.run, process.network
+    look = Look(max(history_s, RATE_WINDOW_S))
     replies = await every(
         [
             *(ask(network, keeper_name(host), Inspect(), timing.PING_REPLY) for host in run.hosts),
-            *(ask(network, worker, Observe(run), timing.PING_REPLY) for worker in run.roster),
+            *(ask(network, worker, look, timing.PING_REPLY) for worker in run.roster),
         ]
     )
     copies = {
@@ -53,6 +59,7 @@ async def cluster_status(process: Process, workers_per_host: int) -> dict[str, A
     workers = dict(zip(run.roster, replies[len(run.hosts) :], strict=True))
     expected = [worker_name(host, index) for host in run.hosts for index in range(workers_per_host)]
     doubts = {call: rollout for copy in copies.values() for call, rollout in copy.in_doubt.items()}
+    vitals = [reply for reply in workers.values() if isinstance(reply, Vitals)]
     pause = run.pause and run.pause.checkpoint
     return {
         "cluster": run.cluster,
@@ -60,6 +67,12 @@ async def cluster_status(process: Process, workers_per_host: int) -> dict[str, A
         "timeline": run.timeline,
         "weight_version": run.weight_version,
         "pause": pause and {"name": pause.name, "state": pause.state},
+        "gate": _gate(vitals),
+        "traffic": _traffic(vitals, history_s),
+        "unresolved": _unresolved(vitals),
+        "recent_rollouts": sorted({rollout for each in vitals for rollout in each.rollouts})[
+            :_ROLLOUTS_SHOWN
+        ],
         "control": "unavailable" if problem else "ok",
         "control_problem": problem,
         "crowded": {host: level for host, level in run.crowded.items() if host in run.hosts},
@@ -75,11 +88,50 @@ async def cluster_status(process: Process, workers_per_host: int) -> dict[str, A
     }
 
 
+def _gate(vitals: list[Vitals]) -> dict[str, float | None]:
+    """The first worker whose timer fires refuses the checkpoint. One that joined late knows less."""
+    closed = [each for each in vitals if each.closed]
+    return {
+        "age_s": max((each.gate_age_s for each in closed or vitals), default=None),
+        "reopens_in_s": min((each.reopens_in_s or 0.0 for each in closed), default=None),
+    }
+
+
+def _rate(counts: list[int]) -> float:
+    latest = counts[:RATE_WINDOW_S]
+    return round(sum(latest) / max(len(latest), 1), 2)
+
+
+def _traffic(vitals: list[Vitals], history_s: int) -> dict[str, Any]:
+    total = combined(each.traffic for each in vitals)
+    shown: dict[str, Any] = {
+        "delivered_per_s": _rate(total.delivered),
+        "undelivered_per_s": _rate(total.undelivered),
+        "latency_s": {f"p{percent}": total.quantile_s(percent / 100) for percent in (50, 90, 99)},
+    }
+    if history_s:
+        shown["history"] = {"delivered": total.delivered, "undelivered": total.undelivered}
+    return shown
+
+
+def _unresolved(vitals: list[Vitals]) -> list[dict[str, Any]]:
+    counts: Counter[tuple[str, str]] = Counter()
+    examples = {}
+    for reason, detail, count, call in (entry for each in vitals for entry in each.unresolved):
+        counts[reason, detail] += count
+        examples[reason, detail] = call
+    return [
+        {"reason": reason, "detail": detail or None, "calls": count, "example": examples[reason, detail]}
+        for (reason, detail), count in counts.most_common()
+    ]
+
+
 def _worker(name: str, reply: object) -> dict[str, Any]:
-    state, calls = "missing", {}
-    if isinstance(reply, WorkerState):
-        state, calls = "closed" if reply.closed else "open", reply.calls
-    return {"name": name, "state": state, **{phase.value: calls.get(phase.value, 0) for phase in Phase}}
+    state, calls, rate = "missing", {}, 0.0
+    if isinstance(reply, Vitals):
+        state, calls, rate = "closed" if reply.closed else "open", reply.calls, _rate(reply.traffic.delivered)
+    phases = {phase.value: calls.get(phase.value, 0) for phase in Phase}
+    return {"name": name, "state": state, **phases, "delivered_per_s": rate}
 
 
 def _shard(

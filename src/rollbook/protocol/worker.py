@@ -21,6 +21,7 @@ from rollbook.protocol.messages import (
     Evict,
     Inspect,
     KeeperState,
+    Look,
     Observe,
     Ping,
     Polled,
@@ -185,7 +186,7 @@ class Worker:
         self._stopping = True
 
     async def handle(self, request: WorkerRequest) -> Reply:
-        if not isinstance(request, Ping | Evict):
+        if not isinstance(request, Ping | Evict | Look):
             self.process.view.learn(request.run)
         session = self.session
         if not session:
@@ -198,8 +199,9 @@ class Worker:
                 attempt.stop(ABANDONED.error())
             return Alive(number)
         if isinstance(request, Observe):
-            census = {phase.value: count for phase, count in session.gate.census().items()}
-            return WorkerState(number, session.gate.closed, census)
+            return WorkerState(number)
+        if isinstance(request, Look):
+            return session.vitals(request.seconds)
         return Polled(number, await session.poll(request.run.epoch, release=request.release))
 
 

@@ -116,7 +116,8 @@ def error_json(error: ApiError) -> bytes:
 
 def checkpoint_json(checkpoint: Checkpoint) -> dict[str, Any]:
     shown = ("name", "state", "epoch", "timeline", "reason", "detail", "counts", "doubted", "weight_version")
-    return {name: getattr(checkpoint, name) for name in shown} | {"metadata": Raw(checkpoint.metadata)}
+    more = {"stall": checkpoint.stall, "metadata": Raw(checkpoint.metadata)}
+    return {name: getattr(checkpoint, name) for name in shown} | more
 
 
 def included(values: list[str]) -> set[str]:
