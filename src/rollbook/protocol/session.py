@@ -54,7 +54,8 @@ class Session:
         if self.fenced or run.timeline > self.timeline:
             self.timeline = run.timeline
             self.stop_all(Fenced() if self.fenced else TimelineEnded())
-        self._reopen(min(self.gate.epoch, run.epoch - 1), "decided")
+        if run.epoch > self.gate.epoch:
+            self._reopen(self.gate.epoch, "decided")
         self._wake(self.gate.catch_up(run.epoch))
         if run.pause and not self.fenced and self.gate.close(run.epoch):
             self._closed_at = now()

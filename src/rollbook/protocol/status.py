@@ -138,11 +138,12 @@ def _shard(
     shard: int, placement: Placement, copies: dict[tuple[int, str], CopyState], wanted: int
 ) -> dict[str, Any]:
     states = {host: copies.get((shard, host)) for host in placement.members}
-    problems = [
-        f"{host}: {state.problem if state else 'no answer'}"
+    ailing = {
+        host: state.problem if state else "no answer"
         for host, state in states.items()
         if not state or state.problem
-    ]
+    }
+    problems = [f"{host}: {problem}" for host, problem in ailing.items()]
     if not problems and len(placement.voters) < wanted:
         problems.append(f"only {len(placement.voters)} of {wanted} copies count")
     return {
@@ -150,6 +151,7 @@ def _shard(
         "term": placement.term,
         "leader": next((host for host, state in states.items() if state and state.leading), None),
         "copies": list(placement.voters),
+        "ailing": ailing,
         "problem": "; ".join(problems) or None,
         "calls": max((state.calls for state in states.values() if state), default=0),
     }
