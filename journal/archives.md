@@ -64,3 +64,7 @@ quote a server's answer, so only the S3 error code is passed on.
   link differs would be too much, since a true retry turns `ambiguous` when its parent gets a twin, and may be owed.
 - **The drill's rule for those stale clients was looser than it had to be.** It took any `unresolved` link, where only
   `no_match` is right, and it saw the replay above only when that was a first continuation. It now checks both.
+  With every agent stale instead of three, one run had 12 broken links and 38 such replays before the fix. After it, that run
+  showed three more things. A restored request whose parent was `ambiguous` still got the replay, and no longer does. The
+  drill wanted a stale client's committed call replayed to a restored agent, which was the bug itself. And a rollout's
+  second stale client could quote exactly what its first was given, which is rightly `verified`, so each has one at most.

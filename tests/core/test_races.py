@@ -202,3 +202,12 @@ def test_a_call_is_replayed_though_its_parent_has_since_got_a_twin(shard):
     shard.settle("child", CUT)
     shard.send("twin", Stamp(1), TAKEN, "first")
     assert isinstance(shard.arrive("again", "second", quote="reply"), commands.Replay)
+
+
+def test_a_call_that_matched_nothing_is_not_replayed_to_a_request_with_two_matches(shard):
+    shard.arrive("stale", "second", quote="reply")
+    shard.record("stale", Stamp(1), "other")
+    shard.settle("stale", CUT)
+    for twin in ("one", "two"):
+        shard.send(twin, Stamp(1), TAKEN, "first")
+    assert shard.arrive("child", "second", quote="reply").unresolved.reason == "ambiguous"

@@ -46,7 +46,9 @@ def _continues_another(call: Call, parent: Link) -> bool:
 
     A replay would put that call's link in place of the true one.
     """
-    return parent.id not in (None, call.parent.id) and call.parent.reason != "ambiguous"
+    if call.parent.reason == "no_match":
+        return parent.reason != "no_match"
+    return bool(parent.id and call.parent.id) and parent.id != call.parent.id
 
 
 def _overtaken(request: CallRequest, asked_at: float, by: Call) -> bool:

@@ -58,7 +58,8 @@ def _check_replays(history: History, restore: Restore, verdict: Verdict) -> None
     base = history.base(restore.timeline)
     committed: dict[str, set[str]] = defaultdict(set)
     for call in base:
-        if call in history.first_receipt:
+        # A stale client's call was no restored agent's, so it is due to none.
+        if call in history.first_receipt and history.first_receipt[call].role != "stale":
             committed[history.first_receipt[call].request].add(call)
     replayed = 0
     for request, calls in committed.items():

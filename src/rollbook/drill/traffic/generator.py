@@ -56,6 +56,7 @@ class Generator:
         self._tasks = tasks
         self._playing: list[asyncio.Task[None]] = []
         self._snapshots: dict[str, list[Episode]] = {}
+        self._went_stale: set[str] = set()
 
     async def start(self) -> None:
         self._playing = self._playing or [self._tasks.create_task(agent.play()) for agent in self._agents]
@@ -87,7 +88,10 @@ class Generator:
             if agent.episode.rollout == saved.rollout and agent.episode.turn > saved.turn + 1:
                 stale.append((agent, agent.episode))
             agent.episode = saved
-        await asyncio.gather(*(agent.send_stale(episode) for agent, episode in stale[:STALE_CLIENTS]))
+        # A rollout's second stale client could quote the very reply that its first was given.
+        stale = [each for each in stale if each[1].rollout not in self._went_stale][:STALE_CLIENTS]
+        self._went_stale.update(episode.rollout for _, episode in stale)
+        await asyncio.gather(*(agent.send_stale(episode) for agent, episode in stale))
 
     async def leave(self, share: float, within_s: float, ways: list[Way]) -> None:
         """Have that share of the waiting clients give up, each at some moment in the next `within_s`."""
