@@ -16,6 +16,7 @@ from rollbook.cli import (
     node,
     recover,
     simulate,
+    soak,
     status,
     stub,
     up,
@@ -79,6 +80,7 @@ app.add_typer(delete.rollout_app, name="rollout")
 app.add_typer(archive.app, name="archive")
 app.add_typer(drill.app, name="drill")
 drill.app.command()(matrix.matrix)
+drill.app.command()(soak.soak)
 
 
 def main() -> None:

@@ -72,6 +72,7 @@ class LocalCluster:
                     f"--workers={settings.workers}",
                     f"--control={settings.control}",
                 ),
+                f"--disk-quota={settings.quota_mib}",
                 f"--rebuild-after={settings.rebuild_after_s}",
                 f"--stub-args=--processes {settings.process_count} --seed {settings.stub_seed}",
             ]

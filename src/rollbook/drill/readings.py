@@ -2,17 +2,18 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterable, Awaitable, Callable
-from typing import Literal, TypeVar
+from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable
+from typing import TypeVar
 
 from rollbook.client import AsyncRollbook, Call, IncompleteListing, Unavailable
-from rollbook.drill.record import Catalogue, Link, Listing, Row, Writer, reply_digest, tokens_digest
+from rollbook.drill.record import Catalogue, Link, Listing, Row, Subject, Writer, reply_digest, tokens_digest
 
 T = TypeVar("T")
 
 PATIENCE_S = 180.0
 SETTLING_S = 20.0
 TOKEN_ROLLOUTS = 12
+ROLLOUTS_AT_ONCE = 8
 
 
 async def insist(ask: Callable[[], Awaitable[T]]) -> T:
@@ -62,6 +63,24 @@ class Readings:
         for rollout in distinct[:: len(distinct) // TOKEN_ROLLOUTS + 1]:
             self._writer.write(await self._tokens_of(rollout, timeline))
 
+    async def settled(self, timeline: int, ended: list[str]) -> list[str]:
+        """Record the rows of those ended rollouts whose calls all have an outcome, and return those."""
+
+        async def rows(rollout: str) -> list[Call]:
+            return [call async for call in self._book.calls(rollout, reply=True)]
+
+        async def calls() -> AsyncIterator[Call]:
+            for start in range(0, len(ended), ROLLOUTS_AT_ONCE):
+                for found in await asyncio.gather(*map(rows, ended[start : start + ROLLOUTS_AT_ONCE])):
+                    for call in found:
+                        yield call
+
+        listing = await self._read("ended", timeline, calls)
+        unsettled = {row.rollout for row in listing.rows if row.fate in ("open", "in_doubt")}
+        listing.rows = [row for row in listing.rows if row.rollout not in unsettled]
+        self._writer.write(listing)
+        return [rollout for rollout in ended if rollout not in unsettled]
+
     async def catalogue(self) -> None:
         async def ask() -> Catalogue:
             return Catalogue(time.time(), {each.name: each.state async for each in self._book.checkpoints()})
@@ -75,7 +94,7 @@ class Readings:
 
     async def _read(
         self,
-        of: Literal["checkpoint", "restore", "audit", "tokens"],
+        of: Subject,
         timeline: int,
         calls: Callable[[], AsyncIterable[Call]],
     ) -> Listing:

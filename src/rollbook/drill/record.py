@@ -150,11 +150,15 @@ class Row(Struct, omit_defaults=True):
     tokens: str | None = None
 
 
+Subject = Literal["checkpoint", "restore", "audit", "tokens", "ended"]
+
+
 class Listing(Struct, tag=True):
     """Rows as the cluster gave them: of a checkpoint, of the ledger just after a restore, of the ledger at
-    the end of a timeline (`audit`), or with tokens for a sample of rollouts."""
+    the end of a timeline (`audit`), with tokens for a sample of rollouts, or of `ended` rollouts that are
+    about to be deleted."""
 
-    of: Literal["checkpoint", "restore", "audit", "tokens"]
+    of: Subject
     timeline: int
     at: float
     rows: list[Row]
@@ -195,13 +199,41 @@ class Catalogue(Struct, tag=True):
     states: dict[str, str]
 
 
+class Deletion(Struct, tag=True):
+    timeline: int
+    began: float
+    ended: float
+    rollouts: list[str]
+
+
+class Dropped(Struct, tag=True):
+    """Checkpoints that the trainer had deleted by then."""
+
+    at: float
+    names: list[str]
+
+
 class End(Struct, tag=True):
     at: float
     failure: str | None = None
     """Why the scenario stopped early."""
 
 
-Event = Attempt | Start | Pause | Restore | Fault | Strike | Doubt | Listing | Samples | Catalogue | End
+Event = (
+    Attempt
+    | Start
+    | Pause
+    | Restore
+    | Fault
+    | Strike
+    | Doubt
+    | Listing
+    | Samples
+    | Catalogue
+    | Deletion
+    | Dropped
+    | End
+)
 
 
 def digest(*values: Any) -> str:
@@ -244,6 +276,8 @@ class Record:
     listings: list[Listing] = field(default_factory=list)
     samples: list[Samples] = field(default_factory=list)
     catalogues: list[Catalogue] = field(default_factory=list)
+    deletions: list[Deletion] = field(default_factory=list)
+    dropped: list[Dropped] = field(default_factory=list)
 
 
 def load(directory: Path) -> Record:
@@ -266,6 +300,8 @@ def load(directory: Path) -> Record:
         Listing: record.listings,
         Samples: record.samples,
         Catalogue: record.catalogues,
+        Deletion: record.deletions,
+        Dropped: record.dropped,
     }
     for event in events[1:]:
         if isinstance(event, End):

@@ -64,11 +64,11 @@ async def run(
                     try:
                         await scenario.script(trainer)
                     except* (DrillError, RollbookError) as errors:
-                        failure = _first(errors)  # What was recorded so far is still worth checking.
+                        failure = first_error(errors)  # What was recorded so far is still worth checking.
                     await trainer.finish()
                     watching.cancel()
             except* (DrillError, RollbookError) as errors:
-                failure = failure or _first(errors)
+                failure = failure or first_error(errors)
             writer.write(End(time.time(), failure))
 
 
@@ -112,5 +112,5 @@ async def _stage(
         yield setup, book, cluster
 
 
-def _first(error: BaseException) -> str:
-    return _first(error.exceptions[0]) if isinstance(error, BaseExceptionGroup) else str(error)
+def first_error(error: BaseException) -> str:
+    return first_error(error.exceptions[0]) if isinstance(error, BaseExceptionGroup) else str(error)

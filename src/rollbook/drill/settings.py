@@ -30,6 +30,8 @@ class Settings(Struct, frozen=True):
     proxy: Proxy | None = None
     """Between the agents and the workers."""
     rebuild_after_s: float = 120
+    quota_mib: int = 0
+    """For each host's ledger, if not 0."""
     disk_shim: bool = False
     """Start the keepers with disks that can be made to misbehave."""
 

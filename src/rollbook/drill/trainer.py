@@ -46,6 +46,8 @@ class Trainer:
         self.rng = random.Random(f"{settings.seed}/trainer")
         self.doubts = Doubts(run, book, fleet, writer)
         self.committed: list[Pause] = []
+        self.deleted: set[str] = set()
+        """The rollouts deleted in this timeline."""
         self._cluster, self._tasks = cluster, tasks
         self.readings = Readings(run, book, writer)
         self._first_readings: list[asyncio.Task[None]] = []
@@ -144,6 +146,7 @@ class Trainer:
     async def follow(self, restore: Restore) -> None:
         """Record a restore of the ledger, and put the stopped agents back as they were."""
         name, self.timeline = restore.checkpoint, restore.timeline
+        self.deleted.clear()
         self.writer.write(restore)
         await self.readings.restored(self.timeline)
         await self.fleet.restore(name, self.timeline)
@@ -151,6 +154,9 @@ class Trainer:
 
     async def stop_agents(self) -> None:
         await self.fleet.stop()
+        await self.first_readings()
+
+    async def first_readings(self) -> None:
         await asyncio.gather(*self._first_readings)
 
     async def audit(self) -> None:
@@ -158,7 +164,8 @@ class Trainer:
         await self.stop_agents()
         audited = await self.readings.audit(self.timeline)
         self.writer.write(await read_samples(self.book, self.timeline, audited.rows, self.settings))
-        await self.readings.tokens(self.timeline, await self.fleet.token_samples())
+        sampled = [each for each in await self.fleet.token_samples() if each not in self.deleted]
+        await self.readings.tokens(self.timeline, sampled)
 
     async def finish(self) -> None:
         """Audit, and read every checkpoint a second time."""

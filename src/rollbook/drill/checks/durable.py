@@ -64,7 +64,7 @@ def _check_contents(history: History, verdict: Verdict) -> None:
         if attempt.tokens:
             tokens[attempt.call].add(attempt.tokens)
 
-    for listing in history.listings("audit", "restore", "tokens"):
+    for listing in history.listings("audit", "restore", "tokens", "ended"):
         for row in listing.rows:
             receipt = history.first_receipt.get(row.id)
             if not receipt or (row.fate == "open" and not row.reply and listing.at < receipt.arrived):

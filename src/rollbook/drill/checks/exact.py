@@ -4,6 +4,7 @@ A client cannot see the close, only that it lies between `began` and `prepared`.
 `prepared` to `released`, so a reply's arrival time shows on which side of the pause it was sent.
 """
 
+from rollbook.drill.checks import deleted
 from rollbook.drill.checks.history import History
 from rollbook.drill.checks.proxied import Proxied
 from rollbook.drill.checks.verdict import Verdict
@@ -25,6 +26,7 @@ def check(history: History) -> Verdict:
     _check_unchanged(history, verdict)
     _check_ledger(history, verdict)
     _check_called_off(history, verdict)
+    deleted.check(history, verdict)
     return verdict
 
 
@@ -89,12 +91,18 @@ class _Cut:
         return replayed
 
     def _check_none_delivered_is_missing(self) -> None:
+        gone = deleted.omitted(self._history, self._pause, self._verdict)
         for call, row in self._base.items():
-            if row.kind == "delivered" and call not in self._rows:
+            if row.kind == "delivered" and call not in self._rows and row.rollout not in gone:
                 self._verdict.violate("missing", f"{self._pause.name} lacks {call}, which was restored")
         for call, receipts in self._receipts.items():
             taken = next((receipt for receipt in receipts if receipt.taken), None)
-            if taken and taken.arrived < self._released and call not in self._rows:
+            if (
+                taken
+                and taken.arrived < self._released
+                and call not in self._rows
+                and taken.rollout not in gone
+            ):
                 self._violate("missing", taken, "lacks a reply that was taken before the reopening")
 
     def _check_held_against_left_out(self) -> None:
@@ -217,7 +225,7 @@ def _check_unchanged(history: History, verdict: Verdict) -> None:
 
 def _check_ledger(history: History, verdict: Verdict) -> None:
     """The next checkpoint would hold whatever the ledger calls delivered."""
-    for listing in history.listings("audit"):
+    for listing in history.listings("audit", "ended"):
         receipts, base = history.receipts[listing.timeline], history.base(listing.timeline)
         proxied = Proxied(history, listing.timeline)
         for row in listing.rows:

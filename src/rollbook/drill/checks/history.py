@@ -65,9 +65,15 @@ class History:
         return self._bases.get(timeline, {})
 
     def audit(self, timeline: int, before: float = math.inf) -> dict[str, Row] | None:
-        """The ledger as last read in this timeline, once its clients had stopped."""
+        """The ledger as last read in this timeline, once its clients had stopped, with the rows that
+        deleted rollouts had just before they went."""
         audits = [each for each in self.listings("audit") if each.timeline == timeline and each.at <= before]
-        return {row.id: row for row in audits[-1].rows} if audits else None
+        if not audits:
+            return None
+        deletions = (each for each in self.record.deletions if each.timeline == timeline)
+        gone = {rollout for each in deletions if each.began < audits[-1].at for rollout in each.rollouts}
+        ended = (row for each in self.listings("ended") if each.timeline == timeline for row in each.rows)
+        return {row.id: row for row in (*(row for row in ended if row.rollout in gone), *audits[-1].rows)}
 
     def is_plain(self, attempt: Attempt) -> bool:
         """Whether it continues a reply that its client got from one call only, so the link is knowable."""

@@ -96,6 +96,8 @@ def _check_admitted_between(history: History, first: Pause, second: Pause, verdi
 def _check_catalogues(history: History, verdict: Verdict) -> None:
     for catalogue in history.record.catalogues:
         told = {pause.name: pause.state for pause in history.record.pauses if pause.ended < catalogue.at}
+        for dropped in history.record.dropped:
+            told |= dict.fromkeys(dropped.names if dropped.at < catalogue.at else (), "deleted")
         for name, state in told.items():
             if (state == "committed") != (catalogue.states.get(name) == "committed"):
                 verdict.violate(

@@ -1,0 +1,42 @@
+# Full disks and deletion
+
+## The problem
+
+A run writes 43 million calls a day and nothing could be deleted. When a disk filled, a write failed and the keeper
+stopped. The copies of a shard hold the same bytes, so equal disks fill together: the shard loses its quorum, and with it
+the means to record the deletion that would free space.
+
+## What to refuse, and when
+
+These options were reasoned about, and only the chosen one was built.
+
+| Option | For and against |
+| --- | --- |
+| Wait for `ENOSPC` | No new code, but it is the deadlock above. |
+| The leader refuses an arrival | No control store needed. But followers must tell it their levels, and every refused request still costs a round trip. |
+| Workers refuse all calls while any host is full | Simplest. With 16 hosts, one host has copies of 6 of the 32 shards, so it would stop five times as many rollouts as it must. And a host that died while full would stop the run for good, since only it clears its entry. |
+| Workers refuse calls whose shard has a full voter | Chosen. A dead host stops being a voter in 5 s. A refusal touches no keeper, and with no crowded host the check is one `if`. |
+| Drop the full voter and go on with two copies | Keeps calls flowing, but gives up a copy just when the other two are about to fill. |
+
+`/healthz` stays 200 at `full`. On three hosts all fill at once, and a load balancer would then drop the deletions too.
+
+## The marks
+
+A share of the disk is the wrong unit: 5% of 4 TB refuses calls with 200 GB free, and the room needed does not grow with
+the disk. It is the open calls' rows, a file or two for each shard's compaction, and etcd's log. So the marks are 1 GiB
+and 10 GiB, and shrink only for small disks. A level ends a quarter above its mark, since each change is a write to the
+run's record that every process reads.
+
+## Deleting a checkpoint that the archive lacks
+
+| Option | For and against |
+| --- | --- |
+| Delete it, and log that | Loses a checkpoint that the user asked to have saved. |
+| Mark it, and delete after the save | "Deleted" would then free nothing and leave the name taken, for as long as the archive is down. |
+| Keep it and say so, unless forced | Chosen. `keep_last` is called after every commit, so the next call takes it. |
+
+Wrong guess: that `epoch <= autosaved` means saved. That counter also passes a checkpoint that can never be saved, as when
+its name is taken in the archive, and reusing a deleted name causes exactly that. The run's record now lists those.
+
+"The last N" had a similar hole. After a restore to an older checkpoint, the newest ones belong to the abandoned timeline,
+and `keep_last` would have deleted the only one that the run could go on from. It now spares that one.

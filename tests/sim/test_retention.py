@@ -1,0 +1,94 @@
+"""Deletions and full disks under the simulator, where a seed decides each race."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from rollbook.core.errors import ApiError
+from rollbook.core.placement import keeper_name
+from rollbook.core.retention import Target
+from rollbook.core.space import Marks, Room
+from rollbook.protocol.coordinator import Coordinator
+from rollbook.protocol.retention import CheckpointDeleter
+from rollbook.protocol.space import watch_space
+from rollbook.sim.plants import Plant
+from tests.sim.stage import perform
+
+SEEDS = range(1, 41)
+
+
+def restore_against_delete(winners):
+    async def script(stage):
+        world, store = stage.world, stage.cluster.store
+        prepared = await stage.requests.prepare("c", 0, 28, "refuse")
+        await stage.requests.commit("c", prepared.epoch)
+        first, second = map(stage.program, stage.workers[:2])
+        restoring = stage.start(stage.workers[0], Coordinator(first.process, first.session).restore("c", 1))
+        await asyncio.sleep(world.about(8 * world.shape.latency_s))
+        deleter = CheckpointDeleter(second.process.view, must_be_saved=False, dry_run=False)
+        timelines = []
+
+        def note_timeline():
+            if second.process.view.run.deletions:
+                timelines.append(second.process.view.run.timeline)
+
+        second.process.view.listeners.append(note_timeline)
+        assert (await stage.start(stage.workers[1], deleter.delete(Target("c")))).state == "deleted"
+        try:
+            await restoring
+            winners["restore"] += 1
+        except ApiError as error:
+            assert error.status == 404
+            winners[error.code] += 1
+        if store.run.timeline != timelines[0]:
+            world.fail("deleted", "A checkpoint was restored after it was deleted.")
+
+    return script
+
+
+def test_a_restore_that_races_a_deletion_comes_first_or_not_at_all():
+    winners = Counter()
+    assert [failure for seed in SEEDS if (failure := perform(restore_against_delete(winners), seed))] == []
+    assert winners["restore"] and winners["checkpoint_deleted"]
+    unchecked = Plant(Coordinator.restore, "stored != checkpoint", "False")
+    failures = (perform(restore_against_delete(Counter()), seed, unchecked) for seed in SEEDS)
+    assert any("restored after it was deleted" in str(failure) for failure in failures)
+
+
+class FakeSpace:
+    free = 1000
+
+    async def measure(self):
+        return [Room(self.free, 1000)]
+
+
+@pytest.mark.parametrize("seed", SEEDS[:5])
+def test_the_level_catches_up_after_a_control_outage_and_a_restart(seed):
+    async def script(stage):
+        disk, keeper, store = FakeSpace(), keeper_name("h1"), stage.cluster.store
+
+        def watch():
+            stage.start(keeper, watch_space(stage.cluster.lives[keeper].program._process, disk, Marks()))
+
+        watch()
+        store.cut_off[keeper] += 1
+        disk.free = 50
+        await asyncio.sleep(10)
+        store.cut_off[keeper] -= 1
+        await stage.until(lambda: store.run.crowded == {"h1": "full"})
+        await stage.health()
+        await asyncio.sleep(1)
+        refused = stage.send(stage.workers[0])
+        await refused.over
+        assert refused.exchange.error == "disk_full"
+
+        stage.cluster.kill(keeper)
+        disk.free = 1000
+        stage.cluster.start(keeper)
+        watch()
+        await stage.until(lambda: not store.run.crowded)
+        await asyncio.sleep(1)
+        await stage.call(stage.workers[0])
+
+    assert perform(script, seed) is None
