@@ -14,6 +14,10 @@ from msgspec.structs import replace
 
 S3_URL = re.compile(r"s3://([A-Za-z0-9._-]+)(?:/([^?#\x00-\x1f]*))?")
 Port = Annotated[int, Meta(ge=1, le=65535)]
+HOST_NAME = r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z"
+HOST_NAME_RULE = "A host is named by 1 to 63 letters, digits and '._-', starting with a letter or digit."
+Site = tuple[str, int]
+"""A host's address and first port. The control store's outranks the file's."""
 
 
 class ConfigError(Exception):
@@ -21,7 +25,7 @@ class ConfigError(Exception):
 
 
 class Host(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z")]
+    name: Annotated[str, Meta(pattern=HOST_NAME)]
     address: str = ""
     """Where other hosts reach this one. The default is its name."""
     port: Port | None = None
@@ -91,6 +95,10 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
     """A folder with the CA and client certificate for someone else's etcd, in place of the cluster's."""
     rebuild_after_s: Annotated[float, Meta(gt=0)] = 120
     """How long a host may stay away before its copies are rebuilt on other hosts."""
+    moves_at_once: Annotated[int, Meta(ge=1)] = 2
+    """How many copies may be moving between hosts at once, to balance or drain them."""
+    move_mib_s: Annotated[float, Meta(gt=0)] = 64
+    """How fast each new copy is filled, on top of what calls are adding to it."""
     drain_s: Annotated[float, Meta(ge=0, le=86400)] = 30
     """How long a worker that was told to stop lets its open calls go on."""
     worker_buffer_mib: Annotated[int, Meta(ge=128)] | None = None
@@ -166,35 +174,42 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
     def host_dir(self, name: str) -> Path:
         return Path(self.host(name).dir or self.dir)
 
-    def _endpoint(self, name: str, offset: int) -> tuple[str, int]:
+    def site(self, name: str) -> Site:
         host = self.host(name)
-        return host.address or host.name, (host.port or self.port) + offset
+        return host.address or host.name, host.port or self.port
+
+    def sites(self) -> dict[str, Site]:
+        return {host.name: self.site(host.name) for host in self.hosts}
+
+    def _endpoint(self, name: str, offset: int, site: Site | None = None) -> tuple[str, int]:
+        address, port = site or self.site(name)
+        return address, port + offset
 
     def http_endpoint(self, host: str, worker: int) -> tuple[str, int]:
         return self._endpoint(host, worker)
 
-    def worker_urls(self, host: str) -> list[str]:
-        return [http_url(self.http_endpoint(host, worker), tls=self.https) for worker in range(self.workers)]
+    def worker_urls(self, host: str, site: Site | None = None) -> list[str]:
+        return [http_url(self._endpoint(host, index, site), tls=self.https) for index in range(self.workers)]
 
-    def peer_endpoint(self, process: str) -> tuple[str, int]:
+    def peer_endpoint(self, process: str, site: Site | None = None) -> tuple[str, int]:
         """Where a worker (`h0/w1`) or a keeper (`h0/k`) takes requests from the others."""
         host, role = process.split("/")
-        return self._endpoint(host, self.workers + (self.workers if role == "k" else int(role[1:])))
+        return self._endpoint(host, self.workers + (self.workers if role == "k" else int(role[1:])), site)
+
+    def etcd_urls(self, host: str, site: Site | None = None) -> tuple[str, str]:
+        """The client URL and peer URL that an etcd member on that host has."""
+        client, peer = (self._endpoint(host, 2 * self.workers + offset, site) for offset in (1, 2))
+        return http_url(client, tls=bool(self.certificates)), http_url(peer, tls=bool(self.certificates))
 
     def etcd_members(self) -> dict[str, tuple[str, str]]:
-        """The client URL and peer URL of each host that runs an etcd member.
+        """The `etcd_urls` of the hosts that run a member in a new cluster.
 
         Two members would stop when either did, so a cluster of two hosts runs one.
         """
         if self.control != "etcd" or self.etcd:
             return {}
-        first = 2 * self.workers + 1
         return {
-            host.name: (
-                http_url(self._endpoint(host.name, first), tls=bool(self.certificates)),
-                http_url(self._endpoint(host.name, first + 1), tls=bool(self.certificates)),
-            )
-            for host in self.hosts[: 3 if len(self.hosts) >= 3 else 1]
+            host.name: self.etcd_urls(host.name) for host in self.hosts[: 3 if len(self.hosts) >= 3 else 1]
         }
 
 

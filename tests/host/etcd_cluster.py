@@ -14,10 +14,10 @@ import msgspec
 from rollbook import tls
 from rollbook.adapters.control import control_copy_ready, joining_marker
 from rollbook.adapters.etcd_gateway import Gateway
+from rollbook.adapters.etcd_peers import Peers
 from rollbook.config import load
 from rollbook.host import certificates, machine
 from rollbook.host.etcd_member import Member
-from rollbook.host.etcd_peers import Peers
 from rollbook.host.process import keep_running, run_until_signalled
 from tests.host.support import Groups, make_config, until
 from tests.support.ports import port_block

@@ -9,8 +9,8 @@ import pytest
 
 from rollbook.adapters.control import control_copy_ready, open_control
 from rollbook.adapters.etcd import EtcdStore
+from rollbook.adapters.etcd_peers import Peer, Peers
 from rollbook.host.etcd_member import Member
-from rollbook.host.etcd_peers import Peer, Peers
 from rollbook.protocol.ports import ControlUnavailable
 from tests.control.support import put_when_up, values
 from tests.host.etcd_cluster import HOSTS, etcd_cluster

@@ -1,14 +1,20 @@
 """Opens the control store that the configuration names."""
 
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+import asyncio
+from collections.abc import AsyncIterator, Iterable
+from contextlib import aclosing, asynccontextmanager
 from pathlib import Path
+from typing import NoReturn
 
 from rollbook import tls
 from rollbook.adapters.etcd import EtcdStore
+from rollbook.adapters.etcd_peers import Peers
 from rollbook.adapters.sqlite import SqliteStore
 from rollbook.config import Config
 from rollbook.protocol.ports import ControlStore
+from rollbook.protocol.view import View
+
+_SEARCH_S = 2.0
 
 
 @asynccontextmanager
@@ -28,6 +34,28 @@ async def open_control(config: Config) -> AsyncIterator[ControlStore]:
         await store.aclose()
 
 
+async def follow_members(config: Config, store: EtcdStore, view: View) -> NoReturn:
+    """Keeps `store` pointed at the etcd members that rollbook runs, as they move between hosts."""
+
+    def urls(hosts: Iterable[str]) -> list[str]:
+        sites = config.sites() | view.run.sites
+        return [config.etcd_urls(host, sites[host])[0] for host in hosts if host in sites]
+
+    def point() -> None:
+        if members := urls([*view.run.seats, *view.run.unseated]):
+            store.use(members)
+
+    view.listeners.append(point)
+    async with aclosing(Peers(tls.for_etcd(config))) as peers:
+        while True:
+            await asyncio.sleep(_SEARCH_S)
+            # The file's first three hosts may all have handed their members on.
+            if view.problem or not view.run.serial:
+                others = [url for url in urls(config.sites() | view.run.sites) if url not in store.urls]
+                if found := await peers.those_in_quorum(others):
+                    store.use(found)
+
+
 def joining_marker(config: Config, host: str) -> Path:
     """A file that `rollbook node` keeps in place from its etcd member's start until that member votes."""
     return config.host_dir(host) / "etcd.joining"
@@ -35,4 +63,4 @@ def joining_marker(config: Config, host: str) -> Path:
 
 def control_copy_ready(config: Config, host: str) -> bool:
     """False while this host's etcd member is catching up, so that the cluster cannot lose another host."""
-    return host not in config.etcd_members() or not joining_marker(config, host).exists()
+    return not config.etcd_members() or not joining_marker(config, host).exists()

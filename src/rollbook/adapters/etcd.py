@@ -19,6 +19,10 @@ RETRY_PAUSE_S = 0.05
 REST_S = 1.0
 
 
+class Unopened(ControlUnavailable):
+    """etcd works, and has never held anything of ours."""
+
+
 class _Watch:
     """It lasts a few seconds, so that one whose connection died in silence is not trusted for long."""
 
@@ -66,6 +70,14 @@ class EtcdStore:
         self._gateway = Gateway(tls, REST_S)
         self._watches: dict[tuple[str, str], _Watch] = {}
         self._news = asyncio.Event()
+
+    @property
+    def urls(self) -> list[str]:
+        return list(self._urls)
+
+    def use(self, urls: Sequence[str]) -> None:
+        """These are the members now."""
+        self._urls = [url for url in self._urls if url in urls] + [u for u in urls if u not in self._urls]
 
     async def aclose(self) -> None:
         for watch in self._watches.values():
@@ -147,7 +159,7 @@ class EtcdStore:
         answer = await self._ask_any(lambda url: self._gateway.post(url, "kv/txn", request))
         items = answer["responses"][-1]["response_range"].get("kvs")
         if not items:
-            raise ControlUnavailable("etcd is waiting for all of its members to join for the first time")
+            raise Unopened("etcd is waiting for all of its members to join for the first time")
         if (found := b64decode(items[0].get("value", ""))) != FORMAT:
             raise ControlUnavailable(f"etcd holds format {found!r}, and this rollbook reads {FORMAT!r}")
         self._format_checked = True

@@ -21,7 +21,8 @@ from msgspec import DecodeError, msgpack
 
 from rollbook import tls
 from rollbook.adapters.client_socket import keep_alive
-from rollbook.config import Config
+from rollbook.config import Config, ConfigError, Site
+from rollbook.core.placement import host_of
 from rollbook.protocol.messages import KeeperRequest, Reply, WorkerRequest
 from rollbook.protocol.ports import Unreachable
 from rollbook.protocol.waiting import Crew, fail
@@ -34,7 +35,7 @@ _MAX_MESSAGE_BYTES = 2**30
 _MAX_UNSENT_BYTES = 2**28
 _CHALLENGE_BYTES = 16
 _MAX_GREETING_BYTES = 64
-_STRANGER = "it has another token, another release or another list of hosts"
+_STRANGER = "it has another token, another release or another name"
 _CONNECT_S = 1.0
 _UNACKNOWLEDGED_MS = 3000
 """TCP backs off for minutes in a partition. Connecting afresh finds the end of one at once."""
@@ -156,8 +157,11 @@ class _Outgoing(_Framed):
 
 
 class TcpNetwork:
-    def __init__(self, config: Config, crew: Crew) -> None:
+    def __init__(
+        self, config: Config, crew: Crew, site_of: Callable[[str], Site | None] = lambda _: None
+    ) -> None:
         self._config = config
+        self._site_of = site_of
         self._crew = crew
         self._tls = tls.connecting(config.peer_folder) if config.peer_folder else None
         self._connections: dict[str, _Outgoing] = {}
@@ -172,8 +176,9 @@ class TcpNetwork:
 
     async def _connect(self, peer: str, connection: _Outgoing) -> None:
         """The deadline is for the peer's kernel. A busy process gets as long to shake hands as to answer."""
-        loop, (address, port) = asyncio.get_running_loop(), self._config.peer_endpoint(peer)
+        loop = asyncio.get_running_loop()
         try:
+            address, port = self._config.peer_endpoint(peer, self._site_of(host_of(peer)))
             async with asyncio.timeout(_CONNECT_S):
                 protocol = asyncio.Protocol if self._tls else lambda: connection
                 tcp, _ = await loop.create_connection(protocol, address, port)
@@ -185,7 +190,7 @@ class TcpNetwork:
                 if not secured:
                     raise ConnectionResetError("closed")
                 connection.connection_made(secured)
-        except OSError as error:
+        except (OSError, ConfigError) as error:  # A host that was removed has no address.
             if isinstance(error, ssl.SSLCertVerificationError) and peer not in self._distrusted:
                 self._distrusted.add(peer)
                 logger.warning("%s has another cluster's certificate, or a stale one: %s", peer, error)

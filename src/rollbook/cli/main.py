@@ -11,6 +11,7 @@ from rollbook.cli import (
     demo,
     drill,
     export,
+    host,
     init,
     matrix,
     node,
@@ -77,6 +78,7 @@ checkpoint.app.command()(archive.save)
 checkpoint.app.command()(archive.load)
 checkpoint.app.command("delete")(delete.checkpoints)
 app.add_typer(delete.rollout_app, name="rollout")
+app.add_typer(host.app, name="host")
 app.add_typer(archive.app, name="archive")
 app.add_typer(drill.app, name="drill")
 drill.app.command()(matrix.matrix)

@@ -44,6 +44,10 @@ def up(
             show_default="120",
         ),
     ] = None,
+    move_mib_s: Annotated[
+        float | None,
+        typer.Option(min=0.001, metavar="RATE", help="How fast each new copy is filled.", show_default="64"),
+    ] = None,
     tls: Annotated[
         bool | None,
         typer.Option(help="Serve HTTPS, and encrypt between workers and keepers.", show_default="no"),
@@ -134,6 +138,7 @@ def up(
         tls,
         engine,
         archive and absolute(archive),
+        move_mib_s=move_mib_s,
         quota_mib=disk_quota,
     )
     try:

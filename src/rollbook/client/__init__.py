@@ -10,6 +10,7 @@ from rollbook.client.errors import (
     TimelineEnded,
     Unavailable,
 )
+from rollbook.client.hosts import Hosts
 from rollbook.client.records import Call, Checkpoint, CheckpointRollout, Deletion, Rollout, Saved, Status
 from rollbook.client.samples import EndedRollout, Sample
 
@@ -22,6 +23,7 @@ __all__ = [
     "CheckpointRollout",
     "Deletion",
     "EndedRollout",
+    "Hosts",
     "IncompleteListing",
     "RequestRejected",
     "Rollbook",

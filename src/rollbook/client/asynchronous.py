@@ -13,6 +13,7 @@ import msgspec
 from rollbook.client.base import ClientBase
 from rollbook.client.errors import CheckpointRefused, RequestRejected, RollbookError, Unavailable
 from rollbook.client.follow import Feed, query
+from rollbook.client.hosts import Hosts
 from rollbook.client.records import (
     Call,
     Checkpoint,
@@ -257,6 +258,28 @@ class AsyncRollbook(ClientBase):
     async def status(self) -> Status:
         _, answer = await self._transport.request("GET", "/v1/status")
         return parse(Status, answer)
+
+    async def hosts(self) -> Hosts:
+        _, answer = await self._transport.request("GET", "/v1/hosts")
+        return parse(Hosts, answer)
+
+    async def add_host(self, name: str, *, address: str | None = None, port: int | None = None) -> Hosts:
+        """Make it a member, or end its drain. It gets its share of the copies once its node runs."""
+        return await self._change_host(name, "add", _given(address=address, port=port))
+
+    async def drain_host(self, name: str) -> Hosts:
+        """Start moving its copies and its etcd member to other hosts. `hosts` shows the progress."""
+        return await self._change_host(name, "drain", {})
+
+    async def remove_host(self, name: str) -> Hosts:
+        """Forget a host that is drained and stopped."""
+        return await self._change_host(name, "remove", {})
+
+    async def _change_host(self, name: str, verb: str, body: dict[str, Any]) -> Hosts:
+        _, answer = await self._transport.request(
+            "POST", f"/v1/hosts/{_segment(name, 'host name')}/{verb}", body
+        )
+        return parse(Hosts, answer)
 
     async def _attempt(self, name: str, epoch: int | None) -> dict[str, Any]:
         """Name one attempt, so that a delayed copy of the request cannot act on a later one."""

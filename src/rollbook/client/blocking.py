@@ -133,3 +133,7 @@ class Rollbook(ClientBase):
     delete_checkpoints = _blocking(AsyncRollbook.delete_checkpoints)
     keep_last = _blocking(AsyncRollbook.keep_last)
     status = _blocking(AsyncRollbook.status)
+    hosts = _blocking(AsyncRollbook.hosts)
+    add_host = _blocking(AsyncRollbook.add_host)
+    drain_host = _blocking(AsyncRollbook.drain_host)
+    remove_host = _blocking(AsyncRollbook.remove_host)

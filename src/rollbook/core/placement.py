@@ -47,22 +47,37 @@ class Placement(Struct, frozen=True):
     floor: int = 0
     """A log position that is known to be confirmed. It is 0 until the shard may answer."""
     serial: int = 0
+    leaving: str | None = None
+    """In a planned move, the voter that the learner will replace."""
+    home: str | None = None
     format: Literal[1] = 1
 
     @property
     def members(self) -> tuple[str, ...]:
         return (*self.voters, self.learner) if self.learner else self.voters
 
+    @property
+    def needed(self) -> tuple[str, ...]:
+        """The copies that the shard is not whole without."""
+        return self.voters if self.leaving else self.members
+
+    @property
+    def favourite(self) -> str:
+        """The host that leads whenever it can."""
+        return self.home if self.home and self.home in self.needed else self.leader or self.voters[0]
+
 
 def first_placement(run: Run, shard: int) -> Placement:
-    """The first voter is the shard's home, which leads it whenever it can.
+    """Where a shard starts. The hosts cannot change until every shard has a record of its own.
 
     Two shards with one home have different followers where possible, to spread a lost host's work.
     """
     count = len(run.hosts)
     step = -1 if shard // count % 2 else 1
-    return Placement(tuple(run.hosts[(shard + step * copy) % count] for copy in range(min(COPIES, count))))
+    voters = tuple(run.hosts[(shard + step * copy) % count] for copy in range(min(COPIES, count)))
+    return Placement(voters, home=voters[0])
 
 
 def copies_to_confirm(run: Run) -> int:
+    """It never changes: one host cannot be added to, and no cluster shrinks below three."""
     return min(2, len(run.hosts))

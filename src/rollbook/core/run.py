@@ -16,6 +16,9 @@ from rollbook.core.commands import Cut, Scope
 OnDoubt = Literal["refuse", "cancel"]
 Reason = Literal["worker_unreachable", "in_doubt", "pause_limit", "busy", "ledger_unavailable", "restored"]
 
+Site = tuple[str, int]
+"""A host's address, and its first port."""
+
 MAX_PAUSE_S = 28.0
 _ORIGINS_KEPT = 16
 _REQUESTS_KEPT = 16
@@ -133,6 +136,12 @@ class Run(Struct, frozen=True):
     """The loads under way, by checkpoint name. Shards keep their frozen timelines."""
     crowded: dict[str, Literal["low", "full"]] = {}
     """The hosts that are short of disk space."""
+    sites: dict[str, Site] = {}
+    draining: tuple[str, ...] = ()
+    seats: tuple[str, ...] = ()
+    """The hosts that are to run an etcd member, if rollbook runs etcd."""
+    unseated: tuple[str, ...] = ()
+    """Those that are not, and may still have one."""
     last_loss: int = 0
     """The serial of the last change that dropped a worker which had not asked to leave."""
     format: Literal[1] = 1
@@ -204,8 +213,10 @@ def expire(run: Run, epoch: int, worker: str) -> Change | None:
     return _end_epoch(run, pause.checkpoint.refused("pause_limit", what))
 
 
-def join(run: Run, worker: str) -> Change:
+def join(run: Run, worker: str) -> Change | None:
     """Enrol a new incarnation, numbered with the serial that this change gets."""
+    if worker.partition("/")[0] not in run.hosts:
+        return None  # No keeper would notice its death.
     before = evict(run, Incarnation(worker, run.roster.get(worker, 0)), "restarted") or Change(run)
     assert before.run
     return Change(replace(before.run, roster={**run.roster, worker: run.serial + 1}), before.decided)

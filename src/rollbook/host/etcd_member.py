@@ -4,13 +4,15 @@ Raft assumes that a member remembers its votes and its log. A disk that comes ba
 and looks no different from inside. So before each start of etcd we ask the other members:
 
     the others                  this disk   action
-    have a quorum without us    anything    rejoin: remove our old identity, wipe, add a learner, promote it
+    have a quorum without us    anything    remove our old identity and wipe. With a seat, rejoin as a learner
     have no quorum              has data    start from the disk, since nothing better exists
     all say they are blank      blank       the first host founds a cluster of one; the others then "rejoin"
     anything else               blank       wait, and tell whoever asks that we are blank
 
 Silence is never taken for blankness, so a lost disk cannot found a second cluster. Nothing is kept between
 the steps of a rejoin: after a crash, the same table applies to whatever is left.
+
+Which hosts have a seat is in the run's record (`etcd_seats.py`). A host with no seat and no data only waits.
 """
 
 import asyncio
@@ -29,8 +31,9 @@ from rollbook import tls
 from rollbook.adapters.control import joining_marker
 from rollbook.adapters.etcd import EtcdStore
 from rollbook.adapters.etcd_gateway import WAITING, Json
+from rollbook.adapters.etcd_peers import DISK_METHOD, Peer, Peers
 from rollbook.config import Config, http_url
-from rollbook.host.etcd_peers import DISK_METHOD, Peer, Peers
+from rollbook.host.etcd_seats import LOOK_S, Seats
 from rollbook.host.machine import sync_dir
 from rollbook.host.process import child
 from rollbook.protocol.ports import ControlUnavailable
@@ -68,21 +71,38 @@ class Member:
         self._program = program
         self._lock = lock
         self._tls = tls.for_etcd(config)
-        self._members = config.etcd_members()
-        self._client_url, self._peer_url = self._members[host]
-        self._others = [client for name, (client, _) in self._members.items() if name != host]
-        self._is_founder = host == next(iter(self._members))
+        self._seats = Seats(config, host)
+        self._client_url, self._peer_url = config.etcd_urls(host)
         self._data = config.host_dir(host) / "etcd"
         self._founding = self._data / "founding"
         """Marks the data of a new cluster that has stored nothing of ours, and so may be founded again."""
         self._joining = joining_marker(config, host)
-        self._joining.touch()
+        if self._seats.mine:
+            self._joining.touch()
+
+    @property
+    def _members(self) -> dict[str, tuple[str, str]]:
+        return self._seats.members
+
+    @property
+    def _others(self) -> list[str]:
+        return self._seats.others
+
+    @property
+    def _is_founder(self) -> bool:
+        return self._host == next(iter(self._members))
 
     async def run(self) -> int:
-        """Runs etcd once, when it is safe to, and gives its exit code."""
-        self._joining.touch()
-        async with aclosing(Peers(self._tls)) as peers:
-            command = self._command(await self._choose_start(peers))
+        """Runs etcd once, when this host has a seat and it is safe to, and gives its exit code."""
+        async with aclosing(Peers(self._tls)) as peers, aclosing(self._seats):
+            flags = None
+            while not flags:
+                if not self._seats.mine and not self._has_data():
+                    self._joining.unlink(missing_ok=True)
+                    await self._seats.wait_for_one(peers)
+                self._joining.touch()
+                flags = await self._choose_start(peers)
+            command = self._command(flags)
             async with child(
                 command, grace_s=STOP_GRACE_S, pass_fds=[self._lock], env=_environment()
             ) as etcd:
@@ -90,18 +110,30 @@ class Member:
                 if not await self._become_voter(peers, etcd):
                     with suppress(ProcessLookupError):
                         etcd.kill()
+                while etcd.returncode is None:  # It exits when it is removed.
+                    with suppress(TimeoutError):
+                        await asyncio.wait_for(etcd.wait(), LOOK_S)
+                    with suppress(ControlUnavailable):
+                        await self._seats.tidy(peers, self._client_url)
                 return await etcd.wait()
 
-    async def _choose_start(self, peers: Peers) -> list[str]:
-        """Applies the table above, and gives etcd's bootstrap flags."""
+    async def _choose_start(self, peers: Peers) -> list[str] | None:
+        """Applies the table above, and gives etcd's bootstrap flags. None if this host has no seat."""
         clock = asyncio.get_running_loop().time
         started = reminded = clock()
         async with self._answering_whether_blank():
             while True:
-                states = await asyncio.gather(*map(peers.state, self._others))
-                if Peer.IN_QUORUM in states:
+                others = self._others
+                states = await asyncio.gather(*map(peers.state, others))
+                healthy = [url for url, state in zip(others, states, strict=True) if state is Peer.IN_QUORUM]
+                # The members may have moved since this host last heard.
+                if healthy := healthy or await peers.those_in_quorum(self._seats.elsewhere):
                     try:
-                        if flags := await self._rejoin(peers, self._others[states.index(Peer.IN_QUORUM)]):
+                        await self._seats.read(healthy)
+                        if not self._seats.mine:
+                            await self._leave(peers, healthy[0])
+                            return None
+                        if flags := await self._rejoin(peers, healthy[0]):
                             return flags
                     except ControlUnavailable as error:
                         log.info("etcd cannot join yet: %s", error)
@@ -141,10 +173,8 @@ class Member:
         if _voters(members) < list(self._members).index(self._host):
             # On a first start, take turns: etcd drops one of two concurrent changes without an answer.
             return None
-        for member in members:
-            if self._is_us(member):
-                await peers.change(url, "remove", {"ID": member["ID"]})
-        self._wipe()  # Only now: until the removal commits, a quorum might still need this data.
+        await self._leave(peers, url)
+        await self._seats.make_room(peers, url)
         added = await peers.change(url, "add", {"peerURLs": [self._peer_url], "isLearner": True})
         log.info("etcd joins as a fresh learner")
         names = {peer_url: name for name, (_, peer_url) in self._members.items()}
@@ -153,6 +183,12 @@ class Member:
             for member in added["members"]
         }
         return self._bootstrap_flags("existing", cluster)
+
+    async def _leave(self, peers: Peers, url: str) -> None:
+        for member in await peers.members(url):
+            if self._is_us(member):
+                await peers.change(url, "remove", {"ID": member["ID"]})
+        self._wipe()  # Only now: until the removal commits, a quorum might still need this data.
 
     def _is_us(self, member: Json) -> bool:
         return member.get("name") == self._host or self._peer_url in member["peerURLs"]
@@ -179,14 +215,14 @@ class Member:
                     self._joining.unlink(missing_ok=True)
                     log.info("etcd is a voting member")
                     return True
-                healthy = await asyncio.gather(*map(peers.in_quorum, self._others))
-                if not any(healthy):
+                healthy = await peers.those_in_quorum(self._others)
+                if not healthy:
                     deadline = clock() + CATCH_UP_LIMIT_S
                 elif clock() > deadline:
                     log.warning("etcd did not catch up in %g s", CATCH_UP_LIMIT_S)
                     return False
                 else:
-                    await self._promote(peers, self._others[healthy.index(True)])
+                    await self._promote(peers, healthy[0])
             await asyncio.sleep(POLL_S)
         return False
 

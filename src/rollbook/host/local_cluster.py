@@ -8,17 +8,19 @@ import time
 from collections.abc import Callable, Sequence
 from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
 from rollbook import tls
 from rollbook.adapters.control import control_copy_ready, open_control
 from rollbook.adapters.rendering import load_format
-from rollbook.config import Config, ConfigError, http_url, public_url
+from rollbook.config import Config, ConfigError, http_url, load, public_url
 from rollbook.host import certificates, machine
-from rollbook.host.local_config import CONFIG_NAME, LOOPBACK, Plan, Wishes, plan
+from rollbook.host.local_config import CONFIG_NAME, LOOPBACK, Plan, Wishes, plan, store
 from rollbook.host.node import ONE_COPY
 from rollbook.host.process import child, describe_exit, run_until_signalled, send
 from rollbook.protocol.ports import ControlUnavailable
@@ -59,7 +61,7 @@ def run_cluster(directory: Path, wishes: Wishes, stub_args: Sequence[str], say: 
         (directory / "cluster.json").unlink(missing_ok=True)
         if config.certificates:
             certificates.issue(config)
-        machine.write_private(directory / CONFIG_NAME, msgspec.toml.encode(config))
+        store(directory, config)
         if len(config.hosts) == 1:
             say(ONE_COPY)
         cluster = _Cluster(directory, planned, stub_args, say)
@@ -76,11 +78,7 @@ class _Cluster:
         self._say = say
         self._ready = self._hurried = False
         program = _rollbook_program()
-        self._hosts: dict[str, _Part] = {}
-        for host in self._config.hosts:
-            log = self._config.host_dir(host.name) / "node.log"
-            flags = ["--config", str(directory / CONFIG_NAME), "--host", host.name, "--log", str(log)]
-            self._hosts[host.name] = _Part(f"Host {host.name}", [program, "node", *flags], log)
+        self._hosts = {host.name: self._node(host.name) for host in self._config.hosts}
         self._parts = list(self._hosts.values())
         if self._stub_port:
             engine = self._config.engine
@@ -88,6 +86,11 @@ class _Cluster:
             command += ["--tokenizer", engine.tokenizer] if engine.tokenizer else []
             command += ["--routed-experts", *stub_args] if engine.routed_experts else stub_args
             self._parts.insert(0, _Part("The stub model", command, directory / "stub.log"))
+
+    def _node(self, host: str) -> _Part:
+        log = self._config.host_dir(host) / "node.log"
+        flags = ["--config", str(self._directory / CONFIG_NAME), "--host", host, "--log", str(log)]
+        return _Part(f"Host {host}", [_rollbook_program(), "node", *flags], log)
 
     async def run(self) -> None:
         started = time.monotonic()
@@ -106,11 +109,33 @@ class _Cluster:
                     await self._wait_until_healthy()
                     self._announce(time.monotonic() - started)
                     try:
-                        await asyncio.Event().wait()
+                        await self._follow_file(group)
                     finally:
                         await self._drain()
             except* ConfigError as errors:
                 raise errors.exceptions[0] from None
+
+    async def _follow_file(self, group: asyncio.TaskGroup) -> None:
+        """Starts the hosts that `rollbook host add --dir` puts in the file, and stops those taken out."""
+        while True:
+            await asyncio.sleep(2 * POLL_S)
+            try:
+                hosts = load(self._directory / CONFIG_NAME).hosts
+            except ConfigError:
+                continue  # Someone is editing it.
+            if (names := {host.name for host in hosts}) == set(self._hosts):
+                continue
+            self._config = replace(self._config, hosts=hosts)
+            for name in set(self._hosts) - names:
+                if node := self._hosts.pop(name).process:
+                    send(node, signal.SIGTERM)
+            for name in sorted(names - set(self._hosts)):
+                part = self._hosts[name] = self._node(name)
+                running = group.create_task(self._run_part(part))
+                while not part.process and not running.done():
+                    await asyncio.sleep(POLL_S / 10)
+                self._say(f"Started host {name}. Its log is {part.log}.")
+            self._describe()
 
     def hurry(self) -> None:
         self._hurried = True
@@ -178,7 +203,7 @@ class _Cluster:
                     self._say(f"{late.name} is not ready yet. Its log is {late.log}.")
                 await asyncio.sleep(POLL_S)
 
-    def _announce(self, took_s: float) -> None:
+    def _describe(self) -> Path:
         config = self._config
         hosts = [
             {
@@ -194,12 +219,16 @@ class _Cluster:
         ca = {"ca": tls.https_ca(config)} if config.https else {}
         description = msgspec.json.encode({"format": 1, "token": config.token, **ca, "hosts": hosts})
         machine.write_private(path, msgspec.json.format(description) + b"\n")
+        return path
+
+    def _announce(self, took_s: float) -> None:
+        config, path = self._config, self._describe()
         self._ready = True
         model = "the stub" if self._stub_port else _model_servers(config)
         self._say(
-            f"Ready in {took_s:.1f} s: {len(hosts)} x {config.workers} workers, "
+            f"Ready in {took_s:.1f} s: {len(config.hosts)} x {config.workers} workers, "
             f"control store {config.control}, model {model}.\n"
-            f"Agents' base URL: {config.worker_urls('h0')[0]}/r/ROLLOUT/v1\n"
+            f"Agents' base URL: {config.worker_urls(config.hosts[0].name)[0]}/r/ROLLOUT/v1\n"
             f"The token and the other workers are in {path}. Ctrl-C stops the cluster.",
             ready=str(path),
         )
@@ -218,6 +247,7 @@ async def _listens(endpoint: tuple[str, int]) -> bool:
     return True
 
 
+@cache
 def _rollbook_program() -> str:
     """The `rollbook` command of this installation, which need not be on PATH."""
     for file in importlib.metadata.files("rollbook") or []:

@@ -1,13 +1,16 @@
 """The configuration of a cluster that `rollbook up` simulates on this machine."""
 
+import re
 import secrets
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
-from rollbook.config import Config, ConfigError, Engine, Host, http_url, load
+from rollbook.config import HOST_NAME, HOST_NAME_RULE, Config, ConfigError, Engine, Host, http_url, load
+from rollbook.host.machine import write_private
 
 LOOPBACK = "127.0.0.1"
 CONFIG_NAME = "rollbook.toml"
@@ -33,6 +36,7 @@ class Wishes:
     """An empty text takes a stored one away."""
     quota_mib: int | None = None
     """0 takes a stored one away."""
+    move_mib_s: float | None = None
 
 
 @dataclass(frozen=True)
@@ -81,6 +85,10 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
             encrypt_loopback=tls,
             https=tls,
         )
+        # Hosts may have been added and removed since the cluster was created.
+        offsets = {f"h{i}": i * config.ports_per_host for i in range(hosts)}
+        if stored:
+            offsets = {name: first - stored.port for name, (_, first) in stored.sites().items()}
         if hosts * config.ports_per_host > STUB_OFFSET:
             raise ValueError(
                 f"{hosts} hosts of {workers} workers need {hosts * config.ports_per_host} ports, "
@@ -88,12 +96,13 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
             )
         changes: dict[str, object] = {
             "hosts": [
-                Host(f"h{i}", LOOPBACK, port + i * config.ports_per_host, str(directory / f"h{i}"))
-                for i in range(hosts)
+                Host(name, LOOPBACK, port + offset, str(directory / name)) for name, offset in offsets.items()
             ],
             "control": control,
             "sqlite": str(directory / "control.db") if control == "sqlite" else None,
             "rebuild_after_s": (stored or config).rebuild_after_s,
+            "moves_at_once": (stored or config).moves_at_once,
+            "move_mib_s": wishes.move_mib_s or (stored or config).move_mib_s,
         }
         changes["archive"] = (stored or config).archive if wishes.archive is None else wishes.archive or None
         if wishes.rebuild_after_s is not None:
@@ -109,6 +118,41 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
     return Plan(config, None if upstreams else port + STUB_OFFSET)
 
 
+def with_host(directory: Path, name: str) -> Config:
+    """The stored configuration with this host in it, on the first ports that no host has. Writes nothing."""
+    config = _require_stored(directory)
+    if name in config.sites():
+        return config
+    if not re.fullmatch(HOST_NAME, name):
+        raise ConfigError(HOST_NAME_RULE)
+    if (directory / name).exists() and not (directory / name / "node.log").exists():
+        raise ConfigError(f"{directory / name} is not a host's directory. Choose another name.")
+    size, taken = config.ports_per_host, [port for _, port in config.sites().values()]
+    # Above the others if possible, since a client may still have a removed host's URLs.
+    starts = sorted(
+        range(config.port, config.port + STUB_OFFSET - size + 1, size), key=lambda p: p < max(taken)
+    )
+    if not (free := [port for port in starts if port not in taken]):
+        raise ConfigError(f"`up` has {STUB_OFFSET} ports, and none are left for {name}.")
+    return replace(config, hosts=[*config.hosts, Host(name, LOOPBACK, free[0], str(directory / name))])
+
+
+def without_host(directory: Path, name: str) -> Config:
+    config = _require_stored(directory)
+    return replace(config, hosts=[host for host in config.hosts if host.name != name])
+
+
+def store(directory: Path, config: Config) -> None:
+    """A running `up` starts the hosts that this adds, and stops those that it leaves out."""
+    write_private(directory / CONFIG_NAME, msgspec.toml.encode(config))
+
+
+def _require_stored(directory: Path) -> Config:
+    if not (stored := _stored(directory)):
+        raise ConfigError(f"{directory} has no {CONFIG_NAME}. Give the directory of `rollbook up`.")
+    return stored
+
+
 def _stored(directory: Path) -> Config | None:
     if (directory / CONFIG_NAME).exists():
         stored = load(directory / CONFIG_NAME)
@@ -117,7 +161,7 @@ def _stored(directory: Path) -> Config | None:
                 f"{directory / CONFIG_NAME} was not written by `rollbook up`. Use another --dir."
             )
         return stored
-    if (directory / "h0").exists():
+    if (directory / "h0").exists() or any(directory.glob("*/ledger")):
         raise ConfigError(f"{directory} has a cluster's data but no {CONFIG_NAME}. Put that file back.")
     return None
 

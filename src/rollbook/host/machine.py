@@ -71,7 +71,7 @@ def write_private(path: Path, data: bytes) -> None:
 
 def host_ports(config: Config, host: str) -> range:
     first = config.http_endpoint(host, 0)[1]
-    unused = 0 if host in config.etcd_members() else 2
+    unused = 0 if config.etcd_members() else 2
     return range(first, first + config.ports_per_host - unused)
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import shutil
 import signal
 import sys
 from collections.abc import Coroutine, Sequence
@@ -30,7 +31,7 @@ def run_node(config_path: Path, host: str, log_path: Path | None = None) -> None
     """Runs until signalled. Raises `ConfigError` if the host cannot start."""
     config = load(config_path)
     directory = config.host_dir(host)
-    etcd = machine.find_etcd() if host in config.etcd_members() else None
+    etcd = _etcd_program(config, host)
     require_closed(config, config_path)
     os.umask(0o077)
     open_files = machine.raise_open_file_limit()
@@ -54,6 +55,15 @@ def run_node(config_path: Path, host: str, log_path: Path | None = None) -> None
         supervision = _supervise(config, config_path.absolute(), host, etcd, lock, workers)
         run_until_signalled(supervision, partial(_hurry, workers))
         log.info("stopped")
+
+
+def _etcd_program(config: Config, host: str) -> str | None:
+    """Any host that has the program can take a member over. One that has a seat must have it."""
+    if not config.etcd_members():
+        return None
+    from rollbook.host.etcd_seats import Seats  # Slow to import.
+
+    return machine.find_etcd() if Seats(config, host).mine else shutil.which("etcd")
 
 
 def _send_output_to(path: Path) -> None:
@@ -106,7 +116,7 @@ async def _supervise(
         [server(f"worker {i}", "rollbook.server.worker", "--index", str(i)) for i in range(config.workers)],
     ]
     if etcd:
-        from rollbook.host.etcd_member import Member  # Slow to import, and most hosts have no member.
+        from rollbook.host.etcd_member import Member  # Slow to import.
 
         tiers.insert(0, [keep_running("etcd", Member(config, host, etcd, lock).run)])
     await _run_tiers(tiers)

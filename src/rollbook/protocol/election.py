@@ -9,7 +9,7 @@ import logging
 
 from msgspec.structs import replace
 
-from rollbook.core.placement import Placement, first_placement, keeper_name
+from rollbook.core.placement import Placement, keeper_name
 from rollbook.core.takeover import Stalled, Standing, choose_log
 from rollbook.protocol import timing
 from rollbook.protocol.leader import Leader
@@ -29,7 +29,10 @@ class Candidate:
         self._process = process
         self._replica = replica
         self._rebuild_after_s = rebuild_after_s
-        self._home = first_placement(process.view.run, replica.shard).voters[0]
+
+    @property
+    def _home(self) -> str:
+        return self._process.view.placements[self._replica.shard].favourite
 
     async def run(self) -> None:
         replica, process = self._replica, self._process

@@ -105,8 +105,6 @@ class Keeper:
                 or log.terms[-1][0] > view.placements[shard].term
             ):
                 raise WrongCluster(ControlWentBack(f"this host's copy of shard {shard} is ahead of it"))
-        if set(run.hosts) != set(self._hosts):
-            raise WrongCluster(f"The cluster was created with the hosts {', '.join(run.hosts)}.")
 
     def _adopt(self, shard: int, log: Log) -> None:
         process = self._process
@@ -155,7 +153,7 @@ class Keeper:
         view = self._process.view
         copies = []
         for shard, placement in enumerate(view.placements):
-            if self._process.host not in placement.members:
+            if self._process.host not in placement.needed:
                 continue
             if replica := self.replicas.get(shard):
                 book, leading = replica.log.book, bool(replica.leading)

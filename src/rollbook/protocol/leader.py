@@ -68,7 +68,7 @@ class Leader:
 
     @property
     def working(self) -> bool:
-        heard = sum(self.silence(host) < timing.PEER for host in self.placement.members)
+        heard = sum(self.silence(host) < timing.PEER for host in self.placement.needed)
         return not self.deposed and not self._log.backlogged and heard >= self._quorum
 
     @property

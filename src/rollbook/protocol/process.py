@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from random import Random
 
 from rollbook.core.placement import host_of
+from rollbook.protocol.pace import Pace
 from rollbook.protocol.ports import Network
 from rollbook.protocol.routes import Routes
 from rollbook.protocol.view import View
@@ -17,6 +18,7 @@ class Process:
     view: View
     random: Random
     crew: Crew = field(default_factory=Crew)
+    pace: Pace = field(default_factory=Pace)
     routes: Routes = field(init=False)
 
     def __post_init__(self) -> None:

@@ -2,8 +2,6 @@
 
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from rollbook.core.placement import Placement, keeper_name
 from rollbook.core.takeover import Stalled, Standing, choose_log
 from rollbook.protocol import timing
@@ -44,5 +42,5 @@ async def recover(process: Process, stall: Stall) -> bool:
     """
     assert stall.survivor
     old = stall.placement
-    alone = replace(old, voters=(stall.survivor,), learner=None, term=old.term + 1, leader=None, floor=0)
+    alone = Placement((stall.survivor,), term=old.term + 1, home=old.home)
     return await process.view.place(stall.shard, old, alone) is not None

@@ -23,6 +23,8 @@ async def health_problem(worker: Worker) -> str | None:
     process = worker.process
     if worker.draining:
         return "It is stopping, and takes no new calls."
+    if process.host in process.view.run.draining:
+        return "Its host is being drained. It still serves calls."
     if not worker.session:
         return process.view.problem or "It has not joined the cluster."
     state = await ask(process.network, keeper_name(process.host), Inspect(), timing.PING_REPLY)
@@ -137,7 +139,7 @@ def _worker(name: str, reply: object) -> dict[str, Any]:
 def _shard(
     shard: int, placement: Placement, copies: dict[tuple[int, str], CopyState], wanted: int
 ) -> dict[str, Any]:
-    states = {host: copies.get((shard, host)) for host in placement.members}
+    states = {host: copies.get((shard, host)) for host in placement.needed}
     ailing = {
         host: state.problem if state else "no answer"
         for host, state in states.items()

@@ -119,12 +119,19 @@ class View:
         await self._store.swap({_RUN: 0}, {_RUN: msgpack.encode(run)})
         await self.refresh()
 
-    async def place(self, shard: int, old: Placement, new: Placement) -> Placement | None:
-        """Replace a shard's record if it still is `old`. Returns what was written, if anything."""
+    async def place(
+        self, shard: int, old: Placement, new: Placement, *, alone: bool = False
+    ) -> Placement | None:
+        """Replace a shard's record if it still is `old`. Returns what was written, if anything.
+
+        With `alone`, every other shard's record must also be as this view has it.
+        """
         if self.placements[shard].serial != old.serial:
             return None
         new, key = replace(new, serial=old.serial + 1), _shard_key(shard)
-        version = await self._store.swap({key: self._versions.get(shard, 0)}, {key: msgpack.encode(new)})
+        guarded = range(len(self.placements)) if alone else [shard]
+        expect = {_shard_key(each): self._versions.get(each, 0) for each in guarded}
+        version = await self._store.swap(expect, {key: msgpack.encode(new)})
         if version is None:
             await self.refresh()
             return None

@@ -42,6 +42,8 @@ class Watchdog:
     def _ring(self) -> list[str]:
         """The other hosts that have workers, starting after this one."""
         run = self._process.view.run
+        if self._process.host not in run.hosts:
+            return []
         here = run.hosts.index(self._process.host)
         running = {host_of(worker) for worker in run.roster}
         return [host for host in run.hosts[here + 1 :] + run.hosts[:here] if host in running]

@@ -66,7 +66,7 @@ class Worker:
     async def _stay_enrolled(self) -> None:
         process, view = self.process, self.process.view
         while True:
-            await view.changed.until(lambda: view.placements and not self.session and not self.draining)
+            await view.changed.until(self._may_join)
             try:
                 if not await self._is_connected():
                     await asyncio.sleep(timing.HEARTBEAT)
@@ -74,9 +74,16 @@ class Worker:
                 joined = await view.update(lambda run, _: barrier.join(run, process.name))
             except ControlUnavailable:
                 continue
+            if process.host not in joined.run.hosts:
+                continue
             self._session = Session(process, Incarnation(process.name, joined.run.serial))
             view.changed.fire()
             logger.info("Joined as incarnation %d.", joined.run.serial)
+
+    def _may_join(self) -> bool:
+        view = self.process.view
+        member = self.process.host in view.run.hosts
+        return member and bool(view.placements) and not self.session and not self.draining
 
     async def _is_connected(self) -> bool:
         """A worker that is cut off would only be fenced again, and refuse a checkpoint each time."""

@@ -24,7 +24,7 @@ from rollbook.protocol.retention import CheckpointDeleter, RolloutDeleter
 from rollbook.protocol.status import cluster_status
 from rollbook.protocol.worker import Worker
 from rollbook.server import control_forms as forms
-from rollbook.server import intake, metrics, sample_forms
+from rollbook.server import host_api, intake, metrics, sample_forms
 from rollbook.server.auth import require_token
 
 Route = Callable[["_Request"], Awaitable[Any]]
@@ -59,6 +59,10 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
         ("POST", f"{rollout}/ack", _Request.ack),
         ("POST", "/v1/weights", _Request.set_weights),
         ("GET", "/v1/weights", _Request.weights),
+        ("GET", "/v1/hosts", _Request.hosts),
+        ("POST", "/v1/hosts/{host}/add", _Request.add_host),
+        ("POST", "/v1/hosts/{host}/drain", _Request.drain_host),
+        ("POST", "/v1/hosts/{host}/remove", _Request.remove_host),
         ("GET", "/v1/status", _Request.status),
         ("GET", "/metrics", _Request.metrics),
         ("*", "/v1/{rest:.*}", _Request.unknown),
@@ -282,6 +286,23 @@ class _Request:
 
     async def weights(self) -> dict[str, str | None]:
         return {"version": (await self._worker.process.view.read()).run.weight_version}
+
+    def _hosts(self) -> host_api.Hosts:
+        return host_api.Hosts(self._worker.process.view, self._config, self._http.match_info.get("host", ""))
+
+    async def hosts(self) -> dict[str, Any]:
+        return await self._hosts().describe()
+
+    async def add_host(self) -> dict[str, Any]:
+        return await self._hosts().add(await self._body(host_api.Add))
+
+    async def drain_host(self) -> dict[str, Any]:
+        await self._body(forms.Body)
+        return await self._hosts().drain()
+
+    async def remove_host(self) -> dict[str, Any]:
+        await self._body(forms.Body)
+        return await self._hosts().remove()
 
     async def status(self) -> dict[str, Any]:
         return await cluster_status(self._worker.process, self._config.workers)

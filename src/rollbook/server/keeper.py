@@ -11,6 +11,7 @@ from rollbook.core.limits import MIB
 from rollbook.core.placement import keeper_name
 from rollbook.core.space import Marks
 from rollbook.protocol import timing
+from rollbook.protocol.hosts import register
 from rollbook.protocol.keeper import Keeper
 from rollbook.protocol.process import Process
 from rollbook.protocol.space import watch_space
@@ -22,11 +23,18 @@ def _watch_space(process: Process, ledger: Path, disk: Disk) -> None:
     process.crew.spawn(watch_space(process, LedgerSpace(ledger, quota), Marks(low, full)))
 
 
+async def _register(process: Process, keeper: Keeper, config: Config) -> None:
+    while not keeper.booted:  # Until then, the control store may be the wrong one.
+        await asyncio.sleep(timing.HEARTBEAT)
+    await register(process, config.site(process.host), tuple(config.etcd_members()))
+
+
 async def serve(config: Config, host: str) -> None:
     async with open_process(config, keeper_name(host)) as process:
         hosts = tuple(each.name for each in config.hosts)
         keeper = Keeper(process, Directory(config.host_dir(host) / "ledger"), hosts, config.rebuild_after_s)
         _watch_space(process, config.host_dir(host) / "ledger", config.disk)
+        process.crew.spawn(_register(process, keeper, config))
         async with await serve_peers(config, process.name, process.crew, keeper.handle):
             # Workers that are stopping at the same time have their last outcomes to record.
             await run_until_stopped(process, keeper.run(), lambda: asyncio.sleep(timing.STOP / 2))

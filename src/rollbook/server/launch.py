@@ -8,7 +8,7 @@ import logging
 import os
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 from random import Random
 from typing import Any, NoReturn
@@ -16,11 +16,14 @@ from typing import Any, NoReturn
 import uvloop
 
 from rollbook import logs
-from rollbook.adapters.control import open_control
+from rollbook.adapters.control import follow_members, open_control
+from rollbook.adapters.etcd import EtcdStore
 from rollbook.adapters.rpc import TcpNetwork
 from rollbook.config import Config, load
+from rollbook.core import limits
 from rollbook.core.frames import NewerFormat
 from rollbook.protocol.keeper import WrongCluster
+from rollbook.protocol.pace import Pace
 from rollbook.protocol.process import Process
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import Crew
@@ -43,7 +46,12 @@ def arguments() -> tuple[Config, str, int]:
 async def open_process(config: Config, name: str) -> AsyncIterator[Process]:
     async with open_control(config) as store:
         crew, random = Crew(), Random()
-        yield Process(name, TcpNetwork(config, crew), View(store, random), random, crew)
+        view, pace = View(store, random), Pace(config.moves_at_once, config.move_mib_s * limits.MIB)
+        network = TcpNetwork(config, crew, lambda host: view.run.sites.get(host))
+        async with AsyncExitStack() as stack:
+            if isinstance(store, EtcdStore) and config.etcd_members():
+                stack.callback(crew.spawn(follow_members(config, store, view)).cancel)
+            yield Process(name, network, view, random, crew, pace)
 
 
 async def run_until_stopped(

@@ -1,4 +1,4 @@
-"""What one etcd member's supervisor asks of the members."""
+"""Questions to etcd's members, about themselves and one another."""
 
 import asyncio
 import errno
@@ -39,6 +39,10 @@ class Peers:
         except (ControlUnavailable, TimeoutError):
             return False
         return True
+
+    async def those_in_quorum(self, urls: list[str]) -> list[str]:
+        answers = await asyncio.gather(*map(self.in_quorum, urls))
+        return [url for url, answer in zip(urls, answers, strict=True) if answer]
 
     async def state(self, url: str) -> Peer:
         if await self.in_quorum(url):

@@ -1,0 +1,237 @@
+"""`rollbook host`."""
+
+import os
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+from typer import Argument, Option
+
+from rollbook.cli.connect import DEFAULT_TIMEOUT_S, Config, Dir, Exit, Json, Timeout, Urls, connect, fail
+from rollbook.cli.output import plain, print_json, print_table
+
+if TYPE_CHECKING:
+    from rollbook.client import Hosts, Rollbook
+
+app = typer.Typer(
+    help="Add, drain, replace and remove the hosts of a running cluster. Every command is safe to repeat.",
+    no_args_is_help=True,
+    rich_markup_mode=None,
+)
+
+POLL_S = 0.25
+
+Name = Annotated[str, Argument(metavar="NAME", help="The host's name.")]
+Address = Annotated[
+    str | None, Option(help="Where the other hosts reach it.", show_default="from --config, or else its name")
+]
+Port = Annotated[
+    int | None,
+    Option(min=1, max=65535, help="Its first port.", show_default="from --config, or the cluster's"),
+]
+Wait = Annotated[bool, Option(help="Show progress until it is done. The cluster goes on either way.")]
+
+
+class _Operator:
+    def __init__(self, book: "Rollbook", directory: Path | None, config: Path | None) -> None:
+        self.book = book
+        self._directory = directory
+        self._config = config
+
+    def add(self, name: str, address: str | None, port: int | None) -> None:
+        from rollbook.config import ConfigError, load
+        from rollbook.host import local_config
+
+        if self._directory:
+            if address or port:
+                raise ConfigError("With --dir, `rollbook up` chooses the address and the port.")
+            config = local_config.with_host(self._directory, name)
+            address, port = config.site(name)
+            self.book.add_host(name, address=address, port=port)
+            local_config.store(self._directory, config)
+            return
+        if self._config and not (address or port):
+            config = load(self._config)
+            if name not in config.sites() and not self.book.hosts().find(name):
+                raise ConfigError(
+                    f"{self._config} has no host {name}. Put it in `hosts`, and run "
+                    f"`rollbook init --config {self._config}` for a certificate that names it."
+                )
+            address, port = config.sites().get(name, (None, None))
+        self.book.add_host(name, address=address, port=port)
+
+    def remove(self, name: str) -> None:
+        from rollbook.host import local_config
+
+        host = self.book.hosts().find(name)
+        if self._directory and (not host or host.state == "drained"):
+            local_config.store(self._directory, local_config.without_host(self._directory, name))
+            self.wait(lambda hosts: _until_stopped(hosts, name))
+        self.book.remove_host(name)
+
+    def wait(self, left: Callable[["Hosts"], str | None]) -> None:
+        said, began = None, time.monotonic()
+        while waiting := left(self.book.hosts()):
+            if waiting != said:
+                typer.echo(f"{time.monotonic() - began:5.1f} s  {plain(waiting)}", err=True)
+            said = waiting
+            time.sleep(POLL_S)
+
+
+def _until_stopped(hosts: "Hosts", name: str) -> str | None:
+    host = hosts.find(name)
+    return f"waiting for the node on {name} to stop: send it SIGTERM" if host and host.running else None
+
+
+@contextmanager
+def _operating(
+    directory: Path | None, config: Path | None, urls: list[str] | None, timeout_s: float, as_json: bool
+) -> Iterator[_Operator]:
+    """Ends by printing the hosts."""
+    from rollbook.config import ConfigError
+
+    with connect(directory, config, urls, timeout_s, as_json) as book:
+        if not (directory or config or urls):
+            given = (os.environ.get(f"ROLLBOOK_{name}") for name in ("DIR", "CONFIG"))
+            directory, config = (Path(each) if each else None for each in given)
+        if directory:
+            directory = directory.expanduser().resolve()
+            directory = directory.parent if directory.is_file() else directory
+        try:
+            yield _Operator(book, directory, config and config.expanduser())
+        except ConfigError as error:
+            fail(error, Exit.USAGE)
+        _show(book.hosts(), as_json)
+
+
+def _show(found: "Hosts", as_json: bool) -> None:
+    if as_json:
+        print_json(found.as_json())
+        return
+    rows = (
+        [h.name, h.address, h.port, h.state, _yes(h.running), h.copies, h.leads, _yes(h.etcd)]
+        for h in found.hosts
+    )
+    print_table(["HOST", "ADDRESS", "PORT", "STATE", "RUNNING", "COPIES", "LEADS", "ETCD"], rows)
+    for move in found.moves:
+        source = f" from {move.source}" if move.source else ""
+        print(plain(f"Shard {move.shard} is being copied{source} to {move.target}."))
+
+
+def _yes(true: bool) -> str:
+    return "yes" if true else "no"
+
+
+@app.command("list")
+def list_hosts(
+    directory: Dir = None,
+    config: Config = None,
+    url: Urls = None,
+    timeout: Timeout = DEFAULT_TIMEOUT_S,
+    as_json: Json = False,
+) -> None:
+    """Show each host's state, copies and leads, and the moves under way."""
+    with _operating(directory, config, url, timeout, as_json):
+        pass
+
+
+@app.command()
+def add(
+    name: Name,
+    address: Address = None,
+    port: Port = None,
+    wait: Wait = True,
+    directory: Dir = None,
+    config: Config = None,
+    url: Urls = None,
+    timeout: Timeout = DEFAULT_TIMEOUT_S,
+    as_json: Json = False,
+) -> None:
+    """Add a host, which gets its share of the copies once its node runs. For a member, end its drain.
+
+    \b
+    Examples:
+      # After putting policy16 in the file, running `rollbook init` and copying both to it:
+      rollbook host add policy16 --config /etc/rollbook.toml
+      # `rollbook up` starts the new host:
+      rollbook host add h3 --dir run1
+    """
+    with _operating(directory, config, url, timeout, as_json) as operator:
+        operator.add(name, address, port)
+        if wait:
+            operator.wait(lambda hosts: hosts.until_added(name))
+
+
+@app.command()
+def drain(
+    name: Name,
+    wait: Wait = True,
+    directory: Dir = None,
+    config: Config = None,
+    url: Urls = None,
+    timeout: Timeout = DEFAULT_TIMEOUT_S,
+    as_json: Json = False,
+) -> None:
+    """Move a host's copies and etcd member to the others. It may be dead.
+
+    Its workers go on serving calls, and their /healthz answers 503. `rollbook host add NAME` undoes this.
+
+    \b
+    Example:
+      rollbook host drain policy3 --config /etc/rollbook.toml
+    """
+    with _operating(directory, config, url, timeout, as_json) as operator:
+        operator.book.drain_host(name)
+        if wait:
+            operator.wait(lambda hosts: hosts.until_drained(name))
+
+
+@app.command()
+def replace(
+    old: Annotated[str, Argument(metavar="OLD", help="The host to drain. It may be dead.")],
+    new: Annotated[str, Argument(metavar="NEW", help="The host to add.")],
+    address: Address = None,
+    port: Port = None,
+    directory: Dir = None,
+    config: Config = None,
+    url: Urls = None,
+    timeout: Timeout = DEFAULT_TIMEOUT_S,
+    as_json: Json = False,
+) -> None:
+    """Add NEW, and drain OLD as soon as NEW runs, so that the copies go straight there.
+
+    \b
+    Example:
+      rollbook host replace policy3 policy16 --config /etc/rollbook.toml
+    """
+    with _operating(directory, config, url, timeout, as_json) as operator:
+        known = operator.book.hosts()
+        if old == new or not (known.find(old) or known.find(new)):
+            names = ", ".join(host.name for host in known.hosts)
+            raise ValueError(f"OLD must be one of the hosts {names}, and NEW must be another host.")
+        operator.add(new, address, port)
+        operator.wait(lambda hosts: None if (h := hosts.find(new)) and h.running else hosts.until_added(new))
+        operator.book.drain_host(old)
+        operator.wait(lambda hosts: hosts.until_drained(old))
+
+
+@app.command()
+def remove(
+    name: Name,
+    directory: Dir = None,
+    config: Config = None,
+    url: Urls = None,
+    timeout: Timeout = DEFAULT_TIMEOUT_S,
+    as_json: Json = False,
+) -> None:
+    """Forget a host that is drained and whose node has stopped. With --dir, `rollbook up` stops it.
+
+    \b
+    Example:
+      rollbook host remove policy3 --config /etc/rollbook.toml
+    """
+    with _operating(directory, config, url, timeout, as_json) as operator:
+        operator.remove(name)

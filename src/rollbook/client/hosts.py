@@ -1,0 +1,60 @@
+"""The cluster's hosts, and what is moving between them."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from rollbook.client.records import Record
+
+
+class Host(Struct):
+    name: str
+    state: Literal["active", "draining", "drained"]
+    running: bool
+    """It has workers in the cluster."""
+    copies: int
+    leads: int
+    etcd: bool
+    address: str | None = None
+    port: int | None = None
+    workers: list[str] = []
+
+
+class Move(Struct):
+    shard: int
+    source: str | None
+    """None if the copy replaces one that was lost."""
+    target: str
+
+
+class Hosts(Record):
+    hosts: list[Host]
+    moves: list[Move]
+    balanced: bool
+    """No copy and no lead is moving, or due to."""
+    etcd_moving: bool
+
+    def find(self, name: str) -> Host | None:
+        return next((host for host in self.hosts if host.name == name), None)
+
+    def until_added(self, name: str) -> str | None:
+        """What is left to happen before this host has its share. None once it has."""
+        host = self.find(name)
+        if not host or not host.running:
+            return f"waiting for `rollbook node` to run on {name}"
+        return self._moving() or (None if self.balanced else "balancing")
+
+    def until_drained(self, name: str) -> str | None:
+        """What is left to happen before this host holds nothing and the others are balanced."""
+        host, moving = self.find(name), self._moving()
+        if host and host.state != "drained" and not moving:
+            if host.etcd and not host.copies:
+                return f"waiting for a host with `etcd` on its PATH to take over the member on {name}"
+            return f"{name} has {host.copies} copies: waiting for a running host with room to take them"
+        left = f"{name} has {host.copies} copies: " if host and host.copies else ""
+        return left + moving if moving else None if self.balanced else "balancing"
+
+    def _moving(self) -> str | None:
+        moving = [f"shard {move.shard} to {move.target}" for move in self.moves]
+        moving += ["an etcd member"] * self.etcd_moving
+        return f"moving {', '.join(moving)}" if moving else None

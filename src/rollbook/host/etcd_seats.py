@@ -1,0 +1,175 @@
+"""Which hosts are to run an etcd member, and moving a member to another host.
+
+A host with no seat takes one by compare-and-set on the run's record, when the holder is draining or has
+stayed away. Only a host with the `etcd` program does, so the choice never falls on one that cannot serve.
+
+    the old member    the new one                                           voters
+    answers           joins as a learner and is promoted; the old is removed   3, 4, 3
+    is away           removes the old, joins and is promoted                   3, 2, 3
+
+Nothing is kept between the steps: every member's supervisor removes those with no seat once all seats vote.
+"""
+
+import asyncio
+import logging
+from contextlib import suppress
+from random import Random
+
+import msgspec
+from msgspec import Struct
+
+from rollbook import tls
+from rollbook.adapters.etcd import EtcdStore, Unopened
+from rollbook.adapters.etcd_gateway import Json
+from rollbook.adapters.etcd_peers import Peers
+from rollbook.config import Config, Site
+from rollbook.core import hosts
+from rollbook.host.machine import write_private
+from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.view import View
+
+log = logging.getLogger(__name__)
+
+LOOK_S = 1.0
+
+
+class _Known(Struct):
+    """What a host last heard, for a start at which etcd cannot be asked."""
+
+    seats: tuple[str, ...]
+    unseated: tuple[str, ...] = ()
+    sites: dict[str, Site] = {}
+    format: int = 1
+
+
+class Seats:
+    def __init__(self, config: Config, host: str) -> None:
+        self._config = config
+        self._host = host
+        self._file = config.host_dir(host) / "etcd-seats.json"
+        self._known = _Known(tuple(config.etcd_members()))
+        with suppress(OSError, msgspec.DecodeError):  # The disk may be empty, old or damaged.
+            self._known = msgspec.json.decode(self._file.read_bytes(), type=_Known)
+        self._open: tuple[EtcdStore, View] | None = None
+
+    async def aclose(self) -> None:
+        if self._open:
+            (store, _), self._open = self._open, None
+            await store.aclose()
+
+    @property
+    def mine(self) -> bool:
+        return self._host in self._known.seats
+
+    @property
+    def members(self) -> dict[str, tuple[str, str]]:
+        """The client URL and peer URL of each seat."""
+        urls = self._urls()
+        return {host: urls[host] for host in self._known.seats if host in urls}
+
+    @property
+    def others(self) -> list[str]:
+        """The client URLs of the other hosts that may have a member."""
+        holders = {*self._known.seats, *self._known.unseated} - {self._host}
+        return [client for host, (client, _) in self._urls().items() if host in holders]
+
+    @property
+    def elsewhere(self) -> list[str]:
+        """Those of the remaining hosts."""
+        holders = {*self._known.seats, *self._known.unseated, self._host}
+        return [client for host, (client, _) in self._urls().items() if host not in holders]
+
+    def _urls(self) -> dict[str, tuple[str, str]]:
+        sites = self._config.sites() | self._known.sites | {self._host: self._config.site(self._host)}
+        return {host: self._config.etcd_urls(host, site) for host, site in sites.items()}
+
+    async def read(self, urls: list[str]) -> View:
+        """Until the cluster has a record, the seats are those that the file implies."""
+        if not self._open:
+            store = EtcdStore(
+                urls, self._config.etcd_prefix, initialize=False, tls=tls.for_etcd(self._config)
+            )
+            self._open = store, View(store, Random())
+        store, view = self._open
+        store.use(urls)
+        with suppress(Unopened):
+            await view.refresh()
+        run = view.run
+        if run.seats and (known := _Known(run.seats, run.unseated, run.sites)) != self._known:
+            write_private(self._file, msgspec.json.encode(known))
+            self._known = known
+        return view
+
+    async def wait_for_one(self, peers: Peers) -> None:
+        clock = asyncio.get_running_loop().time
+        seen: dict[str, float] = {}
+        urls = self.others
+        while True:
+            try:
+                view = await self.read(urls)
+                away = []
+                for host, (client, _) in self.members.items():
+                    if host not in seen or host in hosts.running(view.run) or await peers.in_quorum(client):
+                        seen[host] = clock()
+                    elif clock() - seen[host] > self._config.rebuild_after_s:
+                        away.append(host)
+                await self._offer(view, away, urls)
+                if self.mine:
+                    log.info("etcd gets a member here: the seats are %s", ", ".join(self._known.seats))
+                    return
+                urls = self.others
+            except ControlUnavailable:
+                seen.clear()  # In an outage, nobody is to blame.
+                urls = await peers.those_in_quorum([*self.others, *self.elsewhere]) or self.others
+            await asyncio.sleep(LOOK_S)
+
+    async def _offer(self, view: View, away: list[str], urls: list[str]) -> None:
+        if hosts.take_seat(view.run, self._host, away):
+            await view.update(lambda run, _: hosts.take_seat(run, self._host, away))
+            await self.read(urls)
+
+    async def make_room(self, peers: Peers, url: str) -> None:
+        """Before joining, remove members with no seat that would be in the way.
+
+        etcd allows one learner. And with a dead voter among four, the newcomer could not fail in safety.
+        """
+        members = await peers.members(url)
+        if not (strays := await self._strays(members, url)):
+            return
+        voters = [member for member in members if not member.get("isLearner")]
+        clients = [client for member in voters for client in member.get("clientURLs", [])]
+        healthy = set(await peers.those_in_quorum(clients))
+        silent = [member for member in voters if not healthy.intersection(member.get("clientURLs", []))]
+        for member in strays:
+            if member.get("isLearner") or silent == [member]:
+                await _remove(peers, url, member)
+
+    async def tidy(self, peers: Peers, url: str) -> None:
+        """End a move: once every seat has a voter, remove the members that have none."""
+        view = await self.read([url])
+        if not view.run.unseated or not self.mine:
+            return
+        members = await peers.members(url)
+        strays, seats = await self._strays(members, url), self._known.seats
+        clients = [client for client, _ in self.members.values()]
+        if len(await peers.those_in_quorum(clients)) < len(seats):
+            return
+        for member in strays:
+            await _remove(peers, url, member)
+        if not strays and len(members) == len(seats):
+            await view.update(lambda run, _: hosts.seats_moved(run, seats))
+
+    async def _strays(self, members: list[Json], url: str) -> list[Json]:
+        """The seats are read after the members, so that one which has just joined is never among these."""
+        await self.read([url])
+        peer_urls = {peer for _, peer in self.members.values()}
+        return [
+            member
+            for member in members
+            if member.get("name") not in self._known.seats and not peer_urls.intersection(member["peerURLs"])
+        ]
+
+
+async def _remove(peers: Peers, url: str, member: Json) -> None:
+    await peers.change(url, "remove", {"ID": member["ID"]})
+    log.info("etcd no longer has a member on %s", member.get("name") or member["peerURLs"][0])

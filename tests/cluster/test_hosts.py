@@ -1,0 +1,166 @@
+"""Changing the hosts of a running cluster, as an operator does."""
+
+import json
+import subprocess
+import threading
+from contextlib import contextmanager
+
+import pytest
+
+from tests.support.cluster import CONTROL_STORES, ROLLBOOK, Host, health, running_cluster
+from tests.support.http import bearer, fetch
+from tests.support.waiting import until
+
+
+def operate(cluster, *words, code=0):
+    command = [ROLLBOOK, "host", *words, "--dir", cluster.dir, "--json"]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert done.returncode == code, done.stderr + cluster.logs()
+    return done.stderr if code else {host["name"]: host for host in json.loads(done.stdout)["hosts"]}
+
+
+def column(hosts, key):
+    return {name: host[key] for name, host in hosts.items()}
+
+
+def described(cluster, name):
+    def find():
+        entries = json.loads((cluster.dir / "cluster.json").read_text())["hosts"]
+        return next((Host(entry) for entry in entries if entry["name"] == name), None)
+
+    return until(find, f"{name} in cluster.json")
+
+
+@contextmanager
+def calling(cluster, workers):
+    """Calls with no retry. Afterwards, each must have been answered, and be in the ledger."""
+    stop, answers = threading.Event(), []
+
+    def agent(worker):
+        while not stop.wait(0.02):
+            body = {"model": "m", "messages": [{"role": "user", "content": "hi"}]}
+            url = f"{worker}/r/r{len(answers)}-{worker[-4:]}/v1/chat/completions"
+            try:
+                answers.append(fetch("POST", url, body, bearer(cluster.token)))
+            except OSError as error:
+                answers.append(error)
+
+    threads = [threading.Thread(target=agent, args=[worker]) for worker in workers]
+    for thread in threads:
+        thread.start()
+    try:
+        yield
+    finally:
+        stop.set()
+        for thread in threads:
+            thread.join()
+    assert answers
+    assert [answer for answer in answers if isinstance(answer, OSError) or answer.status != 200] == []
+    listed = cluster.get("/v1/calls", at=workers[0]).body.decode()
+    assert [answer.json["id"] for answer in answers if answer.json["id"] not in listed] == []
+
+
+def checkpoint(cluster, name, at):
+    def committed():
+        prepared = cluster.post(f"/v1/checkpoints/{name}/prepare", at=at).status == 200
+        return prepared and cluster.post(f"/v1/checkpoints/{name}/commit", at=at).status == 200
+
+    until(committed, cluster.logs)
+
+
+@pytest.mark.timeout(400)
+@pytest.mark.parametrize("control", CONTROL_STORES)
+def test_every_first_host_can_be_replaced_under_load_and_the_cluster_reopened(tmp_path, control):
+    with running_cluster(tmp_path / "c", control=control, workers=1) as cluster:
+        with calling(cluster, cluster.workers):
+            hosts = operate(cluster, "add", "h3")
+            assert sorted(column(hosts, "copies").values()) == [4, 4, 5, 5]
+            assert sorted(column(hosts, "leads").values()) == [1, 1, 2, 2]
+            assert operate(cluster, "add", "h3") == hosts
+            operate(cluster, "drain", "h0")
+            operate(cluster, "replace", "h1", "h4")
+            hosts = operate(cluster, "replace", "h2", "h5")
+        assert list(column(hosts, "state").values()) == ["drained"] * 3 + ["active"] * 3
+        assert list(column(hosts, "copies").values()) == [0, 0, 0, 6, 6, 6]
+        assert list(column(hosts, "leads").values()) == [0, 0, 0, 2, 2, 2]
+        assert list(column(hosts, "etcd").values()) == [False] * 3 + [control == "etcd"] * 3
+        assert not health(cluster.hosts[0].workers[0])
+        until(lambda: not list(cluster.dir.glob("h[012]/*/[sm]*")), "the old hosts' data to be deleted")
+
+        worker = hosts["h3"]["workers"][0]
+        checkpoint(cluster, "moved", worker)
+        rows = cluster.get("/v1/checkpoints/moved/calls", at=worker).body
+        for name in ("h0", "h1", "h2", "h2"):
+            hosts = operate(cluster, "remove", name)
+        assert list(hosts) == ["h3", "h4", "h5"]
+
+        cluster.stop()
+        cluster.start()
+        assert [host.name for host in cluster.hosts] == ["h3", "h4", "h5"]
+        assert cluster.get("/v1/checkpoints/moved/calls").body == rows
+
+
+@pytest.mark.timeout(300)
+def test_the_etcd_member_of_a_host_that_stays_away_is_rebuilt_so_another_can_be_lost(tmp_path):
+    options = ["--rebuild-after", 2]
+    with running_cluster(tmp_path / "c", control="etcd", hosts=4, workers=1, options=options) as cluster:
+        first, second, _, spare = cluster.hosts
+        first.kill()
+
+        def rebuilt():
+            answer = cluster.get("/v1/hosts").ok()
+            return not any(answer["hosts"][0][key] for key in ("etcd", "copies")) and answer["balanced"]
+
+        until(rebuilt, cluster.logs)
+        cluster.wait_until_healthy()
+        second.kill()
+        checkpoint(cluster, "two-lost", spare.workers[0])
+
+        first.restart()  # With the disk of a member that was removed, and a file that gives it a seat.
+        until(lambda: not operate(cluster, "list")["h1"]["etcd"], cluster.logs)
+        assert column(operate(cluster, "list"), "etcd") == {"h0": True, "h1": False, "h2": True, "h3": True}
+
+
+@pytest.mark.timeout(300)
+def test_two_hosts_grow_to_three_and_then_survive_the_loss_of_the_first(tmp_path):
+    with running_cluster(tmp_path / "c", control="etcd", hosts=2, workers=1) as cluster:
+        with calling(cluster, cluster.workers):
+            hosts = operate(cluster, "add", "h2")
+        assert [(host["copies"], host["etcd"]) for host in hosts.values()] == [(4, True)] * 3
+        worker = described(cluster, "h2").workers[0]
+        until(lambda: health(worker) and health(cluster.hosts[1].workers[0]), cluster.logs)
+        cluster.hosts[0].kill()
+        checkpoint(cluster, "grown", worker)
+
+
+@pytest.mark.timeout(300)
+def test_a_dead_host_is_replaced_without_waiting_for_it(tmp_path):
+    with running_cluster(tmp_path / "c", workers=1) as cluster:
+        cluster.hosts[0].kill()
+        operate(cluster, "replace", "h0", "fresh")
+        assert column(operate(cluster, "remove", "h0"), "copies") == {"h1": 6, "h2": 6, "fresh": 6}
+
+
+def test_what_cannot_be_safe_is_refused_with_the_cause(tmp_path):
+    with running_cluster(tmp_path / "c", workers=1) as cluster:
+
+        def refusal(path, **body):
+            answer = cluster.post(f"/v1/hosts/{path}", **body)
+            return answer.status, answer.json["error"]["code"]
+
+        port = operate(cluster, "list")["h0"]["port"]
+        assert "Add a host first" in operate(cluster, "drain", "h0", code=1)
+        assert "Drain it first" in operate(cluster, "remove", "h0", code=1)
+        assert "is named by" in operate(cluster, "add", "../x", code=2)
+        assert refusal("h9/drain") == (404, "unknown_host")
+        assert refusal("h9/add", address="127.0.0.1", port=port + 1) == (409, "address_in_use")
+        assert refusal("h0/add", address="127.0.0.1", port=port + 100) == (409, "host_exists")
+        assert refusal("h9/add", address="http://127.0.0.1:1") == (400, "invalid_request")
+        assert refusal("h9/add", address="127.0.0.1", port=65535) == (400, "invalid_request")
+        assert list(operate(cluster, "list")) == ["h0", "h1", "h2"]
+
+
+def test_one_host_cannot_grow(tmp_path):
+    with running_cluster(tmp_path / "c", hosts=1, workers=1) as cluster:
+        assert "load it into a new" in operate(cluster, "add", "h1", code=1)
+        assert not (cluster.dir / "h1").exists()
