@@ -17,14 +17,13 @@ from pathlib import Path
 from statistics import median
 
 import aiohttp
-import msgspec
 from gateways import RUN, AgentLightning, NemoGym, PassThrough, Peer
 from msgspec.structs import replace
 
 from rollbook.drill import bench, processes
 from rollbook.drill.cluster import free_ports
 from rollbook.drill.errors import DrillError
-from rollbook.drill.record import Attempt
+from rollbook.drill.record import Attempt, read
 from rollbook.drill.session import perform
 from rollbook.drill.settings import Settings
 from rollbook.drill.traffic.fleet import open_fleet
@@ -93,10 +92,8 @@ async def until_listening(port: int, server: asyncio.subprocess.Process, directo
 
 async def check_served(gateway: PassThrough, session: aiohttp.ClientSession, directory: Path) -> None:
     """A gateway that fails calls, or stores nothing, is doing other work than rollbook."""
-    decoder = msgspec.json.Decoder(Attempt)
-    attempts = [
-        each for path in directory.glob("clients-*") for each in decoder.decode_lines(path.read_bytes())
-    ]
+    events = (event for path in directory.glob("clients-*") for event in read(path))
+    attempts = [event for event in events if isinstance(event, Attempt)]
     if errors := Counter(each.error for each in attempts if each.error and not each.left):
         raise DrillError(f"{gateway.name} failed calls: {dict(errors)}. See {directory / 'log'}")
     [(rollout, replies)] = Counter(each.rollout for each in attempts if each.taken).most_common(1)

@@ -94,19 +94,19 @@ def run(
 
     if name not in SCENARIOS:
         fail(f"No scenario is named {name!r}. There are: {', '.join(SCENARIOS)}.", Exit.USAGE)
-    scenario, target = SCENARIOS[name], _target(directory, config, urls)
+    scenario, target = SCENARIOS[name], target_of(directory, config, urls)
     if target and (hosts or workers or control):
         fail("--hosts, --workers and --control are for a cluster that the drill starts.", Exit.USAGE)
-    shape = _given(rollouts=rollouts, first_kb=first_kb, last_kb=last_kb, latency_s=latency, think_s=think)
+    shape = given(rollouts=rollouts, first_kb=first_kb, last_kb=last_kb, latency_s=latency, think_s=think)
     settings = changed(
         scenario.settings,
         profile=changed(scenario.settings.profile, **shape),
         outside_faults=outside_faults,
         all_samples=all_samples,
         phases=checked_phases(phase),
-        **_given(hosts=hosts, workers=workers, control=control, seed=seed, stub_seed=stub_seed),
-        **_given(processes=processes, checkpoints=checkpoints, restores=restores),
-        **_given(play_s=play, drain_s=drain, hold_s=hold),
+        **given(hosts=hosts, workers=workers, control=control, seed=seed, stub_seed=stub_seed),
+        **given(processes=processes, checkpoints=checkpoints, restores=restores),
+        **given(play_s=play, drain_s=drain, hold_s=hold),
     )
     with drill_errors():
         conclude(perform(replace(scenario, settings=settings), out, target), as_json=as_json)
@@ -172,7 +172,7 @@ def bench(
     from rollbook.drill.session import perform
     from rollbook.drill.settings import Settings
 
-    base = Settings(**_given(hosts=hosts, workers=workers, control=control, seed=seed, processes=processes))
+    base = Settings(**given(hosts=hosts, workers=workers, control=control, seed=seed, processes=processes))
     cost, reports = benchmark.Cost(), []
     with drill_errors():
         for scenario in (
@@ -221,7 +221,7 @@ def checked_phases(names: list[str] | None) -> "tuple[Phase, ...]":
     return tuple(phase for phase in PHASES if not names or phase in names)
 
 
-def _target(directory: Path | None, config: Path | None, urls: list[str] | None) -> "Cluster | None":
+def target_of(directory: Path | None, config: Path | None, urls: list[str] | None) -> "Cluster | None":
     """Never from the environment, unlike other commands: a drill restores the cluster that it is given."""
     from rollbook.client import RollbookError
     from rollbook.client.cluster import Cluster
@@ -240,5 +240,5 @@ def _target(directory: Path | None, config: Path | None, urls: list[str] | None)
         fail(error, Exit.USAGE)
 
 
-def _given(**options: Any) -> dict[str, Any]:
+def given(**options: Any) -> dict[str, Any]:
     return {name: value for name, value in options.items() if value is not None}

@@ -16,6 +16,7 @@ from rollbook.cli import (
     matrix,
     node,
     recover,
+    scale,
     simulate,
     soak,
     status,
@@ -83,6 +84,7 @@ app.add_typer(archive.app, name="archive")
 app.add_typer(drill.app, name="drill")
 drill.app.command()(matrix.matrix)
 drill.app.command()(soak.soak)
+drill.app.command()(scale.scale)
 
 
 def main() -> None:

@@ -115,13 +115,7 @@ def _cpu_s(cluster: LocalCluster) -> CpuTimes:
         named = any(word.startswith(str(cluster.directory)) for word in process.command)
         return named or process.pid == cluster.pid or belongs(everyone.get(process.parent))
 
-    return {(pid, _kind(process)): process.cpu_s for pid, process in everyone.items() if belongs(process)}
-
-
-def _kind(process: processes.Process) -> str:
-    return next(
-        (kind for kind in ("worker", "keeper") if f"rollbook.server.{kind}" in process.command), "other"
-    )
+    return {(pid, process.kind): process.cpu_s for pid, process in everyone.items() if belongs(process)}
 
 
 def results(cost: Cost, saturated: Report, paced: Report) -> Iterator[tuple[str, float]]:

@@ -7,6 +7,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 _TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+_PAGE_MB = os.sysconf("SC_PAGE_SIZE") / 1e6
+_KINDS = {
+    "rollbook.server.worker": "worker",
+    "rollbook.server.keeper": "keeper",
+    "rollbook.drill.traffic.generator": "generator",
+    "stub": "stub",
+}
 
 
 @dataclass(frozen=True)
@@ -17,6 +24,20 @@ class Process:
     cpu_s: float
     """User and system time, of all its threads."""
     command: list[str]
+    resident_mb: float
+
+    @property
+    def kind(self) -> str:
+        return next((kind for word, kind in _KINDS.items() if word in self.command), "other")
+
+
+def family(ancestor: int) -> list[Process]:
+    everyone = {process.pid: process for process in running()}
+
+    def descends(process: Process | None) -> bool:
+        return process is not None and (process.pid == ancestor or descends(everyone.get(process.parent)))
+
+    return [process for process in everyone.values() if descends(process)]
 
 
 def running() -> Iterator[Process]:
@@ -25,4 +46,6 @@ def running() -> Iterator[Process]:
             fields = (folder / "stat").read_bytes().rpartition(b")")[2].split()
             command = os.fsdecode((folder / "cmdline").read_bytes()).split("\0")
             cpu_s = (int(fields[11]) + int(fields[12])) / _TICKS_PER_S
-            yield Process(int(folder.name), int(fields[1]), int(fields[2]), cpu_s, command)
+            yield Process(
+                int(folder.name), int(fields[1]), int(fields[2]), cpu_s, command, int(fields[21]) * _PAGE_MB
+            )

@@ -2,7 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Sequence
+from functools import partial
 from typing import TypeVar
 
 from rollbook.client import AsyncRollbook, Call, IncompleteListing, Unavailable
@@ -26,6 +27,16 @@ async def insist(ask: Callable[[], Awaitable[T]]) -> T:
             if time.monotonic() > deadline:
                 raise
             await asyncio.sleep(0.5)
+
+
+async def few_at_a_time(jobs: Sequence[Callable[[], Awaitable[T]]], most: int) -> list[T]:
+    turns = asyncio.Semaphore(most)
+
+    async def do(job: Callable[[], Awaitable[T]]) -> T:
+        async with turns:
+            return await job()
+
+    return await asyncio.gather(*map(do, jobs))
 
 
 class Readings:
@@ -70,16 +81,20 @@ class Readings:
             return [call async for call in self._book.calls(rollout, reply=True)]
 
         async def calls() -> AsyncIterator[Call]:
-            for start in range(0, len(ended), ROLLOUTS_AT_ONCE):
-                for found in await asyncio.gather(*map(rows, ended[start : start + ROLLOUTS_AT_ONCE])):
-                    for call in found:
-                        yield call
+            for found in await few_at_a_time([partial(rows, each) for each in ended], ROLLOUTS_AT_ONCE):
+                for call in found:
+                    yield call
 
         listing = await self._read("ended", timeline, calls)
         unsettled = {row.rollout for row in listing.rows if row.fate in ("open", "in_doubt")}
         listing.rows = [row for row in listing.rows if row.rollout not in unsettled]
         self._writer.write(listing)
         return [rollout for rollout in ended if rollout not in unsettled]
+
+    async def replies(self, timeline: int, rollout: str) -> None:
+        self._writer.write(
+            await self._read("replies", timeline, lambda: self._book.calls(rollout, reply=True))
+        )
 
     async def catalogue(self) -> None:
         async def ask() -> Catalogue:

@@ -6,6 +6,7 @@ Times are Unix seconds on the drill's machine, because that is the clock with wh
 import hashlib
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, Literal
 
@@ -62,6 +63,34 @@ class Attempt(Struct, tag=True, omit_defaults=True):
     stub: str | None = None
     generated: float = 0.0
     """Which stub made the reply, and when it finished by its own clock. Only Chat Completions carry this."""
+    stub_late_s: float = 0.0
+    """How much longer than `latency_s` the stub says that it took."""
+
+
+class Lag(Struct, tag=True):
+    """The longest that one generator process was too busy to run its agents, in the second until `at`."""
+
+    at: float
+    worst_s: float
+
+
+class Usage(Struct, tag=True):
+    """Of one kind of process on one machine, just before `at`."""
+
+    machine: str
+    kind: str
+    at: float
+    cores: float
+    busiest: float
+    """The share of a core that one process used. For the kind `machine`, the share of all cores."""
+    most_mb: float = 0
+
+
+class Clock(Struct, tag=True):
+    """Another machine's times were moved to the trainer's clock, and are right to within `error_s`."""
+
+    machine: str
+    error_s: float
 
 
 class Start(Struct, tag=True):
@@ -150,13 +179,13 @@ class Row(Struct, omit_defaults=True):
     tokens: str | None = None
 
 
-Subject = Literal["checkpoint", "restore", "audit", "tokens", "ended"]
+Subject = Literal["checkpoint", "restore", "audit", "tokens", "replies", "ended"]
 
 
 class Listing(Struct, tag=True):
     """Rows as the cluster gave them: of a checkpoint, of the ledger just after a restore, of the ledger at
-    the end of a timeline (`audit`), with tokens for a sample of rollouts, or of `ended` rollouts that are
-    about to be deleted."""
+    the end of a timeline (`audit`), with tokens or replies for a sample of rollouts, or of `ended` rollouts
+    that are about to be deleted."""
 
     of: Subject
     timeline: int
@@ -165,6 +194,10 @@ class Listing(Struct, tag=True):
     checkpoint: str | None = None
     foreign: int = 0
     """Rows of rollouts that are not this drill's, which are left out."""
+    bare: bool = False
+    """Replies were not asked for."""
+    without: list[str] | None = None
+    """On disk only: it also has the rows of the listing before it, but for these."""
 
 
 class TrainedRun(Struct, frozen=True, array_like=True):
@@ -233,6 +266,9 @@ Event = (
     | Deletion
     | Dropped
     | End
+    | Lag
+    | Usage
+    | Clock
 )
 
 
@@ -278,15 +314,16 @@ class Record:
     catalogues: list[Catalogue] = field(default_factory=list)
     deletions: list[Deletion] = field(default_factory=list)
     dropped: list[Dropped] = field(default_factory=list)
+    lags: list[Lag] = field(default_factory=list)
+    usages: list[Usage] = field(default_factory=list)
+    clocks: list[Clock] = field(default_factory=list)
 
 
 def load(directory: Path) -> Record:
     trainer = directory / TRAINER_FILE
     if not trainer.is_file():
         raise DrillError(f"{directory} holds no drill record: it has no {TRAINER_FILE}.")
-    events = [
-        event for path in (trainer, *sorted(directory.glob("clients-*.jsonl"))) for event in _read(path)
-    ]
+    events = [event for path in (trainer, *sorted(directory.glob("clients-*.jsonl"))) for event in read(path)]
     if not events or not isinstance(start := events[0], Start) or start.format != FORMAT:
         raise DrillError(f"{trainer} is not a drill record of format {FORMAT}.")
     record = Record(start)
@@ -302,18 +339,25 @@ def load(directory: Path) -> Record:
         Catalogue: record.catalogues,
         Deletion: record.deletions,
         Dropped: record.dropped,
+        Lag: record.lags,
+        Usage: record.usages,
+        Clock: record.clocks,
     }
     for event in events[1:]:
         if isinstance(event, End):
             record.end = event
         else:
             lists[type(event)].append(event)
+    for before, listing in pairwise(record.listings):
+        if listing.without is not None:
+            gone, listing.without = set(listing.without), None
+            listing.rows += [row for row in before.rows if row.id not in gone]
     record.attempts.sort(key=lambda attempt: attempt.sent)
     record.pauses.sort(key=lambda pause: pause.began)
     return record
 
 
-def _read(path: Path) -> list[Event]:
+def read(path: Path) -> list[Event]:
     try:
         return msgspec.json.Decoder(Event).decode_lines(path.read_bytes())
     except (OSError, msgspec.DecodeError) as error:

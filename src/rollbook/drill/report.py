@@ -66,17 +66,21 @@ class Report:
             yield f"struck         {recovery.describe()}"
 
     def verdict_lines(self) -> Iterator[str]:
-        for number, verdict in enumerate(self.verdicts, 1):
-            yield f"{number}. {verdict.promise}: {verdict.outcome.upper()}"
-            yield f"   {_tally(+verdict.counts)}"
-            if verdict.outcome == "untested":
-                yield f"   The run had no {verdict.needs}."
-            if verdict.violations:
-                yield f"   violations: {_tally(verdict.violations)}"
-                yield from (f"   - {example}" for example in verdict.examples)
-        if self.failure:
-            yield f"The scenario did not finish. {self.failure}"
-        yield "PASSED: all five promises held." if self.passed else "FAILED"
+        return verdict_lines(self.verdicts, self.failure, passed=self.passed)
+
+
+def verdict_lines(verdicts: list[Verdict], failure: str | None, *, passed: bool) -> Iterator[str]:
+    for number, verdict in enumerate(verdicts, 1):
+        yield f"{number}. {verdict.promise}: {verdict.outcome.upper()}"
+        yield f"   {_tally(+verdict.counts)}"
+        if verdict.outcome == "untested":
+            yield f"   The run had no {verdict.needs}."
+        if verdict.violations:
+            yield f"   violations: {_tally(verdict.violations)}"
+            yield from (f"   - {example}" for example in verdict.examples)
+    if failure:
+        yield f"The scenario did not finish. {failure}"
+    yield "PASSED: all five promises held." if passed else "FAILED"
 
 
 def _describe(pause: PauseFigures) -> str:

@@ -18,6 +18,7 @@ from rollbook.drill.errors import DrillError
 from rollbook.drill.races.proxies import running_proxy
 from rollbook.drill.record import End, Start, Writer
 from rollbook.drill.scenarios import Scenario
+from rollbook.drill.settings import Settings
 from rollbook.drill.traffic.fleet import open_fleet
 from rollbook.drill.traffic.generator import Setup
 from rollbook.drill.trainer import Trainer
@@ -32,7 +33,10 @@ async def run(
 
     Raises `DrillError` if it cannot begin. A failure after that is in the record.
     """
-    async with _stage(scenario, directory, say, target) as (setup, book, cluster), open_fleet(setup) as fleet:
+    async with (
+        stage(scenario.settings, directory, say, target) as (setup, book, cluster),
+        open_fleet(setup) as fleet,
+    ):
         with contextlib.closing(Writer(directory / record.TRAINER_FILE)) as writer:
             settings = scenario.settings
             described = msgspec.to_builtins(settings)
@@ -73,10 +77,10 @@ async def run(
 
 
 @contextlib.asynccontextmanager
-async def _stage(
-    scenario: Scenario, directory: Path, say: Callable[[str], None], target: Cluster | None
+async def stage(
+    settings: Settings, directory: Path, say: Callable[[str], None], target: Cluster | None
 ) -> AsyncIterator[tuple[Setup, AsyncRollbook, LocalCluster | None]]:
-    settings, cluster = scenario.settings, None
+    cluster = None
     async with AsyncExitStack() as stack:
         if not target:
             say(f"Starting {settings.hosts} hosts, with {settings.hosts * settings.workers} workers in all")

@@ -6,7 +6,7 @@ from collections import Counter
 from functools import partial
 
 from rollbook.client import AsyncRollbook, Sample
-from rollbook.drill.readings import insist
+from rollbook.drill.readings import few_at_a_time, insist
 from rollbook.drill.record import Row, SampleDigest, Samples, TrainedRun, digest
 from rollbook.drill.settings import Settings
 
@@ -15,13 +15,18 @@ MOST_KB = 1_000_000
 the rollouts, unless the settings ask for all."""
 
 
-async def read_samples(book: AsyncRollbook, timeline: int, rows: list[Row], settings: Settings) -> Samples:
+async def read_samples(
+    book: AsyncRollbook, timeline: int, rows: list[Row], settings: Settings, most_kb: int = MOST_KB
+) -> Samples:
     calls = Counter(row.rollout for row in rows)
     total_kb = len(rows) * (settings.profile.first_kb + settings.profile.last_kb) / 2
-    chosen = sorted(calls)[:: 1 if settings.all_samples else 1 + int(total_kb / MOST_KB)]
+    chosen = sorted(calls)[:: 1 if settings.all_samples else 1 + int(total_kb / most_kb)]
     found = Samples(timeline, time.time(), {}, unread=len(calls) - len(chosen))
-    for rollout in chosen:
+
+    async def read(rollout: str) -> None:
         found.rollouts[rollout] = [digest_of(each) for each in await insist(partial(book.samples, rollout))]
+
+    await few_at_a_time([partial(read, rollout) for rollout in chosen], 4)
     return found
 
 

@@ -5,6 +5,7 @@ import shutil
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from rollbook.client.cluster import Cluster
@@ -20,10 +21,7 @@ def perform(scenario: Scenario, out: Path | None = None, target: Cluster | None 
 
     SIGINT and SIGTERM stop everything that it started, and then raise `KeyboardInterrupt`.
     """
-    began, finished = time.monotonic(), False
-
-    def say(message: str) -> None:
-        print(f"{time.monotonic() - began:6.1f} s  {message}", file=sys.stderr, flush=True)
+    say, finished = narrator(), False
 
     async def run() -> None:
         nonlocal finished
@@ -42,6 +40,11 @@ def perform(scenario: Scenario, out: Path | None = None, target: Cluster | None 
             clean_up.pop_all()
             say(f"The record and the logs are in {directory}")
         return report
+
+
+def narrator() -> Callable[[str], None]:
+    began = time.monotonic()
+    return lambda message: print(f"{time.monotonic() - began:6.1f} s  {message}", file=sys.stderr, flush=True)
 
 
 def claim_directory(out: Path | None) -> Path:

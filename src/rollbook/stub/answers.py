@@ -38,10 +38,12 @@ class Engine:
         error = {"message": message, "type": kind, "param": None, "code": status}
         return {"object": "error", **error} if self.sglang else {"error": error}
 
-    def answer(self, request: Request, sampled: Sampled, versions: tuple[str, str]) -> dict[str, Any]:
+    def answer(
+        self, request: Request, sampled: Sampled, versions: tuple[str, str], late_s: float = 0
+    ) -> dict[str, Any]:
         """`versions` are those at its start and its end. If they differ, each made half of the tokens."""
         chat = request.prompt is None
-        prompt_tokens, tokens = sampled.prompt.count(b",") + 1, len(sampled.token_ids)
+        prompt_tokens, tokens = sampled.prompt_tokens, len(sampled.token_ids)
         choice = (self._message(request, sampled) if chat else _text(request, sampled)) | {"index": 0}
         choice["matched_stop" if self.sglang else "stop_reason"] = None
         answer: dict[str, Any] = {
@@ -49,7 +51,7 @@ class Engine:
             "object": "chat.completion" if chat else "text_completion",
             "created": int(time.time()),
             "model": request.model,
-            "system_fingerprint": f"stub-{_CLOCK}-{time.time():.4f}",
+            "system_fingerprint": f"stub-{_CLOCK}-{time.time():.4f}+{late_s:.4f}",
             "choices": [choice],
             "usage": {
                 "prompt_tokens": prompt_tokens,

@@ -5,6 +5,8 @@ import mmap
 import multiprocessing
 import signal
 import socket
+import struct
+import time
 from typing import Any
 
 import msgspec
@@ -16,6 +18,8 @@ from rollbook.stub.model import Model, Request
 from rollbook.stub.updates import Updates
 
 MAX_BODY_BYTES = 64 << 20
+_LAST_DATA_MS = struct.Struct("52xI")  # tcpi_last_data_recv
+_TICK_S = 0.01
 _request_decoder = msgspec.json.Decoder(Request)
 
 
@@ -84,6 +88,7 @@ async def _answer(model: Model, engine: Engine, updates: Updates, http: web.Requ
     def error(status: int, message: str) -> web.Response:
         return _json(engine.error(status, message), status)
 
+    received = time.monotonic() - _unread_s(http)
     try:
         request = _request_decoder.decode(await http.read())
     except (msgspec.DecodeError, UnicodeError, RecursionError) as problem:
@@ -110,7 +115,16 @@ async def _answer(model: Model, engine: Engine, updates: Updates, http: web.Requ
     sampled = engine.vocabulary.sample(request, generation)
     if not finished:
         sampled = sampled._replace(finish_reason="abort")
-    return _json(engine.answer(request, sampled, (version, updates.version)))
+    late_s = max(0.0, time.monotonic() - received - generation.latency_s)
+    return _json(engine.answer(request, sampled, (version, updates.version), late_s))
+
+
+def _unread_s(http: web.Request) -> float:
+    """At least this long has the request lain in the kernel, because this process was busy."""
+    if not (connection := http.get_extra_info("socket")):
+        return 0.0
+    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_MS.size)
+    return max(0.0, int(_LAST_DATA_MS.unpack(info)[0]) / 1000 - _TICK_S)
 
 
 def _json(body: Any, status: int = 200) -> web.Response:

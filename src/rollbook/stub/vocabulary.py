@@ -13,6 +13,7 @@ from rollbook.stub.model import Generation, Request, draw_logprobs
 class Sampled(NamedTuple):
     prompt: bytes
     """The JSON of its token ids."""
+    prompt_tokens: int
     token_ids: list[int]
     logprobs: list[float]
     pieces: list[bytes]
@@ -30,6 +31,7 @@ class Toy:
         chat, tokens = request.prompt is None, generation.token_ids
         return Sampled(
             template.encode_as_json(generation.rendered_prompt) if chat else _json(request.prompt),
+            len(request.prompt or ()) or len(generation.rendered_prompt) // template.TOKEN_BYTES,
             tokens,
             generation.logprobs,
             template.pieces(generation.rendered_reply),
@@ -62,8 +64,8 @@ class Real:
             text = self._tokenizer.decode(tokens)
             message = {"role": "assistant", "content": text}
         pieces = [self._tokenizer.decode([token]).encode() for token in tokens]
-        prompt = _json(self._prompt(request))
-        return Sampled(prompt, tokens, draw_logprobs(rng, len(tokens)), pieces, text, message, finish_reason)
+        prompt, logprobs = self._prompt(request), draw_logprobs(rng, len(tokens))
+        return Sampled(_json(prompt), len(prompt), tokens, logprobs, pieces, text, message, finish_reason)
 
     def _prompt(self, request: Request) -> list[int]:
         if request.prompt is not None:

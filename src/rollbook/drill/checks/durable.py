@@ -64,12 +64,15 @@ def _check_contents(history: History, verdict: Verdict) -> None:
         if attempt.tokens:
             tokens[attempt.call].add(attempt.tokens)
 
-    for listing in history.listings("audit", "restore", "tokens", "ended"):
+    for listing in history.listings("audit", "restore", "tokens", "replies", "ended"):
         for row in listing.rows:
             receipt = history.first_receipt.get(row.id)
             if not receipt or (row.fate == "open" and not row.reply and listing.at < receipt.arrived):
                 continue
-            if receipt.taken and (row.rollout, row.reply) != (receipt.rollout, receipt.reply):
+            if listing.of == "replies":
+                verdict.count("replies compared, in a sample of rollouts", receipt.taken)
+            same = row.rollout == receipt.rollout and (listing.bare or row.reply == receipt.reply)
+            if receipt.taken and not same:
                 verdict.violate("altered reply", f"{row} is not {history.describe(receipt)}")
             if listing.of == "tokens" and row.id in tokens:
                 verdict.count("calls with the stub's tokens")

@@ -27,9 +27,9 @@ class Agent:
         self.waiting: Exchange | None = None
         self.episode = harness.script.begin(index, 0)
 
-    async def play(self) -> None:
+    async def play(self, within_s: float | None = None) -> None:
         """Run until cancelled. Cancelling closes the open request, and leaves `episode` whole."""
-        await asyncio.sleep(self._rng.uniform(0, self._profile.think_s))
+        await asyncio.sleep(self._rng.uniform(0, self._profile.think_s if within_s is None else within_s))
         # After a restore, some agents see a broken connection and retry, and others start the step afresh.
         retry = self._rng.randint(0, 1) if self.episode.parent else 0
         while True:

@@ -116,6 +116,7 @@ class Connection:
         if self._unsent:
             self._loop.add_writer(self._fd, self._write)
         else:
+            self._unsent = memoryview(b"")  # An empty slice would keep the whole request in memory.
             self._loop.remove_writer(self._fd)
         return None
 

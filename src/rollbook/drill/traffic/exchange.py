@@ -17,7 +17,7 @@ from rollbook.drill.traffic.dialects import dialect_of
 from rollbook.drill.traffic.episode import Episode, Reply, Request, Script
 from rollbook.drill.traffic.profile import Profile
 
-_STUB_STAMP = re.compile(rb'"system_fingerprint": ?"stub-(\w+)-(\d+\.\d+)"')
+_STUB_STAMP = re.compile(rb'"system_fingerprint": ?"stub-(\w+)-(\d+\.\d+)\+?([\d.]*)"')
 
 
 @dataclass
@@ -151,4 +151,5 @@ class Exchange:
         attempt.call, attempt.reply = answer.call, reply_digest(answer.message)
         if stamp := _STUB_STAMP.search(response.body):
             attempt.stub, attempt.generated = stamp[1].decode(), float(stamp[2])
+            attempt.stub_late_s = float(stamp[3] or 0)
         return answer

@@ -23,9 +23,9 @@ class Fleet:
         self._turn = asyncio.Lock()
         self.playing = False
 
-    async def start(self) -> None:
+    async def start(self, within_s: float | None = None) -> None:
         self.playing = True
-        await self._order("start")
+        await self._order("start", within_s=within_s)
 
     async def stop(self) -> None:
         self.playing = False
@@ -75,10 +75,11 @@ def _write(process: Process, value: object) -> None:
 
 
 @contextlib.asynccontextmanager
-async def open_fleet(setup: Setup) -> AsyncIterator[Fleet]:
+async def open_fleet(setup: Setup, indexes: range | None = None) -> AsyncIterator[Fleet]:
+    """`indexes` are this machine's among `setup.processes`. The default is all."""
     processes: list[Process] = []
     try:
-        for index in range(setup.processes):
+        for index in range(setup.processes) if indexes is None else indexes:
             # In its own session, so that Ctrl-C reaches only the trainer, which then ends it in order.
             process = await asyncio.create_subprocess_exec(
                 *(sys.executable, "-m", generator.__name__),

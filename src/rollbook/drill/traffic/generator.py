@@ -5,13 +5,14 @@ import gc
 import random
 import resource
 import sys
+import time
 from pathlib import Path
 from typing import Any
 
 import msgspec
 import uvloop
 
-from rollbook.drill.record import Way, Writer
+from rollbook.drill.record import Lag, Way, Writer
 from rollbook.drill.traffic.agent import Agent
 from rollbook.drill.traffic.connection import Pool
 from rollbook.drill.traffic.episode import Episode, Script
@@ -19,6 +20,7 @@ from rollbook.drill.traffic.exchange import Harness
 from rollbook.drill.traffic.profile import Profile
 
 STALE_CLIENTS = 3
+LAG_TICK_S = 0.02
 
 
 class Setup(msgspec.Struct):
@@ -58,8 +60,22 @@ class Generator:
         self._snapshots: dict[str, list[Episode]] = {}
         self._went_stale: set[str] = set()
 
-    async def start(self) -> None:
-        self._playing = self._playing or [self._tasks.create_task(agent.play()) for agent in self._agents]
+    async def start(self, within_s: float | None) -> None:
+        """Each agent makes its first call within that time. The default is the time that it thinks for."""
+        if not self._playing:
+            parts = (self._note_lag(), *(agent.play(within_s) for agent in self._agents))
+            self._playing = [self._tasks.create_task(part) for part in parts]
+
+    async def _note_lag(self) -> None:
+        while True:
+            began = woke = time.time()
+            worst_s = 0.0
+            while woke < began + 1:
+                due = woke + LAG_TICK_S
+                await asyncio.sleep(LAG_TICK_S)
+                woke = time.time()
+                worst_s = max(worst_s, woke - due)
+            self._harness.writer.write(Lag(woke, worst_s))
 
     async def stop(self) -> None:
         """Close every socket, and write every attempt."""

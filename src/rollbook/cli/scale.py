@@ -1,0 +1,102 @@
+"""`rollbook drill scale`."""
+
+import time
+from pathlib import Path
+from typing import Annotated, Literal
+
+import typer
+from typer import Argument, Option
+
+from rollbook.cli.connect import Config, Exit, Urls, fail
+from rollbook.cli.drill import Control, Hosts, Json, Seed, Workers, drill_errors, given, target_of
+from rollbook.cli.output import plain, print_json
+
+CALLERS_PER_WORKER = 64
+
+
+def scale(
+    name: Annotated[Literal["today", "tenfold", "reach", "saturated"], Argument(help="The load.")] = "today",
+    out: Annotated[Path | None, Option(metavar="DIR", help="Where this machine keeps its record.")] = None,
+    machines: Annotated[
+        str | None, Option(metavar="TRAINER,A,B", help="The trainer's address, then the agents' machines.")
+    ] = None,
+    me: Annotated[
+        str | None, Option(metavar="NAME", help="This machine. Any other only reports usage.")
+    ] = None,
+    start: Annotated[float | None, Option(metavar="UNIX_TIME", help="When the agents start.")] = None,
+    port: Annotated[int, Option(min=1, max=65535, help="The trainer's, for TCP and UDP.")] = 8390,
+    processes: Annotated[int, Option(min=1, max=256, help="Of the generator, on each machine.")] = 6,
+    rollouts: Annotated[int | None, Option(min=1, help="Rollouts alive at once, in all.")] = None,
+    first_kb: Annotated[float | None, Option(min=0, help="Size of a rollout's first request.")] = None,
+    last_kb: Annotated[float | None, Option(min=0, help="Size of its last.")] = None,
+    latency: Annotated[float | None, Option(min=0, help="Median seconds to generate a reply.")] = None,
+    think: Annotated[float | None, Option(min=0, help="Mean seconds from a reply to the next call.")] = None,
+    checkpoints: Annotated[int | None, Option(min=1, help="Checkpoints to time.")] = None,
+    hold: Annotated[float | None, Option(min=0, max=25, help="Seconds that each snapshot takes.")] = None,
+    play: Annotated[float | None, Option(min=1, help="Seconds of calls after each.")] = None,
+    restores: Annotated[int | None, Option(min=0, max=1, help="Restores before them.")] = None,
+    warm: Annotated[float | None, Option(min=1, help="Seconds of calls before the first pause.")] = None,
+    audit: Annotated[float | None, Option(min=2, help="Seconds to read the ledger before a restore.")] = None,
+    seed: Seed = None,
+    hosts: Hosts = None,
+    workers: Workers = None,
+    control: Control = None,
+    directory: Annotated[
+        Path | None, Option("--dir", metavar="DIR", help="Drive the cluster of `rollbook up --dir DIR`.")
+    ] = None,
+    config: Config = None,
+    urls: Urls = None,
+    as_json: Json = False,
+) -> None:
+    """Time checkpoints, a restore and calls under a load that may come from many machines, and check the run.
+
+    `today` has 4,000 rollouts, `tenfold` 40,000 and `reach` 100,000. `saturated` has 64 callers a worker that
+    never wait. Run the same command on every machine, changing only --me. Without --machines all of it runs
+    here, and so does the cluster unless one is named. A restore rolls back the whole cluster.
+
+    \b
+    Examples:
+      rollbook drill scale today --hosts 3 --workers 2 --rollouts 800 --checkpoints 3
+      rollbook drill scale tenfold --hold 20 --config rollbook.toml --machines t,a,b --me a --start 1800000000
+    """
+    from msgspec import to_builtins
+    from msgspec.structs import replace
+
+    from rollbook.drill.report import verdict_lines
+    from rollbook.drill.scale.plan import PLANS
+    from rollbook.drill.scale.session import perform
+    from rollbook.drill.session import claim_directory
+
+    plan, target = PLANS[name], target_of(directory, config, urls)
+    if target and (hosts or control):
+        fail("--hosts and --control are for a cluster that the drill starts.", Exit.USAGE)
+    if machines or me or start:
+        names = tuple(each.strip() for each in (machines or "").split(",") if each.strip())
+        if not (me and start and target and len(set(names)) == len(names) > 1):
+            fail("Give --me, --start, a cluster, and two or more different --machines.", Exit.USAGE)
+        if start < time.time():
+            fail(f"--start was {time.time() - start:.0f} s ago.", Exit.USAGE)
+        plan = replace(plan, machines=names, start=start, port=port)
+    settings = replace(
+        plan.settings,
+        **given(hosts=hosts, workers=workers, control=control, seed=seed, processes=processes),
+        **given(checkpoints=checkpoints, hold_s=hold, play_s=play, restores=restores),
+    )
+    if name == "saturated":
+        all_workers = len(target.urls) if target else settings.hosts * settings.workers
+        rollouts = rollouts or CALLERS_PER_WORKER * all_workers
+    shape = given(rollouts=rollouts, first_kb=first_kb, last_kb=last_kb, latency_s=latency, think_s=think)
+    settings = replace(settings, profile=replace(settings.profile, **shape))
+    plan = replace(plan, settings=settings, **given(warm_s=warm, audit_s=audit))
+    with drill_errors():
+        result = perform(plan, me, target, claim_directory(out))
+    if not result:
+        return
+    if as_json:
+        print_json(to_builtins(result))
+    else:
+        print("\n".join(f"{figure} {value}" for figure, value in result["figures"].items()), end="\n\n")
+        for line in verdict_lines(result["verdicts"], result["failure"], passed=result["passed"]):
+            print(plain(line))
+    if not result["passed"]:
+        raise typer.Exit(Exit.FAILED)

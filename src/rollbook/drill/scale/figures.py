@@ -1,0 +1,143 @@
+"""What a timed run measured, and whether the stub or the generator was the limit."""
+
+from bisect import bisect
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from statistics import fmean
+from urllib.parse import urlsplit
+
+from rollbook.drill.checks import History
+from rollbook.drill.figures import Spread, stall_s
+from rollbook.drill.record import Attempt, Pause, Usage
+
+SETTLING_S = 5.0
+"""Calls sent this soon after a start, a reopening or a restore meet the crowd that was waiting for it."""
+Figures = Iterator[tuple[str, float]]
+
+
+def measure(history: History) -> Figures:
+    record = history.record
+    settings, attempts = record.start.settings, record.attempts
+    urls = settings["urls"]
+    machines = len({urlsplit(url).hostname for url in urls})
+    yield "hosts", machines if machines > 1 else len(urls) // settings["workers"]
+    yield "workers", len(urls)
+    yield "rollouts", settings["profile"]["rollouts"]
+    yield "hold_s", settings["hold_s"]
+    yield "replies", sum(attempt.taken for attempt in attempts)
+    yield "errors", sum(bool(each.error) and not each.left and each.role != "stale" for each in attempts)
+    if not attempts:
+        return
+    yield "request_kb", fmean(attempt.size for attempt in attempts) / 1000
+    yield from _rate_and_cost(history)
+    yield from _checkpoints(history)
+    yield from _restore(history)
+    yield from _latencies(history)
+    yield from _spread("generator_lag", [lag.worst_s for lag in record.lags])
+    yield "clock_error_ms", 1000 * max((clock.error_s for clock in record.clocks), default=0)
+
+
+def _rate_and_cost(history: History) -> Figures:
+    """Over the second half of the time before the first pause, when the load is steady."""
+    record = history.record
+    until = record.pauses[0].began if record.pauses else record.attempts[-1].sent
+    since = (record.start.at + until) / 2
+    rate = sum(each.taken and since < each.arrived < until for each in record.attempts) / (until - since)
+    yield "calls_per_s", rate
+    steady: dict[str, dict[str, list[Usage]]] = defaultdict(lambda: defaultdict(list))
+    for usage in record.usages:
+        if since < usage.at < until and usage.kind != "other":
+            steady[usage.kind][usage.machine].append(usage)
+    for kind, machines in sorted(steady.items()):
+        if kind != "machine":
+            cores = sum(fmean(each.cores for each in usages) for usages in machines.values())
+            yield f"{kind}_cpu_ms_per_call", 1000 * cores / max(1, rate)
+        yield f"busiest_{kind}", max(fmean(each.busiest for each in usages) for usages in machines.values())
+    for kind in ("worker", "keeper"):
+        if sizes := [usage.most_mb for usage in record.usages if usage.kind == kind]:
+            yield f"{kind}_memory_max_mb", max(sizes)
+
+
+def _checkpoints(history: History) -> Figures:
+    restored = {restore.checkpoint for restore in history.record.restores}
+    timed = [pause for pause in history.committed if pause.name not in restored]
+    yield "checkpoints", len(timed)
+    yield "held_max", max((pause.counts["held"] for pause in timed), default=0)
+    kinds: dict[str, Callable[[Pause], float]] = {
+        "prepare_and_commit": lambda pause: pause.ended - pause.began - _hold_s(pause),
+        "stall": lambda pause: _stall_by_stub_s(history, pause),
+        "stall_with_stub": lambda pause: stall_s(history, pause) or 0,
+    }
+    for name, of in kinds.items():
+        spread = Spread.of([*map(of, timed)])
+        yield f"{name}_median_ms", 1000 * spread.p50
+        yield f"{name}_worst_ms", 1000 * spread.max
+
+
+def _hold_s(pause: Pause) -> float:
+    return (pause.released or 0) - (pause.prepared or 0)
+
+
+def _stall_by_stub_s(history: History, pause: Pause) -> float:
+    """As `stall_s`, but a queued call counts only until the stub says that it had it."""
+    last, released, rows = pause.ended, pause.released or 0, history.checkpoints.get(pause.name, {})
+    for attempt in history.attempts[pause.timeline]:
+        if attempt.sent < released < attempt.arrived and attempt.taken:
+            last = max(last, attempt.arrived if attempt.call in rows else _admitted(history, attempt))
+    return last - pause.began - _hold_s(pause)
+
+
+def _admitted(history: History, attempt: Attempt) -> float:
+    """When it reached the model, or was answered by a replay."""
+    made = history.generated(attempt)
+    if made is None:  # It was given up. It had waited until then if it should have been ready.
+        return (attempt.gave_up or attempt.ended) - attempt.latency_s
+    at = made - attempt.latency_s - attempt.stub_late_s
+    return attempt.arrived if made < attempt.sent else at
+
+
+def _restore(history: History) -> Figures:
+    for restore in history.record.restores:
+        firsts: dict[str, Attempt] = {}
+        for attempt in history.attempts[restore.timeline]:
+            if attempt.role != "stale" and (attempt.left or not attempt.error):
+                firsts.setdefault(attempt.rollout.rpartition("-")[0], attempt)
+        if firsts:
+            sent = [attempt.sent for attempt in firsts.values()]
+            last = max(
+                _admitted(history, each)
+                for each in firsts.values()
+                if each.call or not history.meets_pause(each)
+            )
+            yield "restore_request_ms", 1000 * (restore.ended - restore.began)
+            yield "restore_until_admitted_ms", 1000 * (restore.ended - restore.began + last - min(sent))
+            yield "restore_sending_ms", 1000 * (max(sent) - min(sent))
+
+
+def _latencies(history: History) -> Figures:
+    """Of calls that met no pause, less the time that the stub owns up to."""
+    record = history.record
+    crowds = [each[0].sent for each in history.attempts.values() if each]
+    crowds = sorted(crowds + [pause.ended for pause in record.pauses])
+    steady: list[Attempt] = []
+    crowded: list[Attempt] = []
+    for attempt in record.attempts:
+        if attempt.taken and not history.may_be_replay(attempt) and not history.meets_pause(attempt):
+            since_s = attempt.sent - crowds[bisect(crowds, attempt.sent) - 1]
+            (crowded if since_s < SETTLING_S else steady).append(attempt)
+    for name, calls in (("steady", steady), ("crowded", crowded)):
+        yield from _spread(f"{name}_added", [*map(_added_s, calls)])
+        yield from _spread(f"{name}_stub_late", [attempt.stub_late_s for attempt in calls])
+        slowest = sorted(calls, key=_added_s)[int(0.99 * len(calls)) :]
+        returns_s = sum(each.arrived - (history.generated(each) or each.arrived) for each in slowest)
+        yield f"{name}_slowest_share_after_model", returns_s / (sum(map(_added_s, slowest)) or 1)
+
+
+def _added_s(attempt: Attempt) -> float:
+    return attempt.arrived - attempt.sent - attempt.latency_s - attempt.stub_late_s
+
+
+def _spread(name: str, values_s: list[float]) -> Figures:
+    spread = Spread.of(values_s)
+    for point in ("p50", "p99", "p999", "max"):
+        yield f"{name}_{point}_ms", 1000 * getattr(spread, point)

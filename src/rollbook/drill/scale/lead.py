@@ -1,0 +1,191 @@
+"""The trainer's machine. It takes the checkpoints on time, collects the records and reads the ledger back."""
+
+import asyncio
+import contextlib
+import hmac
+import os
+import socket
+import sys
+import time
+from collections.abc import AsyncIterator, Callable
+from contextlib import AsyncExitStack
+from functools import partial
+from pathlib import Path
+
+import msgspec
+from aiohttp import web
+from msgspec.structs import replace
+
+from rollbook.client import RollbookError
+from rollbook.client.cluster import Cluster
+from rollbook.drill import record, runner
+from rollbook.drill.cluster import free_ports
+from rollbook.drill.errors import DrillError
+from rollbook.drill.readings import few_at_a_time
+from rollbook.drill.record import End, Pause, Restore, Start, Writer
+from rollbook.drill.samples import read_samples
+from rollbook.drill.scale import member
+from rollbook.drill.scale.clock import Teller
+from rollbook.drill.scale.plan import SNAPSHOT_AFTER_S, SNAPSHOT_HOLD_S, Plan
+from rollbook.drill.scale.readings import BulkReadings
+from rollbook.drill.traffic.fleet import Fleet
+from rollbook.drill.trainer import Trainer
+from rollbook.host.process import child
+
+LOCAL_START_S = 10.0
+RECORDS_LIMIT_S = 180.0
+REPLIES_READ = 10_000
+"""About this many of a timeline's replies are compared with what the agents got."""
+SAMPLES_KB = 100_000
+MARGIN_S = 0.5
+
+
+class _Trainer(Trainer):
+    async def _read_soon(self, pause: Pause) -> None:
+        """Checkpoints are read once the agents have stopped, so that reading delays no call."""
+
+
+async def lead(plan: Plan, target: Cluster | None, directory: Path, say: Callable[[str], None]) -> None:
+    """Leave the whole record in `directory`. If the plan names no machines, play the agents here too."""
+    async with AsyncExitStack() as stack:
+        setup, book, _ = await stack.enter_async_context(runner.stage(plan.settings, directory, say, target))
+        target = Cluster(setup.workers, setup.token)
+        if alone := not plan.machines:
+            start = time.time() + LOCAL_START_S
+            plan = replace(plan, start=start, machines=("127.0.0.1", "agents"), port=free_ports(1))
+        inbox = _Inbox(plan, target, directory)
+        await stack.enter_async_context(inbox.open("127.0.0.1" if alone else "0.0.0.0"))
+        if alone:
+            (directory / "agents").mkdir()
+            part: member.Part = plan, "agents", setup.workers, setup.token, str(directory / "agents")
+            environment = os.environ | {member.PART: msgspec.json.encode(part).decode()}
+            command = sys.executable, "-m", member.__name__
+            await stack.enter_async_context(child(command, grace_s=5, own_group=True, env=environment))
+
+        writer = stack.enter_context(contextlib.closing(Writer(directory / record.TRAINER_FILE)))
+        described = msgspec.to_builtins(plan.settings) | {"urls": setup.workers}
+        writer.write(Start(record.FORMAT, plan.name, plan.start, setup.timeline, described, False))
+        failure = None
+        async with asyncio.TaskGroup() as tasks:
+            trainer = _Trainer(
+                run=plan.run,
+                settings=plan.settings,
+                book=book,
+                fleet=Fleet([]),
+                writer=writer,
+                timeline=setup.timeline,
+                cluster=None,
+                tasks=tasks,
+                say=say,
+            )
+            try:
+                await _Run(plan, trainer, BulkReadings(plan.run, target, writer), inbox).perform()
+            except* (DrillError, RollbookError) as errors:
+                failure = runner.first_error(errors)
+        writer.write(End(time.time(), failure))
+        if failure and not inbox.received >= set(plan.machines[1:]):
+            raise DrillError(f"{failure} Without every agent's record, nothing can be checked.")
+
+
+class _Inbox:
+    """The trainer's port. It tells the time over UDP, and takes each machine's record over HTTP."""
+
+    def __init__(self, plan: Plan, target: Cluster, directory: Path) -> None:
+        self._plan, self._key, self._directory = plan, target.key(plan.run), directory
+        self.clock = Teller(plan.run)
+        self.received: set[str] = set()
+
+    @contextlib.asynccontextmanager
+    async def open(self, address: str) -> AsyncIterator[None]:
+        app, port = web.Application(), self._plan.port
+        app.router.add_put(f"/{self._plan.run}", self._receive)
+        server, loop = web.AppRunner(app, access_log=None, shutdown_timeout=1), asyncio.get_running_loop()
+        async with AsyncExitStack() as stack:
+            await server.setup()
+            stack.push_async_callback(server.cleanup)
+            try:
+                await web.TCPSite(server, address, port).start()
+                await loop.create_datagram_endpoint(
+                    lambda: self.clock, (address, port), family=socket.AF_INET
+                )
+            except OSError as error:
+                raise DrillError(f"Cannot listen on port {port}: {error.strerror}.") from error
+            stack.callback(self.clock.transport.close)
+            yield
+
+    async def _receive(self, request: web.Request) -> web.Response:
+        machine, key = request.query.get("machine", ""), request.headers.get("Authorization", "")
+        if not key.isascii() or not hmac.compare_digest(key, self._key) or machine not in self.clock.machines:
+            raise web.HTTPForbidden
+        unfinished = self._directory / f"clients-{record.digest(machine)}.part"
+        with unfinished.open("wb") as file:
+            async for chunk in request.content.iter_any():
+                file.write(chunk)
+        unfinished.rename(unfinished.with_suffix(".jsonl"))
+        self.received.add(machine)
+        return web.Response()
+
+
+class _Run:
+    def __init__(self, plan: Plan, trainer: Trainer, readings: BulkReadings, inbox: _Inbox) -> None:
+        self._plan, self._trainer, self._readings, self._inbox = plan, trainer, readings, inbox
+
+    async def perform(self) -> None:
+        plan, trainer = self._plan, self._trainer
+        trainer.say(f"Agents start in {plan.start - time.time():.0f} s, for {plan.end - plan.start:.0f} s")
+        await asyncio.sleep(plan.start - time.time())
+        if silent := set(plan.machines[1:]) - self._inbox.clock.machines:
+            raise DrillError(f"Not ready at the start, or given other options: {', '.join(sorted(silent))}.")
+        if plan.settings.restores:
+            await self._restore()
+        for due in plan.pauses:
+            await asyncio.sleep(due - time.time())
+            if time.time() + plan.settings.hold_s < plan.end:
+                await trainer.try_checkpoint()
+        await asyncio.sleep(plan.end - time.time())
+        await self._collect()
+        await self._read_back()
+        await trainer.readings.catalogue()
+        if len(trainer.committed) < len(plan.pauses) + bool(plan.settings.restores):
+            raise DrillError("Some checkpoints were refused, or had no time left.")
+
+    async def _restore(self) -> None:
+        plan, trainer = self._plan, self._trainer
+        await asyncio.sleep(plan.snapshot_pause - time.time())
+        pause = await trainer.try_checkpoint(hold_s=SNAPSHOT_HOLD_S)
+        if pause.state != "committed":
+            raise DrillError(f"The checkpoint to restore was {pause.state}: {pause.reason}: {pause.detail}")
+        if (pause.prepared or pause.ended) > plan.snapshot_pause + SNAPSHOT_AFTER_S - MARGIN_S:
+            raise DrillError("The prepare answered too late for the agents' snapshots.")
+        await asyncio.sleep(plan.first_stop + 1 - time.time())
+        await self._read_back()
+        if (late_s := time.time() - plan.restore) > 0:
+            raise DrillError(
+                f"Reading the ledger ended {late_s:.0f} s after the restore was due. Raise --audit."
+            )
+        await asyncio.sleep(plan.restore - time.time())
+        began = time.time()
+        trainer.timeline = await trainer.book.restore(pause.name, from_timeline=trainer.timeline)
+        trainer.writer.write(Restore(pause.name, trainer.timeline, began, time.time()))
+        if time.time() > plan.resume - MARGIN_S:
+            raise DrillError(f"The restore took {time.time() - began:.1f} s, and the agents did not wait.")
+        trainer.say(f"Restored {pause.name}")
+
+    async def _collect(self) -> None:
+        inbox, deadline = self._inbox, time.monotonic() + RECORDS_LIMIT_S
+        while missing := inbox.clock.machines - inbox.received:
+            if time.monotonic() > deadline:
+                raise DrillError(f"No record came from {', '.join(sorted(missing))}.")
+            await asyncio.sleep(0.1)
+        self._trainer.say(f"Got the records of {len(inbox.received)} machines")
+
+    async def _read_back(self) -> None:
+        trainer, timeline, began = self._trainer, self._trainer.timeline, time.monotonic()
+        rows = (await self._readings.audit(timeline)).rows
+        trainer.say(f"Read the ledger's {len(rows):,} rows in {time.monotonic() - began:.1f} s")
+        await self._readings.checkpoints(trainer.committed)
+        trainer.say(f"Read {len(trainer.committed)} checkpoints")
+        chosen = sorted({row.rollout for row in rows})[:: 1 + len(rows) // REPLIES_READ]
+        await few_at_a_time([partial(trainer.readings.replies, timeline, each) for each in chosen], 16)
+        trainer.writer.write(await read_samples(trainer.book, timeline, rows, trainer.settings, SAMPLES_KB))
+        trainer.say("Read some rollouts' replies and samples")

@@ -1,0 +1,85 @@
+"""The timetable of a run. Every machine works it out from the same options, so none takes orders."""
+
+from msgspec import Struct, json
+from msgspec.structs import replace
+
+from rollbook.drill.bench import SATURATING
+from rollbook.drill.record import digest
+from rollbook.drill.settings import Settings
+from rollbook.drill.traffic.profile import Profile
+
+SNAPSHOT_HOLD_S = 6.0
+SNAPSHOT_AFTER_S = 4.0
+"""The agents save their state this long after the prepare that is to be restored is due."""
+RESTORE_LIMIT_S = 3.0
+"""They go on this long after the restore is due."""
+LEAVING_PER_S = 0.01
+"""The share of waiting clients that give up in each second of a pause."""
+
+
+class Plan(Struct, frozen=True):
+    """Calls flow for `warm_s`. With a restore there follow a checkpoint, a stop of `audit_s` in which the
+    ledger is read, the restore, and `warm_s` more. Then come the checkpoints that are timed."""
+
+    name: str
+    settings: Settings
+    warm_s: float = 30
+    audit_s: float = 30
+    start: float = 0
+    machines: tuple[str, ...] = ()
+    """The trainer's address, and then the names of those that play agents."""
+    port: int = 0
+    """The trainer's."""
+
+    @property
+    def run(self) -> str:
+        """Machines that were given different options disagree on it."""
+        typed = json.decode(json.encode(self), type=Plan)  # So that 30 and 30.0 are equal.
+        return f"scale{digest(typed)[:8]}"
+
+    @property
+    def snapshot_pause(self) -> float:
+        return self.start + self.warm_s
+
+    @property
+    def first_stop(self) -> float:
+        return self.snapshot_pause + SNAPSHOT_HOLD_S + self.settings.play_s
+
+    @property
+    def restore(self) -> float:
+        return self.first_stop + self.audit_s
+
+    @property
+    def resume(self) -> float:
+        return self.restore + RESTORE_LIMIT_S
+
+    @property
+    def pauses(self) -> list[float]:
+        first = (self.resume if self.settings.restores else self.start) + self.warm_s
+        return [first + number * self._period_s for number in range(self.settings.checkpoints)]
+
+    @property
+    def end(self) -> float:
+        return self.pauses[-1] + self._period_s
+
+    @property
+    def _period_s(self) -> float:
+        return self.settings.hold_s + self.settings.play_s
+
+
+def _agents(name: str, rollouts: int) -> Plan:
+    """One call a second for every 8 rollouts, and 250 KB a request on average."""
+    profile = Profile(rollouts, first_kb=50, last_kb=450, latency_s=3.6, think_s=2.8, token_sample=0)
+    return Plan(name, Settings(profile, hosts=16, workers=4, checkpoints=20, hold_s=0, play_s=12))
+
+
+_SATURATED = Settings(replace(SATURATING, token_sample=0), checkpoints=1, restores=0, hold_s=1, play_s=3)
+PLANS = {
+    plan.name: plan
+    for plan in (
+        _agents("today", 4000),
+        _agents("tenfold", 40_000),
+        _agents("reach", 100_000),
+        Plan("saturated", _SATURATED),
+    )
+}

@@ -1,0 +1,63 @@
+"""One machine's part in a timed run, from a terminal."""
+
+import gc
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from rollbook.client.cluster import Cluster
+from rollbook.drill import record
+from rollbook.drill.checks import History, check
+from rollbook.drill.errors import DrillError
+from rollbook.drill.runner import first_error
+from rollbook.drill.scale import figures
+from rollbook.drill.scale.lead import lead
+from rollbook.drill.scale.member import take_part
+from rollbook.drill.scale.plan import Plan
+from rollbook.drill.session import narrator
+from rollbook.host.process import run_until_signalled
+
+RESULT_FILE = "result.json"
+
+
+def perform(plan: Plan, me: str | None, target: Cluster | None, directory: Path) -> dict[str, Any] | None:
+    """The result, on the trainer's machine."""
+    say, leads, finished = narrator(), not plan.machines or me == plan.machines[0], False
+
+    async def run() -> None:
+        nonlocal finished
+        if target and me and not leads:
+            await take_part(plan, me, target, directory)
+        else:
+            await lead(plan, target, directory, say)
+        finished = True
+
+    gc.disable()  # Millions of rows, and no cycles among them.
+    try:
+        run_until_signalled(run())
+    except* DrillError as errors:
+        raise DrillError(first_error(errors)) from None
+    if not finished:
+        raise KeyboardInterrupt
+    if not leads:
+        return None
+    say("Checking the record")
+    result = judge(directory)
+    say(f"The record and {RESULT_FILE} are in {directory}")
+    return result
+
+
+def judge(directory: Path) -> dict[str, Any]:
+    found = record.load(directory)
+    history = History(found)
+    verdicts, failure = check(history), found.end.failure if found.end else "The run was interrupted."
+    result = {
+        "name": found.start.scenario,
+        "passed": not failure and all(verdict.outcome == "held" for verdict in verdicts),
+        "failure": failure,
+        "figures": {name: round(value, 3) for name, value in figures.measure(history)},
+        "verdicts": verdicts,
+    }
+    (directory / RESULT_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(result)))
+    return result

@@ -1,0 +1,92 @@
+import asyncio
+import contextlib
+import json
+import subprocess
+import time
+
+import pytest
+
+from rollbook.drill import record
+from rollbook.drill.checks import History, check
+from rollbook.drill.cluster import free_ports
+from rollbook.drill.record import Link, Listing, Row, Start, Writer
+from rollbook.drill.scale import clock
+from rollbook.drill.scale.readings import as_changes
+from tests.support.cluster import ROLLBOOK
+
+SMALL = "--rollouts 60 --first-kb 1 --last-kb 4 --latency 0.2 --think 0.2 --processes 1"
+SHORT = "--checkpoints 2 --hold 1 --warm 2 --play 2 --audit 8"
+
+
+@pytest.fixture(scope="module")
+def spread_run(tmp_path_factory):
+    """A trainer, two machines of agents and one that only reports usage, each from its own command line."""
+    folder, port = tmp_path_factory.mktemp("scale"), free_ports(20)
+    with contextlib.ExitStack() as stack:
+
+        def start(arguments):
+            process = stack.enter_context(subprocess.Popen([ROLLBOOK, *arguments.split()], cwd=folder))
+            stack.callback(process.terminate)
+            return process
+
+        up = start(f"up --dir cluster --workers 1 --port {port}")
+        while not (folder / "cluster/cluster.json").exists():
+            assert up.poll() is None
+            time.sleep(0.1)
+        shared = f"--dir cluster --machines 127.0.0.1,a,b --port {free_ports(1)} --start {time.time() + 15}"
+        parts = [
+            start(f"drill scale {SMALL} {SHORT} {shared} --me {me} --out on-{me}")
+            for me in ("127.0.0.1", "a", "b", "host")
+        ]
+        assert [part.wait() for part in parts] == [0, 0, 0, 0]
+    return folder / "on-127.0.0.1"
+
+
+def test_the_merged_record_is_checked_and_its_checks_bite(spread_run):
+    result, merged = json.loads((spread_run / "result.json").read_text()), record.load(spread_run)
+    assert result["passed"] and result["figures"]["checkpoints"] == 2
+    assert result["figures"]["restore_until_admitted_ms"] > 0
+    assert {int(attempt.rollout.split("-")[1]) for attempt in merged.attempts} == set(range(60))
+    assert {each.machine for each in merged.clocks} == {"a", "b", "host"} and merged.lags
+
+    for listing in merged.listings:
+        if listing.of == "replies":
+            listing.rows[0].reply = "another"
+    del merged.attempts[len(merged.attempts) // 2 :]
+    found = {kind for verdict in check(History(merged)) for kind in verdict.violations}
+    assert {"phantom", "altered reply"} <= found
+
+
+@pytest.mark.parametrize("later", ["abcd", "bX", "", "abb"])
+def test_a_listing_stored_as_changes_is_loaded_whole(later, tmp_path):
+    rows = {name: Row(name, "r", "delivered", Link("root"), "held") for name in "abcd"}
+    rows["X"] = Row("a", "r", "delivered", Link("root"), "delivered")
+    listed = [[rows[name] for name in names] for names in ("abc", later, "abc")]
+    with contextlib.closing(Writer(tmp_path / record.TRAINER_FILE)) as writer:
+        writer.write(Start(record.FORMAT, "test", 0, 1, {}, False))
+        for before, now in zip([[], *listed], listed, strict=False):
+            writer.write(as_changes(Listing("checkpoint", 1, 0, now), before))
+    loaded = [listing.rows for listing in record.load(tmp_path).listings]
+    assert [sorted(map(repr, each)) for each in loaded] == [sorted(map(repr, each)) for each in listed]
+
+
+async def test_a_machine_learns_the_trainers_clock():
+    class Ahead(clock.Teller):
+        def _heard(self, datagram, now, sender):
+            super()._heard(datagram, now + 7, sender)
+
+    transport, _ = await asyncio.get_running_loop().create_datagram_endpoint(
+        lambda: Ahead("run"), ("127.0.0.1", 0)
+    )
+    with contextlib.closing(transport):
+        ours, stranger = clock.Asker("run", "a"), clock.Asker("another run", "b")
+        address = transport.get_extra_info("sockname")
+        asking = [asyncio.create_task(each.keep_asking(*address)) for each in (stranger, ours)]
+        while ours.offset_s is None:
+            await asyncio.sleep(0.01)
+        for task in asking:
+            task.cancel()
+    convert, error_s = ours.converter()
+    now = time.time()
+    assert abs(convert(now) - now - 7) <= error_s + 1e-6 and convert(0) == 0
+    assert stranger.offset_s is None
