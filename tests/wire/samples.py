@@ -4,7 +4,7 @@ import json
 
 from rollbook.wire.chat_dialect import Chat
 from rollbook.wire.engine import read_generation
-from rollbook.wire.fields import bad_input, read_body
+from rollbook.wire.fields import bad_input
 
 
 def user(content):
@@ -57,12 +57,12 @@ def answer(message=None, prompt=(1, 2, 3), tokens=(4, 5), logprobs=None, **choic
     }
 
 
-def understood(kind, body, earlier=()):
+def understood(kind, body, earlier=(), place=None):
     """The dialect and the chat request for a body, which may be bytes."""
     with bad_input():
-        body = read_body(body if isinstance(body, bytes) else json.dumps(body).encode())
+        body = kind.read(body if isinstance(body, bytes) else json.dumps(body).encode())
         dialect = kind(body)
-        return dialect, dialect.request(body, earlier)
+        return dialect, dialect.request(body, earlier, place)
 
 
 def request(messages, **fields):

@@ -21,10 +21,11 @@ from rollbook.server.intake import Intake, Seat
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.chat_dialect import Chat
 from rollbook.wire.dialect import Dialect, engine_error
-from rollbook.wire.fields import bad_input, read_body
+from rollbook.wire.fields import bad_input
 from rollbook.wire.jsontext import dumps
 from rollbook.wire.messages import Messages
 from rollbook.wire.responses import Responses
+from rollbook.wire.transcript import Bookmarks, Place
 
 KEEP_ALIVE_S = 30.0
 """No pause and no wait for admission lasts this long, so neither costs a call its HTTP status."""
@@ -70,7 +71,7 @@ def add_routes(
     room: Intake | None = None,
 ) -> None:
     """The app must run with `handler_cancellation=True`, or a client that leaves stops no generation."""
-    room = room or Intake()
+    room, bookmarks = room or Intake(), Bookmarks()
 
     async def understand(
         kind: type[Dialect], http: web.Request, rollout: str, seat: Seat
@@ -81,7 +82,7 @@ def add_routes(
         waited_s = 0.0
         while True:  # Twice for a request that names its parent: a parsed body is too large to wait.
             async with seat.turn():
-                dialect, chat = _parse(kind, text, earlier)
+                dialect, chat = _parse(kind, text, earlier, Place(bookmarks, rollout))
             if chat:
                 seat.grow(len(chat.for_engine))
                 return dialect, chat, waited_s + seat.waited_s
@@ -125,7 +126,7 @@ def add_routes(
         with room.seat(rollout) as seat:
             text = await intake.read(http, http.client_max_size, seat)
             async with seat.turn():
-                _, chat = _parse(Messages, text, [], max_tokens=1)
+                _, chat = _parse(Messages, text, [], None, max_tokens=1)
             assert chat
             generation = await upstreams.generate(rollout, chat.for_engine)
         return web.json_response({"input_tokens": generation.prompt.count(b",")})
@@ -151,13 +152,13 @@ def add_routes(
 
 
 def _parse(
-    kind: type[Dialect], text: bytes, earlier: list[bytes], **overrides: object
+    kind: type[Dialect], text: bytes, earlier: list[bytes], place: Place | None, **overrides: object
 ) -> tuple[Dialect, ChatRequest | None]:
     """There is no request yet if it needs the `earlier` rows and lacks them."""
     with bad_input():
-        body = read_body(text) | overrides
+        body = kind.read(text) | overrides
         dialect = kind(body)
-        return dialect, None if dialect.follows and not earlier else dialect.request(body, earlier)
+        return dialect, None if dialect.follows and not earlier else dialect.request(body, earlier, place)
 
 
 def _handler(answer: _Answer, token: str, dialect: type[Dialect] | None = None) -> Handler:

@@ -31,9 +31,9 @@ def check_text(text: bytes) -> None:
         raise too_complex(f"{limits.COMMAS} commas")
 
 
-def check_shape(body: dict[str, Any]) -> None:
+def check_shape(body: dict[str, Any], values: int = 0) -> int:
+    """Returns how many JSON values it has, on top of the `values` in other parts of the same request."""
     level: list[Any] = [body]
-    values = 0
     for _ in range(limits.NESTING):
         inner: list[Any] = []
         for holder in level:
@@ -43,5 +43,5 @@ def check_shape(body: dict[str, Any]) -> None:
             raise too_complex(f"{limits.VALUES} JSON values")
         level = [value for value in inner if type(value) is dict or type(value) is list]
         if not level:
-            return
+            return values
     raise too_deep()

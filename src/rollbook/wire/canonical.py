@@ -11,11 +11,12 @@ from typing import Any
 
 from msgspec import Struct
 
-from rollbook.core.lineage import Fingerprint, Mark, step
+from rollbook.core.lineage import STEP_BYTES, Fingerprint, Mark, step
 from rollbook.wire.jsontext import dumps, loads, respell
 
 _VERSION = b"rollbook canonical form 1"
 _TIE_BREAK_BYTES = 16
+_EMPTY_BYTES, _ENTRY_BYTES = 2000, 120
 
 
 class Attachment(Struct, frozen=True, gc=False):
@@ -45,6 +46,8 @@ class Tools(Struct, frozen=True, gc=False):
     digest: bytes
     defaults: Mapping[str, Mapping[str, bytes]]
     """By tool and argument, the spelling of each default that a schema declares."""
+    size: int = 0
+    """About how many bytes of memory the defaults take."""
 
 
 def spelling(value: Any) -> bytes:
@@ -98,7 +101,7 @@ class History:
     def __init__(self, tools: Tools) -> None:
         self._defaults = tools.defaults
         self._chain = sha256(_VERSION + _field(b"S", tools.digest))
-        self._steps = [step("tools", self._chain.digest())]
+        self._steps = bytearray(step("tools", self._chain.digest()))
         self._ids = sha256()
         self._thoughts = sha256()
         self._positions: dict[str, int] = {}
@@ -106,6 +109,8 @@ class History:
         self._turn_count = 0
         self._open: list[Turn] = []
         self._quote: Mark | None = None
+        self.size = _EMPTY_BYTES + tools.size
+        """About how many bytes of memory this takes, an open assistant turn aside."""
 
     def add(self, turn: Turn) -> None:
         if self._open and (turn.role != "assistant" or turn.speaker != self._open[0].speaker):
@@ -121,7 +126,7 @@ class History:
         digests = end._chain.digest() + end._ids.digest() + end._thoughts.digest()
         if follows:  # Requests that go on from two equal replies are not repeats of each other.
             settings += _field(b"F", _utf8(follows))
-        return Fingerprint(sha256(digests + settings).digest(), end._quote, b"".join(end._steps), follows)
+        return Fingerprint(sha256(digests + settings).digest(), end._quote, bytes(end._steps), follows)
 
     def mark(self, reply: Turn) -> Mark:
         """What a later request quotes if it goes on from the turns so far and `reply`."""
@@ -129,17 +134,18 @@ class History:
         assert mark is not None
         return mark
 
+    def copy(self) -> "History":
+        copy = History.__new__(History)
+        copy._defaults, copy._quote, copy.size = self._defaults, self._quote, self.size
+        copy._call_count, copy._turn_count = self._call_count, self._turn_count
+        copy._chain, copy._ids, copy._thoughts = self._chain.copy(), self._ids.copy(), self._thoughts.copy()
+        copy._steps, copy._positions, copy._open = self._steps[:], self._positions.copy(), self._open[:]
+        return copy
+
     def _ending_with(self, *turns: Turn) -> "History":
-        end = History.__new__(History)
-        vars(end).update(
-            vars(self),
-            _chain=self._chain.copy(),
-            _steps=self._steps.copy(),
-            _ids=self._ids.copy(),
-            _thoughts=self._thoughts.copy(),
-            _positions=self._positions.copy(),
-            _open=self._open.copy(),
-        )
+        if not turns and not self._open:
+            return self
+        end = self.copy()
         for turn in turns:
             end.add(turn)
         if end._open:
@@ -179,4 +185,6 @@ class History:
             self._ids.update(_field(b"I", _utf8(call.id)))
             self._positions[call.id] = self._call_count
             self._call_count += 1
-        self._steps.append(step(turn.role, self._chain.digest()))
+            self.size += _ENTRY_BYTES + 4 * len(call.id)
+        self._steps += step(turn.role, self._chain.digest())
+        self.size += STEP_BYTES

@@ -2,20 +2,23 @@
 
 from collections.abc import Sequence
 
+from msgspec import Raw
+
 from rollbook.core import limits
 from rollbook.core.lineage import Mark
-from rollbook.wire import rows
+from rollbook.wire import rows, transcript
 from rollbook.wire.bounds import too_complex, too_large
-from rollbook.wire.canonical import History, Tools, spelling
-from rollbook.wire.chat_turns import tools_of, turn_of, without_billing_line
+from rollbook.wire.canonical import Tools, spelling
+from rollbook.wire.chat_turns import tools_of, turn_of
 from rollbook.wire.engine import ASK_FOR, NOT_THE_CLIENTS, Generation, unusable
 from rollbook.wire.fields import Json, Malformed, flag, invalid, without_blanks
 from rollbook.wire.jsontext import dumps, dumps_for_tokenizer, loads
+from rollbook.wire.transcript import Place
 
 _INSTRUCTED = "rollbook_instructions"
 """A key of the stored request only."""
 _NOT_FOR_ENGINE = ("stream", "stream_options", _INSTRUCTED, *NOT_THE_CLIENTS)
-_IN_HISTORY = ("messages", "tools", "functions")
+_IN_HISTORY = ("tools", "functions")
 _SAME_AS_ABSENT: Json = {
     "n": 1,
     "logprobs": False,
@@ -31,7 +34,9 @@ _SAME_AS_ABSENT: Json = {
 class ChatRequest:
     """Keeps bytes and hashes, not the parsed body: thousands of these wait on the engine at once."""
 
-    def __init__(self, body: Json, *, follows: str | None = None, instructed: bool = False) -> None:
+    def __init__(
+        self, body: Json, place: Place | None = None, *, follows: str | None = None, instructed: bool = False
+    ) -> None:
         """Raises a 400 for what cannot be recorded faithfully.
 
         `follows` is the call that the client named as its parent. `instructed` says that the first message
@@ -45,30 +50,17 @@ class ChatRequest:
                 "`n` must be 1, because a call is recorded with one reply. Send a request for each sample.",
                 "unsupported_parameter",
             )
-        messages = body.get("messages")
-        if not isinstance(messages, list) or not messages:
-            raise invalid("`messages` must be a list of at least one message.")
-        if len(messages) > limits.TURNS:
-            raise invalid(f"The history is over the limit of {limits.TURNS} messages.", "too_many_turns")
-        kept = without_billing_line(messages)
-        self._instructed = instructed and len(kept) == len(messages)
-        body["messages"] = messages = kept
-
-        self._history = History(_tools(body))
-        quoted = 0
-        for index, message in enumerate(messages):
-            try:
-                turn = turn_of(message)
-            except Malformed as error:
-                raise invalid(f"`messages[{index}]` {error}.") from None
-            self._history.add(turn)
-            if turn.role == "assistant":
-                quoted = index + 1
+        read = transcript.read(body.pop("messages", None), _tools(body), place)
+        self._history = read.history
+        self._instructed = instructed and read.has_first
 
         settings = {key: value for key, value in body.items() if key not in _IN_HISTORY}
         self.fingerprint = self._history.fingerprint(_settings_spelling(settings), follows)
-        self._whole, self.for_engine = dumps_for_tokenizer(body | ASK_FOR)
-        self._since_parent = dumps(settings | {"messages": messages[quoted:]}) if quoted else b""
+        rest, rest_for_engine = dumps_for_tokenizer(body | ASK_FOR)
+        self._whole = self.for_engine = _with_messages(rest_for_engine, read.for_engine)
+        if rest is not rest_for_engine or read.text is not read.for_engine:
+            self._whole = _with_messages(rest, read.text)
+        self._since_parent = b"" if read.unquoted is None else dumps(settings | {"messages": read.unquoted})
 
     def forget(self) -> None:
         """Frees the request's text. No row can be made afterwards."""
@@ -113,6 +105,10 @@ def history_in(line: Sequence[bytes]) -> list[Json]:
         reply = loads(rows.completion_of(row))["choices"][0]["message"]
         messages += *request["messages"], {"content": ""} | without_blanks(reply)
     return messages[1:] if request.get(_INSTRUCTED) else messages
+
+
+def _with_messages(rest: bytes, messages: bytes | Raw) -> bytes:
+    return b"".join((rest[:-1], b',"messages":', messages, b"}"))
 
 
 def _tools(body: Json) -> Tools:

@@ -6,6 +6,7 @@ from rollbook.core.errors import ApiError
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.dialect import Dialect, server_sent
 from rollbook.wire.fields import Json, flag, mapping, without_blanks
+from rollbook.wire.transcript import Place, read_chat_body
 
 _CHUNK = "chat.completion.chunk"
 _BLANK = {"index": 0, "delta": {}, "logprobs": None, "finish_reason": None}
@@ -13,13 +14,14 @@ _BLANK = {"index": 0, "delta": {}, "logprobs": None, "finish_reason": None}
 
 class Chat(Dialect):
     id_prefix = "chatcmpl-"
+    read = staticmethod(read_chat_body)
 
     def __init__(self, body: Json) -> None:
         super().__init__(body)
         self._usage = flag(mapping(body, "stream_options"), "include_usage")
 
-    def request(self, body: Json, earlier: Sequence[bytes] = ()) -> ChatRequest:
-        return ChatRequest(body)
+    def request(self, body: Json, earlier: Sequence[bytes] = (), place: Place | None = None) -> ChatRequest:
+        return ChatRequest(body, place)
 
     def reply(self, completion: bytes) -> bytes:
         return completion

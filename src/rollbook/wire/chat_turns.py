@@ -111,7 +111,9 @@ def tools_of(tools: list[Any]) -> Tools:
 
 def _tools_of(text: bytes) -> Tools:
     tools = [_tool(tool) for tool in loads(text)]
-    return Tools(sha256(spelling(tools)).digest(), {str(tool.get("name")): _defaults(tool) for tool in tools})
+    by_name = {str(tool.get("name")): _defaults(tool) for tool in tools}
+    defaults = {name: each for name, each in by_name.items() if each}
+    return Tools(sha256(spelling(tools)).digest(), defaults, 8 * len(str(defaults)))
 
 
 def _defaults(tool: dict[str, Any]) -> dict[str, bytes]:

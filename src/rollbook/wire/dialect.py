@@ -10,14 +10,16 @@ from typing import Any, ClassVar
 
 from rollbook.core.errors import ApiError
 from rollbook.wire.chat import ChatRequest
-from rollbook.wire.fields import Json, flag
+from rollbook.wire.fields import Json, flag, read_body
 from rollbook.wire.jsontext import dumps, loads
+from rollbook.wire.transcript import Place
 
 
 class Dialect(ABC):
     """One request's dialect. It keeps only what shapes the reply: thousands wait on the engine at once."""
 
     id_prefix: ClassVar[str]
+    read = staticmethod(read_body)
     follows: str | None = None
     """The call whose history the request names instead of repeating it."""
 
@@ -26,7 +28,7 @@ class Dialect(ABC):
         self.model = body.get("model")
 
     @abstractmethod
-    def request(self, body: Json, earlier: Sequence[bytes] = ()) -> ChatRequest:
+    def request(self, body: Json, earlier: Sequence[bytes] = (), place: Place | None = None) -> ChatRequest:
         """`earlier` is the rows of `follows` and its ancestors, oldest first."""
 
     @abstractmethod

@@ -21,6 +21,15 @@ NOT_THE_CLIENTS = ("routed_experts_start_len", "routed_experts_prompt_start")
 """A row needs every routed expert that its parent's lacks."""
 
 _PROMPT_IDS = re.compile(rb'"prompt_token_ids"\s*:\s*\[')
+_LOGPROBS_START, _LOGPROBS_END = b'"logprobs":{"content":[', b'"top_logprobs":[]}]'
+_STAND_IN = 7_305_196_482_113_907
+
+
+class _Entry(msgspec.Struct, gc=False):
+    logprob: float
+
+
+_decode_entries = msgspec.json.Decoder(list[_Entry]).decode
 
 
 class Aborted(Exception):
@@ -33,7 +42,9 @@ class Failed(Exception):
 
 class Generation(NamedTuple):
     completion: dict[str, Any]
-    """The engine's answer without its token ids. It has one choice, with an assistant message."""
+    """The engine's answer without its token ids. It has one choice, with an assistant message.
+
+    Its logprobs may be `Raw`, which `dumps` writes as they are."""
     prompt: bytes
     """The prompt's token ids, unparsed, each followed by a comma."""
     token_ids: list[int]
@@ -72,7 +83,7 @@ def read_generation(text: bytes, *, chat: bool = True, experts_from: int | None 
     """
     rest, cut = _cut_prompt_ids(text)
     try:
-        completion = loads(rest)
+        completion, logprobs = _without_parsing_logprobs(rest) or (loads(rest), None)
     except (ValueError, RecursionError):
         raise unusable("it is not JSON") from None
     match completion:
@@ -92,7 +103,7 @@ def read_generation(text: bytes, *, chat: bool = True, experts_from: int | None 
     if token_ids is None:
         token_ids = sglang_ids
     if prompt:
-        cut = dumps(prompt)[1:-1]  # What was cut belonged to some other object.
+        cut = dumps(prompt)[1:-1] + b","  # What was cut belonged to some other object.
     if prompt is None or token_ids is None or not cut:
         raise unusable(
             "it has no token ids. The server must honour `return_token_ids`, as recent vLLM and SGLang do",
@@ -102,14 +113,15 @@ def read_generation(text: bytes, *, chat: bool = True, experts_from: int | None 
         token_ids = msgspec.convert(token_ids, TokenIds)
     except (msgspec.ValidationError, UnicodeError):
         raise unusable("its token ids are not all integers from 0 to 2^32 - 1") from None
-    logprobs = _logprobs(choice)
+    if logprobs is None:
+        logprobs = _logprobs(choice)
     if len(logprobs) != len(token_ids):
         raise unusable(f"it has {len(token_ids)} token ids but {len(logprobs)} logprobs")
     check_usage(completion, "completion_tokens", len(token_ids))
     try:
         spans = take_spans(completion, choice, len(token_ids))
         experts = take_experts(
-            completion, choice, lambda: cut.count(b",") + len(token_ids) - (experts_from or 0)
+            completion, choice, lambda: cut.count(b",") - 1 + len(token_ids) - (experts_from or 0)
         )
     except ValueError as error:
         raise unusable(str(error)) from None
@@ -118,7 +130,7 @@ def read_generation(text: bytes, *, chat: bool = True, experts_from: int | None 
             "it has no routed experts. Start the server with --enable-return-routed-experts",
             "no_routed_experts",
         )
-    return Generation(completion, cut + b",", token_ids, logprobs, spans, experts)
+    return Generation(completion, cut, token_ids, logprobs, spans, experts)
 
 
 def check_usage(completion: dict[str, Any], key: str, count: int) -> None:
@@ -128,7 +140,7 @@ def check_usage(completion: dict[str, Any], key: str, count: int) -> None:
 
 
 def _cut_prompt_ids(text: bytes) -> tuple[bytes, bytes]:
-    """The answer with an empty list for its prompt ids, and what the list held, without spaces.
+    """The answer with an empty list for its prompt ids, and those ids as `Generation.prompt` has them.
 
     Parsing 32,000 ids would cost more than all the rest of a call. The pattern cannot match inside a
     string, where quotes are escaped.
@@ -136,10 +148,32 @@ def _cut_prompt_ids(text: bytes) -> tuple[bytes, bytes]:
     found = _PROMPT_IDS.search(text)
     if not found or (end := text.find(b"]", found.end())) < 0:
         return text, b""
-    ids = text[found.end() : end]
-    if any(space in ids for space in b" \n\r\t"):
+    ids = b"".join((memoryview(text)[found.end() : end], b","))
+    if 0x20 in ids or 0x0A in ids or 0x0D in ids or 0x09 in ids:
         ids = ids.translate(None, b" \n\r\t")
-    return text[: found.end()] + text[end:], ids
+    return text[: found.end()] + text[end:], b"" if ids == b"," else ids
+
+
+def _without_parsing_logprobs(text: bytes) -> tuple[Any, list[float]] | None:
+    """The answer with its list of logprobs left as `Raw`, and their values. None if it is spelled otherwise.
+
+    Each entry would be a dictionary and two lists. Where the list ends is a guess, which decoding it proves.
+    """
+    start, end = text.find(_LOGPROBS_START), text.rfind(_LOGPROBS_END)
+    if not 0 <= start < end:
+        return None
+    start, end = start + len(_LOGPROBS_START) - 1, end + len(_LOGPROBS_END)
+    listed = text[start:end]
+    try:
+        values = [entry.logprob for entry in _decode_entries(listed.decode())]
+        completion = loads(b"%b%d %b" % (text[:start], _STAND_IN, text[end:]))
+        holder = completion["choices"][0]["logprobs"]
+        if holder["content"] != _STAND_IN or "token_logprobs" in holder:
+            return None
+    except (ValueError, LookupError, TypeError):
+        return None
+    holder["content"] = msgspec.Raw(listed)
+    return completion, values
 
 
 def _take(key: str, *holders: dict[str, Any]) -> Any:

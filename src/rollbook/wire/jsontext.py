@@ -43,12 +43,16 @@ def loads(text: bytes) -> Any:
         return json.loads(text, parse_float=number, parse_constant=number)
 
 
+def _parsed(raw: msgspec.Raw) -> Any:
+    return loads(bytes(memoryview(raw)))
+
+
 def dumps(value: Any) -> bytes:
     """Compact JSON. Infinities survive if they came from `loads` or `number`."""
     try:
         return _encode(value)
     except (UnicodeEncodeError, TypeError):
-        return json.dumps(value, separators=(",", ":")).encode()
+        return json.dumps(value, separators=(",", ":"), default=_parsed).encode()
 
 
 def dumps_for_tokenizer(value: Any) -> tuple[bytes, bytes]:

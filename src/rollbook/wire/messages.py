@@ -8,6 +8,7 @@ from rollbook.wire.dialect import Dialect, engine_error, server_sent
 from rollbook.wire.fields import Json
 from rollbook.wire.jsontext import dumps, loads
 from rollbook.wire.messages_request import NO_THREADS, as_chat, input_of
+from rollbook.wire.transcript import Place
 from rollbook.wire.translation import Reply, reply_of
 
 _ERROR_TYPES = {
@@ -23,8 +24,8 @@ _ERROR_TYPES = {
 class Messages(Dialect):
     id_prefix = "msg_"
 
-    def request(self, body: Json, earlier: Sequence[bytes] = ()) -> ChatRequest:
-        return ChatRequest(as_chat(body))
+    def request(self, body: Json, earlier: Sequence[bytes] = (), place: Place | None = None) -> ChatRequest:
+        return ChatRequest(as_chat(body), place)
 
     def reply(self, completion: bytes) -> bytes:
         return dumps(_message(reply_of(loads(completion))))

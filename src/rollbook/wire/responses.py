@@ -9,6 +9,7 @@ from rollbook.wire.fields import Json, invalid, string
 from rollbook.wire.jsontext import dumps, loads
 from rollbook.wire.responses_request import as_chat, includes, sealed
 from rollbook.wire.responses_tools import Toolbox
+from rollbook.wire.transcript import Place
 from rollbook.wire.translation import Reply, reply_of
 
 _ECHOED = (
@@ -39,11 +40,11 @@ class Responses(Dialect):
         self._announced: Json | None = None
         """The response that keep-alive events have told the client of."""
 
-    def request(self, body: Json, earlier: Sequence[bytes] = ()) -> ChatRequest:
+    def request(self, body: Json, earlier: Sequence[bytes] = (), place: Place | None = None) -> ChatRequest:
         chat, quotes = as_chat(body, self._toolbox, history_in(earlier))
         # With an assistant turn of its own, the request goes on from that turn, not from the named call.
         follows = None if quotes else self.follows
-        return ChatRequest(chat, follows=follows, instructed=bool(body.get("instructions")))
+        return ChatRequest(chat, place, follows=follows, instructed=bool(body.get("instructions")))
 
     def reply(self, completion: bytes) -> bytes:
         return dumps(self._response(reply_of(loads(completion))))

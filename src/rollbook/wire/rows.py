@@ -1,16 +1,18 @@
 """A call as the ledger stores it: the reply, and only what the request adds to its parent's.
 
 A row is a version byte and a zstd frame of `_Row` in MessagePack. A basis is a version byte and `_Basis`.
+Its digests are SHA-256 in version 1, and BLAKE3, which takes a quarter of the time, in version 2.
 """
 
 import math
 import struct
-from collections.abc import Iterable
+from collections.abc import Callable, Container, Iterable
 from hashlib import sha256
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import zstandard
+from blake3 import blake3
 from msgspec import Struct, msgpack
 
 from rollbook.core.errors import ensure
@@ -19,7 +21,8 @@ from rollbook.wire.engine import Generation, TokenIds, check_usage, unusable
 from rollbook.wire.engine_extras import Experts, Span
 from rollbook.wire.jsontext import dumps, loads, number
 
-_VERSION = b"\x01"
+_ROW_VERSION, _BASIS_VERSION = b"\x01", b"\x02"
+_HASHES: dict[bytes, Callable[[], Any]] = {b"\x01": sha256, b"\x02": blake3}
 _DIGEST_BYTES = 16
 _OPENER_TOKENS = 16
 """Enough to cover a template's reply opener, such as `<think>`, which it may drop from past turns."""
@@ -66,22 +69,26 @@ class _Basis(Struct, array_like=True, gc=False):
 
 _decode_row = msgpack.Decoder(_Row).decode
 _decode_basis = msgpack.Decoder(_Basis).decode
+_compress = zstandard.ZstdCompressor(1).compress  # Not for several threads. Only the event loop packs rows.
 _decode_ids = msgspec.json.Decoder(TokenIds).decode
 
 
 def pack(request: bytes, reply: bytes, generation: Generation, basis: bytes | None) -> tuple[bytes, bytes]:
     """The call's own basis and its row. `basis` is the verified parent's."""
     prompt = generation.prompt
-    parent = _decode_basis(_unversioned(basis)) if basis else _Basis([], "")
+    parent = _open_basis(basis) if basis else _Basis([], "")
     theirs = parent.prefixes
-    whole = _whole(generation)
+    generated = _generated(generation)
     opener = prompt[-12 * _OPENER_TOKENS :].split(b",")[-_OPENER_TOKENS - 1 : -1]
-    ours = [len(prompt) - len(opener) - sum(map(len, opener)), len(prompt), len(whole)]
-    digests = _digests(whole, [*ours, *(prefix.size for prefix in theirs)])
+    ours = [len(prompt) - len(opener) - sum(map(len, opener)), len(prompt), len(prompt) + len(generated)]
+    sizes = [prefix.size for prefix in theirs if prefix.size <= len(prompt)]
+    running, digests = _digests(_BASIS_VERSION, prompt, [*ours[:2], *sizes])
+    digests[ours[2]] = running.update(generated).digest()[:_DIGEST_BYTES]
+    comparable = _digests(basis[:1], prompt, sizes)[1] if basis and basis[:1] != _BASIS_VERSION else digests
 
     shared = _Prefix(0, 0, b"")
     for prefix in theirs:
-        if prefix.size <= len(prompt) and digests[prefix.size] == prefix.digest:
+        if prefix.size <= len(prompt) and comparable[prefix.size] == prefix.digest:
             shared = prefix
     fresh = prompt_ids(prompt[shared.size :])
     length = shared.tokens + len(fresh)
@@ -109,7 +116,7 @@ def pack(request: bytes, reply: bytes, generation: Generation, basis: bytes | No
         experts,
     )
     own_basis = msgpack.encode(_Basis(prefixes, layout))
-    return _VERSION + own_basis, _VERSION + zstandard.compress(msgpack.encode(row), 1)
+    return _BASIS_VERSION + own_basis, _ROW_VERSION + _compress(msgpack.encode(row))
 
 
 def prompt_ids(text: bytes) -> list[int]:
@@ -188,43 +195,47 @@ def routed_experts_of(row: bytes, parent: Experts | None) -> Experts | None:
 
 def tokens_digest(generation: Generation) -> bytes:
     """Names the sequence of its prompt and reply tokens."""
-    return sha256(_whole(generation)).digest()[:_DIGEST_BYTES]
+    return blake3(generation.prompt).update(_generated(generation)).digest()[:_DIGEST_BYTES]
 
 
 def tokens_digest_of(basis: bytes) -> bytes:
     """The same, for a recorded call."""
-    return _decode_basis(_unversioned(basis)).prefixes[-1].digest
+    return _open_basis(basis).prefixes[-1].digest
 
 
 def has_experts(basis: bytes) -> bool:
-    return bool(_decode_basis(_unversioned(basis)).layout)
+    return bool(_open_basis(basis).layout)
 
 
-def _whole(generation: Generation) -> bytes:
-    return generation.prompt + (dumps(generation.token_ids)[1:-1] + b"," if generation.token_ids else b"")
+def _generated(generation: Generation) -> bytes:
+    return dumps(generation.token_ids)[1:-1] + b"," if generation.token_ids else b""
 
 
-def _unversioned(data: bytes) -> bytes:
-    if data[:1] != _VERSION:
+def _unversioned(data: bytes, known: Container[bytes]) -> bytes:
+    if data[:1] not in known:
         raise ValueError(f"This call is stored in format {data[:1].hex()}, which needs a newer rollbook")
     return data[1:]
 
 
 def _open(row: bytes) -> _Row:
-    return _decode_row(zstandard.decompress(_unversioned(row)))
+    return _decode_row(zstandard.decompress(_unversioned(row, [_ROW_VERSION])))
 
 
-def _digests(text: bytes, sizes: list[int]) -> dict[int, bytes]:
-    """The digests of several prefixes of `text`, in one pass."""
-    digests, running, view, start = {}, sha256(), memoryview(text), 0
+def _open_basis(basis: bytes) -> _Basis:
+    return _decode_basis(_unversioned(basis, _HASHES))
+
+
+def _digests(version: bytes, text: bytes, sizes: list[int]) -> tuple[Any, dict[int, bytes]]:
+    """The hash's state after the longest of several prefixes of `text`, and their digests, in one pass."""
+    digests, running, view, start = {}, _HASHES[version](), memoryview(text), 0
     for size in sorted(sizes):
         running.update(view[start:size])
         digests[size], start = running.digest()[:_DIGEST_BYTES], size
-    return digests
+    return running, digests
 
 
 def _pack(code: str, values: list[int] | list[float]) -> bytes:
-    return struct.pack(f"<{len(values)}{code}", *values)
+    return struct.Struct(f"<{len(values)}{code}").pack(*values)
 
 
 def _unpack_ids(data: bytes) -> list[int]:
