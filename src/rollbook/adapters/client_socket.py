@@ -28,7 +28,10 @@ _ESTABLISHED, _CLOSE = 1, 7
 _BACKLOG = 65535  # The kernel lowers it to net.core.somaxconn.
 _SIOCOUTQNSD, _SO_ATTACH_FILTER = 0x894B, 26
 _DROP_EVERYTHING = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))  # BPF: return 0.
-_libc = ctypes.CDLL(None, use_errno=True)
+_libc = ctypes.PyDLL(None, use_errno=True)  # Keeps the GIL. None of these calls blocks.
+_info, _info_size = ctypes.create_string_buffer(_TCP_INFO.size), ctypes.pointer(ctypes.c_uint(_TCP_INFO.size))
+_STREAM = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
+_EOR, _EOR_AND_MORE = int(socket.MSG_EOR), int(socket.MSG_EOR | socket.MSG_MORE)
 
 
 def listen(address: str, port: int) -> socket.socket:
@@ -65,12 +68,15 @@ class _TcpInfo(NamedTuple):
     """Bytes, over the connection's whole life."""
 
 
-def _tcp_info(sock: socket.socket) -> _TcpInfo:
-    return _TcpInfo(*_TCP_INFO.unpack(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)))
+def _tcp_info(descriptor: int) -> _TcpInfo:
+    """Through libc, since wrapping a transport's descriptor in a `socket` takes several times as long."""
+    if _libc.getsockopt(descriptor, socket.IPPROTO_TCP, socket.TCP_INFO, _info, _info_size):
+        raise OSError(ctypes.get_errno(), "Could not read a connection's state")
+    return _TcpInfo._make(_TCP_INFO.unpack(_info))
 
 
 def _bytes_in(sock: socket.socket, queue: int) -> int:
-    return int(struct.unpack("i", fcntl.ioctl(sock, queue, bytes(4)))[0])
+    return int.from_bytes(fcntl.ioctl(sock, queue, b"\0\0\0\0"), sys.byteorder)
 
 
 def _send_for_prompt_ack(sock: socket.socket, data: bytes) -> int:
@@ -82,9 +88,9 @@ def _send_for_prompt_ack(sock: socket.socket, data: bytes) -> int:
     """
     view, sent = memoryview(data), 0
     for end in range(max(1, len(data) - 3), len(data) + 1):
-        more = socket.MSG_MORE if sent and end < len(data) else 0  # Holds each back until the next is queued.
+        flags = _EOR_AND_MORE if sent and end < len(data) else _EOR  # Holds each until the next is queued.
         try:
-            sent += sock.send(view[sent:end], socket.MSG_EOR | more)
+            sent += sock.send(view[sent:end], flags)
         except OSError:
             if not sent:
                 raise
@@ -98,7 +104,8 @@ class _Connection:
 
     def __init__(self, transport: asyncio.Transport) -> None:
         self.transport = transport
-        self.sock: socket.socket = transport.get_extra_info("socket").dup()
+        theirs = transport.get_extra_info("socket")
+        self.sock = socket.socket(theirs.family, _STREAM, socket.IPPROTO_TCP, os.dup(theirs.fileno()))
         self.replies = 0
         self._final: _TcpInfo | None = None
 
@@ -106,12 +113,13 @@ class _Connection:
         """The kernel's view, and how many bytes will have been acknowledged once all buffers are empty."""
         if self._final:
             return self._final, self._final.acknowledged
-        info = _tcp_info(self.sock)
+        before = None
         while True:  # Until no acknowledgement lands between the two readings.
             queued = _bytes_in(self.sock, termios.TIOCOUTQ)
-            before, info = info, _tcp_info(self.sock)
-            if before.acknowledged == info.acknowledged:
+            info = _tcp_info(self.sock.fileno())
+            if not queued or before == info.acknowledged:
                 return info, info.acknowledged + queued + self.transport.get_write_buffer_size()
+            before = info.acknowledged
 
     def stall(self) -> bool:
         """Hear no more from the client, and say whether it has no room for what is left to send.
@@ -135,7 +143,7 @@ class _Connection:
         """
         if self._final:
             return
-        self._final = _tcp_info(self.sock)._replace(state=_CLOSE)  # The kernel is about to zero its counts.
+        self._final = _tcp_info(self.sock.fileno())._replace(state=_CLOSE)  # The kernel will zero its counts.
         nowhere = bytes(16)
         if _libc.connect(self.sock.fileno(), nowhere, len(nowhere)):
             log.error("Could not reset a client's connection: %s", os.strerror(ctypes.get_errno()))
@@ -175,12 +183,7 @@ class ClientSocket:
             self._tls.catch_up()
         if self._transport is None or self._transport.is_closing():
             return Presence.GONE
-        theirs = self._transport.get_extra_info("socket")
-        sock = socket.socket(theirs.family, socket.SOCK_STREAM, socket.IPPROTO_TCP, theirs.fileno())
-        try:
-            info = _tcp_info(sock)
-        finally:
-            sock.detach()
+        info = _tcp_info(self._transport.get_extra_info("socket").fileno())
         if info.state != _ESTABLISHED:
             return Presence.GONE
         # The kernel sends no probes while data is unacknowledged, so then the data is the probe.

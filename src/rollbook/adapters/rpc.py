@@ -65,16 +65,24 @@ class _Framed(asyncio.Protocol):
         self._challenge = secrets.token_bytes(_CHALLENGE_BYTES)
         self._trusted = False
         self._buffer = bytearray()
+        self._outbox: list[bytes] = []
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
 
     def send(self, number: int, body: bytes) -> None:
+        """What one turn of the event loop sends leaves in one write, and wakes the peer once."""
+        if not self._outbox:
+            asyncio.get_running_loop().call_soon(self._flush)
+        self._outbox += _HEADER.pack(len(body), number), body
+
+    def _flush(self) -> None:
+        outbox, self._outbox = self._outbox, []
         if self.transport and not self.transport.is_closing():
             if self.transport.get_write_buffer_size() > _MAX_UNSENT_BYTES:
                 self.transport.abort()
             else:
-                self.transport.write(_HEADER.pack(len(body), number) + body)
+                self.transport.write(b"".join(outbox))
 
     def data_received(self, data: bytes) -> None:
         buffer, at = self._buffer, 0

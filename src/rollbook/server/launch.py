@@ -2,10 +2,12 @@
 
 import argparse
 import asyncio
+import ctypes
 import gc
 import itertools
 import logging
 import os
+import platform
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from contextlib import AsyncExitStack, asynccontextmanager
@@ -22,6 +24,7 @@ from rollbook.adapters.rpc import TcpNetwork
 from rollbook.config import Config, load
 from rollbook.core import limits
 from rollbook.core.frames import NewerFormat
+from rollbook.core.limits import MIB
 from rollbook.protocol.keeper import WrongCluster
 from rollbook.protocol.pace import Pace
 from rollbook.protocol.process import Process
@@ -29,6 +32,8 @@ from rollbook.protocol.view import View
 from rollbook.protocol.waiting import Crew
 
 logger = logging.getLogger(__name__)
+
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
 _Ending = Callable[[], Awaitable[None]]
 
@@ -82,7 +87,17 @@ async def run_until_stopped(
     os._exit(1)
 
 
+def _tune_memory() -> None:
+    """By default, glibc hands a call's buffers back to the kernel, which zeroes them for the next call."""
+    if platform.libc_ver()[0] == "glibc":
+        mallopt = ctypes.CDLL(None).mallopt
+        mallopt(_M_MMAP_THRESHOLD, 4 * MIB)
+        mallopt(_M_TRIM_THRESHOLD, 16 * MIB)
+    gc.freeze()
+    gc.set_threshold(10_000)
+
+
 def launch(name: str, config: Config, main: Coroutine[Any, Any, None]) -> None:
     logs.start(name, config)
-    gc.freeze()
+    _tune_memory()
     uvloop.run(main)
