@@ -107,3 +107,35 @@ def test_a_row_in_a_later_format_is_refused():
     _, row = record(generation())
     with pytest.raises(ValueError, match="newer rollbook"):
         rows.reply_of(b"\x02" + row[1:])
+
+
+def test_a_child_extends_a_basis_of_the_first_format():
+    basis = bytes.fromhex(
+        "019293930000c410e3b0c44298fc1c149afbf4c8996fb924930306c41007554f8f9b9f49edf6c13b5a535f88a5"
+        "93050ac410c2bb165414e9ebed0e8c14e46c4d3873a0"
+    )  # Of the prompt 1, 2, 3 and the reply 4, 5.
+    for prompt, shared in ([1, 2, 3, 4, 5, 6], 5), ([1, 2, 3, 9, 5, 6], 3), ([9, 2, 3, 4, 5, 6], 0):
+        assert rows.delta_of(record(generation(None, prompt), basis)[1]).shared == shared
+
+
+DECOY = answer(logprobs=[-7, -8])["choices"][0]["logprobs"]
+
+
+@pytest.mark.parametrize("wanted", [False, True])
+@pytest.mark.parametrize(
+    "sent",
+    [
+        answer(logprobs=[-0.5, 0]),
+        answer(assistant('Cut \ud83d "logprobs":{"content":[')),
+        answer(logprobs=[float("-inf"), -1]),
+        {"x": {"logprobs": DECOY}} | answer(),
+        answer() | {"x": {"logprobs": DECOY}},
+        {"x": {"logprobs": DECOY}} | answer(tokens=[]),
+    ],
+)
+def test_logprobs_are_the_same_whether_or_not_the_answer_has_spaces(sent, wanted):
+    def read(text):
+        generated = read_generation(text.encode())
+        return generated.logprobs, json.loads(rows.completion_of(record(generated, logprobs=wanted)[1]))
+
+    assert read(json.dumps(sent, separators=(",", ":"))) == read(json.dumps(sent))

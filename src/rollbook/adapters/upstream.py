@@ -3,25 +3,18 @@
 import asyncio
 import logging
 import random
-import socket
-from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from hashlib import sha256
-from typing import Any, Self, TypeVar
+from typing import Self, TypeVar
 
-import aiohttp
-
-from rollbook.adapters.client_socket import keep_alive
+from rollbook.adapters.engine_http import Server, Unfinished, Unreached
 from rollbook.config import Engine, public_url
-from rollbook.core import limits
 from rollbook.core.errors import ApiError
-from rollbook.wire.engine import Aborted, Failed, Generation, asking_for_experts, read_generation, unusable
+from rollbook.wire.engine import Aborted, Failed, Generation, asking_for_experts, read_generation
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 
-_IDLE_S = 3  # vLLM and SGLang close idle connections after 5 s.
-_CONNECT_S = 5
 _AVOID_S = 5
 _BACK_OFF_S = 0.25
 _LONGEST_BACK_OFF_S = 1.0
@@ -34,10 +27,21 @@ _DEFAULTS = Engine()
 class Rejected(ApiError):
     """A model server's 4xx, which the client gets as it is."""
 
-    def __init__(self, status: int, body: bytes, headers: Mapping[str, str]) -> None:
+    def __init__(self, status: int, body: bytes, headers: Mapping[bytes, bytes]) -> None:
         super().__init__(status, "upstream_rejected", f"The model server answered {status}.")
         self.body = body
-        self.headers = {name: headers[name] for name in ("Content-Type", "Retry-After") if name in headers}
+        self.headers = {
+            name: value.decode("latin-1")
+            for name in ("Content-Type", "Retry-After")
+            if (value := headers.get(name.lower().encode()))
+        }
+
+
+class _Unwell(Exception):
+    """An answer that is neither a reply nor a 4xx."""
+
+    def __init__(self, status: int) -> None:
+        self.status = status
 
 
 class Upstreams:
@@ -54,19 +58,14 @@ class Upstreams:
         self._weight_version = weight_version
         self._urls = list(dict.fromkeys(url.rstrip("/") for url in urls))
         self._avoid_until = dict.fromkeys(self._urls, float("-inf"))
+        self._servers = {url: Server(url, settings.api_key) for url in self._urls}
 
     async def __aenter__(self) -> Self:
-        key = {"Authorization": f"Bearer {self._settings.api_key}"} if self._settings.api_key else {}
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=_IDLE_S, socket_factory=_new_socket),
-            timeout=aiohttp.ClientTimeout(total=None, sock_connect=_CONNECT_S),
-            cookie_jar=aiohttp.DummyCookieJar(),
-            headers={"Content-Type": "application/json", "Accept-Encoding": "identity", **key},
-        )
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        await self._session.close()
+        for server in self._servers.values():
+            server.close()
 
     def ranking(self, rollout: str) -> list[str]:
         """Rendezvous hashing: the same in every process, and a lost server moves only its own rollouts."""
@@ -82,7 +81,7 @@ class Upstreams:
         return await self._generate(rollout, body, chat=True)
 
     async def _generate(self, rollout: str, body: bytes, *, chat: bool, skip_experts: int = 0) -> Generation:
-        path = "/chat/completions" if chat else "/completions"
+        path = b"/chat/completions" if chat else b"/completions"
         experts_from = skip_experts if self._settings.routed_experts else None
         if experts_from is not None:
             body = asking_for_experts(body, experts_from)
@@ -90,18 +89,18 @@ class Upstreams:
         async def once(url: str) -> Generation:
             # Read before each try: a carried call keeps the old version, and a retried one starts afresh.
             version = self._weight_version()
-            answer = await self._exchange("POST", url + path, body)
+            answer = await self._exchange(url, path, body)
             return read_generation(answer, chat=chat, experts_from=experts_from).labelled(version)
 
         return await self._ask(rollout, once)
 
     async def models(self, rollout: str) -> bytes:
-        return await self._ask(rollout, lambda url: self._exchange("GET", f"{url}/models", None))
+        return await self._ask(rollout, lambda url: self._exchange(url, b"/models", None))
 
     async def _ask(self, rollout: str, once: Callable[[str], Awaitable[T]]) -> T:
         now = asyncio.get_running_loop().time
         ranking = self.ranking(rollout)
-        tries: Counter[str] = Counter()
+        tries = dict.fromkeys(ranking, 0)
         failures = unreached = 0
         waited = 0.0  # Time spent generating is left out, or an abort would end any long generation.
         while True:
@@ -113,53 +112,35 @@ class Upstreams:
             tries[url] += 1
             try:
                 return await once(url)
-            except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
-                problem = f"could not be reached ({error.strerror or 'timed out'})"
+            except Unreached as error:
+                problem = f"could not be reached ({error})"
                 if self._avoid_until[url] <= now():
                     log.warning("Model server %r %s", _public(url), problem)
                 self._avoid_until[url] = now() + _AVOID_S
                 unreached += 1
             except Aborted:
                 problem, unreached = "aborted the generation", 0
-            except aiohttp.ClientResponseError as error:
+            except _Unwell as error:
                 problem, unreached = f"answered {error.status}", 0
                 failures += error.status != 503
-            except (aiohttp.ClientError, Failed) as error:
-                problem = f"did not finish its answer ({type(error).__name__})"
+            except (Unfinished, Failed) as error:
+                problem = f"did not finish its answer ({str(error) or 'it hit an error'})"
                 failures += 1
             impatient = waited >= self._settings.update_patience_s
             if failures > _RETRIES or unreached >= len(ranking) + _RETRIES or impatient:
-                what = f"No model server gave a reply in {tries.total()} tries."
+                what = f"No model server gave a reply in {sum(tries.values())} tries."
                 raise ApiError(503, "upstream_unavailable", f"{what} The last, {_public(url)}, {problem}.")
 
-    async def _exchange(self, method: str, url: str, body: bytes | None) -> bytes:
-        async with self._session.request(method, url, data=body, allow_redirects=False) as response:
-            answer = await _read(response)
-        if 400 <= response.status < 500:
-            if response.status in (401, 403) and self._settings.api_key:  # Some quote the key to the agent.
+    async def _exchange(self, url: str, path: bytes, body: bytes | None) -> bytes:
+        status, headers, answer = await self._servers[url].exchange(path, body)
+        if 400 <= status < 500:
+            if status in (401, 403) and self._settings.api_key:  # Some quote the key to the agent.
                 answer = answer.replace(self._settings.api_key.encode(), b"[key]")
-            raise Rejected(response.status, answer, response.headers)
-        if response.status != 200:
-            raise aiohttp.ClientResponseError(response.request_info, (), status=response.status)
+            raise Rejected(status, answer, headers)
+        if status != 200:
+            raise _Unwell(status)
         return answer
-
-
-async def _read(response: aiohttp.ClientResponse) -> bytes:
-    chunks, size = [], 0
-    while chunk := await response.content.readany():
-        chunks.append(chunk)
-        if max(size := size + len(chunk), response.content_length or 0) > limits.ANSWER_BYTES:
-            chunks.clear()
-            raise unusable(f"it is over the limit of {limits.ANSWER_BYTES} bytes", "upstream_reply_too_large")
-    return b"".join(chunks)
 
 
 def _public(url: str) -> str:
     return public_url(url).partition("://")[2]
-
-
-def _new_socket(address: tuple[Any, ...]) -> socket.socket:
-    """A generation has no time limit, so only keep-alive probes reveal a server that lost power."""
-    sock = socket.socket(*address[:3])
-    keep_alive(sock, every_s=5, count=6)
-    return sock

@@ -7,18 +7,17 @@ what it sent. It keeps that room while it is queued, generating or held, so one 
 import asyncio
 import resource
 import time
-import zlib
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, contextmanager, nullcontext
 from dataclasses import dataclass
 
-import zstandard
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
 from rollbook.wire.bounds import too_large
+from rollbook.wire.codings import DECODERS, UNDECODABLE
 
 HANDLER_ARGS = {"auto_decompress": False}
 """For the app. aiohttp would go on inflating a body that we have refused, even one with no valid key."""
@@ -131,8 +130,8 @@ def _worker_busy(limit: str) -> ApiError:
 async def read(http: web.Request, limit: int, seat: Seat | None = None) -> bytes:
     """The decoded body. Unlike `http.read()`, this leaves no copy with the request."""
     coding = http.headers.get("Content-Encoding", "").strip().lower() or "identity"
-    if coding != "identity" and coding not in _DECODERS:
-        message = f"The body's Content-Encoding must be one of {', '.join(_DECODERS)}, or none."
+    if coding != "identity" and coding not in DECODERS:
+        message = f"The body's Content-Encoding must be one of {', '.join(DECODERS)}, or none."
         raise ApiError(415, "unsupported_encoding", message)
     promised = http.content_length or 0
     if promised > limit:
@@ -143,13 +142,13 @@ async def read(http: web.Request, limit: int, seat: Seat | None = None) -> bytes
         body = await _receive(http, limit, seat)
         if coding != "identity":
             async with seat.turn() if seat else nullcontext():
-                body = _DECODERS[coding](body, limit + 1)
+                body = DECODERS[coding](body, limit + 1)
         if len(body) > limit:
             raise too_large("The request's body, once decompressed,", limit)
     except TimeoutError:
         message = f"The request's body came too slowly, or stopped for {limits.BODY_PATIENCE_S:g} s."
         raise ApiError(408, "request_timeout", message) from None
-    except _UNDECODABLE:
+    except (web.RequestPayloadError, HttpProcessingError, *UNDECODABLE):
         raise ApiError(400, "invalid_request", "The request's body does not match its encoding.") from None
     if seat:
         seat.grow(len(body))
@@ -176,21 +175,3 @@ async def _receive(http: web.Request, limit: int, seat: Seat | None) -> bytes:
             deadline = min(deadline + len(chunk) / limits.BODY_BYTES_PER_S, now() + limits.BODY_PATIENCE_S)
     finally:
         body.clear()  # An error's traceback would keep it until the next collection.
-
-
-def _inflate(data: bytes, most: int) -> bytes:
-    """One gzip member or zlib stream, as its header says."""
-    stream = zlib.decompressobj(32 + zlib.MAX_WBITS)
-    plain = stream.decompress(data, most)
-    if len(plain) < most and (not stream.eof or stream.unused_data):
-        raise zlib.error
-    return plain
-
-
-def _unzstd(data: bytes, most: int) -> bytes:
-    with zstandard.ZstdDecompressor(max_window_size=2 * limits.BODY_BYTES).stream_reader(data) as stream:
-        return stream.read(most)
-
-
-_DECODERS: dict[str, Callable[[bytes, int], bytes]] = {"gzip": _inflate, "deflate": _inflate, "zstd": _unzstd}
-_UNDECODABLE = (web.RequestPayloadError, HttpProcessingError, zlib.error, zstandard.ZstdError)

@@ -1,0 +1,26 @@
+"""The values of `Content-Encoding` that a body may have. Each decoder stops after `most` bytes."""
+
+import zlib
+from collections.abc import Callable
+
+import zstandard
+
+from rollbook.core import limits
+
+
+def _inflate(data: bytes, most: int) -> bytes:
+    """One gzip member or zlib stream, as its header says."""
+    stream = zlib.decompressobj(32 + zlib.MAX_WBITS)
+    plain = stream.decompress(data, most)
+    if len(plain) < most and (not stream.eof or stream.unused_data):
+        raise zlib.error
+    return plain
+
+
+def _unzstd(data: bytes, most: int) -> bytes:
+    with zstandard.ZstdDecompressor(max_window_size=2 * limits.BODY_BYTES).stream_reader(data) as stream:
+        return stream.read(most)
+
+
+DECODERS: dict[str, Callable[[bytes, int], bytes]] = {"gzip": _inflate, "deflate": _inflate, "zstd": _unzstd}
+UNDECODABLE = (zlib.error, zstandard.ZstdError)

@@ -1,0 +1,98 @@
+"""The client for model servers, against a server that sends exactly the bytes it is given."""
+
+import asyncio
+import contextlib
+import gzip
+import re
+import ssl
+from types import SimpleNamespace
+
+import pytest
+
+from rollbook import tls
+from rollbook.adapters import engine_http
+from rollbook.adapters.engine_http import Server, Unfinished, Unreached
+from tests.security.support import new_certificates
+
+OK = b"HTTP/1.1 200 OK\r\n"
+PLAIN = OK + b"Content-Length: 5\r\n\r\nreply"
+ZIPPED = gzip.compress(b"reply")
+
+
+@contextlib.asynccontextmanager
+async def scripted(*answers, close=False, url="http://localhost:{}/v1", context=None):
+    seen, answers = SimpleNamespace(heads=[], connections=0, ended=asyncio.Event()), list(answers)
+
+    async def serve(reader, writer):
+        seen.connections += 1
+        with contextlib.closing(writer), contextlib.suppress(asyncio.IncompleteReadError, ConnectionError):
+            while not (close and not answers):
+                seen.heads.append(await reader.readuntil(b"\r\n\r\n"))
+                await reader.readexactly(int(re.search(rb"Length: (\d+)", seen.heads[-1])[1]))
+                answer = answers.pop(0)
+                for piece in answer[:20], answer[20:]:
+                    writer.write(piece)
+                    await asyncio.sleep(0.002)
+        seen.ended.set()
+
+    async with await asyncio.start_server(serve, "127.0.0.1", 0, ssl=context) as listener:
+        server = Server(url.format(listener.sockets[0].getsockname()[1]), None)
+        with contextlib.closing(server):
+            yield server, seen
+
+
+@pytest.mark.parametrize(
+    "answer, connections",
+    [
+        (PLAIN, 1),
+        (b"HTTP/1.1 100 Continue\r\n\r\n" + PLAIN, 1),
+        (OK + b"Transfer-Encoding: chunked\r\n\r\n2\r\nre\r\n3\r\nply\r\n0\r\n\r\n", 1),
+        (OK + b"Content-Encoding: gzip\r\nContent-Length: %d\r\n\r\n%b" % (len(ZIPPED), ZIPPED), 1),
+        (OK + b"Connection: close\r\nContent-Length: 5\r\n\r\nreply", 2),
+        (PLAIN + PLAIN.replace(b"reply", b"stray"), 2),
+        (PLAIN + OK, 2),
+    ],
+)
+async def test_a_connection_is_used_again_only_after_exactly_one_answer(answer, connections):
+    async with scripted(answer, PLAIN) as (server, seen):
+        assert [(await server.exchange(b"/x", b"{}")).body for _ in range(2)] == [b"reply"] * 2
+        assert seen.connections == connections
+
+
+async def test_an_answer_with_no_length_ends_at_the_close():
+    async with scripted(b"HTTP/1.0 200 OK\r\n\r\nreply", close=True) as (server, _):
+        assert (await server.exchange(b"/x", b"{}")).body == b"reply"
+
+
+@pytest.mark.parametrize(
+    "answer", [b"", b"SSH-2.0\r\n", PLAIN[:-1], OK, OK + b"Transfer-Encoding: chunked\r\n\r\n2\r\nre\r\n"]
+)
+async def test_part_of_an_answer_is_none(answer):
+    async with scripted(answer, close=True) as (server, _):
+        with pytest.raises(Unfinished):
+            await server.exchange(b"/x", b"{}")
+
+
+async def test_an_idle_connection_is_closed(monkeypatch):
+    monkeypatch.setattr(engine_http, "_IDLE_S", 0.02)
+    async with scripted(PLAIN) as (server, seen):
+        await server.exchange(b"/x", b"{}")
+        await seen.ended.wait()
+
+
+async def test_the_urls_path_and_login_are_sent():
+    async with scripted(PLAIN, url="http://me:p%40ss@127.0.0.1:{}/a b/v1") as (server, seen):
+        await server.exchange(b"/x", b"{}")
+    assert seen.heads[0].startswith(b"POST /a%20b/v1/x HTTP/1.1\r\nHost: 127.0.0.1:")
+    assert b"Authorization: Basic bWU6cEBzcw==\r\n" in seen.heads[0]
+
+
+async def test_https_needs_a_trusted_certificate(tmp_path, monkeypatch):
+    folder = new_certificates(tmp_path / "certificates")
+    context = tls.accepting(str(folder), mutual=False)
+    async with scripted(PLAIN, url="https://127.0.0.1:{}/v1", context=context) as (server, _):
+        with pytest.raises(Unreached, match="CERTIFICATE_VERIFY_FAILED"):
+            await server.exchange(b"/x", b"{}")
+        trusting = ssl.create_default_context(cafile=f"{folder}/{tls.CA}")
+        monkeypatch.setattr(engine_http, "_trusting", lambda: trusting)
+        assert (await server.exchange(b"/x", bytes(2**20))).body == b"reply"

@@ -1,0 +1,118 @@
+"""A worker's bookmarks save work, and change nothing that comes of a request."""
+
+import json
+import random
+
+import pytest
+
+from rollbook.core import limits
+from rollbook.core.errors import ApiError
+from rollbook.wire import rows, transcript
+from rollbook.wire.chat import ChatRequest
+from rollbook.wire.chat_dialect import Chat
+from rollbook.wire.jsontext import dumps, loads
+from rollbook.wire.messages import Messages
+from rollbook.wire.transcript import Bookmarks, Place
+from tests.wire.samples import assistant, call, generation, result, understood, user
+
+TOOL = {"type": "function", "function": {"name": "run", "parameters": {"properties": {"n": {"default": 1}}}}}
+BASIS = ChatRequest({"messages": [user("Hi")]}).row(b"{}", generation(), None)[0]
+
+
+@pytest.fixture
+def place():
+    return Place(Bookmarks(), "r")
+
+
+@pytest.fixture
+def turns_read(monkeypatch):
+    read, real = [], transcript.turn_of
+    monkeypatch.setattr(transcript, "turn_of", lambda message: read.append(message) or real(message))
+    return read
+
+
+def outcome(make):
+    try:
+        chat = make()
+    except ApiError as error:
+        return error.status, error.message
+    stored = [loads(rows.request_of(chat.row(b"{}", generation(), None)[1]))]
+    if chat.fingerprint.quote:
+        stored.append(loads(rows.request_of(chat.row(b"{}", generation(), BASIS)[1])))
+    return chat.fingerprint, chat.mark(generation(assistant("", call("z")))), loads(chat.for_engine), stored
+
+
+def test_the_fingerprint_is_the_one_that_ledgers_hold():
+    said = assistant("", call("a", arguments='{"x": 1.0}'), reasoning="Hm")
+    _, chat = understood(Chat, {"model": "m", "messages": [user("Hi é"), said, result("a", "ok")]})
+    assert chat.fingerprint.request.hex().startswith("97de476af1f4e719b95691e72e127b88")
+    assert chat.fingerprint.steps.hex() == "540754b7a975df8cc10961057d5e91745faa5fd4"
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_bookmark_changes_nothing_however_the_history_moves(place, seed):
+    rng = random.Random(seed)
+    billing = {"role": "system", "content": "x-anthropic-billing-header: a=1;" + rng.choice(["", "\nHi"])}
+    messages, tools, style = [billing] * (seed % 8 == 0) + [user("Start")], [], {}
+    for step in range(60):
+        move = rng.random()
+        if move < 0.5:
+            asked = call(f"c{step}", arguments=rng.choice(['{"n":1}', '{"n":2}']))
+            messages += assistant("é", asked, reasoning="Hm"), result(f"c{rng.randint(0, step)}", "ok")
+        elif move < 0.7:
+            messages.append(rng.choice([user("More"), assistant("Prefill"), user("More")]))
+        elif move < 0.76:
+            del messages[rng.randint(1, len(messages)) :]
+        elif move < 0.84:
+            messages[rng.randrange(len(messages))] = user(rng.choice(["Stark", "Mole", "Cut \ud83d"]))
+        elif move < 0.9:
+            tools = rng.choice([[], [TOOL]])
+        elif move < 0.94:
+            style = rng.choice([{}, {"separators": (",", ":")}, {"indent": 1}])
+        broken = [assistant("x"), rng.choice([7, {"role": 1}])] * (rng.random() < 0.1)
+        body = {"model": "m", "messages": messages + broken, "tools": tools, "stream": False}
+        text = json.dumps(body, **style).encode()
+        assert outcome(lambda: understood(Chat, text, place=place)[1]) == outcome(  # noqa: B023
+            lambda: ChatRequest(loads(text))  # noqa: B023
+        )
+
+
+@pytest.mark.parametrize("kind", [Chat, Messages])
+def test_only_new_messages_are_read(place, turns_read, kind):
+    messages = [user("Hi")]
+    for _ in range(5):
+        understood(kind, {"model": "m", "messages": messages}, place=place)
+        messages += assistant("Yes?"), user("More")
+    assert len(turns_read) == 9
+
+
+def test_limits_count_the_messages_behind_a_bookmark(place, monkeypatch):
+    first = [user("Hi") | {"x": [0] * 50}]
+    body = {"messages": [*first, assistant("Yes?"), user("More")]}
+    values = 1 + 3 + (3 + 50) + 2 + 2
+    for limit, most, code in ("VALUES", values, "request_too_complex"), ("TURNS", 3, "too_many_turns"):
+        understood(Chat, {"messages": first}, place=place)
+        monkeypatch.setattr(limits, limit, most - 1)
+        with pytest.raises(ApiError) as caught:
+            understood(Chat, body, place=place)
+        assert caught.value.code == code
+        monkeypatch.setattr(limits, limit, most)
+        understood(Chat, body, place=place)
+
+
+def test_bookmarks_take_bounded_memory(place):
+    for number in range(200):
+        id = f"{number:030000}"
+        body = {"messages": [user("Hi"), assistant("", call(id)), result(id, "ok")]}
+        understood(Chat, body, place=place._replace(rollout=str(number)))
+    assert 0 < len(place.bookmarks) < 150
+
+
+@pytest.mark.parametrize("text", [b'"\xff"', b'"\xed\xa0\xbd"', b"1e999", b'"\\ud83d"'])
+def test_odd_json_behind_a_bookmark_fares_as_it_does_without(place, text):
+    understood(Chat, dumps({"messages": [user("Hi")]}), place=place)
+    body = dumps({"messages": [user("Hi"), assistant("Yes?"), user("More") | {"x": "HERE"}]})
+    body = body.replace(b'"HERE"', text)
+    assert outcome(lambda: understood(Chat, body, place=place)[1]) == outcome(
+        lambda: understood(Chat, body)[1]
+    )
