@@ -72,6 +72,8 @@ class _Framed(asyncio.Protocol):
 
     def send(self, number: int, body: bytes) -> None:
         """What one turn of the event loop sends leaves in one write, and wakes the peer once."""
+        if not self.transport or self.transport.is_closing():
+            return
         if not self._outbox:
             asyncio.get_running_loop().call_soon(self._flush)
         self._outbox += _HEADER.pack(len(body), number), body
