@@ -69,11 +69,8 @@ def add_routes(
     token: str,
     keep_alive_s: float = KEEP_ALIVE_S,
     room: Intake | None = None,
-) -> dict[bytes, Handler]:
-    """The app must run with `handler_cancellation=True`, or a client that leaves stops no generation.
-
-    Returns the handlers of calls, by their path after /v1/.
-    """
+) -> None:
+    """The app must run with `handler_cancellation=True`, or a client that leaves stops no generation."""
     room, bookmarks = room or Intake(), Bookmarks()
 
     async def understand(
@@ -152,7 +149,6 @@ def add_routes(
         app.router.add_post(f"{base}/v1/messages/count_tokens", _handler(count_tokens, token, Messages))
         app.router.add_get(f"{base}/v1/models", _handler(models, token))
         app.router.add_route("*", base + "/{rest:.*}", _handler(unknown, token))
-    return {path.encode(): _handler(partial(call, kind), token, kind) for path, kind in _DIALECTS.items()}
 
 
 def _parse(

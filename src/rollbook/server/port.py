@@ -4,24 +4,18 @@ import asyncio
 import logging
 import socket
 import ssl
-from collections.abc import Callable, Mapping
 from functools import partial
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
-from aiohttp.typedefs import Handler
 
 from rollbook.adapters.client_tls import ClientTls
-from rollbook.server.lean import LeanServer
 
 
-async def open_port(
-    runner: web.AppRunner, sock: socket.socket, tls: ssl.SSLContext | None, calls: Mapping[bytes, Handler]
-) -> asyncio.Server:
+async def open_port(runner: web.AppRunner, sock: socket.socket, tls: ssl.SSLContext | None) -> asyncio.Server:
     assert runner.server
     logging.getLogger("aiohttp.server").addFilter(_without_the_request)
-    serve = partial(LeanServer, calls, runner.server)
-    protocol: Callable[[], asyncio.Protocol] = partial(ClientTls, tls, serve) if tls else serve
+    protocol = partial(ClientTls, tls, runner.server) if tls else runner.server
     return await asyncio.get_running_loop().create_server(protocol, sock=sock, backlog=4096)
 
 

@@ -54,7 +54,7 @@ async def serve(config: Config, host: str, index: int) -> None:
         app = web.Application(client_max_size=limits.BODY_BYTES, handler_args=intake.HANDLER_ARGS)
         app.router.add_get("/healthz", health)
         room = intake.Intake((config.worker_buffer_mib or 0) * limits.MIB or intake.default_bytes())
-        calls = model_api.add_routes(app, worker, upstreams, config.token, room=room)
+        model_api.add_routes(app, worker, upstreams, config.token, room=room)
         control_api.add_routes(app, worker, config)
         archivist = Archivist(worker)
         worker.run_errand = archivist.run_errand
@@ -64,7 +64,7 @@ async def serve(config: Config, host: str, index: int) -> None:
         await runner.setup()
         sock = listen(config.listen, config.http_endpoint(host, index)[1])
         async with (
-            await open_port(runner, sock, tls.for_agents(config), calls),
+            await open_port(runner, sock, tls.for_agents(config)),
             await serve_peers(config, process.name, process.crew, worker.handle),
         ):
             await run_until_stopped(process, worker.run(), worker.stop, partial(worker.drain, config.drain_s))
