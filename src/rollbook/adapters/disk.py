@@ -1,12 +1,19 @@
-"""Shard logs as files. Every system call runs in a thread, so a slow disk never delays a heartbeat."""
+"""Shard logs as files. They are read and written in threads, so a slow disk never delays a heartbeat."""
 
 import asyncio
 import os
 import weakref
-from collections.abc import Callable
+from bisect import bisect_right
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from itertools import groupby
+from operator import itemgetter
 from pathlib import Path
 from typing import TypeVar
+
+from rollbook.adapters.index import Database, remove_index
+from rollbook.core.shelf import Changes
 
 T = TypeVar("T")
 
@@ -20,7 +27,7 @@ def _in_thread(work: Callable[..., T], *args: object) -> asyncio.Future[T]:
     return asyncio.get_running_loop().run_in_executor(_threads, work, *args)
 
 
-async def _unless_stalled(work: Callable[..., None], *args: object) -> None:
+async def _unless_stalled(work: Callable[..., T], *args: object) -> T:
     """A keeper that went on answering would count as a copy for ever, and never be rebuilt elsewhere."""
     writing = _in_thread(work, *args)
     for _ in range(STALL_S):  # Counted, so that a freeze of this process is not blamed on the disk.
@@ -37,52 +44,124 @@ def sync_directory(path: Path) -> None:
         os.close(fd)
 
 
-class File:
+def _put(fd: int, offset: int, data: bytes) -> None:
+    written = 0
+    while written < len(data):
+        written += os.pwrite(fd, memoryview(data)[written:], offset + written)
+    os.fdatasync(fd)
+
+
+class _Open:
+    """A segment that is open for writing, until nothing refers to it."""
+
     def __init__(self, path: Path) -> None:
-        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._fd = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
-        weakref.finalize(self, os.close, self._fd)
-        os.fdatasync(self._fd)
+        self.fd = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+        weakref.finalize(self, os.close, self.fd)
+        os.fdatasync(self.fd)
         # After a failed sync, the cache can hold pages that the disk never got.
-        os.posix_fadvise(self._fd, 0, 0, os.POSIX_FADV_DONTNEED)
-        for directory in path.parents[:2]:
-            sync_directory(directory)
+        os.posix_fadvise(self.fd, 0, 0, os.POSIX_FADV_DONTNEED)
+        sync_directory(path.parent)
+
+
+class Segments:
+    """`shard-0007.log` starts at position 0, and `shard-0007.16777300.log` at 16,777,300."""
+
+    def __init__(self, stem: Path) -> None:
+        self._stem = stem
+        self._starts = sorted(
+            int(p.stem.partition(".")[2] or 0) for p in stem.parent.glob(f"{stem.name}.*log")
+        )
+        self._last = _Open(self._path(self._starts[-1])) if self._starts else None
+
+    def _path(self, start: int) -> Path:
+        return self._stem.with_suffix(f".{start}.log" if start else ".log")
+
+    def _holder(self, position: int) -> int:
+        """The start of the segment that should have `position`."""
+        return self._starts[max(0, bisect_right(self._starts, position) - 1)] if self._starts else 0
+
+    def segments(self) -> list[int]:
+        return list(self._starts)
 
     async def size(self) -> int:
-        return await _in_thread(lambda: os.fstat(self._fd).st_size)
+        return self._starts[-1] + (await _in_thread(os.fstat, self._last.fd)).st_size if self._last else 0
 
     async def read(self, start: int, length: int) -> bytes:
-        return await _in_thread(lambda: os.pread(self._fd, length, start))
+        return (await self.read_all([(start, length)]))[0]
 
-    async def write(self, start: int, data: bytes) -> None:
-        await _unless_stalled(self._write, start, data)
+    async def read_all(self, spans: Sequence[tuple[int, int]]) -> list[bytes]:
+        return await _in_thread(self._read, [(self._holder(start), start, length) for start, length in spans])
+
+    def _read(self, spans: list[tuple[int, int, int]]) -> list[bytes]:
+        found = [b""] * len(spans)
+        for holder, inside in groupby(sorted(enumerate(spans), key=itemgetter(1)), lambda each: each[1][0]):
+            with suppress(FileNotFoundError), self._path(holder).open("rb", buffering=0) as file:
+                for at, (_, start, length) in inside:
+                    found[at] = os.pread(file.fileno(), length, start - holder) if start >= holder else b""
+        return found
+
+    async def write(self, start: int, data: bytes, *, segment: bool) -> None:
+        if segment:
+            self._last = await _unless_stalled(_Open, self._path(start))
+            self._starts.append(start)
+        assert self._last
+        await _unless_stalled(_put, self._last.fd, start - self._starts[-1], data)
+
+    async def mend(self, start: int, data: bytes) -> None:
+        holder = self._holder(start)
+        segment = await _unless_stalled(_Open, self._path(holder))
+        await _unless_stalled(_put, segment.fd, start - holder, data)
 
     async def truncate(self, size: int) -> None:
-        await _unless_stalled(self._truncate, size)
+        while self._starts and self._starts[-1] >= size:
+            await _unless_stalled(self._remove, self._starts.pop())
+        self._last = await _unless_stalled(self._cut, self._starts[-1], size) if self._starts else None
 
-    def _write(self, start: int, data: bytes) -> None:
-        written = 0
-        while written < len(data):
-            written += os.pwrite(self._fd, memoryview(data)[written:], start + written)
-        os.fdatasync(self._fd)
+    def _cut(self, start: int, size: int) -> _Open:
+        segment = _Open(self._path(start))
+        os.ftruncate(segment.fd, size - start)
+        os.fdatasync(segment.fd)
+        return segment
 
-    def _truncate(self, size: int) -> None:
-        os.ftruncate(self._fd, size)
-        os.fdatasync(self._fd)
+    async def trim(self, start: int) -> None:
+        while len(self._starts) > 1 and self._starts[1] <= start:
+            await _unless_stalled(self._remove, self._starts.pop(0))
+
+    def _remove(self, start: int) -> None:
+        self._path(start).unlink(missing_ok=True)
+        sync_directory(self._stem.parent)
+
+
+class IndexFile:
+    def __init__(self, path: Path) -> None:
+        self._database = Database(path)
+        self.get, self.scan = self._database.get, self._database.scan
+
+    async def write(self, changes: Changes) -> None:
+        await _in_thread(self._database.write, changes)
+
+    async def clear(self) -> None:
+        await _in_thread(self._database.clear)
 
 
 class Directory:
     def __init__(self, path: Path) -> None:
         self._path = path
 
-    def _file(self, shard: int) -> Path:
-        return self._path / f"shard-{shard:04}.log"
+    def _stem(self, shard: int) -> Path:
+        return self._path / f"shard-{shard:04}"
 
     def shards(self) -> list[int]:
-        return [int(file.stem[-4:]) for file in self._path.glob("shard-[0-9][0-9][0-9][0-9].log")]
+        return list({int(file.name[6:10]) for file in self._path.glob("shard-[0-9][0-9][0-9][0-9].*")})
 
-    async def open(self, shard: int) -> File:
-        return await _in_thread(File, self._file(shard))
+    async def open(self, shard: int) -> tuple[Segments, IndexFile]:
+        return await _in_thread(self._open, self._stem(shard))
+
+    def _open(self, stem: Path) -> tuple[Segments, IndexFile]:
+        self._path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        sync_directory(self._path.parent)
+        return Segments(stem), IndexFile(stem.with_suffix(".index"))
 
     async def remove(self, shard: int) -> None:
-        await _in_thread(self._file(shard).unlink)
+        await _in_thread(remove_index, self._stem(shard).with_suffix(".index"))
+        await (await _in_thread(Segments, self._stem(shard))).truncate(0)

@@ -107,7 +107,7 @@ class Archivist:
         kept, jobs = [], []
         for shard, blocks in enumerate(await every(ledger.ask(shard, query, 0) for shard in ledger.shards)):
             assert isinstance(blocks, commands.Blocks)
-            for block, changed in enumerate(blocks.changed):
+            for block, changed in blocks.changed.items():
                 part = earlier.get((shard, block))
                 if part and since and not changed and part.files.items() <= sizes.items():
                     kept.append(part)

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable
 from contextlib import suppress
 from itertools import groupby
 from operator import itemgetter
@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from rollbook.archive import files
 from rollbook.archive.files import Archive, Damaged, Part
 from rollbook.core import commands
+from rollbook.core.batches import batches
 from rollbook.core.commands import Scope
 from rollbook.core.errors import ApiError
 from rollbook.core.facts import Ended, SavedRollout
@@ -51,15 +52,6 @@ class Moved(Struct):
     part: Part
     written: int = 0
     """Bytes added to the archive."""
-
-
-def batches(items: list[T], size_of: Callable[[T], int], most_bytes: int, most: int) -> Iterator[list[T]]:
-    start = size = 0
-    for at, item in enumerate(items, 1):
-        size += size_of(item)
-        if size >= most_bytes or at - start >= most or at == len(items):
-            yield items[start:at]
-            start, size = at, 0
 
 
 def _row_size(owned: Owned) -> int:

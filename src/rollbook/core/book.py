@@ -1,20 +1,21 @@
 """A shard's state: the fold of the facts in its log.
 
-A rollout has one branch for each timeline that touched it. Only the present timeline's branch changes.
-It starts as a copy of what the restored checkpoint holds, made when the rollout is next needed, so that
-a restore costs the same at any size.
+Folding reads nothing but the log. Asking about a rollout that is on the shelf raises `Wanted`, and whoever
+asked then reads the record and asks again. So "not in memory" is never taken for "unknown".
 """
 
+import math
 import sys
-from collections.abc import Collection
-from dataclasses import dataclass, field, replace
+from collections.abc import Iterable, Mapping
+from heapq import nsmallest
+from typing import Literal, NamedTuple
 
-from rollbook.core import facts
+from msgspec import Struct, msgpack
+
+from rollbook.core import facts, summary
 from rollbook.core.call import (
-    CUT_OFF,
     DELIVERED,
     IN_DOUBT,
-    OWED,
     TAKEN,
     TAKEN_SLOWLY,
     WORKER_LOST,
@@ -23,122 +24,116 @@ from rollbook.core.call import (
     Stamp,
     Stored,
 )
-from rollbook.core.call_index import SCANNED_CALLS, CallIndex
 from rollbook.core.errors import ensure
+from rollbook.core.facts import Card
+from rollbook.core.placement import rollout_digest
+from rollbook.core.rollout import Branch, Packed, Rollout, from_record
+from rollbook.core.shelf import Shelf
+from rollbook.core.summary import Block, Summary, Timeline
 from rollbook.core.tally import Tally
 
-
-@dataclass(slots=True)
-class Branch:
-    calls: dict[str, Call] = field(default_factory=dict)
-    """In order of arrival."""
-    other_attempts: dict[str, Call | None] = field(default_factory=dict)
-    """Requests that made no call: replays, and those withdrawn before they arrived."""
-    ended: facts.Ended | None = None
-    index: CallIndex | None = field(default=None, compare=False, repr=False)
-
-    def indexed(self) -> CallIndex | None:
-        """The index, if there are enough calls to need one. The book keeps it up to date from then on."""
-        if not self.index and len(self.calls) > SCANNED_CALLS:
-            self.index = CallIndex(self.calls.values())
-        return self.index
-
-    def candidates(self, chain: bytes | None) -> Collection[Call]:
-        """Some calls, among which are all whose reply ends in `chain`. With None, all of them."""
-        index = self.indexed() if chain else None
-        return index.ending_in(chain) if index and chain else self.calls.values()
-
-    def ended_by(self, epoch: int) -> facts.Ended | None:
-        return self.ended if self.ended and self.ended.epoch <= epoch else None
-
-    def restored(self, epoch: int) -> "Branch":
-        """The start of a timeline restored from checkpoint `epoch`."""
-        ended = self.ended_by(epoch)
-        kept = [call for call in self.calls.values() if call.in_checkpoint(epoch)]
-        parents = {call.parent.id for call in kept}
-        unreceived = CUT_OFF if ended else OWED
-        copies = {
-            call.id: replace(
-                call,
-                state=unreceived if call.held_in(epoch) else DELIVERED,
-                cause="restored",
-                claim=None,
-                has_child=call.id in parents,
-                acked_in=call.acked_in if call.acked_in <= epoch else 0,
-                quoted_in=call.quoted_in if call.quoted_in <= epoch else 0,
-                restored_leaf=call.id not in parents,
-            )
-            for call in kept
-        }
-        return Branch(copies, ended=ended)
+_PAGE_ROLLOUTS = 100
 
 
-@dataclass(slots=True)
-class Rollout:
-    id: str
-    branches: dict[int, Branch] = field(default_factory=dict)
-    obeyed: tuple[str, ...] = ()
-    changed_in: int = 0
-    """The checkpoints of one timeline from this epoch on all hold the same of it."""
+class Wanted(Exception):
+    def __init__(self, records: list[Stored]) -> None:
+        self.records = records
 
 
-@dataclass(slots=True)
-class Timeline:
-    base: facts.Restored | None = None
-    tallies: dict[Stamp, Tally] = field(default_factory=dict)
-    """Its delivered calls, by stamp."""
-    seals: dict[int, int] = field(default_factory=dict)
-    """The log position of each epoch's seal."""
-    dormant: bool = False
-    """It was loaded from an archive and never restored, so it is no part of this run's past."""
+class Page(NamedTuple):
+    rollouts: list[tuple[int, str]]
+    """Each with its place in the order."""
+    next: int | None
 
-    def count(self, call: Call, stamp: Stamp) -> None:
-        self.tallies[stamp] = self.tallies.get(stamp, Tally()) + Tally.of(
-            call.id, call.parent, held=stamp.held
-        )
 
-    def tally(self, epoch: int) -> Tally:
-        total = Tally()
-        for stamp, tally in self.tallies.items():
-            if stamp.epoch <= epoch:
-                total += tally if stamp.epoch == epoch else Tally(tally.rows, 0, tally.digest)
-        return total
+class _Snapshot(Struct, array_like=True):
+    format: Literal[1]
+    summary: Summary
+    rollouts: list[Packed]
+    unsettled: list[tuple[str, str]]
 
 
 class Book:
-    def __init__(self) -> None:
-        self.cluster = ""
-        self.serial = 0
-        self.timeline = 1
-        self.timelines = {1: Timeline()}
-        self.open_epoch = 1
-        """No seal covers this epoch or any later one."""
+    def __init__(self, shelf: Shelf | None = None, snapshot: bytes = b"") -> None:
+        self.shelf = shelf or Shelf()
+        self.summary = Summary(timelines={1: Timeline()})
         self.rollouts: dict[str, Rollout] = {}
-        self.order: list[Rollout] = []
-        """The rollouts as they first appeared, for listing in pages."""
+        """Those in memory."""
         self.unsettled: dict[str, Call] = {}
         """The present timeline's calls that are claimed or in doubt."""
-        self.endings: list[facts.Ended] = []
-        """Those of every timeline, in order, so that a place in this list outlives a restore."""
-        self.arrivals = 0
-        self.ticks = 0
-        """Counts permissions and deliveries, to put them in one order."""
-        self.lost_sends = 0
-        """Counts permissions that were given up while their workers might still use them."""
+        self._records: Mapping[Stored, bytes] = {}
+        self._cards: dict[str, Card | None] = {}
+        self._borrowed: dict[str, Rollout] = {}
+        if snapshot:
+            self._resume(msgpack.decode(snapshot, type=_Snapshot))
+
+    def snapshot(self) -> bytes:
+        unsettled = [(call.rollout, call.id) for call in self.unsettled.values()]
+        rollouts = [rollout.packed() for rollout in self.rollouts.values()]
+        return msgpack.encode(_Snapshot(1, self.summary, rollouts, unsettled))
+
+    def _resume(self, snapshot: _Snapshot) -> None:
+        self.summary = snapshot.summary
+        self.rollouts = {packed.id: packed.unpacked() for packed in snapshot.rollouts}
+        for rollout, id in snapshot.unsettled:
+            call = self.unsettled[id] = self.branch(rollout).calls[id]
+            if call.claim:
+                call.claim.asked_at = -math.inf
+
+    @property
+    def present(self) -> Timeline:
+        return self.summary.timelines[self.summary.timeline]
+
+    # Reading
+
+    def lend(self, records: Mapping[Stored, bytes]) -> None:
+        """Answer from these records, and forget the ones before."""
+        self._records, self._cards, self._borrowed = records, {}, {}
+
+    def card(self, id: str) -> Card | None:
+        if id in self.rollouts:
+            return None
+        if id not in self._cards:
+            self._cards[id] = self.shelf.card(id)
+        return self._cards[id]
+
+    def require(self, ids: Iterable[str]) -> None:
+        cards = filter(None, map(self.card, ids))
+        if missing := [card.record for card in cards if card.record not in self._records]:
+            raise Wanted(missing)
+
+    def find(self, id: str) -> Rollout | None:
+        """Changing one that is on the shelf has no effect, unless `revival` is applied first."""
+        rollout = self.rollouts.get(id) or self._borrowed.get(id)
+        if not rollout and (card := self.card(id)):
+            self.require([id])
+            rollout = self._borrowed[id] = from_record(self._records[card.record])
+        return rollout
+
+    def revival(self, id: str) -> facts.Revived | None:
+        self.require([id])
+        card = self.card(id)
+        return facts.Revived(card, self._records[card.record]) if card else None
 
     def branch(self, rollout: str, timeline: int = 0) -> Branch:
         """A rollout in `timeline`, by default the present one. An unknown rollout has an empty branch."""
-        known = self.rollouts.get(rollout)
-        if not known:
-            return Branch()
-        timeline = timeline or self.timeline
-        missing: list[tuple[int, facts.Restored]] = []
-        while timeline not in known.branches and (base := self.timelines[timeline].base):
-            missing.append((timeline, base))
+        known = self.find(rollout)
+        return self._branch(known, timeline or self.summary.timeline) if known else Branch()
+
+    def _branch(self, rollout: Rollout, timeline: int) -> Branch:
+        return rollout.branches.get(timeline) or rollout.branches.setdefault(
+            timeline, self.derived(rollout, timeline)
+        )
+
+    def derived(self, rollout: Rollout, timeline: int) -> Branch:
+        """Like `branch`, but a copy that it has to make is not kept."""
+        epochs = []
+        while timeline not in rollout.branches and (base := self.summary.timelines[timeline].base):
+            epochs.append(base.base_epoch)
             timeline = base.base_timeline
-        branch = known.branches.get(timeline) or known.branches.setdefault(timeline, Branch())
-        for later, base in reversed(missing):
-            branch = known.branches[later] = branch.restored(base.base_epoch)
+        branch = rollout.branches.get(timeline) or Branch()
+        for epoch in reversed(epochs[-2:]):  # The second restore drops what was owed. More change nothing.
+            branch = branch.restored(epoch)
         return branch
 
     def discarded(self, rollout: str, chain: bytes | None = None) -> list[Call]:
@@ -146,75 +141,160 @@ class Book:
 
         With `chain`, those whose reply does not end in it may be left out.
         """
-        present = self.branch(rollout)
+        present, known = self.branch(rollout), self.find(rollout)
         return [
             call
-            for timeline, branch in (
-                self.rollouts[rollout].branches.items() if rollout in self.rollouts else ()
-            )
-            if branch is not present and not self.timelines[timeline].dormant
+            for timeline, branch in (known.branches.items() if known else ())
+            if branch is not present and not self.summary.timelines[timeline].dormant
             for call in branch.candidates(chain)
             if call.id not in present.calls and call.maybe_received
         ]
 
+    def starting_with(self, digest: bytes) -> list[str]:
+        """The rollouts whose `rollout_digest` starts so."""
+        in_memory = [id for id in self.rollouts if rollout_digest(id).startswith(digest)]
+        return in_memory + self.shelf.starting_with(digest, _PAGE_ROLLOUTS)
+
+    def by_number(self, first: int, calls: int, end: float = math.inf) -> Page:
+        """The rollouts from number `first` on that have about this many calls between them."""
+        in_memory = [(rollout.number, id) for id, rollout in self.rollouts.items()]
+        found = in_memory + self.shelf.by_number(first, _PAGE_ROLLOUTS + 1)
+        return self._page((each for each in found if first <= each[0] < end), calls)
+
+    def by_ending(self, first: int, calls: int) -> Page:
+        in_memory = [
+            (branch.place, id) for id, each in self.rollouts.items() for branch in each.branches.values()
+        ]
+        found = in_memory + self.shelf.by_ending(first, _PAGE_ROLLOUTS + 1)
+        return self._page({each for each in found if first <= each[0]}, calls)
+
+    def _page(self, candidates: Iterable[tuple[int, str]], calls: int) -> Page:
+        found = nsmallest(_PAGE_ROLLOUTS + 1, candidates)
+        page = Page(found, None)
+        for at, (place, id) in enumerate(found):
+            if calls <= 0 or at == _PAGE_ROLLOUTS:
+                page = Page(found[:at], place)
+                break
+            calls -= 1 + self.weight(id)
+        self.require(id for _, id in page.rollouts)
+        return page
+
+    def weight(self, id: str) -> int:
+        """How many calls a known rollout has, in all its branches."""
+        card = self.card(id)
+        return card.calls if card else sum(len(b.calls) for b in self.rollouts[id].branches.values())
+
+    # Folding
+
     def apply(self, fact: facts.Fact, position: int) -> None:
         """Take in a fact of the log entry that starts at `position`."""
+        shard = self.summary
         match fact:
+            case facts.RolloutFact():
+                self._apply_to_rollout(fact, position)
             case facts.Elected():
-                self.cluster = fact.cluster
+                shard.cluster = fact.cluster
             case facts.Aligned():
-                self.serial = fact.serial
+                shard.serial = fact.serial
             case facts.Sealed():
-                self.timelines[self.timeline].seals[fact.epoch] = position
-                self.open_epoch = max(self.open_epoch, fact.epoch + 1)
+                self.present.seals[fact.epoch] = position
+                shard.open_epoch = max(shard.open_epoch, fact.epoch + 1)
             case facts.Restored():
                 self._restore(fact)
             case facts.Imported():
                 self._import(fact, position)
             case facts.Frozen():
-                self.timelines.setdefault(fact.timeline, Timeline(dormant=True)).seals[fact.epoch] = position
-            case _:
-                self._apply_to_rollout(fact, position)
+                shard.timelines.setdefault(fact.timeline, Timeline(dormant=True)).seals[fact.epoch] = position
+            case facts.Released():
+                shard.timelines[fact.timeline].seals.pop(fact.epoch, None)
+                shard.timelines[fact.timeline].released.add(fact.epoch)
+            case facts.Shelved():
+                self._shelve(fact, position)
+            case facts.Revived():
+                self._revive(fact, position)
+            case facts.Relocated():
+                self.rollouts[fact.rollout].relocate(fact.moves)
+            case facts.Trimmed():
+                shard.start = fact.start
 
     def _restore(self, fact: facts.Restored) -> None:
+        shard = self.summary
         # Only `rollbook recover` can leave a shard without the base, and readers' digests then differ.
-        base = self.timelines.setdefault(fact.base_timeline, Timeline())
+        base = shard.timelines.setdefault(fact.base_timeline, Timeline())
         base.dormant = False
         owed = Stamp(fact.base_epoch, held=True)
         kept = {s: tally for s, tally in base.tallies.items() if s.epoch <= fact.base_epoch and s != owed}
-        self.timeline = fact.timeline
-        self.timelines[fact.timeline] = Timeline(fact, kept)
-        self.open_epoch = fact.first_epoch
-        self.lost_sends += sum(bool(call.sending) for call in self.unsettled.values())
+        shard.timeline = fact.timeline
+        shard.timelines[fact.timeline] = Timeline(fact, kept)
+        shard.open_epoch = fact.first_epoch
+        shard.lost_sends += sum(bool(call.sending) for call in self.unsettled.values())
         self.unsettled = {}
 
-    def _rollout(self, id: str) -> Rollout:
-        if id not in self.rollouts:
-            self.rollouts[id] = Rollout(id)
-            self.order.append(self.rollouts[id])
-        return self.rollouts[id]
+    def _shelve(self, fact: facts.Shelved, position: int) -> None:
+        shard = self.summary
+        shard.live_bytes -= (fact.was or self.rollouts.pop(fact.rollout)).size
+        self.shelf.replace(fact.was, fact.card, position)
+        self._cards.pop(fact.rollout, None)
+        self._borrowed.pop(fact.rollout, None)
+        if fact.card:
+            shard.live_bytes += fact.card.size
+        else:
+            self._block(fact.number).rollouts -= 1
+            if not self._block(fact.number).rollouts:
+                del shard.blocks[fact.number // summary.BLOCK_ROLLOUTS]
+
+    def _revive(self, fact: facts.Revived, position: int) -> None:
+        id = fact.card.rollout
+        borrowed = self._borrowed.pop(id, None)
+        rollout = self.rollouts[id] = borrowed or from_record(fact.record)
+        self.summary.live_bytes += rollout.size - fact.card.size
+        self.shelf.replace(fact.card, None, position)
+
+    def _block(self, number: int) -> Block:
+        return self.summary.blocks.setdefault(number // summary.BLOCK_ROLLOUTS, Block())
+
+    def _touch(self, id: str, position: int) -> Rollout:
+        rollout = self.rollouts.get(id)
+        if not rollout:
+            rollout = self.rollouts[id] = Rollout(id, self.summary.numbered)
+            self._block(rollout.number).rollouts += 1
+            self.summary.numbered += 1
+        rollout.touched, rollout.buried = position, 0
+        return rollout
+
+    def _end(self, branch: Branch, ended: facts.Ended) -> None:
+        self.summary.endings += 1
+        branch.ended, branch.place = ended, self.summary.endings
+
+    def _add_row(self, rollout: Rollout, stored: Stored) -> None:
+        rollout.add_row(stored)
+        self.summary.live_bytes += stored.size
 
     def _import(self, fact: facts.Imported, position: int) -> None:
-        timeline = self.timelines.setdefault(fact.timeline, Timeline(dormant=True))
+        shard = self.summary
+        timeline = shard.timelines.setdefault(fact.timeline, Timeline(dormant=True))
         ensure(not timeline.seals, "An import would change a sealed checkpoint")
         for saved in fact.rollouts:
-            rollout = self._rollout(saved.id)
-            branch = self.branch(rollout.id, fact.timeline)
+            rollout = self._touch(saved.id, position)
+            branch = self._branch(rollout, fact.timeline)
             if saved.ended:
-                branch.ended = saved.ended
-                self.endings.append(saved.ended)
+                self._end(branch, saved.ended)
+            rollout.resting = bool(branch.ended)
             for each in saved.calls:
                 call = branch.calls[each.id] = each.revived(rollout.id, position)
+                self._add_row(rollout, Stored(position, each.size, each.crc))
                 timeline.count(call, call.stamp)
                 position += each.size
-                self.arrivals += 1
-                self.ticks = max(self.ticks, call.delivery)  # Whatever is delivered here comes after it.
+                shard.arrivals += 1
+                shard.ticks = max(shard.ticks, call.delivery)  # Whatever is delivered here comes after it.
 
     def _apply_to_rollout(self, fact: facts.RolloutFact, position: int) -> None:
-        rollout = self._rollout(fact.rollout)
+        shard, rollout = self.summary, self._touch(fact.rollout, position)
         epoch = fact.stamp.epoch if type(fact) is facts.Moved else getattr(fact, "epoch", 0)
-        rollout.changed_in = max(rollout.changed_in, self.open_epoch, epoch)
-        branch = self.branch(fact.rollout)
+        if (epoch := max(epoch, shard.open_epoch)) > rollout.changed_in:
+            block = self._block(rollout.number)
+            rollout.changed_in, block.changed_in = epoch, max(epoch, block.changed_in)
+        branch = self._branch(rollout, shard.timeline)
         match fact:
             case facts.Arrived():
                 self._arrive(branch, fact)
@@ -223,13 +303,14 @@ class Book:
                 call.mark, call.basis = fact.mark, fact.basis
                 call.stored = Stored(position, fact.size, fact.crc)
                 call.weight_version = fact.weight_version and sys.intern(fact.weight_version)
+                self._add_row(rollout, call.stored)
                 if branch.index:
                     branch.index.recorded(call)
             case facts.Permitted():
                 claim = branch.calls[fact.call].claim
                 assert claim
-                self.ticks += 1
-                claim.stamp, claim.permitted = fact.stamp, self.ticks
+                shard.ticks += 1
+                claim.stamp, claim.permitted = fact.stamp, shard.ticks
             case facts.Moved():
                 self._move(branch.calls[fact.call], fact)
                 if branch.index and fact.event.ends_claim:
@@ -238,7 +319,7 @@ class Book:
                 call = self.unsettled[fact.call] = branch.calls[fact.call]
                 call.claim = Claim(fact.attempt, fact.holder)
                 call.key = fact.key or call.key
-                branch.other_attempts[fact.attempt] = call
+                branch.other_attempts[fact.attempt] = call.id
                 if branch.index:
                     branch.index.claimed(call)
             case facts.Acked():
@@ -246,13 +327,17 @@ class Book:
             case facts.Withdrawn():
                 branch.other_attempts[fact.attempt] = None
             case facts.Ended():
-                branch.ended = fact
-                self.endings.append(fact)
+                self._end(branch, fact)
             case facts.Obeyed():
-                self.rollouts[fact.rollout].obeyed += (fact.request_id,)
+                rollout.obeyed += (fact.request_id,)
+            case facts.Deleted():
+                for call in branch.calls_in(fact.epoch):
+                    self.present.add(Stamp(fact.epoch), -Tally.of(call.id, call.parent, held=False))
+                branch.deleted_in = fact.epoch
+        rollout.resting = branch.ended is not None
 
     def _arrive(self, branch: Branch, fact: facts.Arrived) -> None:
-        self.arrivals += 1
+        self.summary.arrivals += 1
         branch.calls[fact.call] = self.unsettled[fact.call] = Call(
             id=fact.call,
             rollout=self.rollouts[fact.rollout].id,
@@ -268,28 +353,30 @@ class Book:
             branch.index.arrived(branch.calls[fact.call])
         if quoted := fact.parent.id or fact.quotes:
             parent = branch.calls[quoted]
-            epoch = max(fact.epoch, self.open_epoch)  # A late quote never changes a sealed checkpoint.
+            epoch = max(
+                fact.epoch, self.summary.open_epoch
+            )  # A late quote never changes a sealed checkpoint.
             parent.has_child, parent.quoted_in = True, min(parent.quoted_in or epoch, epoch)
         if fact.replaces:
             branch.calls[fact.replaces].retried = True
 
     def _move(self, call: Call, fact: facts.Moved) -> None:
         if fact.state is DELIVERED and call.state is not DELIVERED:
-            ensure(fact.stamp.epoch >= self.open_epoch, "A delivery would change a sealed checkpoint")
+            ensure(fact.stamp.epoch >= self.summary.open_epoch, "A delivery would change a sealed checkpoint")
             ensure(call.stored, "A delivered call has no row")
-            self.timelines[self.timeline].count(call, fact.stamp)
+            self.present.count(call, fact.stamp)
             # A client can have a reply, ask again and get the next one before its kernel acknowledges the
             # first. So a delivery dates from its permission, unless the reply was seen to be held up.
-            self.ticks += 1
+            self.summary.ticks += 1
             at_once = fact.event is TAKEN and fact.cause != TAKEN_SLOWLY
-            call.delivery = call.claim.permitted if call.claim and at_once else self.ticks
+            call.delivery = call.claim.permitted if call.claim and at_once else self.summary.ticks
         if fact.state is not call.state:
             call.cause = fact.cause
         call.state, call.stamp = fact.state, fact.stamp
         if fact.event is TAKEN:
             call.restored_leaf = False
         if call.sending and fact.cause == WORKER_LOST:
-            self.lost_sends += 1
+            self.summary.lost_sends += 1
         if fact.event.ends_claim:
             call.claim = None
         if not call.claim and call.state is not IN_DOUBT:

@@ -6,7 +6,6 @@ which checkpoints the delivery belongs to.
 """
 
 import math
-from dataclasses import dataclass, field
 from enum import Enum, IntEnum
 from typing import NamedTuple
 
@@ -103,7 +102,7 @@ class Stamp(Struct, frozen=True, array_like=True, gc=False):
 class Stored(NamedTuple):
     """Where a call's row lies: in the log entry that starts at `entry`.
 
-    An import has many rows in one entry, and adds each one's offset among them.
+    An entry may carry many rows, and then each one's offset among them is added.
     """
 
     entry: int
@@ -111,8 +110,7 @@ class Stored(NamedTuple):
     crc: int
 
 
-@dataclass(slots=True)
-class Claim:
+class Claim(Struct, array_like=True, gc=False):
     attempt: str
     holder: Incarnation
     stamp: Stamp | None = None
@@ -120,12 +118,13 @@ class Claim:
     """The shard's `ticks` when it got the stamp."""
     retry: int = 0
     """The SDK's retry count, for the request that made the call."""
-    asked_at: float = field(default=-math.inf, compare=False)
-    """When its worker first asked, by the clock of the leader that it reached. It is not in the log."""
+    asked_at: float = -math.inf
+    """When its worker first asked, by the clock of the leader that it reached. No other may use it."""
 
 
-@dataclass(slots=True)
-class Call:
+class Call(Struct, array_like=True, gc=False):
+    """Field order is a stored format, here and in `Claim`. Add fields at the end, with defaults."""
+
     id: str
     rollout: str
     worker: str

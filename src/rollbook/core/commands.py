@@ -37,6 +37,7 @@ DISCARDED = Refused(
     "discarded_history",
     "This history continues a call that a restore discarded. Restore the agent from the same checkpoint.",
 )
+DELETED = Refused(404, "rollout_deleted", "The rollout was deleted.")
 
 
 class Arrive(Message):
@@ -280,7 +281,7 @@ class ListBlocks(Message):
 
 
 class Blocks(Message):
-    changed: list[bool]
+    changed: dict[int, bool]
     """For each block, whether it may differ from the same timeline's checkpoint `since`."""
 
 
@@ -314,7 +315,7 @@ class Freeze(Message):
 PagedQuery = ListCalls | ListRollouts | ListOutlines
 Query = ListDoubts | FindCut | ReadAncestry | PagedQuery | ReadCalls | ListEndings | ListBlocks | ReadBlock
 Page = CallPage | RolloutPage | OutlinePage
-Command = Arrive | Record | Settle | Declare | Seal | Import | Freeze | Query
+Command = Arrive | Record | Settle | Declare | Delete | Seal | Import | Freeze | Query
 Answer = (
     Done
     | Refused

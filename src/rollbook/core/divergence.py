@@ -1,9 +1,9 @@
 """Why a history matches no call, and where it first differs. This explains a link and never makes one."""
 
 from rollbook.core import limits
-from rollbook.core.book import Branch
 from rollbook.core.call import Call
 from rollbook.core.lineage import ROLES, STEP_BYTES, Fingerprint, Link, Mark, step
+from rollbook.core.rollout import Branch
 
 _STEPS_PER_CALL = 8
 """Looking at a call takes as long as looking at this many steps."""

@@ -8,7 +8,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from rollbook.core.call import Event, Incarnation, Stamp, State
+from rollbook.core.call import Event, Incarnation, Stamp, State, Stored
 from rollbook.core.lineage import Link, Mark
 from rollbook.core.saved import SavedCall
 
@@ -17,6 +17,12 @@ Ending = Literal["cancelled", "finished"]
 
 class _Fact(Struct, frozen=True, array_like=True, gc=False):
     pass
+
+
+class RolloutFact(_Fact, frozen=True):
+    """A change to a rollout that is in memory, or is new."""
+
+    rollout: str
 
 
 class Elected(_Fact, frozen=True, tag=1):
@@ -42,8 +48,7 @@ class Sealed(_Fact, frozen=True, tag=4):
     epoch: int
 
 
-class Arrived(_Fact, frozen=True, tag=5):
-    rollout: str
+class Arrived(RolloutFact, frozen=True, tag=5):
     call: str
     holder: Incarnation
     epoch: int
@@ -58,20 +63,18 @@ class Arrived(_Fact, frozen=True, tag=5):
     retry: int = 0
 
 
-class Claimed(_Fact, frozen=True, tag=6):
+class Claimed(RolloutFact, frozen=True, tag=6):
     """A request will replay this call."""
 
-    rollout: str
     call: str
     attempt: str
     holder: Incarnation
     key: bytes | None
 
 
-class Recorded(_Fact, frozen=True, tag=7):
+class Recorded(RolloutFact, frozen=True, tag=7):
     """The same log entry carries the call's row."""
 
-    rollout: str
     call: str
     mark: Mark
     basis: bytes
@@ -80,14 +83,12 @@ class Recorded(_Fact, frozen=True, tag=7):
     weight_version: str | None = None
 
 
-class Permitted(_Fact, frozen=True, tag=8):
-    rollout: str
+class Permitted(RolloutFact, frozen=True, tag=8):
     call: str
     stamp: Stamp
 
 
-class Moved(_Fact, frozen=True, tag=9):
-    rollout: str
+class Moved(RolloutFact, frozen=True, tag=9):
     call: str
     event: Event
     cause: str
@@ -95,31 +96,86 @@ class Moved(_Fact, frozen=True, tag=9):
     stamp: Stamp
 
 
-class Acked(_Fact, frozen=True, tag=10):
-    rollout: str
+class Acked(RolloutFact, frozen=True, tag=10):
     call: str
     epoch: int
 
 
-class Withdrawn(_Fact, frozen=True, tag=11):
+class Withdrawn(RolloutFact, frozen=True, tag=11):
     """A request gave up before its arrival was logged. The arrival may still be on its way."""
 
-    rollout: str
     attempt: str
 
 
-class Ended(_Fact, frozen=True, tag=12):
-    rollout: str
+class Ended(RolloutFact, frozen=True, tag=12):
     ending: Ending
     epoch: int
     metadata: bytes
 
 
-class Obeyed(_Fact, frozen=True, tag=13):
+class Obeyed(RolloutFact, frozen=True, tag=13):
     """The trainer's request with this id has taken effect."""
 
-    rollout: str
     request_id: str
+
+
+class Deleted(RolloutFact, frozen=True, tag=14):
+    epoch: int
+
+
+class Relocated(_Fact, frozen=True, tag=15):
+    """Rows of a rollout in memory were copied, from each key to its value."""
+
+    rollout: str
+    moves: dict[int, int]
+
+
+class Card(Struct, frozen=True, array_like=True, gc=False):
+    """Where a rollout that is out of memory is, and enough about it to leave it unread."""
+
+    rollout: str
+    number: int
+    record: Stored
+    oldest: int
+    """The first log position that the record or any row needs."""
+    size: int
+    """The bytes of the log that it keeps alive."""
+    calls: int
+    places: tuple[int, ...]
+    """Of its endings."""
+    timeline: int
+    changed_in: int
+    pin: tuple[int, int] | None
+    """If `timeline` has no use for it, the (timeline, epoch) of a checkpoint that has."""
+
+
+class Shelved(_Fact, frozen=True, tag=16):
+    """A rollout leaves memory or, with `was`, gets another card. With no `card`, it is forgotten."""
+
+    rollout: str
+    number: int
+    was: Card | None
+    card: Card | None
+
+
+class Revived(_Fact, frozen=True, tag=17):
+    """A rollout comes back into memory. With the record here, no copy has to read it to follow the log."""
+
+    card: Card
+    record: bytes
+
+
+class Released(_Fact, frozen=True, tag=18):
+    """No checkpoint has this seal, and none ever will."""
+
+    timeline: int
+    epoch: int
+
+
+class Trimmed(_Fact, frozen=True, tag=19):
+    """Nothing needs the log before `start`, where there is a snapshot."""
+
+    start: int
 
 
 class SavedRollout(Struct, frozen=True, array_like=True, gc=False):
@@ -143,5 +199,14 @@ class Frozen(_Fact, frozen=True, tag=21):
     epoch: int
 
 
-RolloutFact = Arrived | Claimed | Recorded | Permitted | Moved | Acked | Withdrawn | Ended | Obeyed
-Fact = Elected | Aligned | Restored | Sealed | Imported | Frozen | RolloutFact
+class Snapshot(_Fact, frozen=True, tag=22):
+    """It is alone in its entry, which carries all that is in memory, so that a fold can start here."""
+
+    terms: list[tuple[int, int]]
+
+
+Fact = (
+    (Elected | Aligned | Restored | Sealed | Imported | Frozen)
+    | (Arrived | Claimed | Recorded | Permitted | Moved | Acked | Withdrawn | Ended | Obeyed | Deleted)
+    | (Relocated | Shelved | Revived | Released | Trimmed | Snapshot)
+)

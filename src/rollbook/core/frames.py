@@ -1,6 +1,6 @@
 """The bytes of a shard's log. Every copy is identical, so a position is simply a byte offset.
 
-A frame is a header, then a call's row if the entry records one, then the entry's facts as MessagePack:
+A frame is a header, then any rows or records that the entry carries, then the entry's facts as MessagePack:
 
     magic "RBL" | CRC-32 of all that follows | format | term | position | confirmed | row size | facts size
 
@@ -46,6 +46,7 @@ class Frame(NamedTuple):
     end: int
     confirmed: int
     packed_facts: bytes
+    rows: memoryview
 
     @property
     def facts(self) -> list[Fact]:
@@ -73,7 +74,9 @@ def decode(data: bytes, offset: int, position: int) -> Frame:
         raise BadFrame
     if version != FORMAT:
         raise NewerFormat(f"The ledger has format {version}, and this release reads format {FORMAT}.")
-    return Frame(term, start, start + size, confirmed, data[offset + size - facts_size : offset + size])
+    rows_end = offset + size - facts_size
+    rows = memoryview(data)[offset + HEADER_SIZE : rows_end]
+    return Frame(term, start, start + size, confirmed, data[rows_end : offset + size], rows)
 
 
 def split(data: bytes, position: int) -> list[Frame]:

@@ -1,33 +1,31 @@
 """Questions that read a shard's book and change nothing."""
 
-from itertools import islice
-
 from rollbook.core import commands, limits, transfer
-from rollbook.core.book import Book
+from rollbook.core.book import Book, Page
 from rollbook.core.call import DELIVERED, IN_DOUBT, Call
 from rollbook.core.commands import Answer, Row, Scope
+from rollbook.core.facts import Ended
+from rollbook.core.summary import LOADING
 from rollbook.core.tally import Tally
 
 # A page is built without yielding to other requests, so these bound the delay that a listing causes.
 PAGE_CALLS = 1000
 PAGE_BYTES = 2**21
-PAGE_ENDINGS = 100
-"""A worker asks every shard at once."""
 
 
 def answer(book: Book, query: commands.Query) -> Answer:
     if isinstance(query, commands.ListDoubts):
-        tallies = book.timelines[book.timeline].tallies
-        return commands.Doubts(in_doubt(book), sum(tallies.values(), Tally()))
+        return commands.Doubts(in_doubt(book), sum(book.present.tallies.values(), Tally()))
     if isinstance(query, commands.ListEndings):
         return _endings(book, query)
     if isinstance(query, commands.ReadAncestry):
         return _ancestry(book, query)
-    if query.scope and not _has_seal(book, query.scope):
-        return commands.Refused(500, "checkpoint_lost", "A shard has lost the end of this checkpoint.")
+    if query.scope and (refusal := _missing_seal(book, query.scope)):
+        return refusal
     match query:
         case commands.FindCut(Scope(timeline, epoch)):
-            return commands.Cut(book.timelines[timeline].seals[epoch], book.timelines[timeline].tally(epoch))
+            sealed = book.summary.timelines[timeline]
+            return commands.Cut(sealed.seals[epoch], sealed.tally(epoch))
         case commands.ListCalls():
             return _calls(book, query)
         case commands.ListRollouts():
@@ -38,11 +36,8 @@ def answer(book: Book, query: commands.Query) -> Answer:
             return transfer.changed_blocks(book, query.since)
         case commands.ReadBlock():
             return transfer.read_block(book, query)
-        case commands.ReadCalls(scope, wanted):
-            calls = [
-                book.branch(rollout, scope.timeline if scope else 0).calls.get(id) for rollout, id in wanted
-            ]
-            return commands.CallPage([_row(call, scope, True) for call in calls if call], None)
+        case commands.ReadCalls():
+            return _read_calls(book, query)
     raise AssertionError(query)
 
 
@@ -72,7 +67,10 @@ def named(book: Book, rollout: str, id: str) -> Call | commands.Refused:
 
 
 def _ancestry(book: Book, query: commands.ReadAncestry) -> Answer:
-    calls = book.branch(query.rollout).calls
+    branch = book.branch(query.rollout)
+    if branch.ended and branch.deleted_in:
+        return commands.Refused(410, "rollout_ended", f"This rollout was {branch.ended.ending} and deleted.")
+    calls = branch.calls
     child = calls.get(query.call) if query.from_parent else None
     call = named(book, query.rollout, (child and child.parent.id) or query.call)
     if isinstance(call, commands.Refused):
@@ -86,24 +84,48 @@ def _ancestry(book: Book, query: commands.ReadAncestry) -> Answer:
     return commands.CallPage([_row(call, None, True) for call in reversed(line)], None)
 
 
-def _has_seal(book: Book, scope: Scope) -> bool:
-    return scope.timeline in book.timelines and scope.epoch in book.timelines[scope.timeline].seals
+def _missing_seal(book: Book, scope: Scope) -> commands.Refused | None:
+    timeline = book.summary.timelines.get(scope.timeline)
+    if timeline and scope.epoch in timeline.seals:
+        return None
+    if timeline and timeline.released & {scope.epoch, LOADING}:
+        return commands.Refused(404, "checkpoint_deleted", "This checkpoint was deleted.")
+    return commands.Refused(500, "checkpoint_lost", "A shard has lost the end of this checkpoint.")
+
+
+def _listed(book: Book, rollout: str | None, cursor: commands.Cursor) -> Page:
+    return Page([(0, rollout)], None) if rollout else book.by_number(cursor[0], PAGE_CALLS)
+
+
+def _after(page: Page) -> commands.Cursor | None:
+    return None if page.next is None else (page.next, 0)
 
 
 def _calls(book: Book, query: commands.ListCalls) -> commands.CallPage:
-    scope, (first, skip) = query.scope, query.cursor
+    scope, page = query.scope, _listed(book, query.rollout, query.cursor)
+    epoch = scope.epoch if scope else None
     rows: list[Row] = []
-    seen = size = 0
-    for index in range(first, 1 if query.rollout else len(book.order)):
-        branch = book.branch(query.rollout or book.order[index].id, scope.timeline if scope else 0)
-        for at, call in enumerate(islice(branch.calls.values(), skip, None), skip):
-            if seen >= PAGE_CALLS or size >= PAGE_BYTES:
-                return commands.CallPage(rows, (index, at))
-            seen += 1
-            if not scope or call.in_checkpoint(scope.epoch):
-                rows.append(_row(call, scope, query.with_data))
-                size += call.stored.size if call.stored and query.with_data else 0
-        skip = 0
+    size = 0
+    for number, rollout in page.rollouts:
+        calls = book.branch(rollout, scope.timeline if scope else 0).calls_in(epoch)
+        skip = query.cursor[1] if number == query.cursor[0] else 0
+        for at, call in enumerate(calls[skip : skip + PAGE_CALLS + 1], skip):
+            if len(rows) >= PAGE_CALLS or size >= PAGE_BYTES:
+                return commands.CallPage(rows, (number, at))
+            rows.append(_row(call, scope, query.with_data))
+            size += call.stored.size if call.stored and query.with_data else 0
+    return commands.CallPage(rows, _after(page))
+
+
+def _read_calls(book: Book, query: commands.ReadCalls) -> Answer:
+    book.require({rollout: None for rollout, _ in query.calls})
+    rows = []
+    for rollout, id in query.calls:
+        branch = book.branch(rollout, query.scope.timeline if query.scope else 0)
+        if call := branch.calls.get(id):
+            rows.append(_row(call, query.scope, True))
+        elif branch.deleted_in:
+            return commands.DELETED
     return commands.CallPage(rows, None)
 
 
@@ -126,38 +148,30 @@ def _row(call: Call, scope: Scope | None, with_data: bool) -> Row:
 
 
 def _rollouts(book: Book, query: commands.ListRollouts) -> commands.RolloutPage:
-    epoch = query.scope.epoch
+    epoch, page = query.scope.epoch, _listed(book, None, query.cursor)
     found: list[commands.Resumable] = []
-    seen = 0
-    for index in range(query.cursor[0], len(book.order)):
-        if seen >= PAGE_CALLS:
-            return commands.RolloutPage(found, (index, 0))
-        rollout = book.order[index].id
+    for _, rollout in page.rollouts:
         branch = book.branch(rollout, query.scope.timeline)
-        seen += 1 + len(branch.calls)
-        calls = [call for call in branch.calls.values() if call.in_checkpoint(epoch)]
-        if calls and not branch.ended_by(epoch):
+        if not branch.ended_by(epoch) and (calls := branch.calls_in(epoch)):
             found.append(commands.Resumable(rollout, calls[-1].id, [c.id for c in calls if c.held_in(epoch)]))
-    return commands.RolloutPage(found, None)
+    return commands.RolloutPage(found, _after(page))
 
 
 def _outlines(book: Book, query: commands.ListOutlines) -> commands.OutlinePage:
     """A rollout is never divided between pages: whether one call is left out depends on the others."""
-    scope = query.scope
+    scope, page = query.scope, _listed(book, query.rollout, query.cursor)
+    epoch = scope.epoch if scope else None
     found: list[commands.Outline] = []
-    seen = size = 0
-    for index in range(query.cursor[0], 1 if query.rollout else len(book.order)):
-        if seen >= PAGE_CALLS or size >= PAGE_BYTES:
-            return commands.OutlinePage(found, (index, 0))
-        rollout = query.rollout or book.order[index].id
+    size = 0
+    for number, rollout in page.rollouts:
+        if size >= PAGE_BYTES:
+            return commands.OutlinePage(found, (number, 0))
         branch = book.branch(rollout, scope.timeline if scope else 0)
-        ended = branch.ended_by(scope.epoch) if scope else branch.ended
-        calls = [call for call in branch.calls.values() if not scope or call.in_checkpoint(scope.epoch)]
-        seen += 1 + len(branch.calls)
+        ended, calls = branch.ended_by(epoch), branch.calls_in(epoch)
         size += len(ended.metadata) if ended else 0
         if calls or query.rollout:
             found.append(commands.Outline(rollout, ended, [_step(call, scope) for call in calls]))
-    return commands.OutlinePage(found, None)
+    return commands.OutlinePage(found, _after(page))
 
 
 def _step(call: Call, scope: Scope | None) -> commands.Step:
@@ -177,20 +191,18 @@ def _step(call: Call, scope: Scope | None) -> commands.Step:
 
 
 def _endings(book: Book, query: commands.ListEndings) -> Answer:
-    if query.start >= len(book.endings) and query.lazy:
+    count = book.summary.endings
+    if query.start >= count and query.lazy:
         return commands.Wait()
-    if query.start > len(book.endings):
+    if query.start > count:
         return commands.Refused(400, "invalid_cursor", "This cursor is ahead of the ledger.")
-    page = commands.EndingPage([], query.start, more=False)
-    seen = size = 0
-    for ended in book.endings[query.start : query.start + PAGE_ENDINGS]:
-        if seen >= PAGE_CALLS or size >= PAGE_BYTES:
-            break
-        branch = book.branch(ended.rollout)
-        page.next += 1
-        seen += 1 + len(branch.calls)  # After a restore, finding the branch copies its calls.
-        if branch.ended is ended:  # Otherwise a restore has undone it.
-            page.items.append((page.next, ended))
+    page = book.by_ending(query.start + 1, PAGE_CALLS)
+    found, size = list[tuple[int, Ended]](), 0
+    for place, rollout in page.rollouts:
+        if size >= PAGE_BYTES:
+            return commands.EndingPage(found, place - 1, more=True)
+        branch = book.branch(rollout)
+        if branch.place == place and (ended := branch.ended_by(None)):  # Otherwise it has been undone.
+            found.append((place, ended))
             size += len(ended.metadata)
-    page.more = page.next < len(book.endings)
-    return page
+    return commands.EndingPage(found, page.next - 1 if page.next else count, more=bool(page.next))

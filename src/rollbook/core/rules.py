@@ -7,7 +7,7 @@ the permission to send that another asks for, meet in the same log, and whicheve
 from zlib import crc32
 
 from rollbook.core import commands, facts, limits, queries, transfer
-from rollbook.core.book import Book, Branch
+from rollbook.core.book import Book
 from rollbook.core.call import (
     DELIVERED,
     DENIED,
@@ -21,13 +21,16 @@ from rollbook.core.call import (
     Event,
     Incarnation,
     Stamp,
+    Stored,
     next_state,
 )
 from rollbook.core.commands import ABANDONED, DISCARDED, Answer, Done, Refused
 from rollbook.core.divergence import explain, explainable
 from rollbook.core.lineage import Fingerprint, Link, best_matches
 from rollbook.core.repeats import Action, Repeat, find_repeat
+from rollbook.core.rollout import Branch
 from rollbook.core.run import Run
+from rollbook.core.tally import Tally
 
 _CANDIDATES_SHOWN = 8
 # Worth retrying, because a loop around the SDK starts counting afresh and its client may well be waiting.
@@ -42,33 +45,48 @@ class Decision:
     """
 
     def __init__(self, book: Book, position: int, asked_at: float = 0.0) -> None:
-        self._book = book
+        self.book = book
         self._position = position
         self._asked_at = asked_at
         self.facts: list[facts.Fact] = []
-        self.row = b""
+        self.rows: list[bytes] = []
+        self._next_row = position
         self.evicted: list[tuple[str, str]] = []
         """The (worker, attempt) of each request that lost its claim. Telling them only saves time."""
 
     def add(self, fact: facts.Fact) -> None:
+        if isinstance(fact, facts.RolloutFact) and fact.rollout not in self.book.rollouts:
+            self._revive(fact.rollout)
         self.facts.append(fact)
-        self._book.apply(fact, self._position)
+        self.book.apply(fact, self._position)
+
+    def _revive(self, rollout: str) -> None:
+        if revived := self.book.revival(rollout):
+            self.add(revived)
+
+    def attach(self, row: bytes) -> Stored:
+        """Have the entry carry these bytes."""
+        stored = Stored(self._next_row, len(row), crc32(row))
+        self.rows.append(row)
+        self._next_row += len(row)
+        return stored
 
     def align(self, run: Run) -> None:
         """Follow the run's record: start its timeline, and fence the workers that have left its roster."""
-        if run.serial <= self._book.serial:
+        if run.serial <= self.book.summary.serial:
             return
         self.add(facts.Aligned(run.serial))
-        if run.timeline > self._book.timeline:
+        if run.timeline > self.book.summary.timeline:
             origin = run.origins[-1]
             self.add(
                 facts.Restored(run.timeline, origin.first_epoch, origin.base.timeline, origin.base.epoch)
             )
-        for call in list(self._book.unsettled.values()):
+        for call in list(self.book.unsettled.values()):
             if call.claim and not run.enrols(call.claim.holder):
                 self._end_claim(call, UNKNOWN if call.sending else UNSENT, WORKER_LOST)
 
     def answer(self, command: commands.Command, sender: Incarnation) -> Answer:
+        """Raises `Wanted`, if it does, before changing anything."""
         match command:
             case commands.Arrive():
                 return self._arrive(command, sender)
@@ -78,6 +96,8 @@ class Decision:
                 return self._settle(command)
             case commands.Declare():
                 return self._declare(command)
+            case commands.Delete():
+                return self._delete(command)
             case commands.Seal():
                 return self._seal(command.epoch)
             case commands.Import():
@@ -85,11 +105,11 @@ class Decision:
             case commands.Freeze():
                 return self._freeze(command.scope)
             case _:
-                return queries.answer(self._book, command)
+                return queries.answer(self.book, command)
 
     def _arrive(self, command: commands.Arrive, sender: Incarnation) -> Answer:
         request, attempt = command.request, command.attempt
-        branch = self._book.branch(request.rollout)
+        branch = self.book.branch(request.rollout)
         if attempt in branch.calls or attempt in branch.other_attempts:
             return self._next_step(request.rollout, attempt)
         if branch.ended:
@@ -138,7 +158,7 @@ class Decision:
                 retry=request.retry or 0,
             )
         )
-        claim = self._book.unsettled[attempt].claim
+        claim = self.book.unsettled[attempt].claim
         assert claim
         claim.asked_at = self._asked_at
         return self._next_step(request.rollout, attempt)
@@ -146,10 +166,10 @@ class Decision:
     def _parent(self, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
         if not fingerprint.quote:
             return Link("root")
-        branch, chain = self._book.branch(rollout), fingerprint.quote.chain
+        branch, chain = self.book.branch(rollout), fingerprint.quote.chain
         calls = branch.calls
         if fingerprint.follows:
-            named = queries.named(self._book, rollout, fingerprint.follows)
+            named = queries.named(self.book, rollout, fingerprint.follows)
             if isinstance(named, Refused):
                 return named
             candidates = [named]
@@ -157,7 +177,7 @@ class Decision:
             return Link("unresolved", reason="ambiguous")
         else:
             candidates = [call for call in equal if call.maybe_received]
-            candidates += self._book.discarded(rollout, chain)
+            candidates += self.book.discarded(rollout, chain)
         matches = best_matches(fingerprint.quote, candidates)
         if not matches:
             return explain(fingerprint, branch)
@@ -168,8 +188,8 @@ class Decision:
 
     def _claimed(self, rollout: str, attempt: str) -> Call | None:
         """The call that `attempt` has the claim on, unless it has lost it."""
-        branch = self._book.branch(rollout)
-        call = branch.calls.get(attempt) or branch.other_attempts.get(attempt)
+        branch = self.book.branch(rollout)
+        call = branch.calls.get(branch.other_attempts.get(attempt) or attempt)
         return call if call and call.claim and call.claim.attempt == attempt else None
 
     def _next_step(self, rollout: str, attempt: str) -> Answer:
@@ -180,7 +200,7 @@ class Decision:
             return commands.Replay(call.stored)
         if call.parent.link == "unresolved":
             return commands.Generate(None, unresolved=call.parent)
-        parent = self._book.branch(rollout).calls.get(call.parent.id or "")
+        parent = self.book.branch(rollout).calls.get(call.parent.id or "")
         return commands.Generate(parent.basis if parent else None)
 
     def _record(self, command: commands.Record) -> Answer:
@@ -188,8 +208,7 @@ class Decision:
         if not call:
             return ABANDONED
         if (draft := command.draft) and not call.stored:
-            self.row = draft.row
-            size, crc, version = len(draft.row), crc32(draft.row), draft.weight_version
+            (_, size, crc), version = self.attach(draft.row), draft.weight_version
             self.add(facts.Recorded(call.rollout, call.id, draft.mark, draft.basis, size, crc, version))
         if not call.stored:  # `rollbook recover` lost the row.
             self._end_claim(call, UNSENT, "ledger_lost")
@@ -199,26 +218,30 @@ class Decision:
         return Done()
 
     def _settle(self, command: commands.Settle) -> Answer:
-        branch = self._book.branch(command.rollout)
+        branch = self.book.branch(command.rollout)
         if call := self._claimed(command.rollout, command.attempt):
             if call.sending or command.event is UNSENT:
                 self._end_claim(call, command.event, command.cause)
             else:  # `rollbook recover` lost the permission.
                 self._end_claim(call, UNSENT, "ledger_lost")
-        elif command.attempt not in branch.calls and command.attempt not in branch.other_attempts:
+        elif not (
+            branch.ended or command.attempt in branch.calls or command.attempt in branch.other_attempts
+        ):
             self.add(facts.Withdrawn(command.rollout, command.attempt))
         return Done()
 
     def _declare(self, command: commands.Declare) -> Answer:
-        book, rollout = self._book, command.rollout
+        book, rollout = self.book, command.rollout
         branch = book.branch(rollout)
-        epoch = max(command.epoch, book.open_epoch)
-        if rollout in book.rollouts and command.request_id in book.rollouts[rollout].obeyed:
+        epoch = max(command.epoch, book.summary.open_epoch)
+        if (known := book.find(rollout)) and command.request_id in known.obeyed:
             return self._declared(rollout)
         if command.ending == "finished" and branch.ended and branch.ended.ending == "cancelled":
             return Refused(
                 409, "rollout_ended", f"Rollout {rollout} was cancelled, so it cannot be finished."
             )
+        if branch.deleted_in:
+            return self._declared(rollout) if command.ending or command.ack is None else commands.DELETED
         if command.ack is not None:
             call = branch.calls.get(command.ack)
             if not call:
@@ -241,30 +264,50 @@ class Decision:
         return self._declared(rollout)
 
     def _declared(self, rollout: str) -> Answer:
-        ended = self._book.branch(rollout).ended
+        ended = self.book.branch(rollout).ended
         return commands.Declared(ended.ending if ended else "live")
 
+    def _delete(self, command: commands.Delete) -> Answer:
+        branch = self.book.branch(command.rollout)
+        if branch.calls and not branch.ended:
+            message = f"Rollout {command.rollout} has not ended. Finish or cancel it first."
+            return Refused(409, "rollout_live", message)
+        if any(call.claim for call in branch.calls.values()):
+            return commands.Wait()
+        if branch.ended and not branch.deleted_in:
+            # No checkpoint may hold a part of it, or owe one of its replies, and yet count it as deleted.
+            stamps = [call.stamp.epoch + call.stamp.held for call in branch.calls.values()]
+            epoch = max(command.epoch, self.book.summary.open_epoch, branch.ended.epoch, *stamps)
+            self.add(facts.Deleted(command.rollout, epoch))
+        return commands.Declared("deleted")
+
     def _seal(self, epoch: int) -> Answer:
-        timeline = self._book.timelines[self._book.timeline]
+        timeline = self.book.present
         if epoch not in timeline.seals:
-            if doubts := queries.undecided(self._book, epoch):
+            if epoch < self.book.summary.open_epoch:
+                return commands.Doubts({}, Tally())  # That attempt is long over, and its rows may have gone.
+            if doubts := queries.undecided(self.book, epoch):
                 return commands.Doubts(doubts, timeline.tally(epoch))
             self.add(facts.Sealed(epoch))
         return commands.Cut(timeline.seals[epoch], timeline.tally(epoch))
 
     def _import(self, command: commands.Import) -> Answer:
-        imported, self.row = transfer.unimported(self._book, command)
+        imported, rows = transfer.unimported(self.book, command)
         if imported.rollouts and not self._is_frozen(command.timeline):
+            for rollout in imported.rollouts:
+                self._revive(rollout.id)
+            self.rows += rows
             self.add(imported)
         return Done()
 
     def _freeze(self, scope: commands.Scope) -> Answer:
         if not self._is_frozen(scope.timeline):
             self.add(facts.Frozen(scope.timeline, scope.epoch))
-        return queries.answer(self._book, commands.FindCut(scope))
+        return queries.answer(self.book, commands.FindCut(scope))
 
     def _is_frozen(self, timeline: int) -> bool:
-        return timeline in self._book.timelines and bool(self._book.timelines[timeline].seals)
+        known = self.book.summary.timelines.get(timeline)
+        return bool(known and not known.loading)
 
     def _evict(self, call: Call, cause: str) -> None:
         """End the call's claim, unless it is too late because it has permission to send."""
@@ -275,7 +318,7 @@ class Decision:
     def _end_claim(self, call: Call, event: Event, cause: str) -> None:
         self._move(call, event, cause)
         # The trainer's word that ended the rollout also covers a send that was under way at the time.
-        if call.state is IN_DOUBT and (ended := self._book.branch(call.rollout).ended):
+        if call.state is IN_DOUBT and (ended := self.book.branch(call.rollout).ended):
             self._move(call, DENIED, ended.ending)
 
     def _prove(self, call: Call, cause: str) -> None:
@@ -288,8 +331,10 @@ class Decision:
             # The stamp is that of the latest send that may have reached the client.
             if call.sending and event not in (UNSENT, DENIED):
                 stamp = call.sending
-            if state is DELIVERED and stamp.epoch < self._book.open_epoch:
-                stamp = Stamp(self._book.open_epoch)  # Late evidence never changes a sealed checkpoint.
+            if state is DELIVERED and stamp.epoch < self.book.summary.open_epoch:
+                stamp = Stamp(
+                    self.book.summary.open_epoch
+                )  # Late evidence never changes a sealed checkpoint.
         self.add(facts.Moved(call.rollout, call.id, event, cause, state, stamp))
 
 

@@ -131,7 +131,7 @@ class Run(Struct, frozen=True):
     unsaved: tuple[str, ...] = ()
     """The checkpoints that it gave up on, by name."""
     deletions: int = 0
-    """Rises whenever a checkpoint or an unfinished load is deleted, so that shards look for what to free."""
+    """Rises whenever a checkpoint or a load is deleted or fails, so that shards look for what to free."""
     loading: dict[str, Scope] = {}
     """The loads under way, by checkpoint name. Shards keep their frozen timelines."""
     crowded: dict[str, Literal["low", "full"]] = {}
@@ -266,4 +266,6 @@ def set_weights(run: Run, version: str, request_id: str | None) -> Change | None
 
 
 def _end_epoch(run: Run, outcome: Checkpoint) -> Change:
-    return Change(replace(run, epoch=run.epoch + 1, pause=None), outcome)
+    # Some shards may have sealed an attempt that then failed.
+    deletions = run.deletions + bool(run.pause and outcome.state != "committed")
+    return Change(replace(run, epoch=run.epoch + 1, pause=None, deletions=deletions), outcome)

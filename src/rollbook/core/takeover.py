@@ -34,6 +34,8 @@ class Standing(Message):
     """Above `end` if its file is damaged: frames beyond the damage show the log confirmed up to here."""
     led: bool
     """It knows of a leader that is working."""
+    first: int = 0
+    """It has dropped the log before this position."""
 
     @property
     def rank(self) -> tuple[int, int]:

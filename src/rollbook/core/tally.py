@@ -17,5 +17,8 @@ class Tally(Struct, frozen=True, array_like=True, gc=False):
         digest = blake2b(f"{call} {parent.id}".encode(), digest_size=8).digest()
         return Tally(1, held, int.from_bytes(digest))
 
+    def __neg__(self) -> "Tally":
+        return Tally(-self.rows, -self.held, -self.digest % 2**64)
+
     def __add__(self, other: "Tally") -> "Tally":
         return Tally(self.rows + other.rows, self.held + other.held, (self.digest + other.digest) % 2**64)

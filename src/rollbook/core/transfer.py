@@ -7,46 +7,45 @@ A load builds a *frozen* timeline, which has a negative number, is never the pre
 checkpoint. Until it is restored, nothing in the present timeline depends on it.
 """
 
-from rollbook.core import commands, facts
+from rollbook.core import commands, facts, summary
 from rollbook.core.book import Book
 from rollbook.core.facts import SavedRollout
 from rollbook.core.saved import SavedCall
 
-BLOCK_ROLLOUTS = 128
 _PAGE_CALLS = 500
 _PAGE_BYTES = 2**20
 
 
 def changed_blocks(book: Book, since: int) -> commands.Blocks:
-    blocks = (book.order[at : at + BLOCK_ROLLOUTS] for at in range(0, len(book.order), BLOCK_ROLLOUTS))
-    return commands.Blocks([any(rollout.changed_in > since for rollout in block) for block in blocks])
+    return commands.Blocks({at: block.changed_in > since for at, block in book.summary.blocks.items()})
 
 
 def read_block(book: Book, query: commands.ReadBlock) -> commands.BlockPage:
-    first, epoch = query.block * BLOCK_ROLLOUTS, query.scope.epoch
+    first, epoch = query.block * summary.BLOCK_ROLLOUTS, query.scope.epoch
+    page = book.by_number(first + query.skip, _PAGE_CALLS, first + summary.BLOCK_ROLLOUTS)
     found: list[SavedRollout] = []
-    seen = size = 0
-    for at, rollout in enumerate(book.order[first + query.skip : first + BLOCK_ROLLOUTS], query.skip):
-        if seen >= _PAGE_CALLS or size >= _PAGE_BYTES:
-            return commands.BlockPage(found, at)
-        branch = book.branch(rollout.id, query.scope.timeline)
-        seen += len(branch.calls)
-        calls = [SavedCall.of(call, epoch) for call in branch.calls.values() if call.in_checkpoint(epoch)]
+    size = 0
+    for number, rollout in page.rollouts:
+        if size >= _PAGE_BYTES:
+            return commands.BlockPage(found, number - first)
+        branch = book.branch(rollout, query.scope.timeline)
+        calls = [SavedCall.of(call, epoch) for call in branch.calls_in(epoch)]
         if (ended := branch.ended_by(epoch)) or calls:
-            found.append(SavedRollout(rollout.id, ended, calls))
+            found.append(SavedRollout(rollout, ended, calls))
             size += len(ended.metadata) if ended else 0
-    return commands.BlockPage(found, None)
+    return commands.BlockPage(found, page.next and page.next - first)
 
 
-def unimported(book: Book, command: commands.Import) -> tuple[facts.Imported, bytes]:
+def unimported(book: Book, command: commands.Import) -> tuple[facts.Imported, list[bytes]]:
     """The fact and the rows for what the frozen timeline lacks of `command`."""
+    book.require(saved.id for saved in command.rollouts)
     rollouts, rows = list[SavedRollout](), list[bytes]()
     for saved in command.rollouts:
-        known = book.rollouts.get(saved.id)
+        known = book.find(saved.id)
         branch = known.branches.get(command.timeline) if known else None
         calls = [call for call in saved.calls if not branch or call.id not in branch.calls]
         ended = None if branch and branch.ended else saved.ended
         if calls or ended:
             rollouts.append(SavedRollout(saved.id, ended, calls))
             rows += (command.rows[call.id] for call in calls)
-    return facts.Imported(command.timeline, rollouts), b"".join(rows)
+    return facts.Imported(command.timeline, rollouts), rows

@@ -12,12 +12,13 @@ from msgspec.structs import replace
 from rollbook.core.placement import Placement, keeper_name
 from rollbook.core.takeover import Stalled, Standing, choose_log
 from rollbook.protocol import timing
+from rollbook.protocol.janitor import Janitor
 from rollbook.protocol.leader import Leader
-from rollbook.protocol.log import CHUNK_BYTES
 from rollbook.protocol.membership import tend_copies
 from rollbook.protocol.messages import Fetch, Fetched, Survey
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
+from rollbook.protocol.reading import CHUNK_BYTES
 from rollbook.protocol.replica import Replica
 from rollbook.protocol.waiting import Signal, ask, now
 
@@ -79,7 +80,7 @@ class Candidate:
         replica.taking_over = True
         standings = await self._survey(won, won.term)
         source = choose_log(won, standings)
-        if not await replica.agree(won.term, standings[source].terms):
+        if not await replica.agree(won.term, standings[source].terms, standings[source].first):
             return
         while replica.log.end < standings[source].end and source != process.host:
             start = replica.log.end
@@ -87,7 +88,7 @@ class Candidate:
             reply = await ask(process.network, keeper_name(source), fetch, timing.LEDGER_PATIENCE)
             if replica.term != won.term or not isinstance(reply, Fetched):
                 return
-            replica.log.append_copy(start, reply.data)
+            replica.log.append_copy(reply.first or start, reply.data, first=reply.first is not None)
             if replica.log.backlogged:
                 await replica.log.drain()
         if replica.term == won.term:
@@ -95,6 +96,7 @@ class Candidate:
             replica.caught_up()
             replica.leader = Leader(process, replica.shard, won.term, replica.log)
             process.crew.spawn(tend_copies(process, replica.leader, self._rebuild_after_s))
+            Janitor(process, replica.leader, replica.log).start()
 
     async def _survey(self, placement: Placement, term: int) -> dict[str, Standing]:
         """The voters' standings. When fencing, it returns as soon as they are enough to choose from."""

@@ -3,8 +3,9 @@
 import asyncio
 import itertools
 import logging
+from functools import partial
 
-from rollbook.core.placement import COPIES, SHARDS_PER_HOST
+from rollbook.core.placement import COPIES, SHARDS_PER_HOST, keeper_name
 from rollbook.core.queries import in_doubt
 from rollbook.core.run import Run
 from rollbook.protocol import timing
@@ -14,18 +15,22 @@ from rollbook.protocol.messages import (
     Ask,
     CopyState,
     Declined,
+    Fetched,
     Inspect,
     KeeperRequest,
     KeeperState,
     NotLeader,
+    Peek,
     Relay,
     Reply,
 )
 from rollbook.protocol.ports import ControlUnavailable, Disk
 from rollbook.protocol.process import Process
+from rollbook.protocol.reading import Read
 from rollbook.protocol.replica import Replica
 from rollbook.protocol.routes import relay
 from rollbook.protocol.view import ControlWentBack
+from rollbook.protocol.waiting import ask
 from rollbook.protocol.watchdog import Watchdog
 
 logger = logging.getLogger(__name__)
@@ -75,14 +80,24 @@ class Keeper:
         for turn in itertools.count():
             await asyncio.sleep(timing.SCRUB)
             if replicas := list(self.replicas.values()):
-                await replicas[turn % len(replicas)].scrub()
+                await replicas[turn % len(replicas)].log.scrub()
 
     async def _open(self, shard: int) -> Log:
-        log = Log(await self._disk.open(shard), self._process.crew)
+        log = Log(*await self._disk.open(shard), self._process.crew)
+        log.peers = partial(self._peers, shard)
         await log.load()
         if log.floor > log.end:
             logger.warning("Shard %d is damaged at byte %d. Peers will supply the rest.", shard, log.end)
         return log
+
+    def _peers(self, shard: int) -> list[Read]:
+        async def peek(host: str, start: int, length: int) -> bytes:
+            seconds = timing.PEER + length / timing.BYTES_PER_SECOND
+            reply = await ask(self._process.network, keeper_name(host), Peek(shard, start, length), seconds)
+            return reply.data if isinstance(reply, Fetched) else b""
+
+        members = self._process.view.placements[shard].members
+        return [partial(peek, host) for host in members if host != self._process.host]
 
     async def _meet_control(self, logs: dict[int, Log]) -> None:
         process, view = self._process, self._process.view
@@ -100,8 +115,8 @@ class Keeper:
         run = view.run
         for shard, log in logs.items():
             if log.end and (
-                log.book.cluster != run.cluster
-                or log.book.serial > run.serial
+                log.book.summary.cluster != run.cluster
+                or log.book.summary.serial > run.serial
                 or log.terms[-1][0] > view.placements[shard].term
             ):
                 raise WrongCluster(ControlWentBack(f"this host's copy of shard {shard} is ahead of it"))
@@ -158,7 +173,7 @@ class Keeper:
             if replica := self.replicas.get(shard):
                 book, leading = replica.log.book, bool(replica.leading)
                 doubts = in_doubt(book) if leading else {}
-                copies.append(CopyState(shard, leading, replica.problem, book.arrivals, doubts))
+                copies.append(CopyState(shard, leading, replica.problem, book.summary.arrivals, doubts))
             else:
                 copies.append(CopyState(shard, False, "it is being created", 0, {}))
         return KeeperState(view.run.serial, copies)

@@ -2,14 +2,20 @@
 
 import asyncio
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
+from typing import TypeVar
 
-from rollbook.core import commands, facts, frames
+from rollbook.core import commands, facts
+from rollbook.core.book import Wanted
+from rollbook.core.call import Stored
+from rollbook.core.errors import ensure
 from rollbook.core.placement import Placement, copies_to_confirm, keeper_name
 from rollbook.core.rules import Decision
 from rollbook.core.takeover import Standing
 from rollbook.protocol import timing
-from rollbook.protocol.log import Log
+from rollbook.protocol.log import Log, Unreadable
 from rollbook.protocol.messages import (
     Append,
     Appended,
@@ -23,9 +29,13 @@ from rollbook.protocol.messages import (
     Superseded,
 )
 from rollbook.protocol.process import Process
-from rollbook.protocol.waiting import Signal, ask, every, now, resolve
+from rollbook.protocol.waiting import Signal, ask, now, resolve
 
-_ROWS_AT_ONCE = 32
+T = TypeVar("T")
+
+
+class Deposed(Exception):
+    """The leader's term has ended. What it appended last may still be confirmed, by the next leader."""
 
 
 @dataclass(slots=True)
@@ -57,7 +67,7 @@ class Leader:
         log.on_sync = self._count
         decision = Decision(log.book, log.end)
         decision.add(facts.Elected(process.view.run.cluster))
-        self._append(decision)
+        self.append(decision)
         self.opening = log.end
         """The end of the term's first entry."""
         self.observe()
@@ -81,6 +91,12 @@ class Leader:
     def durable(self, host: str) -> int:
         return self._log.durable if host == self._process.host else self._followers[host].durable
 
+    @property
+    def hindmost(self) -> int:
+        """The least that any copy has, among those that answer and have begun."""
+        ends = [self.durable(host) for host in self.placement.members if self.silence(host) < timing.PEER]
+        return min(filter(None, ends), default=0)
+
     def depose(self) -> None:
         """Entries that were not confirmed may still be, by the next leader. Their senders ask again."""
         self.deposed = True
@@ -101,55 +117,84 @@ class Leader:
         decision = Decision(self._log.book, self._log.end)
         decision.align(self._process.view.run)
         if decision.facts:
-            self._append(decision)
+            self.append(decision)
         self._count()
 
     async def answer(self, asked: Ask) -> Reply:
-        run, book = self._process.view.run, self._log.book
-        if run.serial < max(asked.serial, book.serial):
+        asked_at = now() - asked.waited_s
+        try:
+            decision, answer = await self.decide(partial(self._answer, asked), asked_at)
+            if not isinstance(answer, commands.Answer) or isinstance(answer, commands.Wait):
+                return answer
+            self.append(decision)
+            await self.confirmation()
+            for worker, attempt in decision.evicted:
+                self._process.crew.spawn(ask(self._process.network, worker, Evict(attempt), timing.PEER))
+            if isinstance(asked.command, commands.ListDoubts) and isinstance(answer, commands.Doubts):
+                answer.straggling_s = max(0.0, self._straggling_until - now())
+            if isinstance(answer, commands.Replay):
+                (answer.row,) = await self._rows([answer.stored])
+            elif isinstance(answer, commands.CallPage):
+                stored = [(row, row.stored) for row in answer.items if row.stored]
+                for (row, _), data in zip(stored, await self._rows([at for _, at in stored]), strict=True):
+                    row.data = data
+            return answer
+        except (Deposed, Unreadable):  # Rows may have moved meanwhile. Every command is safe to repeat.
+            return NotLeader()
+
+    def _answer(self, asked: Ask, decision: Decision) -> Reply:
+        run = self._process.view.run
+        if run.serial < max(asked.serial, decision.book.summary.serial):
             return NotLeader() if asked.run else Outdated()
         if not run.enrols(asked.sender) or asked.timeline not in (0, run.timeline):
             return Superseded(run)
         if not self.working or not self.placement.floor:
             return NotLeader()
-        decision = Decision(book, self._log.end, now() - asked.waited_s)
-        answer = decision.answer(asked.command, asked.sender)
-        if isinstance(answer, commands.Wait):
-            return answer
-        self._append(decision)
+        return decision.answer(asked.command, asked.sender)
+
+    async def decide(self, work: Callable[[Decision], T], asked_at: float = 0.0) -> tuple[Decision, T]:
+        """Run `work` once the records that it wants are at hand. `append` whatever it adds at once."""
+        records: dict[Stored, bytes] = {}
+        while not self.deposed:
+            book = self._log.book
+            decision = Decision(book, self._log.end, asked_at)
+            book.lend(records)
+            try:
+                return decision, work(decision)
+            except Wanted as wanted:
+                ensure(not decision.facts, "A decision was half made")
+                missing = wanted.records
+            finally:
+                book.lend({})
+            records |= zip(missing, await self._rows(missing), strict=True)
+        raise Deposed
+
+    async def _rows(self, wanted: list[Stored]) -> list[bytes]:
+        """A leader that is deposed meanwhile may be refolding its log, and cannot trust what it read."""
+        rows = [] if self.deposed else await self._log.rows(wanted)
+        if self.deposed:
+            raise Deposed
+        return rows
+
+    def append(self, decision: Decision) -> int:
+        """Returns the entry's size."""
+        if self.deposed:
+            raise Deposed
+        log, start = self._log, self._log.end
+        log.append_own(self.term, self.confirmed, decision.facts, b"".join(decision.rows))
+        self._appended.fire()
+        if self._lost_sends != log.book.summary.lost_sends:
+            self._lost_sends = log.book.summary.lost_sends
+            self._straggling_until = now() + timing.FRESH_PERMISSION * timing.CLOCK_RATIO
+        return log.end - start
+
+    async def confirmation(self) -> None:
+        """Returns once the latest entry, which was just appended, is on a quorum."""
         end, confirmed = self._log.end, asyncio.get_running_loop().create_future()
         self._waiters.append((end, confirmed))
         await confirmed
         if self.confirmed < end:
-            return NotLeader()
-        for worker, attempt in decision.evicted:
-            self._process.crew.spawn(ask(self._process.network, worker, Evict(attempt), timing.PEER))
-        if isinstance(asked.command, commands.ListDoubts) and isinstance(answer, commands.Doubts):
-            answer.straggling_s = max(0.0, self._straggling_until - now())
-        return await self._with_rows(answer)
-
-    async def _with_rows(self, answer: commands.Answer) -> Reply:
-        """A leader that is deposed meanwhile may be refolding its log, and cannot trust what it read."""
-        if isinstance(answer, commands.Replay):
-            answer.row = await self._log.row(answer.stored)
-        elif isinstance(answer, commands.CallPage):
-            for first in range(0, len(answer.items), _ROWS_AT_ONCE):
-                await every(map(self._fill, answer.items[first : first + _ROWS_AT_ONCE]))
-        else:
-            return answer
-        return NotLeader() if self.deposed else answer
-
-    async def _fill(self, row: commands.Row) -> None:
-        if row.stored and not self.deposed:
-            row.data = await self._log.row(row.stored)
-
-    def _append(self, decision: Decision) -> None:
-        frame = frames.encode(self.term, self._log.end, self.confirmed, decision.facts, decision.row)
-        self._log.append_own(self.term, frame)
-        self._appended.fire()
-        if self._lost_sends != self._log.book.lost_sends:
-            self._lost_sends = self._log.book.lost_sends
-            self._straggling_until = now() + timing.FRESH_PERMISSION * timing.CLOCK_RATIO
+            raise Deposed
 
     def _count(self) -> None:
         if self.deposed:
@@ -166,7 +211,7 @@ class Leader:
     async def _feed(self, host: str, follower: _Follower) -> None:
         """Keep one follower's copy up to date. Nothing else waits for this one."""
         while self._feeds(host, follower):
-            reply = await self._tell(host, Follow(self.shard, self.term, self._log.terms))
+            reply = await self._tell(host, Follow(self.shard, self.term, self._log.terms, self._log.first))
             if isinstance(reply, Standing):
                 follower.durable = 0  # It may have restarted on another disk.
                 await self._stream(host, follower, reply.boot, reply.end)
@@ -176,10 +221,17 @@ class Leader:
     async def _stream(self, host: str, follower: _Follower, boot: int, start: int) -> None:
         goal = self._log.end
         while self._feeds(host, follower):
-            data = await self._log.read(start)
+            first = self._log.first
+            try:
+                data = await self._log.read(start := start or first)
+            except Unreadable:
+                await asyncio.sleep(timing.HEARTBEAT)
+                return
             if self.deposed:
                 return
-            reply = await self._tell(host, Append(self.shard, self.term, boot, goal, start, data))
+            reply = await self._tell(
+                host, Append(self.shard, self.term, boot, goal, start, data, start == first)
+            )
             if not isinstance(reply, Appended):
                 return
             start, follower.durable, follower.heard = reply.end, reply.durable, now()

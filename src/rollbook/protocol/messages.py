@@ -77,6 +77,16 @@ class Fetch(Message):
 
 class Fetched(Message):
     data: bytes
+    first: int | None = None
+    """Where the copy starts, if `data` is from there. A `Fetch` from 0 gets that."""
+
+
+class Peek(Message):
+    """Bytes of a copy, as they are, to mend another with. Answered by `Fetched`."""
+
+    shard: int
+    start: int
+    length: int
 
 
 class Follow(Message):
@@ -85,6 +95,8 @@ class Follow(Message):
     shard: int
     term: int
     terms: Terms
+    first: int
+    """A copy that agrees only on less than this cannot be caught up, and starts afresh."""
 
 
 class Append(Message):
@@ -98,6 +110,8 @@ class Append(Message):
     """A copy this long has caught up."""
     start: int
     data: bytes
+    first: bool = False
+    """The leader's copy starts here."""
 
 
 class Appended(Message):
@@ -197,7 +211,7 @@ class Unanswered(Message):
     pass
 
 
-Replication = Survey | Fetch | Follow | Append
+Replication = Survey | Fetch | Peek | Follow | Append
 KeeperRequest = Ask | Inspect | Relay | Replication
 WorkerRequest = Ping | Evict | Observe | Look | Poll | Errand
 Request = KeeperRequest | WorkerRequest

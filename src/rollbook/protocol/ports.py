@@ -4,11 +4,12 @@ Time comes from the running event loop and randomness from a `random.Random` tha
 """
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from enum import Enum, auto
 from typing import Any, NamedTuple, Protocol
 
 from rollbook.core.commands import Draft as Draft
+from rollbook.core.shelf import Changes, Index
 
 
 class Unreachable(Exception):
@@ -29,29 +30,52 @@ class Network(Protocol):
 
 
 class LogFile(Protocol):
-    """One shard's bytes on this host. At most one `write` or `truncate` runs at a time.
+    """One shard's bytes on this host, in segments. Whatever changes them returns once that is durable.
 
+    At most one `write` or `truncate` runs at a time, and one `mend` or `trim` beside it, in earlier segments.
     An `OSError` means that the disk can no longer be trusted, and stops the keeper.
     """
 
-    async def size(self) -> int: ...
+    def segments(self) -> list[int]:
+        """The position at which each starts, in order."""
+
+    async def size(self) -> int:
+        """Where the last segment ends."""
 
     async def read(self, start: int, length: int) -> bytes:
-        """Returns fewer bytes only at the end of the file."""
+        """Returns fewer bytes at the end of a segment, and none where there is no segment."""
 
-    async def write(self, start: int, data: bytes) -> None:
-        """Returns once `data` is durable."""
+    async def read_all(self, spans: Sequence[tuple[int, int]]) -> list[bytes]:
+        """A `read` of each (start, length)."""
+
+    async def write(self, start: int, data: bytes, *, segment: bool) -> None:
+        """Add to the last segment, or start a new one."""
+
+    async def mend(self, start: int, data: bytes) -> None:
+        """Write over damage, or where the end of a segment or all of it has gone missing."""
 
     async def truncate(self, size: int) -> None:
-        """Returns once the new size is durable."""
+        """Drop all from `size` on."""
+
+    async def trim(self, start: int) -> None:
+        """Drop the segments that lie wholly before `start`, the earliest first."""
+
+
+class IndexFile(Index, Protocol):
+    """One shard's index on this host. A change is atomic and durable, and one runs at a time."""
+
+    async def write(self, changes: Changes) -> None:
+        """None deletes a key."""
+
+    async def clear(self) -> None: ...
 
 
 class Disk(Protocol):
     def shards(self) -> list[int]:
         """The shards that have a file here."""
 
-    async def open(self, shard: int) -> LogFile:
-        """Creates the file if need be. All that it holds is durable on return."""
+    async def open(self, shard: int) -> tuple[LogFile, IndexFile]:
+        """They are empty if need be. All that they hold is durable on return."""
 
     async def remove(self, shard: int) -> None: ...
 

@@ -5,7 +5,7 @@ import asyncio
 from rollbook.core.takeover import Standing, Terms, common_prefix
 from rollbook.protocol import timing
 from rollbook.protocol.leader import Leader
-from rollbook.protocol.log import Log
+from rollbook.protocol.log import Log, Unreadable
 from rollbook.protocol.messages import (
     Append,
     Appended,
@@ -13,6 +13,7 @@ from rollbook.protocol.messages import (
     Fetch,
     Fetched,
     Follow,
+    Peek,
     Replication,
     Reply,
     Survey,
@@ -75,23 +76,24 @@ class Replica:
     async def standing(self) -> Standing:
         async with self._truncating:
             log = self.log
-            return Standing(self.term, self.boot, list(log.terms), log.end, self.current, log.floor, self.led)
+            floor = log.floor if log.whole else max(log.floor, log.end + 1)
+            terms = list(log.terms)
+            return Standing(self.term, self.boot, terms, log.end, self.current, floor, self.led, log.first)
 
-    async def scrub(self) -> None:
-        async with self._truncating:
-            await self.log.scrub()
-
-    async def agree(self, term: int, terms: Terms) -> bool:
-        """Drop what conflicts with a log that has `terms`. Returns False if `term` is over."""
+    async def agree(self, term: int, terms: Terms, first: int) -> bool:
+        """Keep only what a log with `terms` and `first` can continue. Returns False if `term` is over."""
         async with self._truncating:
             if term == self.term:
-                await self.log.truncate(common_prefix(self.log.terms, self.log.end, terms))
+                common = common_prefix(self.log.terms, self.log.end, terms)
+                await self.log.truncate(common if common >= first else 0)
         return term == self.term
 
     async def handle(self, request: Replication) -> Reply:
         if isinstance(request, Survey):
             self.fence(request.term)
             return await self.standing()
+        if isinstance(request, Peek):
+            return Fetched(await self.log.raw(request.start, request.length))
         if isinstance(request, Follow):
             return await self._follow(request)
         if (request.term, request.boot) != (self.term, self.boot):
@@ -101,7 +103,7 @@ class Replica:
 
     async def _follow(self, request: Follow) -> Reply:
         self.fence(request.term)
-        if not await self.agree(request.term, request.terms):
+        if not await self.agree(request.term, request.terms, request.first):
             return Declined(self.term)
         self._following, self.heard, self.following_since, self.stalled = request.term, now(), None, None
         return await self.standing()
@@ -111,7 +113,7 @@ class Replica:
         if self._following != request.term:
             return Declined(self.term)
         if not log.backlogged:
-            log.append_copy(request.start, request.data)
+            log.append_copy(request.start, request.data, first=request.first)
         end = log.end
         await log.synced.until(lambda: log.durable >= end, timing.SYNC_REPLY)
         if self.term != request.term:
@@ -126,5 +128,14 @@ class Replica:
         return Appended(log.end, log.durable)
 
     async def _fetch(self, request: Fetch) -> Reply:
-        data = await self.log.read(request.start)
-        return Fetched(data) if self.term == request.term else Declined(self.term)
+        first = self.log.first
+        start = request.start or first
+        try:
+            data = await self.log.read(start)
+        except Unreadable:
+            return Declined(self.term)
+        return (
+            Fetched(data, start if start == first else None)
+            if self.term == request.term
+            else Declined(self.term)
+        )

@@ -20,6 +20,15 @@ SPACE = 0.5
 BYTES_PER_SECOND = 5e6
 """The slowest transfer that is not taken for silence."""
 
+# Upkeep
+UPKEEP = 0.5
+"""How often a leader looks for background work."""
+UPKEEP_BYTES_PER_SECOND = 20e6
+SHELVE_ENDED = 2.0
+"""How long an ended rollout stays in memory after its last change."""
+SHELVE_IDLE = 120.0
+"""The same for any other."""
+
 # Membership
 PING = 0.25
 PING_REPLY = 1.0

@@ -26,7 +26,7 @@ class Vandal:
         self._bad = {
             host: unaware
             for host, unaware in self._bad.items()
-            if cluster.lives.get(keeper_name(host)) is unaware or not cluster.caught_up(host)
+            if any(file.flips for file in cluster.drives[host].files.values()) or not cluster.caught_up(host)
         }
         return list(self._bad)
 
@@ -44,8 +44,8 @@ class Vandal:
 
     def rotting(self) -> list[str]:
         """The keepers that run on a flipped bit which they have not met yet."""
-        lives = self._cluster.lives
-        return [keeper_name(h) for h, life in self._bad.items() if life and lives.get(keeper_name(h)) is life]
+        drives = self._cluster.drives
+        return [keeper_name(h) for h in self._bad if any(file.flips for file in drives[h].files.values())]
 
     def _mark(self, host: str) -> None:
         self._bad[host] = self._cluster.lives.get(keeper_name(host))
@@ -64,7 +64,7 @@ class Vandal:
         self._mark(host)
         for file in self._cluster.drives[host].files.values():
             size = len(file.data)
-            self._flip(file, max(0, size - 300) if self._world.chance(0.4) else 0, size)
+            self._flip(file, max(file.first, size - 300) if self._world.chance(0.4) else file.first, size)
 
     def _flip(self, file: File, start: int, end: int) -> None:
         if start < end:
@@ -91,4 +91,4 @@ class Vandal:
         else:
             self._mark(host)
             for file in files:
-                self._flip(file, 0, file.confirmed)
+                self._flip(file, file.first, file.confirmed)

@@ -2,12 +2,14 @@
 
 import asyncio
 import errno
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
+from copy import copy
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 from rollbook.core import frames
+from rollbook.core.shelf import Changes
 from rollbook.protocol.waiting import resolve
 from rollbook.sim.loop import Loop
 from rollbook.sim.world import World
@@ -23,9 +25,30 @@ class File:
     """How much of it the frames in it say is confirmed."""
     holed: bool = False
     """A torn write left sound frames beyond a gap, which can look like damage."""
+    segments: list[int] = field(default_factory=list)
+    """Before the first, `data` is zeros."""
+    index: dict[bytes, bytes] = field(default_factory=dict)
+
+    @property
+    def first(self) -> int:
+        return self.segments[0] if self.segments else 0
 
     def copy(self) -> "File":
-        return File(bytearray(self.data), dict(self.flips), self.confirmed, self.holed)
+        return replace(
+            self, **{name: copy(vars(self)[name]) for name in ("data", "flips", "segments", "index")}
+        )
+
+    def read_segment(self, start: int, length: int) -> bytes:
+        end = next((later for later in self.segments if later > start), len(self.data))
+        return self.read(start, min(length, end - start)) if self.first <= start < end else b""
+
+    def mend(self, start: int, data: bytes) -> None:
+        self.put(start, data)
+        self.flips = {at: bit for at, bit in self.flips.items() if not 0 <= at - start < len(data)}
+
+    def drop_first(self) -> None:
+        del self.segments[0]
+        self.mend(0, bytes(self.first))
 
     def read(self, start: int, length: int) -> bytes:
         data = self.data[start : start + length]
@@ -40,11 +63,12 @@ class File:
 
     def cut(self, size: int) -> None:
         del self.data[size:]
+        self.segments = [start for start in self.segments if start < size]
         self.flips = {at: bit for at, bit in self.flips.items() if at < size}
         # The frames that vouched for the rest may have gone with the tail.
         left = []
         with suppress(frames.BadFrame):
-            left = frames.split(bytes(self.data), 0)
+            left = frames.split(bytes(self.data[self.first :]), self.first)
         self.confirmed = min(self.confirmed, max((frame.confirmed for frame in left), default=0))
         self.holed = False
 
@@ -72,14 +96,14 @@ class Drive:
 
     def check_agreement(self, shard: int, file: File, confirmed: int) -> None:
         """What any copy ever calls confirmed must be the same bytes in every copy that does."""
-        known, start = self._confirmed.setdefault(shard, bytearray()), file.confirmed
+        known, start = self._confirmed.setdefault(shard, bytearray()), max(file.confirmed, file.first)
         common = min(confirmed, len(known))
         if file.data[start:common] != known[start:common]:
             self.world.fail(
                 "agreement", f"{self.host} confirms other bytes of shard {shard} before {common}."
             )
         known += file.data[len(known) : confirmed]
-        file.confirmed = max(start, confirmed)
+        file.confirmed = max(file.confirmed, confirmed)
 
 
 class Mount:
@@ -93,9 +117,9 @@ class Mount:
     def shards(self) -> list[int]:
         return list(self.drive.files)
 
-    async def open(self, shard: int) -> "OpenFile":
+    async def open(self, shard: int) -> tuple["OpenFile", "OpenIndex"]:
         await self.perform(1, lambda: self.drive.files.setdefault(shard, File()))
-        return OpenFile(self, shard, self.drive.files[shard])
+        return OpenFile(self, shard, self.drive.files[shard]), OpenIndex(self, self.drive.files[shard])
 
     async def remove(self, shard: int) -> None:
         self.drive.world.counts["disk.copy_removed"] += 1
@@ -130,16 +154,38 @@ class OpenFile:
         self._shard = shard
         self._file = file
 
+    def segments(self) -> list[int]:
+        return list(self._file.segments)
+
     async def size(self) -> int:
         await self._mount.perform(0.02, bool)
         return len(self._file.data)
 
     async def read(self, start: int, length: int) -> bytes:
         await self._mount.perform(0.02, bool)
-        return self._file.read(start, length)
+        return self._file.read_segment(start, length)
 
-    async def write(self, start: int, data: bytes) -> None:
+    async def read_all(self, spans: Sequence[tuple[int, int]]) -> list[bytes]:
+        await self._mount.perform(0.02, bool)
+        return [self._file.read_segment(*span) for span in spans]
+
+    async def mend(self, start: int, data: bytes) -> None:
+        self._world.counts["disk.mended"] += 1
+        if data != self._file.data[start : start + len(data)]:
+            self._world.fail("agreement", f"{self._drive.host} mends shard {self._shard} with other bytes.")
+        await self._mount.perform(1, lambda: self._file.mend(start, data))
+
+    async def trim(self, start: int) -> None:
+        while len(self._file.segments) > 1 and self._file.segments[1] <= start:
+            self._world.counts["disk.segment_dropped"] += 1
+            await self._mount.perform(1, self._file.drop_first)
+
+    async def write(self, start: int, data: bytes, *, segment: bool) -> None:
         self._world.moment("disk write", f"{self._drive.host}/k")
+        if segment:
+            self._world.counts["disk.began_in_the_middle"] += start > 0 and not self._file.segments
+            self._file.segments.append(start)
+            self._file.put(start, b"")
         if code := self._drive.error:
             await self._mount.perform(1, lambda: self._tear(start, data))
             raise OSError(code, errno.errorcode[code])
@@ -167,3 +213,28 @@ class OpenFile:
         self._world.note(self._drive.host, "tears shard %d at %d..%d", self._shard, start, start + len(data))
         self._file.holed = kept is holed and kept != data
         self._file.put(start, kept)
+
+
+class OpenIndex:
+    def __init__(self, mount: Mount, file: File) -> None:
+        self._mount = mount
+        self._items = file.index
+
+    def get(self, key: bytes) -> bytes | None:
+        return self._items.get(key)
+
+    def scan(self, start: bytes, end: bytes, most: int) -> list[tuple[bytes, bytes]]:
+        return sorted(item for item in self._items.items() if start <= item[0] < end)[:most]
+
+    async def write(self, changes: Changes) -> None:
+        await self._mount.perform(1, lambda: self._apply(changes))
+
+    async def clear(self) -> None:
+        await self._mount.perform(1, self._items.clear)
+
+    def _apply(self, changes: Changes) -> None:
+        for key, value in changes.items():
+            if value is None:
+                self._items.pop(key, None)
+            else:
+                self._items[key] = value

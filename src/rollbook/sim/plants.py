@@ -13,8 +13,9 @@ from types import CodeType
 from typing import Any, NamedTuple
 
 from rollbook.core import queries, repeats, run, takeover
-from rollbook.core.book import Book, Branch
+from rollbook.core.book import Book
 from rollbook.core.gate import Gate
+from rollbook.core.rollout import Branch
 from rollbook.core.rules import Decision
 from rollbook.protocol import membership
 from rollbook.protocol.attempt import Attempt
@@ -78,7 +79,7 @@ PLANTS = {
     ),
     "lost_worker_ignored": Plant(run.evict, "if not run.pause:", "if True:"),
     "seal_ignores_doubt": Plant(queries.undecided, "call.state is IN_DOUBT and", "False and"),
-    "late_evidence": Plant(Book.apply, "max(self.open_epoch, fact.epoch + 1)", "self.open_epoch"),
+    "late_evidence": Plant(Book.apply, "max(shard.open_epoch, fact.epoch + 1)", "shard.open_epoch"),
     # Restores and lineage
     "no_owed_replay": Plant(repeats._action, "in (OPEN, DROPPED)", "in (OPEN, DROPPED, OWED)"),
     "restore_keeps_later_calls": Plant(

@@ -8,18 +8,28 @@ from contextlib import ExitStack, contextmanager
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
-from rollbook.core import queries
-from rollbook.protocol import election, log, timing
+from rollbook.core import book, queries
+from rollbook.protocol import election, janitor, log, reading, timing
 from rollbook.sim.plants import PLANTS, Plant, planted
 from rollbook.sim.story import Story
 from rollbook.sim.world import Failure, World
 
 _SMALL_BUFFERS = (
-    (log, "CHUNK_BYTES", 700),
+    (reading, "CHUNK_BYTES", 700),
     (election, "CHUNK_BYTES", 700),
     (log, "TAIL_BYTES", 300),
     (log, "MAX_UNSYNCED_BYTES", 20_000),
     (queries, "PAGE_CALLS", 25),
+)
+_CHURNING = (
+    (janitor, "SEGMENT_BYTES", 1500),
+    (janitor, "SEGMENT_SNAPSHOTS", 3),
+    (janitor, "STEP_BYTES", 200),
+    (janitor, "STEP_ROLLOUTS", 3),
+    (book, "_PAGE_ROLLOUTS", 3),
+    (timing, "UPKEEP", 0.15),
+    (timing, "SHELVE_ENDED", 0.05),
+    (timing, "SHELVE_IDLE", 0.2),
 )
 _HASTENED = (
     *("DROP_VOTER", "RETURN_HOME", "YIELD_TO_BETTER", "PEER", "SYNC_REPLY", "WORKER_SILENCE", "PING_REPLY"),
@@ -55,6 +65,8 @@ def play(world: World, story: Callable[[], Coroutine[Any, Any, None]], plant: Pl
             stack.enter_context(planted(plant))
         for module, name, size in _SMALL_BUFFERS if world.shape.small_buffers else ():
             stack.enter_context(patch.object(module, name, size))
+        for module, name, value in _CHURNING if world.shape.churns else ():
+            stack.enter_context(patch.object(module, name, value))
         for name in _HASTENED if world.shape.hasty else ():
             stack.enter_context(patch.object(timing, name, getattr(timing, name) / 4))
         world.spawn(story())

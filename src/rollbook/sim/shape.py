@@ -47,6 +47,8 @@ class Shape:
     rebuild_after_s: float
     small_buffers: bool
     """Pages, chunks and the cached tail are tiny, so that short logs take the paths of long ones."""
+    churns: bool
+    """Rollouts leave memory at once, and segments are tiny, so that the log is compacted all the time."""
     hasty: bool
     """The slower timeouts are a quarter as long, so that more happens in a short run."""
     loses_host: bool
@@ -85,6 +87,7 @@ class Shape:
             clock_skew=0 if calm else random.choice([0, 0.01, 0.15]),
             rebuild_after_s=random.choice([0.5, 2.5, 6]),
             small_buffers=random.random() < 0.4,
+            churns=random.random() < 0.5,
             hasty=not calm and not long and random.random() < 0.5,
             loses_host=weather == "faulty" and hosts >= 3 and random.random() < 0.06,
         )

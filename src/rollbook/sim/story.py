@@ -141,7 +141,7 @@ class Story:
             for host in cluster.store.placements[shard].voters:
                 file = cluster.drives[host].files.get(shard)
                 if host not in cluster.network.dark and not (
-                    file and file.read(0, len(confirmed)) == confirmed
+                    file and file.read(file.first, len(confirmed) - file.first) == confirmed[file.first :]
                 ):
                     return f"the copy of shard {shard} on {host} differs from what was confirmed"
         return None
