@@ -137,7 +137,7 @@ class Leader:
             elif isinstance(answer, commands.CallPage):
                 stored = [(row, row.stored) for row in answer.items if row.stored]
                 for (row, _), data in zip(stored, await self._rows([at for _, at in stored]), strict=True):
-                    row.data = data
+                    row.stored, row.data = None, data
             return answer
         except (Deposed, Unreadable):  # Rows may have moved meanwhile. Every command is safe to repeat.
             return NotLeader()
