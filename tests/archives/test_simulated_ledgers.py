@@ -1,12 +1,11 @@
 """The shards' rules for saving and loading, on the ledgers that simulated runs with faults leave behind."""
 
 from collections import Counter
-from dataclasses import replace
 from random import Random
 
 from msgspec import structs
 
-from rollbook.core import commands, facts, frames, transfer
+from rollbook.core import commands, facts, frames, summary, transfer
 from rollbook.core.book import Book
 from rollbook.core.call import Incarnation
 from rollbook.core.commands import Scope
@@ -61,36 +60,41 @@ def load(rollouts, epoch, rng):
 
 def restored(book, rollout, timeline, epoch):
     branch = book.branch(rollout, timeline).restored(epoch)
-    return branch.ended, [replace(call, stored=call.stored[1:]) for call in branch.calls.values()]
+    return branch.ended, [structs.replace(call, stored=call.stored[1:]) for call in branch.calls.values()]
 
 
 def test_incremental_saves_load_as_the_checkpoints_that_they_came_from(monkeypatch):
-    monkeypatch.setattr(transfer, "BLOCK_ROLLOUTS", 2)
+    monkeypatch.setattr(summary, "BLOCK_ROLLOUTS", 2)
     monkeypatch.setattr(transfer, "_PAGE_CALLS", 5)
     seen = Counter()
     for seed in range(40):
         for book in books_of(seed, monkeypatch):
-            for number, timeline in book.timelines.items():
+            for number, timeline in book.summary.timelines.items():
                 since, blocks = 0, {}
                 for epoch in sorted(timeline.seals):
                     scope = Scope(number, epoch)
-                    for block, changed in enumerate(ask(book, commands.ListBlocks(scope, since)).changed):
+                    for block, changed in ask(book, commands.ListBlocks(scope, since)).changed.items():
                         if changed or not since:
                             blocks[block] = block_of(book, scope, block)
                         seen["kept blocks"] += not changed
                     since, saved = epoch, [rollout for block in blocks.values() for rollout in block]
                     other, cut = load(saved, epoch, Random(seed))
                     assert cut.tally == timeline.tally(epoch)
-                    assert other.endings == [each.ended for each in saved if each.ended]
+                    endings = sorted(
+                        (b.place, b.ended) for id in other.rollouts if (b := other.branch(id, FROZEN)).ended
+                    )
+                    assert endings == list(enumerate((each.ended for each in saved if each.ended), 1))
                     for id in book.rollouts:
                         assert restored(other, id, FROZEN, epoch) == restored(book, id, number, epoch), seed
-                    seen.update(held=cut.tally.held, endings=len(other.endings), later_timelines=number > 1)
+                    seen.update(held=cut.tally.held, endings=len(endings), later_timelines=number > 1)
     assert len(+seen) == 4, seen
 
 
 def test_a_loaded_history_counts_as_discarded_only_once_it_has_been_restored(monkeypatch):
-    book = next(book for seed in range(40) for book in books_of(seed, monkeypatch) if book.timelines[1].seals)
-    epoch = max(book.timelines[1].seals)
+    book = next(
+        book for seed in range(40) for book in books_of(seed, monkeypatch) if book.summary.timelines[1].seals
+    )
+    epoch = max(book.summary.timelines[1].seals)
     other, cut = load(block_of(book, Scope(1, epoch), 0), epoch, Random(0))
     assert cut.tally.rows
     assert not any(other.discarded(id) for id in other.rollouts)

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from rollbook import AsyncRollbook, Rollbook, TimelineEnded
-from rollbook.core.queries import PAGE_ENDINGS
+from rollbook.core.book import PAGE_ROLLOUTS
 
 
 def finished(scene, count):
@@ -59,7 +59,7 @@ async def test_a_waiting_follower_gets_a_rollout_that_ends_later(scene):
 
 def test_a_backlog_of_several_pages_is_read_once(own_scene):
     book = Rollbook.from_dir(own_scene.cluster.dir)
-    names = [f"r{n}" for n in range(7 * PAGE_ENDINGS)]  # There are six shards.
+    names = [f"r{n}" for n in range(7 * PAGE_ROLLOUTS)]  # There are six shards.
     for name in names:
         own_scene.cluster.post(f"/v1/rollouts/{name}/cancel").ok()
     assert sorted(each.rollout for each in book.follow(wait=False)) == sorted(names)

@@ -16,10 +16,10 @@ from rollbook.adapters.disk import Directory
 
 async def main():
     path, fault = Path(sys.argv[-2]), sys.argv[-1]
-    file = await Directory(path / "h0/ledger").open(0)
-    await file.write(0, b"synced")
+    file, _ = await Directory(path / "h0/ledger").open(0)
+    await file.write(0, b"synced", segment=True)
     (path / "disks/h0/fault").write_text(fault)
-    writing = asyncio.ensure_future(file.write(6, b"unsynced" * 4))
+    writing = asyncio.ensure_future(file.write(6, b"unsynced" * 4, segment=False))
     if fault != "inf":
         await writing
     while await file.size() == 6:

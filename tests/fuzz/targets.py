@@ -89,6 +89,9 @@ class _File:
     def __init__(self, data):
         self.data = data
 
+    def segments(self):
+        return [0]
+
     async def size(self):
         return len(self.data)
 
@@ -99,7 +102,7 @@ class _File:
 def log_recovery(script):
     """Recovery keeps exactly the intact prefix, and knows all that later intact frames vouch for."""
     data = _damaged(script)
-    log = Log(_File(data), Crew())
+    log = Log(_File(data), AsyncMock(get={}.get), Crew())
     _loop.run_until_complete(log.load())
     intact = max(end for end in ENDS if data[:end] == LOG[:end])
     later = [start for start, end in pairwise(ENDS) if data[start:end] == LOG[start:end]]

@@ -34,5 +34,5 @@ class Shard:
     def deliver(self, attempt, request, **options):
         assert isinstance(self.arrive(attempt, request, **options), commands.Generate)
         draft = commands.Draft(mark(f"reply to {request}"), b"", b"row")
-        self.ask(commands.Record("r", attempt, draft, Stamp(self.book.open_epoch)))
+        self.ask(commands.Record("r", attempt, draft, Stamp(self.book.summary.open_epoch)))
         self.ask(commands.Settle("r", attempt, TAKEN, "taken"))

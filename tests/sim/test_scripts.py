@@ -55,28 +55,19 @@ async def one_link_stays_cut(stage):
     assert not stage.world.counts["worker.fenced"]
 
 
-@script(
-    Plant(
-        Leader._with_rows,
-        "NotLeader() if self.deposed else answer",
-        "answer",
-        Plant(Leader._fill, " and not self.deposed", ""),
-    ),
-    "empty rows",
-)
+@script(Plant(Leader._rows, "if self.deposed:", "if False:"), "empty rows")
 async def a_leader_is_deposed_and_refolds_while_it_reads_a_page(stage):
-    for _ in range(40):  # More than are read at once.
+    for _ in range(40):
         await stage.call(stage.workers[0])
     host, name = stage.leader, keeper_name(stage.leader)
     keeper, reading = stage.program(name), []
     log, refolding = keeper.replicas[0].log, stage.cluster.lives[name].loop.create_future()
-    row, size = log.row, log._file.size
+    rows, size = log.rows, log._file.size
 
-    async def slow_row(stored):
-        reading.append(stored)
-        data = await row(stored)
+    async def slow_rows(wanted):
+        reading.append(wanted)
         await refolding
-        return data
+        return await rows(wanted)
 
     async def slow_size():
         refolding.set_result(None)
@@ -87,7 +78,7 @@ async def a_leader_is_deposed_and_refolds_while_it_reads_a_page(stage):
         sender = stage.program(stage.workers[0]).session.incarnation
         return stage.start(name, keeper.handle(Ask(0, sender, 1, 0, command)))
 
-    log.row, log._file.size = slow_row, slow_size
+    log.rows, log._file.size = slow_rows, slow_size
     listing = ask(commands.ListCalls(None, None, with_data=True))
     await stage.until(lambda: reading)
     heal = stage.faults.isolate(name)
@@ -262,7 +253,9 @@ async def pause_for_a_second(stage):
     assert (await stage.requests.commit("next", prepared.epoch)).state == "committed"
 
 
-@script(Plant(Leader.__init__, "_lost_sends = 0", "_lost_sends = log.book.lost_sends"), "was sent while")
+@script(
+    Plant(Leader.__init__, "_lost_sends = 0", "_lost_sends = log.book.summary.lost_sends"), "was sent while"
+)
 async def a_new_leader_waits_out_a_send_that_the_last_one_lost(stage):
     fence = await freeze_with_a_permission(stage, stage.workers[2])
     await fence()
@@ -271,7 +264,7 @@ async def a_new_leader_waits_out_a_send_that_the_last_one_lost(stage):
     await pause_for_a_second(stage)
 
 
-@script(Plant(Book._restore, "self.lost_sends +=", "_ ="), "was sent while")
+@script(Plant(Book._restore, "shard.lost_sends +=", "_ ="), "was sent while")
 async def a_send_that_a_restore_gave_up_is_waited_out(stage):
     await stage.requests.commit("c", (await stage.requests.prepare("c", 0, 28, "refuse")).epoch)
     fence = await freeze_with_a_permission(stage, stage.workers[2])
@@ -289,6 +282,7 @@ async def restore_without(stage, worker):
     view.refresh = lambda: asyncio.sleep(LONGEST_S)
     await asyncio.sleep(1)
     stage.cluster.network.cuts.update(product(stage.cluster.processes, [worker]))
+    stage.cluster.lives[worker].endpoint.handle = lambda _: asyncio.sleep(LONGEST_S)  # A cut may leak.
     stage.cluster.pick_worker = lambda: witness
     restore = stage.world.spawn(stage.requests.restore("c"))
     await stage.until(lambda: stage.cluster.store.run.timeline == 2)

@@ -32,7 +32,7 @@ from rollbook.core.shelf import Shelf
 from rollbook.core.summary import Block, Summary, Timeline
 from rollbook.core.tally import Tally
 
-_PAGE_ROLLOUTS = 100
+PAGE_ROLLOUTS = 100
 
 
 class Wanted(Exception):
@@ -61,6 +61,8 @@ class Book:
         """Those in memory."""
         self.unsettled: dict[str, Call] = {}
         """The present timeline's calls that are claimed or in doubt."""
+        self.asked_at: dict[str, float] = {}
+        """When the workers of some of them first asked, by this host's clock. It is not in the log."""
         self._records: Mapping[Stored, bytes] = {}
         self._cards: dict[str, Card | None] = {}
         self._borrowed: dict[str, Rollout] = {}
@@ -76,9 +78,7 @@ class Book:
         self.summary = snapshot.summary
         self.rollouts = {packed.id: packed.unpacked() for packed in snapshot.rollouts}
         for rollout, id in snapshot.unsettled:
-            call = self.unsettled[id] = self.branch(rollout).calls[id]
-            if call.claim:
-                call.claim.asked_at = -math.inf
+            self.unsettled[id] = self.branch(rollout).calls[id]
 
     @property
     def present(self) -> Timeline:
@@ -153,26 +153,26 @@ class Book:
     def starting_with(self, digest: bytes) -> list[str]:
         """The rollouts whose `rollout_digest` starts so."""
         in_memory = [id for id in self.rollouts if rollout_digest(id).startswith(digest)]
-        return in_memory + self.shelf.starting_with(digest, _PAGE_ROLLOUTS)
+        return in_memory + self.shelf.starting_with(digest, PAGE_ROLLOUTS)
 
     def by_number(self, first: int, calls: int, end: float = math.inf) -> Page:
         """The rollouts from number `first` on that have about this many calls between them."""
         in_memory = [(rollout.number, id) for id, rollout in self.rollouts.items()]
-        found = in_memory + self.shelf.by_number(first, _PAGE_ROLLOUTS + 1)
+        found = in_memory + self.shelf.by_number(first, PAGE_ROLLOUTS + 1)
         return self._page((each for each in found if first <= each[0] < end), calls)
 
     def by_ending(self, first: int, calls: int) -> Page:
         in_memory = [
             (branch.place, id) for id, each in self.rollouts.items() for branch in each.branches.values()
         ]
-        found = in_memory + self.shelf.by_ending(first, _PAGE_ROLLOUTS + 1)
+        found = in_memory + self.shelf.by_ending(first, PAGE_ROLLOUTS + 1)
         return self._page({each for each in found if first <= each[0]}, calls)
 
     def _page(self, candidates: Iterable[tuple[int, str]], calls: int) -> Page:
-        found = nsmallest(_PAGE_ROLLOUTS + 1, candidates)
+        found = nsmallest(PAGE_ROLLOUTS + 1, candidates)
         page = Page(found, None)
         for at, (place, id) in enumerate(found):
-            if calls <= 0 or at == _PAGE_ROLLOUTS:
+            if calls <= 0 or at == PAGE_ROLLOUTS:
                 page = Page(found[:at], place)
                 break
             calls -= 1 + self.weight(id)
@@ -228,7 +228,7 @@ class Book:
         shard.timelines[fact.timeline] = Timeline(fact, kept)
         shard.open_epoch = fact.first_epoch
         shard.lost_sends += sum(bool(call.sending) for call in self.unsettled.values())
-        self.unsettled = {}
+        self.unsettled, self.asked_at = {}, {}
 
     def _shelve(self, fact: facts.Shelved, position: int) -> None:
         shard = self.summary
@@ -381,3 +381,4 @@ class Book:
             call.claim = None
         if not call.claim and call.state is not IN_DOUBT:
             self.unsettled.pop(call.id, None)
+            self.asked_at.pop(call.id, None)

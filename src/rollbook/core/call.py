@@ -5,7 +5,6 @@ the first claim and a replay holds a later one. A claim may send only once it ha
 which checkpoints the delivery belongs to.
 """
 
-import math
 from enum import Enum, IntEnum
 from typing import NamedTuple
 
@@ -118,8 +117,6 @@ class Claim(Struct, array_like=True, gc=False):
     """The shard's `ticks` when it got the stamp."""
     retry: int = 0
     """The SDK's retry count, for the request that made the call."""
-    asked_at: float = -math.inf
-    """When its worker first asked, by the clock of the leader that it reached. No other may use it."""
 
 
 class Call(Struct, array_like=True, gc=False):

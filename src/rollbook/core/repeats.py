@@ -1,12 +1,15 @@
 """What to do with a request that equals an earlier one of its rollout."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from enum import Enum, auto
 from typing import NamedTuple
 
 from rollbook.core.call import CUT_OFF, DELIVERED, DROPPED, IN_DOUBT, OPEN, OWED, Call
 from rollbook.core.lineage import Link
 from rollbook.core.request import CallRequest
+
+Precedes = Callable[[Call], bool]
+"""Whether the request at hand is known to have reached its worker before this call's did."""
 
 
 class Action(Enum):
@@ -25,7 +28,9 @@ class Repeat(NamedTuple):
     earlier: Call
 
 
-def find_repeat(request: CallRequest, parent: Link, calls: Iterable[Call], asked_at: float) -> Repeat | None:
+def find_repeat(
+    request: CallRequest, parent: Link, calls: Iterable[Call], precedes: Precedes
+) -> Repeat | None:
     """For `REPLACE` and `REPLAY`, the caller first ends any claim that the earlier call has."""
     digest = request.fingerprint.request
     equal = [call for call in calls if call.request == digest and not call.retried]
@@ -36,7 +41,7 @@ def find_repeat(request: CallRequest, parent: Link, calls: Iterable[Call], asked
     keyed = [call for call in equal if request.key and call.key == request.key]
     marked = bool(keyed) or bool(request.retry and not request.key)
     earlier = max(reversed(keyed or equal), key=_wants_repeat)
-    if marked and _overtaken(request, asked_at, earlier):
+    if marked and _overtaken(request, precedes, earlier):
         return Repeat(Action.OVERTAKEN, earlier)
     return Repeat(_action(earlier, marked), earlier)
 
@@ -51,11 +56,11 @@ def _continues_another(call: Call, parent: Link) -> bool:
     return bool(parent.id and call.parent.id) and parent.id != call.parent.id
 
 
-def _overtaken(request: CallRequest, asked_at: float, by: Call) -> bool:
+def _overtaken(request: CallRequest, precedes: Precedes, by: Call) -> bool:
     if by.state is not OPEN or not by.claim or request.retry is None or request.retry >= by.claim.retry:
         return False
     # A loop around the SDK counts from 0 again, so a 0 must also have been asked first.
-    return request.retry > 0 or asked_at < by.claim.asked_at
+    return request.retry > 0 or precedes(by)
 
 
 def _wants_repeat(call: Call) -> int:

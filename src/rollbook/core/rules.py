@@ -4,6 +4,7 @@ Every fact about a rollout passes through here in one order. A cancel or a retry
 the permission to send that another asks for, meet in the same log, and whichever came first wins.
 """
 
+import math
 from zlib import crc32
 
 from rollbook.core import commands, facts, limits, queries, transfer
@@ -120,9 +121,8 @@ class Decision:
 
         replaces = None
         index = branch.indexed()
-        repeat = find_repeat(
-            request, parent, index.repeated_by(request) if index else branch.calls.values(), self._asked_at
-        )
+        calls = index.repeated_by(request) if index else branch.calls.values()
+        repeat = find_repeat(request, parent, calls, self._asked_before)
         if index and (refusal := _over_limit(branch, index.open_calls, repeat)):
             return refusal
         if repeat:
@@ -158,10 +158,11 @@ class Decision:
                 retry=request.retry or 0,
             )
         )
-        claim = self.book.unsettled[attempt].claim
-        assert claim
-        claim.asked_at = self._asked_at
+        self.book.asked_at[attempt] = self._asked_at
         return self._next_step(request.rollout, attempt)
+
+    def _asked_before(self, call: Call) -> bool:
+        return self._asked_at < self.book.asked_at.get(call.id, -math.inf)
 
     def _parent(self, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
         if not fingerprint.quote:

@@ -26,7 +26,7 @@ _CHURNING = (
     (janitor, "SEGMENT_SNAPSHOTS", 3),
     (janitor, "STEP_BYTES", 200),
     (janitor, "STEP_ROLLOUTS", 3),
-    (book, "_PAGE_ROLLOUTS", 3),
+    (book, "PAGE_ROLLOUTS", 3),
     (timing, "UPKEEP", 0.15),
     (timing, "SHELVE_ENDED", 0.05),
     (timing, "SHELVE_IDLE", 0.2),
