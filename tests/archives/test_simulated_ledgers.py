@@ -28,6 +28,8 @@ def books_of(seed, monkeypatch):
         for frame in frames.split(bytes(log), 0) if log else ():
             for fact in frame.facts:
                 book.apply(fact, frame.start)
+        records = [card.record for card in book.shelf.cards(None, 10**6)]
+        book.lend({at: bytes(log[at.entry + frames.HEADER_SIZE :][: at.size]) for at in records})
         yield book
 
 
@@ -84,7 +86,7 @@ def test_incremental_saves_load_as_the_checkpoints_that_they_came_from(monkeypat
                         (b.place, b.ended) for id in other.rollouts if (b := other.branch(id, FROZEN)).ended
                     )
                     assert endings == list(enumerate((each.ended for each in saved if each.ended), 1))
-                    for id in book.rollouts:
+                    for id in book.starting_with(b""):
                         assert restored(other, id, FROZEN, epoch) == restored(book, id, number, epoch), seed
                     seen.update(held=cut.tally.held, endings=len(endings), later_timelines=number > 1)
     assert len(+seen) == 4, seen
