@@ -40,10 +40,11 @@ class State:
 
 
 class Trainer:
-    def __init__(self, directory: Path, crash_in_step: int | None):
+    def __init__(self, directory: Path, crash_in_step: int | None, keep_all: bool):
         self.book = AsyncRollbook.from_dir(directory)
         self.snapshots = directory / "snapshots"
         self.crash_in_step = crash_in_step
+        self.keep_all = keep_all
         self.state = State()
         self.timeline = 1
         self.progress = asyncio.Condition()
@@ -60,6 +61,8 @@ class Trainer:
                 tasks.create_task(self.checkpoint_halfway())
                 batch = await self.collect()
             learn(state, batch)
+            if not self.keep_all:  # A restore from before this step brings them back, with the cursor.
+                await self.book.delete_rollouts([each.rollout for each in batch], timeline=self.timeline)
         print(f"weights {state.weights:.9f}, samples {state.digest[:16]}")
 
     async def start_or_restore(self):
@@ -84,13 +87,16 @@ class Trainer:
             await asyncio.sleep(0.2)  # Snapshots take a while. Replies that become ready meanwhile are held.
         counts = attempt.committed.counts
         print(f"checkpoint {name}: {counts.delivered} calls delivered, {counts.held} held", flush=True)
+        if not self.keep_all:
+            for old in await self.book.keep_last(2):
+                if old.state == "deleted":
+                    (self.snapshots / f"{old.name}.json").unlink(missing_ok=True)
 
     async def checkpoint_halfway(self):
         await self.turns_taken(0.4)
         try:
-            await self.checkpoint(
-                f"step-{self.state.step}.{self.timeline}"
-            )  # A committed name is never reused.
+            # A committed name cannot be prepared again, and a restored run repeats its step.
+            await self.checkpoint(f"step-{self.state.step}.{self.timeline}")
         except CheckpointRefused as refusal:
             print(refusal)  # The run goes on, and the checkpoint before this one is still good.
         if self.state.step == self.crash_in_step:
@@ -173,5 +179,6 @@ if __name__ == "__main__":
     )
     parser.add_argument("directory", type=Path, help="the one given to `rollbook up --dir`")
     parser.add_argument("--crash-in-step", type=int, metavar="N")
+    parser.add_argument("--keep-all", action="store_true", help="delete no rollout and no checkpoint")
     options = parser.parse_args()
-    asyncio.run(Trainer(options.directory, options.crash_in_step).run())
+    asyncio.run(Trainer(options.directory, options.crash_in_step, options.keep_all).run())

@@ -31,16 +31,24 @@ def samples(cluster):
 
 def test_a_run_that_crashes_twice_ends_as_one_that_never_did(tmp_path):
     with running_cluster(tmp_path / "steady", workers=1) as cluster:
-        result, expected = train(cluster)[-1], samples(cluster)
+        result, expected = train(cluster, "--keep-all")[-1], samples(cluster)
     assert len(expected) == 24
     assert all([version for *_, version in spans] == [about[0][4]] * 4 for about, _, spans in expected)
 
     with running_cluster(tmp_path / "crashing", workers=1) as cluster:
-        assert train(cluster, "--crash-in-step=2", status=-signal.SIGKILL)[-1] == "crashing"
+        assert train(cluster, "--keep-all", "--crash-in-step=2", status=-signal.SIGKILL)[-1] == "crashing"
         assert (
-            train(cluster, "--crash-in-step=3", status=-signal.SIGKILL)[0]
+            train(cluster, "--keep-all", "--crash-in-step=3", status=-signal.SIGKILL)[0]
             == "restored step-2.1 as timeline 2"
         )
-        lines = train(cluster)
+        lines = train(cluster, "--keep-all")
         assert (lines[0], lines[-1]) == ("restored step-3.2 as timeline 3", result)
         assert samples(cluster) == expected
+
+    with running_cluster(tmp_path / "deleting", workers=1) as cluster:
+        assert train(cluster, "--crash-in-step=2", status=-signal.SIGKILL)[-1] == "crashing"
+        assert train(cluster)[-1] == result
+        assert samples(cluster) == []
+        kept = [each.name for each in Rollbook.from_dir(cluster.dir).checkpoints()]
+        assert kept == sorted(file.stem for file in (cluster.dir / "snapshots").iterdir())
+        assert kept == ["step-2.2", "step-3.2"]
