@@ -14,7 +14,7 @@ from rollbook.drill.cluster import LocalCluster
 Quantity = Literal["memory_mib", "descriptors", "disk_mib"]
 
 GROWTH = 1.1
-NOISE: dict[Quantity, float] = {"memory_mib": 4, "descriptors": 8, "disk_mib": 32}
+NOISE: dict[Quantity, float] = {"memory_mib": 4, "descriptors": 8, "disk_mib": 4}
 """The last quarter's mean may be `GROWTH` times the second quarter's, plus this. The first is warm-up."""
 
 
