@@ -109,8 +109,8 @@ async def _kill_a_host_soon(trainer: Trainer) -> Host:
     return await kill_host(trainer)
 
 
-@scenario("full-disk", replace(_SHORT_LIVED, quota_mib=64))
-async def full_disk(trainer: Trainer) -> None:
+@scenario("disk-quota", replace(_SHORT_LIVED, quota_mib=64))
+async def disk_quota(trainer: Trainer) -> None:
     """Calls fill each host's quota. The trainer checkpoints, ends and deletes, and calls flow again."""
     await trainer.play()
     await trainer.checkpoint()

@@ -6,7 +6,6 @@ A deletion only changes what is listed. The shards give the disk back afterwards
 import asyncio
 import logging
 from collections.abc import Sequence
-from typing import Any
 
 from rollbook.core import commands, retention
 from rollbook.core.errors import ApiError
@@ -74,7 +73,7 @@ class RolloutDeleter(Harvest):
         """In a pause it acts at once, but belongs to the next epoch."""
         deadline = now() + timing.CLIENT_SILENCE + timing.PEER
         while now() < deadline:
-            command: Any = commands.Delete(rollout, self._session.gate.open_epoch)
+            command = commands.Delete(rollout, self._session.gate.open_epoch)
             try:
                 answer = await self._ask(self._ledger.shard_of(rollout), command, self.timeline)
             except ApiError as error:
