@@ -73,6 +73,7 @@ class LocalCluster:
                     f"--control={settings.control}",
                 ),
                 f"--disk-quota={settings.quota_mib}",
+                f"--tokenizer={settings.tokenizer}",
                 f"--rebuild-after={settings.rebuild_after_s}",
                 f"--stub-args=--processes {settings.process_count} --seed {settings.stub_seed}",
             ]

@@ -27,6 +27,8 @@ class Settings(Struct, frozen=True):
     workers: int = 2
     control: Literal["sqlite", "etcd"] = "sqlite"
     stub_seed: int = 0
+    tokenizer: str = ""
+    """Turns token-in mode on. The checks of tokens and samples know only the stub's own tokens."""
     proxy: Proxy | None = None
     """Between the agents and the workers."""
     rebuild_after_s: float = 120

@@ -158,6 +158,27 @@ async def _serve_until_stopped(app: web.Application, listener: socket.socket) ->
 
     runner = web.AppRunner(app, handler_cancellation=True, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
-    await web.SockSite(runner, listener, backlog=8192).start()
+    assert runner.server
+    accepting = asyncio.create_task(_accept_all(listener, runner.server))
     await stop.wait()
+    accepting.cancel()
     await runner.cleanup()
+
+
+async def _accept_all(listener: socket.socket, server: web.Server) -> None:
+    """uvloop's own servers accept one connection in each turn of the loop, so a busy one leaves a crowd of
+    them waiting for seconds."""
+    loop, starting = asyncio.get_running_loop(), set()
+    listener.setblocking(False)
+    listener.listen(8192)
+    while True:
+        try:
+            try:
+                connection, _ = listener.accept()
+            except BlockingIOError:
+                connection, _ = await loop.sock_accept(listener)
+        except OSError:  # Out of descriptors, until a connection ends.
+            await asyncio.sleep(0.1)
+            continue
+        starting.add(task := loop.create_task(loop.connect_accepted_socket(server, connection)))
+        task.add_done_callback(starting.discard)

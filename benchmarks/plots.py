@@ -1,0 +1,70 @@
+# /// script
+# dependencies = ["matplotlib>=3.8"]
+# ///
+"""Draws stall against load, and throughput against hosts, from the results of `rollbook drill scale`."""
+
+import argparse
+import json
+import sys
+from collections import defaultdict
+from pathlib import Path
+from statistics import median
+
+from matplotlib import rcParams
+from matplotlib.figure import Figure
+
+
+def stall(axes, runs: list[dict]) -> None:
+    for hold_s in sorted({run["hold_s"] for run in runs}):
+        points = sorted((run for run in runs if run["hold_s"] == hold_s), key=lambda run: run["calls_per_s"])
+        rates, colour = [run["calls_per_s"] for run in points], None
+        for name, label, style in (
+            ("stall", "stall", "o-"),
+            ("prepare_and_commit", "prepare + commit", "s:"),
+        ):
+            worst = [run[f"{name}_worst_ms"] for run in points]
+            [line] = axes.plot(rates, worst, style, color=colour, label=f"{label}, {hold_s:g} s hold")
+            colour = line.get_color()
+    axes.set(title="The worst checkpoint of each run", xlabel="calls a second", ylabel="ms")
+
+
+def throughput(axes, runs: list[dict]) -> None:
+    rates = defaultdict(list)
+    for run in sorted(runs, key=lambda run: run["hosts"]):
+        rates[run["hosts"]].append(run["calls_per_s"])
+    hosts, medians = list(rates), [median(each) for each in rates.values()]
+    axes.plot(hosts, [medians[0] * count / hosts[0] for count in hosts], ":", color="grey", label="linear")
+    axes.plot(hosts, medians, "o-", label="measured")
+    axes.set(title="Throughput at saturation", xlabel="hosts", ylabel="calls a second", xticks=hosts)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("results", nargs="+", type=Path, help="result.json files")
+    parser.add_argument(
+        "--out", type=Path, default=Path(), help="the folder for stall.svg and throughput.svg"
+    )
+    options = parser.parse_args()
+
+    rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "rollbook"})
+    runs = defaultdict(list)
+    for path in options.results:
+        result = json.loads(path.read_text())
+        if not result["passed"]:
+            sys.exit(f"{path} is of a run that did not pass its checks.")
+        runs[throughput if result["name"] == "saturated" else stall].append(result["figures"])
+    options.out.mkdir(parents=True, exist_ok=True)
+    for draw, figures in runs.items():
+        figure = Figure(figsize=(6.4, 3.8), layout="constrained")
+        axes = figure.subplots()
+        draw(axes, figures)
+        axes.set_xlim(left=0)
+        axes.set_ylim(bottom=0)
+        axes.grid(alpha=0.3)
+        axes.legend()
+        figure.savefig(path := options.out / f"{draw.__name__}.svg", metadata={"Date": None})
+        print(path)
+
+
+if __name__ == "__main__":
+    main()
