@@ -26,6 +26,8 @@ T = TypeVar("T")
 
 SEGMENT_BYTES = 2**24
 """The least. A segment is also `SEGMENT_SNAPSHOTS` times as long as its snapshot."""
+SEGMENT_BYTES_WHEN_CROWDED = 2**19
+"""Each shard may waste a whole segment, which on a small disk would be all the room there is."""
 SEGMENT_SNAPSHOTS = 12
 WASTE = 1 / 3
 """The share of the log that may be dead before the rows among it are moved."""
@@ -47,8 +49,13 @@ class Janitor:
         self._swept = 0
 
     @property
+    def _crowded(self) -> bool:
+        return not self._process.view.run.crowded.keys().isdisjoint(self._leader.placement.members)
+
+    @property
     def _segment_bytes(self) -> int:
-        return max(SEGMENT_BYTES, SEGMENT_SNAPSHOTS * self._log.snapshot_bytes)
+        least = min(SEGMENT_BYTES, SEGMENT_BYTES_WHEN_CROWDED) if self._crowded else SEGMENT_BYTES
+        return max(least, SEGMENT_SNAPSHOTS * self._log.snapshot_bytes)
 
     def start(self) -> None:
         for chore in (self._shelve_idle, self._free_deleted, self._compact):
@@ -167,9 +174,8 @@ class Janitor:
                 leader.append(_only(log, facts.Trimmed(free[-1])))
                 await self._vouch()
                 continue
-            crowded = self._process.view.run.crowded.keys() & leader.placement.members
             size = log.end - shard.start
-            allowed = max(self._segment_bytes, size * (WASTE_WHEN_CROWDED if crowded else WASTE))
+            allowed = max(self._segment_bytes, size * (WASTE_WHEN_CROWDED if self._crowded else WASTE))
             ids = [id for position, id in oldest if later and position < later[0]]
             if not ids or size - shard.live_bytes <= allowed:
                 return
