@@ -34,6 +34,7 @@ def test_a_few_seeds_reach_every_kind_of_trouble():
         *(f"habit.{name}" for name in HABITS + BAD_HABITS if name not in UNCOUNTED),
         *("run.calm", "fault.disaster", "fault.host_lost", "disk.torn_write", "disk.truncated"),
         *("shard.takeover", "shard.voter_dropped", "shard.copy_moved", "worker.fenced"),
+        *("operator.add", "operator.drain", "shard.voter_swapped"),
         *("checkpoint.committed", "checkpoint.held_rows", "checkpoint.carried_calls", "trainer.restore"),
         *("checkpoint.refused.busy", "checkpoint.refused.in_doubt", "checkpoint.refused.pause_limit"),
         *("call.replayed", "send.cut", "send.unknown", "parent.ambiguous", "trainer.cancel"),

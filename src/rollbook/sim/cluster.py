@@ -8,6 +8,7 @@ from typing import Any
 
 from rollbook.core.placement import COPIES, host_of, keeper_name, worker_name
 from rollbook.protocol.keeper import Keeper
+from rollbook.protocol.pace import Pace
 from rollbook.protocol.process import Process
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import Crew
@@ -16,6 +17,7 @@ from rollbook.sim.control import Client, Store
 from rollbook.sim.disk import Drive, Mount
 from rollbook.sim.loop import Loop
 from rollbook.sim.network import Endpoint, Network
+from rollbook.sim.oracle.moves import Moves
 from rollbook.sim.world import World
 
 
@@ -37,6 +39,7 @@ class Cluster:
         self._world = world
         shape = world.shape
         self.hosts = tuple(f"h{index}" for index in range(shape.hosts))
+        self._founders = self.hosts[: shape.hosts - shape.spares]
         self.workers = [worker_name(host, index) for host in self.hosts for index in range(shape.workers)]
         self.processes = [*map(keeper_name, self.hosts), *self.workers]
         self.network = Network(world)
@@ -44,8 +47,13 @@ class Cluster:
         self.confirmed: dict[int, bytearray] = {}
         """The longest prefix of each shard's log that any copy has called confirmed."""
         self.drives = {host: Drive(world, host, self.confirmed) for host in self.hosts}
+        self.store.on_placement = Moves(world, self.drives).witness
         self.lives: dict[str, Life] = {}
         self._rates = {host: 1 + shape.clock_skew * world.random.uniform(-1, 1) for host in self.hosts}
+
+    @property
+    def members(self) -> tuple[str, ...]:
+        return self.store.run.hosts or self._founders
 
     def on(self, host: str) -> list[str]:
         return [name for name in self.processes if host_of(name) == host]
@@ -58,12 +66,14 @@ class Cluster:
         loop = Loop(world.scheduler, self._rates[host], world.random.uniform(0, 1000))
         endpoint = Endpoint(self.network, name, host, loop, Crew())
         random = Random(world.random.getrandbits(64))
-        process = Process(name, endpoint, View(Client(self.store, name, loop), random), random, endpoint.crew)
+        view = View(Client(self.store, name, loop), random)
+        pace = Pace(world.shape.moves_at_once, world.shape.move_bytes_per_s)
+        process = Process(name, endpoint, view, random, endpoint.crew, pace)
         if name in self.workers:
             life = Life(endpoint, Worker(process))
         else:
             mount, shape = Mount(self.drives[host], loop), world.shape
-            keeper = Keeper(process, mount, self.hosts, shape.rebuild_after_s, shape.shards)
+            keeper = Keeper(process, mount, self._founders, shape.rebuild_after_s, shape.shards)
             life = Life(endpoint, keeper, {mount: mount.crash})
         endpoint.handle = life.program.handle
         self.lives[name], self.network.listening[name] = life, endpoint
@@ -103,7 +113,7 @@ class Cluster:
 
     def problem(self) -> str | None:
         """What keeps the running hosts from full health."""
-        running = [host for host in self.hosts if host not in self.network.dark]
+        running = [host for host in self.members if host not in self.network.dark]
         for shard in range(self._world.shape.shards):
             placement = self.store.placements.get(shard)
             if not placement or not placement.floor:
@@ -115,11 +125,14 @@ class Cluster:
                 if problem := self._copy_problem(host, shard):
                     return f"the copy of shard {shard} on {host} is not ready: {problem}"
         for name in self.workers:
-            life = self.lives.get(name)
-            session = life.program.session if life and isinstance(life.program, Worker) else None
-            if host_of(name) in running and not (session and self.store.run.enrols(session.incarnation)):
+            if host_of(name) in running and not self._has_joined(name):
                 return f"{name} has not joined"
         return None
+
+    def _has_joined(self, name: str) -> bool:
+        life = self.lives.get(name)
+        session = life.program.session if life and isinstance(life.program, Worker) else None
+        return bool(session and self.store.run.enrols(session.incarnation))
 
     def _copy_problem(self, host: str, shard: int) -> str | None:
         keeper = self.keeper(host)
@@ -137,6 +150,10 @@ class Cluster:
         """As a load balancer would, which mostly knows who is up."""
         random = self._world.random
         running = [name for name in self.workers if name in self.lives]
+        if self._world.shape.changes_hosts:
+            running = [name for name in running if name in self.store.run.roster]
+            if self._world.shape.weather == "calm":
+                return random.choice([name for name in running if self._has_joined(name)])
         return random.choice(running if running and random.random() < 0.9 else self.workers)
 
     def run_on(self, name: str, work: Callable[[Worker], Awaitable[object]]) -> asyncio.Task[Any] | None:

@@ -30,6 +30,7 @@ class Store:
         self.flakiness = 0.0
         self.run = Run("", (), 0, serial=0)
         self.placements: dict[int, Placement] = {}
+        self.on_placement: Callable[[int, Placement, Placement], None] = lambda *_: None
         self._revision = 0
         self._items: dict[str, Versioned] = {}
         self._watches: dict[asyncio.Future[None], str] = {}
@@ -71,6 +72,7 @@ class Store:
             shard, new = int(key.rpartition("/")[2]), msgpack.decode(value, type=Placement)
             self.world.note("control", "shard %d: %s", shard, new)
             if old := self.placements.get(shard):
+                self.on_placement(shard, old, new)
                 self.world.counts["shard.takeover"] += new.term > old.term
                 self.world.counts["shard.voter_dropped"] += len(new.voters) < len(old.voters)
                 self.world.counts["shard.copy_moved"] += not set(new.members) <= set(old.members)

@@ -52,6 +52,10 @@ PLANTS = {
         "0",
         Plant(membership._step, "max(old.floor, leader.confirmed)", "max(old.floor, leader.opening)"),
     ),
+    # Moving copies
+    "swap_before_caught_up": Plant(membership._can_swap_to, "leader.durable(host) >= near", "True"),
+    "leaver_still_counts": Plant(membership._step, "if host not in new.voters)", "if host == new.learner)"),
+    "moves_not_serialized": Plant(membership._step, "alone=planned", "alone=False"),
     # Sending
     "no_worker_fence": Plant(Decision.align, "not run.enrols(call.claim.holder)", "False"),
     "lost_send_guessed": Plant(Decision.align, "UNKNOWN if call.sending", "Event.CUT if call.sending"),

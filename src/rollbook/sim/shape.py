@@ -1,6 +1,6 @@
 """What a seed decides before its run starts. Each seed turns on its own few kinds of trouble."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from random import Random
 from typing import Literal
 
@@ -53,6 +53,12 @@ class Shape:
     """The slower timeouts are a quarter as long, so that more happens in a short run."""
     loses_host: bool
     """After healing, one host is lost for good, and the rest must carry on."""
+    changes_hosts: bool = False
+    """An operator adds, drains and removes hosts."""
+    spares: int = 0
+    """The last hosts run from the start, and are not members until they are added."""
+    moves_at_once: int = 2
+    move_bytes_per_s: float = 1e9
 
     @staticmethod
     def draw(random: Random) -> "Shape":
@@ -68,7 +74,7 @@ class Shape:
         faults = some(every_fault, random.choice([0.1, 0.25, 0.6])) or (random.choice(every_fault),)
         duration_s = random.uniform(35, 60) if long else random.uniform(2, 6 if calm else 14)
         pace = duration_s / 8
-        return Shape(
+        shape = Shape(
             weather=weather,
             hosts=hosts,
             workers=2 if hosts < 4 and random.random() < 0.3 else 1,
@@ -90,4 +96,17 @@ class Shape:
             churns=random.random() < 0.5,
             hasty=not calm and not long and random.random() < 0.5,
             loses_host=weather == "faulty" and hosts >= 3 and random.random() < 0.06,
+        )
+        return shape._with_changing_hosts(Random(duration_s))
+
+    def _with_changing_hosts(self, random: Random) -> "Shape":
+        if self.hosts < 3 or self.loses_host or random.random() > (0.5 if self.hosts > 3 else 0.08):
+            return self
+        return replace(
+            self,
+            changes_hosts=True,
+            spares=random.randint(self.hosts == 3, self.hosts - 2),
+            shards=random.choice([self.shards, self.shards, 3, 5]),
+            moves_at_once=random.choice([1, 2]),
+            move_bytes_per_s=random.choice([5e3, 5e4, 1e9]),
         )

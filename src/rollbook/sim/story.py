@@ -7,6 +7,8 @@ from rollbook.sim.agents import Fleet
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.faults import Faults
 from rollbook.sim.history import Listing
+from rollbook.sim.operator import Operator
+from rollbook.sim.oracle.moves import imbalance
 from rollbook.sim.oracle.verdict import judge
 from rollbook.sim.requests import Requests
 from rollbook.sim.trainer import Trainer
@@ -37,10 +39,12 @@ class Story:
             deadline.cancel()
 
         trouble = world.spawn(self._faults.run())
+        operating = world.spawn(Operator(world, self._cluster).run()) if shape.changes_hosts else trouble
         self._fleet.fill()
         self._trainer.start()
         await asyncio.sleep(shape.duration_s)
         trouble.cancel()
+        operating.cancel()
         world.habits.clear()
         self._faults.heal()
 
@@ -52,6 +56,10 @@ class Story:
         quiet = world.loop.call_later(3, self._fleet.stop)
         await self._health()
         quiet.cancel()
+        if shape.changes_hosts:
+            deadline.cancel()
+            world.loop.call_later(_RECOVERY_S, self._give_up)
+            await self._balance()
         if shape.loses_host:
             deadline.cancel()
             world.loop.call_later(_RECOVERY_S, self._give_up)
@@ -78,6 +86,13 @@ class Story:
             self._goal = problem
             await asyncio.sleep(0.1)
 
+    async def _balance(self) -> None:
+        store = self._cluster.store
+        self._fleet.stop()
+        while problem := self._cluster.problem() or imbalance(store.run, store.placements):
+            self._goal = problem
+            await asyncio.sleep(0.1)
+
     async def _lose_host(self) -> None:
         world = self._world
         await asyncio.sleep(_STALL_S / 2)  # What the faults delayed has yet to land.
@@ -96,7 +111,7 @@ class Story:
         prompt = fleet.first_prompt()
         for worker in self._cluster.workers:
             marked = False
-            while host_of(worker) not in dark:
+            while host_of(worker) not in dark and host_of(worker) in self._cluster.members:
                 self._goal = f"{worker} serves no call"
                 connection = fleet.send(prompt, fleet.timeline, worker, marked=marked, pinned=False)
                 await connection.over
