@@ -22,6 +22,8 @@ CELLS = [
     ("old-disk", "etcd", ("preparing",)),
     ("failing-fsync", "sqlite", ("open",)),
     ("power-cut", "sqlite", ("open", "restoring")),
+    ("add-host", "sqlite", ("preparing",)),
+    ("kill-in-move", "etcd", ("open",)),
     ("two-hosts-old-disk", "sqlite", ()),
 ]
 

@@ -28,8 +28,8 @@ from rollbook.host.process import child
 
 START_LIMIT_S = 180.0
 STOP_GRACE_S = 15.0
-SPARE_HOSTS = 2
-"""Ports are set aside for a successor with this many more hosts."""
+SPARE_HOSTS = 5
+"""Ports are set aside for this many more hosts."""
 
 
 class Host(Struct):
@@ -51,7 +51,7 @@ class LocalCluster:
         self.hosts: list[Host] = []
         self.pid = 0
         self._settings = settings
-        self._port = 0
+        self._port = self._added = 0
         self._log = directory.with_suffix(".log")
         self._children = AsyncExitStack()
 
@@ -74,6 +74,7 @@ class LocalCluster:
                 ),
                 f"--disk-quota={settings.quota_mib}",
                 f"--tokenizer={settings.tokenizer}",
+                f"--move-mib-s={settings.move_mib_s}",
                 f"--rebuild-after={settings.rebuild_after_s}",
                 f"--stub-args=--processes {settings.process_count} --seed {settings.stub_seed}",
             ]
@@ -85,7 +86,7 @@ class LocalCluster:
                 raise DrillError(f"`rollbook up` did not get ready. It said:\n{said}")
             await asyncio.sleep(0.05)
         self.pid = up.pid
-        self.hosts = msgspec.json.decode(description.read_bytes(), type=_Description).hosts
+        self.hosts = self._described()
 
     async def stop(self) -> None:
         await self._children.aclose()
@@ -105,6 +106,27 @@ class LocalCluster:
         file.write_bytes(msgspec.toml.encode(config))
         self._settings = replace(self._settings, hosts=hosts)
         await self.start()
+
+    async def add_host(self) -> Host:
+        """Returns once `rollbook up` has started it."""
+        self._added += 1
+        name = f"h{self._settings.hosts + self._added - 1}"
+        await self.operate("add", name, "--no-wait")
+        async with asyncio.timeout(START_LIMIT_S):
+            while not (new := [host for host in self._described() if host.name == name]):
+                await asyncio.sleep(0.05)
+        self.hosts += new
+        return new[0]
+
+    async def operate(self, *words: str) -> None:
+        """Run `rollbook host`."""
+        command = [sys.executable, "-m", "rollbook", "host", *words, f"--dir={self.directory}"]
+        if await asyncio.wait_for((await self._spawn(command)).wait(), START_LIMIT_S):
+            said = self._log.read_text(errors="replace")[-500:].strip()
+            raise DrillError(f"`rollbook host {' '.join(words)}` failed:\n{said}")
+
+    def _described(self) -> list[Host]:
+        return msgspec.json.decode((self.directory / "cluster.json").read_bytes(), type=_Description).hosts
 
     async def start_host(self, host: Host) -> None:
         """Bring a dead host back, with whatever is in its directory now."""

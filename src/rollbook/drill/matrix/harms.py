@@ -217,12 +217,13 @@ async def rolling_restart(trainer: Trainer, first: Host) -> Blow:
 
 
 async def gone_for_good(trainer: Trainer, host: Host) -> Blow:
-    """Two of etcd's three members are more than it can lose, so at most one of the two hosts has a member."""
-    members = list(probes.etcd_hosts(trainer.cluster).values())
+    """With etcd, both hosts have a member, so the first one's must have been rebuilt too."""
+    seated = {each.name for each in (await trainer.book.hosts()).hosts if each.etcd}
+    among = [each for each in trainer.cluster.hosts if each.name in seated or not seated]
+    host = host if host in among else trainer.rng.choice(among)
     shards = (await trainer.book.status()).shards
-    others = [each for each in trainer.cluster.hosts if each is not host]
     second = max(
-        (each for each in others if not (each in members and host in members)),
+        (each for each in among if each is not host),
         key=lambda each: sum({host.name, each.name} <= set(shard.copies) for shard in shards),
     )
     first_loss, second_loss = await kill_host(trainer, host), await kill_host(trainer, second)
@@ -232,6 +233,11 @@ async def gone_for_good(trainer: Trainer, host: Host) -> Blow:
             trainer,
             f"three copies of each shard without {host.name}",
             lambda status: all(len(set(shard.copies) - {host.name}) == 3 for shard in status.shards),
+        )
+        await probes.until_hosts(
+            trainer,
+            f"etcd without {host.name}",
+            lambda hosts: "it has a member" if (found := hosts.find(host.name)) and found.etcd else None,
         )
         await second_loss.strike(trainer)
         await trainer.play()

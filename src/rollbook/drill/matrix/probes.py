@@ -8,7 +8,7 @@ from collections.abc import Callable
 import aiohttp
 
 from rollbook import config, tls
-from rollbook.client import AsyncRollbook, RollbookError, Status
+from rollbook.client import AsyncRollbook, Hosts, RollbookError, Status
 from rollbook.client.cluster import Cluster
 from rollbook.drill import processes
 from rollbook.drill.cluster import Host, LocalCluster
@@ -64,6 +64,16 @@ async def until_status(trainer: Trainer, what: str, holds: Callable[[Status], ob
             seen = str(error)
         await asyncio.sleep(0.2)
     raise DrillError(f"The status did not show {what} within {PATIENCE_S:g} s. It showed: {seen}")
+
+
+async def until_hosts(trainer: Trainer, what: str, left: Callable[[Hosts], str | None]) -> Hosts:
+    """`left` says what has yet to happen."""
+    deadline = time.monotonic() + 2 * PATIENCE_S
+    while waiting := left(hosts := await trainer.book.hosts()):
+        if time.monotonic() > deadline:
+            raise DrillError(f"The hosts did not show {what} within {2 * PATIENCE_S:g} s: {waiting}")
+        await asyncio.sleep(0.1)
+    return hosts
 
 
 async def until_whole(trainer: Trainer) -> None:

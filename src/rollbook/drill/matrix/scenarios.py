@@ -6,7 +6,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from rollbook.drill.matrix import beyond, harms, outage, probes
+from rollbook.drill.matrix import beyond, harms, host_changes, outage, probes
 from rollbook.drill.matrix.disks import Disk
 from rollbook.drill.matrix.harms import Harm, bad_disk, freeze, kill, return_with
 from rollbook.drill.matrix.rounds import play_round, play_rounds
@@ -117,8 +117,21 @@ def _entries() -> list[Entry]:
             commit_target_s=inf,
             slow=True,
         ),
+        *_changing_hosts(),
         *_beyond_one_failure(),
     ]
+
+
+def _changing_hosts() -> list[Entry]:
+    """The logs are small, so copies are moved slowly enough for checkpoints and kills to meet the moves."""
+    slowly = replace(LIGHT, workers=1, move_mib_s=1)
+    changes: tuple[tuple[str, str, Harm], ...] = (
+        ("add-host", "A host is added, and then another is drained.", host_changes.add_then_drain),
+        ("replace-host", "A host is drained onto a new one.", host_changes.replace_host),
+        ("replace-dead-host", "A host is killed, and replaced by a new one.", host_changes.replace_dead),
+        ("kill-in-move", "A host is killed while a copy is moving.", host_changes.kill_in_move),
+    )
+    return [Entry(_rounds(name, about, harm, slowly), RESET_S, slow=True) for name, about, harm in changes]
 
 
 def _beyond_one_failure() -> list[Entry]:
