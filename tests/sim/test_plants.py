@@ -17,6 +17,8 @@ CAUGHT = {
     "trusted_empty_disks": ("agreement", 15),
     "conflicting_tail_kept": ("progress", 28),
     "unsafe_voter_drop": ("progress", 3055),
+    "swap_before_caught_up": ("moves", 18),
+    "moves_not_serialized": ("moves", 23),
     "no_worker_fence": ("progress", 3),
     "lost_send_guessed": ("exact", 138),
     "written_means_delivered": ("exact", 11),

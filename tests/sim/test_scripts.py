@@ -1,6 +1,7 @@
 """Each script must pass in every seed, and must fail in the way named once its fix is undone."""
 
 import asyncio
+from functools import partial
 from itertools import product
 
 import pytest
@@ -10,7 +11,7 @@ from rollbook.core.book import Book
 from rollbook.core.errors import ApiError
 from rollbook.core.placement import keeper_name
 from rollbook.core.rules import Decision
-from rollbook.protocol import timing
+from rollbook.protocol import hosts, membership, timing
 from rollbook.protocol.attempt import Attempt
 from rollbook.protocol.coordinator import Coordinator
 from rollbook.protocol.leader import Leader
@@ -393,6 +394,37 @@ async def a_worker_that_leaves_too_late_stays_for_the_pause(stage):
 @script(Plant(Coordinator._roll_call, "last_loss > run.serial", "serial"), "No answer came", workers=4)
 async def a_worker_that_leaves_in_time_is_not_missed(stage):
     await prepare_while_workers_leave(stage)
+
+
+@script(
+    Plant(membership._step, "if host not in new.voters)", "if host == new.learner)"),
+    "Of the new voters",
+    hosts=4,
+)
+async def a_swap_lands_late_while_only_the_leaving_copy_can_be_reached(stage):
+    store, leader, swapping = stage.cluster.store, stage.leader, []
+    leaving = next(host for host in store.placements[0].voters if host != leader)
+    await stage.start(f"{leader}/w0", hosts.drain(stage.program(f"{leader}/w0").process.view, leaving))
+    await stage.until(lambda: store.placements[0].leaving)
+    others = [keeper_name(host) for host in stage.cluster.hosts if host not in (leader, leaving)]
+    links, swap = [(keeper_name(leader), other) for other in others], store.swap
+
+    def late(expect, put):
+        if "live/shard/0" not in put or store.placements[0].leaving != leaving:
+            return swap(expect, put)
+        stage.cluster.network.cuts.update(links * (not swapping))
+        swapping.append(partial(swap, expect, put))
+        return None
+
+    store.swap = late
+    await stage.until(lambda: swapping)
+    call = stage.world.spawn(stage.call(f"{leader}/w0"))
+    await asyncio.sleep(1)
+    store.swap = swap
+    swapping[0]()
+    stage.cluster.network.cuts.subtract(links)
+    await call
+    assert leaving not in store.placements[0].members
 
 
 @pytest.mark.parametrize(("function", "undone", "symptom", "shape"), SCRIPTS)

@@ -54,7 +54,6 @@ PLANTS = {
     ),
     # Moving copies
     "swap_before_caught_up": Plant(membership._can_swap_to, "leader.durable(host) >= near", "True"),
-    "leaver_still_counts": Plant(membership._step, "if host not in new.voters)", "if host == new.learner)"),
     "moves_not_serialized": Plant(membership._step, "alone=planned", "alone=False"),
     # Sending
     "no_worker_fence": Plant(Decision.align, "not run.enrols(call.claim.holder)", "False"),

@@ -218,6 +218,8 @@ class Pool:
             if time.monotonic() - since < IDLE_S and connection.reusable():
                 return connection
             connection.close()
+        if url not in self._targets:  # Its host was added during the run.
+            self._targets[url] = _resolve(url)
         return Connection(*self._targets[url])
 
     def give_back(self, url: str, connection: Connection) -> None:
