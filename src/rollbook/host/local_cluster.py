@@ -125,10 +125,10 @@ class _Cluster:
                 continue  # Someone is editing it.
             if (names := {host.name for host in hosts}) == set(self._hosts):
                 continue
-            self._config = replace(self._config, hosts=hosts)
             for name in set(self._hosts) - names:
                 if node := self._hosts.pop(name).process:
-                    send(node, signal.SIGTERM)
+                    group.create_task(_retire(node, self._config, name))
+            self._config = replace(self._config, hosts=hosts)
             for name in sorted(names - set(self._hosts)):
                 part = self._hosts[name] = self._node(name)
                 running = group.create_task(self._run_part(part))
@@ -232,6 +232,15 @@ class _Cluster:
             f"The token and the other workers are in {path}. Ctrl-C stops the cluster.",
             ready=str(path),
         )
+
+
+async def _retire(node: asyncio.subprocess.Process, config: Config, host: str) -> None:
+    """It may have had a SIGTERM already, and a second one would cut its open calls short."""
+    send(node, signal.SIGUSR1)
+    for index in range(config.workers):
+        while node.returncode is None and await _listens(config.http_endpoint(host, index)):
+            await asyncio.sleep(POLL_S)
+    send(node, signal.SIGTERM)
 
 
 def _model_servers(config: Config) -> str:

@@ -28,6 +28,7 @@ from rollbook.protocol.messages import (
     Reply,
     Superseded,
 )
+from rollbook.protocol.pace import Pacer
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import Signal, ask, now, resolve
 
@@ -220,15 +221,19 @@ class Leader:
 
     async def _stream(self, host: str, follower: _Follower, boot: int, start: int) -> None:
         goal = self._log.end
+        pacer = Pacer(self._process.pace.bytes_per_s, goal)
         while self._feeds(host, follower):
+            paced = host == self.placement.learner and len(self.placement.voters) >= self._quorum
+            due = not paced or await pacer.allows(self._log.end)
             first = self._log.first
             try:
-                data = await self._log.read(start := start or first)
+                data = await self._log.read(start := start or first) if due else b""
             except Unreadable:
                 await asyncio.sleep(timing.HEARTBEAT)
                 return
             if self.deposed:
                 return
+            pacer.sent(len(data) * paced)
             reply = await self._tell(
                 host, Append(self.shard, self.term, boot, goal, start, data, start == first)
             )
