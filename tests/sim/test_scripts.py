@@ -17,6 +17,7 @@ from rollbook.protocol.coordinator import Coordinator
 from rollbook.protocol.leader import Leader
 from rollbook.protocol.ledger import MAX_OVERDUE, Ledger
 from rollbook.protocol.messages import Ask, NotLeader
+from rollbook.protocol.pace import Pacer
 from rollbook.protocol.recovery import find_stall, recover
 from rollbook.protocol.replica import Replica
 from rollbook.protocol.routes import Routes
@@ -425,6 +426,34 @@ async def a_swap_lands_late_while_only_the_leaving_copy_can_be_reached(stage):
     stage.cluster.network.cuts.subtract(links)
     await call
     assert leaving not in store.placements[0].members
+
+
+async def drain_slowly_under_load(stage):
+    store, leader, rate = stage.cluster.store, stage.leader, stage.world.shape.move_bytes_per_s
+    worker, log = f"{leader}/w0", stage.program(keeper_name(leader)).replicas[0].log
+    while log.end < 5 * rate:
+        await stage.call(worker)
+    leaving = next(host for host in store.placements[0].voters if host != leader)
+    began, size = stage.world.now, log.end
+    await stage.start(worker, hosts.drain(stage.program(worker).process.view, leaving))
+    while leaving in store.placements[0].members:
+        await stage.call(worker)
+        assert stage.world.now < began + 15, "The learner is outrun."
+    assert stage.world.now > began + 3, "The copy moved too fast."
+    assert log.end - size > rate * (stage.world.now - began), "The load was lighter than the limit."
+
+
+SLOW_MOVES = {"hosts": 4, "move_bytes_per_s": 1500, "small_buffers": True, "churns": False}
+
+
+@script(Plant(Pacer.sent, "-= size", "-= 0"), "too fast", **SLOW_MOVES)
+async def a_copy_moves_no_faster_than_its_limit(stage):
+    await drain_slowly_under_load(stage)
+
+
+@script(Plant(Pacer._credit_now, " + end - self._end", ""), "outrun", **SLOW_MOVES)
+async def a_limited_copy_catches_up_with_a_log_that_grows_faster(stage):
+    await drain_slowly_under_load(stage)
 
 
 @pytest.mark.parametrize(("function", "undone", "symptom", "shape"), SCRIPTS)
