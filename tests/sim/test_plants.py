@@ -18,7 +18,7 @@ CAUGHT = {
     "conflicting_tail_kept": ("progress", 28),
     "unsafe_voter_drop": ("progress", 3055),
     "swap_before_caught_up": ("moves", 18),
-    "moves_not_serialized": ("moves", 23),
+    "moves_not_serialized": ("moves", 5),
     "no_worker_fence": ("progress", 3),
     "lost_send_guessed": ("exact", 138),
     "written_means_delivered": ("exact", 11),

@@ -34,6 +34,7 @@ class Pacer:
     def _credit_now(self, end: int) -> float:
         earned = (now() - self._at) * self._rate
         # Time that was not used is not saved up for a burst.
-        self._credit = min(self._credit + earned, self._rate * timing.HEARTBEAT) + end - self._end
+        room = max(0.0, self._rate * timing.HEARTBEAT - self._credit)
+        self._credit += min(earned, room) + end - self._end
         self._end, self._at = end, now()
         return self._credit
