@@ -431,15 +431,15 @@ async def a_swap_lands_late_while_only_the_leaving_copy_can_be_reached(stage):
 async def drain_slowly_under_load(stage):
     store, leader, rate = stage.cluster.store, stage.leader, stage.world.shape.move_bytes_per_s
     worker, log = f"{leader}/w0", stage.program(keeper_name(leader)).replicas[0].log
-    while log.end < 5 * rate:
+    while log.end < 20 * rate:
         await stage.call(worker)
     leaving = next(host for host in store.placements[0].voters if host != leader)
     began, size = stage.world.now, log.end
     await stage.start(worker, hosts.drain(stage.program(worker).process.view, leaving))
     while leaving in store.placements[0].members:
         await stage.call(worker)
-        assert stage.world.now < began + 15, "The learner is outrun."
-    assert stage.world.now > began + 3, "The copy moved too fast."
+        assert stage.world.now < began + 25, "The learner is outrun."
+    assert stage.world.now > began + 16, "The copy moved too fast."
     assert log.end - size > rate * (stage.world.now - began), "The load was lighter than the limit."
 
 
