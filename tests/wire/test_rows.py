@@ -2,6 +2,7 @@
 
 import json
 import random
+from base64 import b64encode
 
 import pytest
 from hypothesis import given, settings
@@ -139,3 +140,20 @@ def test_logprobs_are_the_same_whether_or_not_the_answer_has_spaces(sent, wanted
         return generated.logprobs, json.loads(rows.completion_of(record(generated, logprobs=wanted)[1]))
 
     assert read(json.dumps(sent, separators=(",", ":"))) == read(json.dumps(sent))
+
+
+@pytest.mark.parametrize("count", range(2**14 - 1, 2**14 + 4))
+def test_a_prompt_is_checked_to_its_end_wherever_its_pieces_part(count):
+    assert rows.tokens_of(record(generation(None, [7] * count))[1], None).prompt_token_ids == [7] * count
+    text = dumps(answer(prompt=[7] * count) | {"usage": None})
+    for broken in b"7,]", b"7,,7]":
+        with pytest.raises(ApiError, match="not all integers"):
+            record(read_generation(text.replace(b"7]", broken)))
+
+
+@pytest.mark.parametrize("decoy", [{}, {"x": {"routed_experts": "AAAA"}}])
+def test_megabytes_of_experts_are_the_same_whether_or_not_the_answer_has_spaces(decoy):
+    data = random.Random(1).randbytes(2**20)
+    sent = decoy | answer() | {"sglext": {"routed_experts": b64encode(data).decode()}}
+    compact, spaced = (read_generation(text) for text in (dumps(sent), json.dumps(sent).encode()))
+    assert compact.experts.data == data and record(compact) == record(spaced)

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 from aiohttp import HttpVersion11, web
 
@@ -20,6 +21,9 @@ _EVENTS = b"Content-Type: text/event-stream; charset=utf-8\r\nCache-Control: no-
 _CHUNKED = b"HTTP/1.1 200 OK\r\nConnection: close\r\n%bTransfer-Encoding: chunked\r\n\r\n" % _EVENTS
 _CHUNK_END = b"\r\n"
 _STREAM_END = _CHUNK_END + b"0\r\n\r\n"
+_LARGE_BYTES = 2**20
+_packer = ThreadPoolExecutor(1, "packer")
+"""For rows that would stop the event loop for 10 ms or more. Hashing and compressing release the GIL."""
 
 
 def _chunk(data: bytes) -> bytes:
@@ -58,7 +62,14 @@ class HttpCaller:
         generation = await self._upstreams.generate(self._rollout, self._chat.for_engine, call, basis)
         mark = self._chat.mark(generation)
         reply = dumps(self._chat.reply(call, generation))
-        own_basis, row = self._chat.row(reply, generation, basis)
+        if (
+            len(generation.prompt) + len(generation.experts.data if generation.experts else b"")
+            < _LARGE_BYTES
+        ):
+            own_basis, row = self._chat.row(reply, generation, basis)
+        else:
+            off_loop = asyncio.get_running_loop().run_in_executor
+            own_basis, row = await off_loop(_packer, self._chat.row, reply, generation, basis)
         self._keep(reply)
         self._holding(len(self._body) + len(row))
         return Draft(mark, own_basis, row, generation.weight_version)

@@ -1,6 +1,7 @@
 """The worker process."""
 
 import os
+import sys
 from functools import partial
 
 from aiohttp import web
@@ -72,4 +73,5 @@ async def serve(config: Config, host: str, index: int) -> None:
 
 if __name__ == "__main__":
     config, host, index = arguments()
+    sys.setswitchinterval(0.0002)  # The event loop waits this long for a busy thread, after each system call.
     launch(worker_name(host, index), config, serve(config, host, index))

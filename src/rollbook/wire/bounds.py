@@ -8,6 +8,7 @@ from rollbook.core.errors import ApiError
 _COMMAS = (b",", b"\\u002c", b"\\u002C")
 _BRACKETS = (b"[", b"{", b"\\u005", b"\\u007")
 """With their escapes, which tool arguments could be written in."""
+_HARMLESS = bytes(range(256)).translate(None, b",[{\\")
 
 
 def too_large(what: str, limit: int) -> ApiError:
@@ -25,7 +26,9 @@ def too_complex(what: str) -> ApiError:
 
 def check_text(text: bytes) -> None:
     """Three bytes of JSON can become 70 in memory. Strings count, as tool arguments are parsed too."""
-    if len(text) > limits.BRACKETS and sum(map(text.count, _BRACKETS)) > limits.BRACKETS:
+    if len(text) <= limits.BRACKETS or len(text.translate(None, _HARMLESS)) <= limits.BRACKETS:
+        return  # One pass, in place of seven.
+    if sum(map(text.count, _BRACKETS)) > limits.BRACKETS:
         raise too_complex(f"{limits.BRACKETS} opening brackets")
     if len(text) > limits.COMMAS and sum(map(text.count, _COMMAS)) > limits.COMMAS:
         raise too_complex(f"{limits.COMMAS} commas")

@@ -1,6 +1,7 @@
 """A Chat Completions request: what it means, what goes to the engine, and the row that its reply makes."""
 
 from collections.abc import Sequence
+from functools import lru_cache
 
 from msgspec import Raw
 
@@ -112,6 +113,8 @@ def _with_messages(rest: bytes, messages: bytes | Raw) -> bytes:
 
 
 def _tools(body: Json) -> Tools:
+    if isinstance(written := body.get("tools"), Raw):
+        return _written_tools(bytes(memoryview(written)))
     tools: list[object] = []
     for key in ("tools", "functions"):
         if not isinstance(listed := body.get(key) or [], list):
@@ -123,6 +126,11 @@ def _tools(body: Json) -> Tools:
         return tools_of(tools)
     except Malformed as error:
         raise invalid(f"`tools` {error}.") from None
+
+
+@lru_cache(maxsize=32)
+def _written_tools(text: bytes) -> Tools:
+    return _tools({"tools": loads(text)})
 
 
 def _settings_spelling(settings: Json) -> bytes:

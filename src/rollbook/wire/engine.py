@@ -10,6 +10,7 @@ from typing import Annotated, Any, NamedTuple
 import msgspec
 
 from rollbook.core.errors import ApiError
+from rollbook.core.limits import MIB
 from rollbook.wire.engine_extras import Experts, Span, take_experts, take_spans
 from rollbook.wire.jsontext import dumps, loads
 
@@ -22,11 +23,18 @@ NOT_THE_CLIENTS = ("routed_experts_start_len", "routed_experts_prompt_start")
 
 _PROMPT_IDS = re.compile(rb'"prompt_token_ids"\s*:\s*\[')
 _LOGPROBS_START, _LOGPROBS_END = b'"logprobs":{"content":[', b'"top_logprobs":[]}]'
+_EXPERTS_START = b'"routed_experts":"'
 _STAND_IN = 7_305_196_482_113_907
 
 
 class _Entry(msgspec.Struct, gc=False):
     logprob: float
+
+
+class _Checked(msgspec.Struct, array_like=True, gc=False):
+    """msgspec keeps what it has worked out about a `Struct`, but not about a bare type."""
+
+    ids: TokenIds
 
 
 _decode_entries = msgspec.json.Decoder(list[_Entry]).decode
@@ -81,9 +89,8 @@ def read_generation(text: bytes, *, chat: bool = True, experts_from: int | None 
     Without `chat` it is a text completion, and has no message. With `experts_from`, it must have the routed
     experts from that token on.
     """
-    rest, cut = _cut_prompt_ids(text)
     try:
-        completion, logprobs = _without_parsing_logprobs(rest) or (loads(rest), None)
+        completion, cut, logprobs = (len(text) > MIB and _without_parsing_experts(text)) or _parse(text)
     except (ValueError, RecursionError):
         raise unusable("it is not JSON") from None
     match completion:
@@ -110,7 +117,7 @@ def read_generation(text: bytes, *, chat: bool = True, experts_from: int | None 
             "no_token_ids",
         )
     try:
-        token_ids = msgspec.convert(token_ids, TokenIds)
+        token_ids = msgspec.convert([token_ids], _Checked).ids
     except (msgspec.ValidationError, UnicodeError):
         raise unusable("its token ids are not all integers from 0 to 2^32 - 1") from None
     if logprobs is None:
@@ -139,13 +146,36 @@ def check_usage(completion: dict[str, Any], key: str, count: int) -> None:
         raise unusable(f"its `usage.{key}` is {usage[key]!r}, but it has {count} such token ids")
 
 
+def _parse(text: bytes) -> tuple[Any, bytes, list[float] | None]:
+    """The answer, its prompt ids, and the values of its logprobs if they came cheaply."""
+    rest, cut = _cut_prompt_ids(text)
+    completion, logprobs = _without_parsing_logprobs(rest) or (loads(rest), None)
+    return completion, cut, logprobs
+
+
+def _without_parsing_experts(text: bytes) -> tuple[Any, bytes, list[float] | None] | None:
+    """As `_parse`, with a view of the routed experts' base64, which may be tens of megabytes."""
+    start = text.find(_EXPERTS_START) + len(_EXPERTS_START)
+    end = text.find(b'"', start)
+    if start < len(_EXPERTS_START) or end <= start or text.find(b"\\", start, end) >= 0:
+        return None
+    parsed = _parse(b"%b%d %b" % (text[: start - 1], _STAND_IN, text[end + 1 :]))
+    match parsed[0]:
+        case {"choices": [dict() as choice]}:
+            for holder in choice, choice.get("meta_info"), parsed[0].get("sglext"):
+                if isinstance(holder, dict) and holder.get("routed_experts") == _STAND_IN:
+                    holder["routed_experts"] = memoryview(text)[start:end]
+                    return parsed
+    return None
+
+
 def _cut_prompt_ids(text: bytes) -> tuple[bytes, bytes]:
     """The answer with an empty list for its prompt ids, and those ids as `Generation.prompt` has them.
 
     Parsing 32,000 ids would cost more than all the rest of a call. The pattern cannot match inside a
     string, where quotes are escaped.
     """
-    found = _PROMPT_IDS.search(text)
+    found = _PROMPT_IDS.search(text, max(0, text.find(b'"prompt_token_ids"')))  # `find` is quicker.
     if not found or (end := text.find(b"]", found.end())) < 0:
         return text, b""
     ids = b"".join((memoryview(text)[found.end() : end], b","))

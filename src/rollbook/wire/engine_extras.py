@@ -3,13 +3,13 @@
 Each function removes what it reads from the answer, which the client and the stored reply then lack.
 """
 
-import binascii
 import math
 import re
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import msgspec
+import pybase64
 from msgspec import Struct
 
 _UNLABELLED = "default"
@@ -77,7 +77,7 @@ def take_experts(
         return None
     rows = count()
     try:
-        data = binascii.a2b_base64(npy or flat or "", strict_mode=True)
+        data = pybase64.b64decode(npy or flat or "", validate=True)
     except (TypeError, ValueError):
         raise ValueError("its routed experts are not base64") from None
     if not npy:

@@ -60,7 +60,7 @@ def dumps_for_tokenizer(value: Any) -> tuple[bytes, bytes]:
     try:
         text = _encode(value)
     except (UnicodeEncodeError, TypeError):
-        loose = json.dumps(value, separators=(",", ":"), ensure_ascii=False)
+        loose = json.dumps(value, separators=(",", ":"), ensure_ascii=False, default=_parsed)
         return dumps(value), _SURROGATE.sub("\ufffd", loose).encode()
     return text, text
 

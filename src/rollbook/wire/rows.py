@@ -6,6 +6,7 @@ Its digests are SHA-256 in version 1, and BLAKE3, which takes a quarter of the t
 
 import math
 import struct
+import threading
 from collections.abc import Callable, Container, Iterable
 from hashlib import sha256
 from typing import Any, NamedTuple
@@ -24,6 +25,7 @@ from rollbook.wire.jsontext import dumps, loads, number
 _ROW_VERSION, _BASIS_VERSION = b"\x01", b"\x02"
 _HASHES: dict[bytes, Callable[[], Any]] = {b"\x01": sha256, b"\x02": blake3}
 _DIGEST_BYTES = 16
+_PIECE_BYTES = 2**15
 _OPENER_TOKENS = 16
 """Enough to cover a template's reply opener, such as `<think>`, which it may drop from past turns."""
 
@@ -67,9 +69,14 @@ class _Basis(Struct, array_like=True, gc=False):
     """That of the call's routed experts, or empty if it has none."""
 
 
+class _PerThread(threading.local):
+    def __init__(self) -> None:
+        self.compress = zstandard.ZstdCompressor(1).compress
+
+
+_own = _PerThread()
 _decode_row = msgpack.Decoder(_Row).decode
 _decode_basis = msgpack.Decoder(_Basis).decode
-_compress = zstandard.ZstdCompressor(1).compress  # Not for several threads. Only the event loop packs rows.
 _decode_ids = msgspec.json.Decoder(TokenIds).decode
 
 
@@ -90,8 +97,8 @@ def pack(request: bytes, reply: bytes, generation: Generation, basis: bytes | No
     for prefix in theirs:
         if prefix.size <= len(prompt) and comparable[prefix.size] == prefix.digest:
             shared = prefix
-    fresh = prompt_ids(prompt[shared.size :])
-    length = shared.tokens + len(fresh)
+    fresh = _packed_ids(prompt, shared.size)
+    length = shared.tokens + len(fresh) // 4
     check_usage(generation.completion, "prompt_tokens", length)
     counts = [length - len(opener), length, length + len(generation.token_ids)]
     experts, shared_experts = generation.experts, 0
@@ -108,7 +115,7 @@ def pack(request: bytes, reply: bytes, generation: Generation, basis: bytes | No
         request,
         reply,
         shared.tokens,
-        _pack("I", fresh),
+        fresh,
         _pack("I", generation.token_ids),
         _pack_floats(generation.logprobs),
         generation.spans,
@@ -116,7 +123,17 @@ def pack(request: bytes, reply: bytes, generation: Generation, basis: bytes | No
         experts,
     )
     own_basis = msgpack.encode(_Basis(prefixes, layout))
-    return _BASIS_VERSION + own_basis, _ROW_VERSION + _compress(msgpack.encode(row))
+    return _BASIS_VERSION + own_basis, _ROW_VERSION + _own.compress(msgpack.encode(row))
+
+
+def _packed_ids(prompt: bytes, start: int) -> bytes:
+    """In pieces, so that a long prompt takes little memory, and other threads get their turn."""
+    pieces = []
+    while start < len(prompt):
+        end = prompt.find(b",", start + _PIECE_BYTES, -2) + 1 or len(prompt)
+        pieces.append(_pack("I", prompt_ids(prompt[start:end])))
+        start = end
+    return b"".join(pieces)
 
 
 def prompt_ids(text: bytes) -> list[int]:

@@ -5,6 +5,7 @@ last messages, and goes on from there if the new ones start with the very same b
 either way, so nothing here bears on which call is the parent.
 """
 
+from functools import lru_cache
 from typing import Any, NamedTuple
 
 import msgspec
@@ -35,15 +36,24 @@ class Unread(NamedTuple):
 
 
 def read_chat_body(text: bytes) -> Json:
-    """Like `read_body`, but `messages` may be `Unread`."""
+    """Like `read_body`, but `messages` may be `Unread`, and `tools` may be `Raw`."""
     check_text(text)
     try:
         fields = _decode_fields(text)
         messages = fields.pop("messages")
+        as_written = len(fields.get("tools", b"")) < limits.MIB and "functions" not in fields
+        tools = fields.pop("tools", None) if as_written else None
+        values = _values_in_tools(bytes(memoryview(tools))) if tools else 0
         body = {key: _decode(value) for key, value in fields.items()}
     except (ValueError, KeyError):
         return read_body(text)
-    return body | {"messages": Unread(messages, check_shape(body))}
+    body["messages"] = Unread(messages, check_shape(body, values))
+    return body | {"tools": tools} if tools else body
+
+
+@lru_cache(maxsize=32)
+def _values_in_tools(text: bytes) -> int:
+    return check_shape({"tools": _decode(text)})
 
 
 class _Bookmark(NamedTuple):
