@@ -4,6 +4,8 @@ import asyncio
 import logging
 import socket
 import ssl
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 from functools import partial
 
 from aiohttp import web
@@ -11,12 +13,71 @@ from aiohttp.http import HttpProcessingError
 
 from rollbook.adapters.client_tls import ClientTls
 
+logger = logging.getLogger(__name__)
 
-async def open_port(runner: web.AppRunner, sock: socket.socket, tls: ssl.SSLContext | None) -> asyncio.Server:
+_MOST_AT_ONCE = 1024
+_OUT_OF_FILES_S = 0.1
+
+
+@asynccontextmanager
+async def open_port(
+    runner: web.AppRunner, sock: socket.socket, tls: ssl.SSLContext | None
+) -> AsyncIterator[None]:
     assert runner.server
     logging.getLogger("aiohttp.server").addFilter(_without_the_request)
-    protocol = partial(ClientTls, tls, runner.server) if tls else runner.server
-    return await asyncio.get_running_loop().create_server(protocol, sock=sock, backlog=4096)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    door = _Door(sock, partial(ClientTls, tls, runner.server) if tls else runner.server)
+    door.open()
+    try:
+        yield
+    finally:
+        door.close()
+
+
+class _Door:
+    """uvloop's own servers accept one connection in each turn of the loop, so that a crowd at a busy worker,
+    as after a restore, would wait for seconds."""
+
+    def __init__(self, listener: socket.socket, protocol: Callable[[], asyncio.Protocol]) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._listener = listener
+        self._protocol = protocol
+        self._starting: set[asyncio.Task[None]] = set()
+        self._reopening: asyncio.TimerHandle | None = None
+        self._failing = False
+
+    def open(self) -> None:
+        self._loop.add_reader(self._listener.fileno(), self._accept_all)
+
+    def close(self) -> None:
+        self._loop.remove_reader(self._listener.fileno())
+        if self._reopening:
+            self._reopening.cancel()
+
+    def _accept_all(self) -> None:
+        for _ in range(_MOST_AT_ONCE):
+            try:
+                connection, _ = self._listener.accept()
+            except BlockingIOError:
+                self._failing = False
+                return
+            except ConnectionError:
+                continue
+            except OSError as error:
+                if not self._failing:
+                    logger.warning("New connections must wait: %s", error)
+                self._failing = True
+                self.close()
+                self._reopening = self._loop.call_later(_OUT_OF_FILES_S, self.open)
+                return
+            self._starting.add(task := self._loop.create_task(self._start(connection)))
+            task.add_done_callback(self._starting.discard)
+
+    async def _start(self, connection: socket.socket) -> None:
+        try:
+            await self._loop.connect_accepted_socket(self._protocol, connection)
+        except OSError:
+            connection.close()
 
 
 def _without_the_request(record: logging.LogRecord) -> bool:

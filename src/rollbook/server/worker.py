@@ -65,7 +65,7 @@ async def serve(config: Config, host: str, index: int) -> None:
         await runner.setup()
         sock = listen(config.listen, config.http_endpoint(host, index)[1])
         async with (
-            await open_port(runner, sock, tls.for_agents(config)),
+            open_port(runner, sock, tls.for_agents(config)),
             await serve_peers(config, process.name, process.crew, worker.handle),
         ):
             await run_until_stopped(process, worker.run(), worker.stop, partial(worker.drain, config.drain_s))
