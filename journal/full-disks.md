@@ -27,6 +27,19 @@ the disk. It is the open calls' rows, a file or two for each shard's compaction,
 and 10 GiB, and shrink only for small disks. A level ends a quarter above its mark, since each change is a write to the
 run's record that every process reads.
 
+## Getting out of full
+
+`rollbook drill run disk-quota` fills a quota of 64 MiB on each of three hosts, then deletes nine tenths of the calls.
+Both of these were built and run once, on a shared machine:
+
+| Segments on a crowded host | Result |
+| --- | --- |
+| 16 MB, as on any other (the parent of the commit "Roll small segments on a crowded host") | Still full after 60 s. Each of six shards had one unfinished segment, and a shard may waste a whole one. |
+| 512 KB, or twelve snapshots if that is more. Chosen | From 58 MiB to 22 MiB, and taking calls 0.9 s after the last deletion. |
+
+Wrong guess: that a lower share of allowed waste was all that "more eagerly" needed. In that run the warning came 8 s
+before the refusals, and the 103 replies that came after `full` were all recorded.
+
 ## Deleting a checkpoint that the archive lacks
 
 | Option | For and against |
@@ -40,3 +53,7 @@ its name is taken in the archive, and reusing a deleted name causes exactly that
 
 "The last N" had a similar hole. After a restore to an older checkpoint, the newest ones belong to the abandoned timeline,
 and `keep_last` would have deleted the only one that the run could go on from. It now spares that one.
+
+A load was the third. A deletion of any checkpoint made the shards free a load that was under way, and a checkpoint that
+was loaded, deleted and loaded again landed in the timeline that they had freed. A load now enters its timeline in the
+run's record first, and that timeline depends on the count of deletions.

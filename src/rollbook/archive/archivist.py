@@ -18,9 +18,9 @@ from rollbook.archive import files
 from rollbook.archive.files import Archive, Damaged, Manifest, Part
 from rollbook.archive.parts import LoadPart, Moved, SavePart, load_part, save_part
 from rollbook.archive.turns import turn
-from rollbook.core import commands
+from rollbook.core import commands, retention
 from rollbook.core.errors import ApiError
-from rollbook.core.run import Change, Checkpoint, Run, latest_attempt
+from rollbook.core.run import Checkpoint, Run, latest_attempt
 from rollbook.core.tally import Tally
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Errand, Ran, Reply
@@ -144,6 +144,14 @@ class Archivist:
         if found := present(reading.run, reading.stored):
             return found
         await archive.require_files(manifest)
+        reading = await self._view.update(
+            lambda run, stored: None if present(run, stored) else retention.begin_load(run, loaded), name
+        )
+        if found := present(reading.run, reading.stored):
+            return found
+        begun = retention.load_under_way(reading.run, loaded)
+        assert begun
+        loaded = begun
         await self._share([LoadPart(location, loaded.scope, part) for part in manifest.parts])
         ledger = (await self._worker.enrolled()).ledger
         answers = await every(ledger.ask(shard, commands.Freeze(loaded.scope), 0) for shard in ledger.shards)
@@ -152,7 +160,7 @@ class Archivist:
             raise Damaged(location, files.manifest_file(name), "has digests that its calls do not match")
         # Writing the run too makes this lose to, or beat, any other decision about the name.
         await self._view.update(
-            lambda run, stored: None if present(run, stored) else Change(run, loaded), name
+            lambda run, stored: None if present(run, stored) else retention.end_load(run, loaded), name
         )
         return loaded
 

@@ -1,10 +1,12 @@
-"""Which checkpoints may be deleted, and the change to the run's record that deletes one."""
+"""Which checkpoints may be deleted, and the changes to the run's record that tell shards what to keep."""
 
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from rollbook.core.commands import Scope
+from rollbook.core.errors import ApiError
 from rollbook.core.run import Change, Checkpoint, Run, latest_attempt
 
 
@@ -51,9 +53,35 @@ def _why_unsaved(run: Run, checkpoint: Checkpoint) -> str:
 
 
 def delete(run: Run, name: str) -> Change:
-    loading = {other: scope for other, scope in run.loading.items() if other != name}
+    loading = _other_loads(run, name)
     unsaved = tuple(other for other in run.unsaved if other != name)
     return Change(replace(run, deletions=run.deletions + 1, loading=loading, unsaved=unsaved), deleted=name)
+
+
+def load_under_way(run: Run, checkpoint: Checkpoint) -> Checkpoint | None:
+    """This archived checkpoint as an earlier try began to load it, if one did."""
+    if not (scope := run.loading.get(checkpoint.name)):
+        return None
+    after = replace(checkpoint, loaded_after=0).scope.timeline - scope.timeline
+    return replace(checkpoint, loaded_after=after) if 0 <= after <= run.deletions else None
+
+
+def begin_load(run: Run, checkpoint: Checkpoint) -> Change | None:
+    if load_under_way(run, checkpoint):
+        return None
+    deletions = run.deletions + (checkpoint.name in run.loading)  # It displaces the load of another.
+    loading = run.loading | {checkpoint.name: replace(checkpoint, loaded_after=deletions).scope}
+    return Change(replace(run, deletions=deletions, loading=loading))
+
+
+def end_load(run: Run, loaded: Checkpoint) -> Change:
+    if run.loading.get(loaded.name) != loaded.scope:  # The shards may be freeing its calls.
+        raise ApiError(404, "checkpoint_deleted", f"Checkpoint {loaded.name} was deleted as it was loaded.")
+    return Change(replace(run, loading=_other_loads(run, loaded.name)), loaded)
+
+
+def _other_loads(run: Run, name: str) -> dict[str, Scope]:
+    return {other: scope for other, scope in run.loading.items() if other != name}
 
 
 def surplus(attempts: list[Checkpoint], keep_last: int, prefix: str) -> list[Checkpoint]:

@@ -72,6 +72,8 @@ class Checkpoint(Struct, frozen=True):
     """That of the `prepare` that began it."""
     loaded_from: str | None = None
     """The cluster that committed it, if it came here from an archive."""
+    loaded_after: int = 0
+    """`Run.deletions` when its load began. The shards never take back a timeline that they have freed."""
     stall: Stall = Stall()
     format: Literal[1] = 1
 
@@ -81,7 +83,7 @@ class Checkpoint(Struct, frozen=True):
         if not self.loaded_from:
             return Scope(self.timeline, self.epoch)
         digest = blake2b(f"{self.loaded_from} {self.epoch}".encode(), digest_size=7).digest()
-        return Scope(-1 - int.from_bytes(digest), self.epoch)
+        return Scope(-1 - int.from_bytes(digest) - self.loaded_after, self.epoch)
 
     def identity(self, holder: str) -> tuple[str, int]:
         """What tells it from every other checkpoint of any cluster. `holder` has this record of it."""
