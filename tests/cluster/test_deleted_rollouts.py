@@ -5,6 +5,7 @@ import json
 import pytest
 
 from rollbook import RequestRejected, Rollbook, TimelineEnded
+from rollbook.client.follow import AT_ONCE
 from tests.cluster.test_deletion import command, outcomes
 
 
@@ -72,3 +73,16 @@ def test_the_command_deletes_those_named_or_all_that_ended(scene):
     }
     assert deleted & scene.rollouts == {second.rollout}
     assert (len(second.rows()), len(live.rows())) == (0, 1)
+
+
+def test_a_follower_skips_those_that_are_deleted_before_it_reads_them(scene, book):
+    cursor = ([None] + [each.cursor for each in book.endings()])[-1]
+    for _ in range(AT_ONCE + 3):
+        finished(scene)
+    *_, deleted, last = order = [each.rollout for each in book.endings(cursor)]
+    feed = book.follow(cursor, wait=False)
+    read = [next(feed)]
+    book.delete_rollout(deleted)
+    read += feed
+    assert [each.rollout for each in read] == [*order[:-2], last]
+    assert all(each.samples for each in read)

@@ -7,6 +7,7 @@ from urllib.parse import urlencode
 
 import msgspec
 
+from rollbook.client.errors import RequestRejected
 from rollbook.client.samples import EndedRollout, Ending, LeftOut, Sample
 from rollbook.client.transport import Rows, Transport
 
@@ -43,15 +44,22 @@ class Feed(Rows[EndedRollout]):
                 finally:
                     for reading in batch:
                         reading.cancel()
-                yield ended
+                yield [each for each in ended if each]
             cursor, timeline = end["cursor"], end["timeline"]
             if not self._wait_s and not end["more"]:
                 return
 
-    async def _read(self, ending: Ending) -> EndedRollout:
-        samples, end = await self._transport.whole(
-            self._samples_path(ending.rollout, ending.timeline), Sample
-        )
+    async def _read(self, ending: Ending) -> EndedRollout | None:
+        """None if it has been deleted since its ending was listed."""
+        path = self._samples_path(ending.rollout, ending.timeline)
+        try:
+            samples, end = await self._transport.whole(path, Sample)
+        except RequestRejected as error:
+            if error.code != "rollout_deleted":
+                raise
+            return None
+        if end["state"] != ending.state:
+            return None
         left_out = msgspec.convert(end["left_out"], list[LeftOut])
         return EndedRollout(**msgspec.structs.asdict(ending), samples=samples, left_out=left_out)
 

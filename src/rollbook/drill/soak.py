@@ -168,8 +168,8 @@ class _Soak:
 
     async def _check(self, number: int, folder: Path) -> None:
         command = [sys.executable, "-m", "rollbook", "drill", "check", str(folder), "--json"]
-        with (folder / "report.json").open("wb") as file:
-            async with child(command, grace_s=1, stdout=file) as checker:
+        with (folder / "report.json").open("wb") as file, (folder / "check.log").open("wb") as log:
+            async with child(command, grace_s=1, stdout=file, stderr=log) as checker:
                 status = await checker.wait()
         if status:
             raise DrillError(f"Round {number} failed. For the report, run `rollbook drill check {folder}`.")
