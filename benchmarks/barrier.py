@@ -1,0 +1,191 @@
+"""Times the barrier alone: checkpoints and restores of a cluster that serves no calls.
+
+    python benchmarks/barrier.py --hosts 16 --workers 64      1,024 workers, packed into a few processes
+    python benchmarks/barrier.py --config rollbook.toml       a cluster that is already running
+
+A packed cluster has the real workers and keepers, each with its own sockets and its own client of the control store.
+Only the event loops are shared, so a figure includes waiting for neighbours that would have their own cores.
+"""
+
+import argparse
+import asyncio
+import gc
+import json
+import os
+import secrets
+import statistics
+import sys
+import tempfile
+import time
+from collections import Counter
+from contextlib import AsyncExitStack
+from pathlib import Path
+
+import msgspec
+import uvloop
+
+from rollbook.adapters.control import joining_marker
+from rollbook.client import AsyncRollbook, RollbookError
+from rollbook.config import Config, Host, load
+from rollbook.drill import processes
+from rollbook.host import certificates, machine
+from rollbook.host.etcd_member import Member
+from rollbook.host.process import child, keep_running, run_until_signalled
+from rollbook.server import keeper, worker
+
+IDLE_S = 10
+
+
+def lay_out(folder, args):
+    hosts = [
+        Host(f"h{i}", "127.0.0.1", args.port + i * (2 * args.workers + 3), str(folder / f"h{i}"))
+        for i in range(args.hosts)
+    ]
+    config = Config(
+        token=secrets.token_hex(16),
+        hosts=hosts,
+        upstreams=[f"http://127.0.0.1:{args.port - 1}/v1"],
+        workers=args.workers,
+        listen="127.0.0.1",
+        control=args.control,
+        sqlite=str(folder / "control.db") if args.control == "sqlite" else None,
+        certificates=str(folder / "tls"),
+    )
+    certificates.issue(config)
+    for host in hosts:
+        machine.require_free_ports(config.listen, machine.host_ports(config, host.name), "Give another --port.")
+        Path(host.dir).mkdir()
+    (folder / "rollbook.toml").write_bytes(msgspec.toml.encode(config))
+    return config
+
+
+def play(role, path, *hosts):
+    """One process of a packed cluster."""
+    config = load(Path(path))
+    if role == "etcd":
+        joining_marker(config, hosts[0]).touch()
+        with machine.claim_dir(config.host_dir(hosts[0]), "etcd") as lock:
+            run_until_signalled(keep_running("etcd", Member(config, hosts[0], machine.find_etcd(), lock).run))
+        return
+
+    async def serve():
+        keepers = [keeper.serve(config, host) for host in hosts if role == "keepers"]
+        indexes = range(config.workers if role == "workers" else 0)
+        await asyncio.gather(*keepers, *(worker.serve(config, host, i) for host in hosts for i in indexes))
+
+    gc.freeze()
+    uvloop.run(serve())
+
+
+async def start_packed(stack, args):
+    folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="rollbook-barrier-")))
+    config = lay_out(folder, args)
+    names = [host.name for host in config.hosts]
+    parts = [("etcd", [host]) for host in config.etcd_members()]
+    for role, count in (("keepers", args.keeper_processes), ("workers", args.worker_processes)):
+        parts += [(role, names[first::count]) for first in range(min(count, len(names)))]
+    for role, hosts in parts:
+        command = [sys.executable, __file__, "--play", role, str(folder / "rollbook.toml"), *hosts]
+        await stack.enter_async_context(child(command, grace_s=1, own_group=True))
+    return config
+
+
+def cpu_s():
+    """Of this process's children and theirs, by role."""
+    running, spent = {each.pid: each for each in processes.running()}, Counter()
+    for each in running.values():
+        parent = running.get(each.parent)
+        if each.parent == os.getpid():
+            spent[each.command[3].replace("etcd", "control")] += each.cpu_s
+        elif parent and parent.parent == os.getpid():
+            spent["control"] += each.cpu_s
+    return spent
+
+
+async def until_whole(book, workers):
+    while True:
+        await asyncio.sleep(1)
+        try:
+            status = await book.status()
+        except RollbookError:
+            continue
+        if sum(each.state == "open" for each in status.workers) == workers and not status.problems():
+            return
+
+
+async def timed(work):
+    began = time.perf_counter()
+    result = await work
+    return result, 1000 * (time.perf_counter() - began)
+
+
+def spread(values):
+    return {"median": round(statistics.median(values), 1), "worst": round(max(values), 1)}
+
+
+async def checkpoints(books, args):
+    """Each has another coordinator, which has coordinated nothing before."""
+    prepares, commits, run = [], [], secrets.token_hex(4)
+    for number in range(args.checkpoints):
+        book, name = books[number % len(books)], f"barrier-{run}-{number}"
+        prepared, prepare_ms = await timed(book.prepare(name))
+        await asyncio.sleep(args.hold)
+        _, commit_ms = await timed(book.commit(name, epoch=prepared.epoch))
+        prepares.append(prepare_ms)
+        commits.append(commit_ms)
+        await asyncio.sleep(args.gap)
+    both = [*map(sum, zip(prepares, commits, strict=True))]
+    return name, {"prepare_ms": spread(prepares), "commit_ms": spread(commits), "both_ms": spread(both)}
+
+
+async def measure(args):
+    async with AsyncExitStack() as stack:
+        began = time.monotonic()
+        config = load(args.config) if args.config else await start_packed(stack, args)
+        urls = [config.worker_urls(host.name)[i] for i in range(config.workers) for host in config.hosts]
+        ca = config.https_folder and Path(config.https_folder) / "ca.pem"
+        books = [AsyncRollbook(url, config.token, ca=ca) for url in urls[: args.checkpoints + 1]]
+        await asyncio.wait_for(until_whole(books[0], len(urls)), args.patience)
+        figures = {"workers": len(urls), "control": config.control, "hold_s": args.hold}
+        figures["start_s"] = round(time.monotonic() - began, 1)
+
+        before = cpu_s()
+        await asyncio.sleep(IDLE_S)
+        figures["idle_cores"] = {role: round(s / IDLE_S, 2) for role, s in (cpu_s() - before).items()}
+        name, times = await checkpoints(books[1:] or books, args)
+        timeline, restores = (await books[0].status()).timeline, []
+        for _ in range(3):
+            timeline, restore_ms = await timed(books[0].restore(name, from_timeline=timeline))
+            restores.append(restore_ms)
+            await asyncio.sleep(args.gap)
+        print(json.dumps(figures | times | {"restore_ms": spread(restores)}))
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument(
+        "--config", type=Path, help="Use this running cluster. Its run is restored three times."
+    )
+    parser.add_argument("--hosts", type=int, default=16)
+    parser.add_argument("--workers", type=int, default=4, help="On each host.")
+    parser.add_argument("--control", choices=("etcd", "sqlite"), default="etcd")
+    parser.add_argument("--worker-processes", type=int, default=4)
+    parser.add_argument("--keeper-processes", type=int, default=4)
+    parser.add_argument("--port", type=int, default=6500, help="The first of the packed cluster's ports.")
+    parser.add_argument("--checkpoints", type=int, default=20)
+    parser.add_argument("--hold", type=float, default=0, help="Seconds from prepare to commit.")
+    parser.add_argument("--gap", type=float, default=1, help="Seconds between checkpoints.")
+    parser.add_argument("--patience", type=float, default=300, help="Seconds for every worker to join.")
+    parser.add_argument("--play", nargs="+", help=argparse.SUPPRESS)
+    args = parser.parse_args()
+    machine.raise_open_file_limit()
+    if args.play:
+        play(*args.play)
+    else:
+        uvloop.run(measure(args))
+
+
+if __name__ == "__main__":
+    main()
