@@ -3,8 +3,8 @@
     python benchmarks/barrier.py --hosts 16 --workers 64      1,024 workers, packed into a few processes
     python benchmarks/barrier.py --config rollbook.toml       a cluster that is already running
 
-A packed cluster has the real workers and keepers, each with its own sockets and its own client of the control store.
-Only the event loops are shared, so a figure includes waiting for neighbours that would have their own cores.
+Packed workers and keepers are the real ones, each with its own sockets and control-store client. Only the
+event loops are shared, so a figure includes waiting for neighbours that would have their own cores.
 """
 
 import argparse
@@ -53,7 +53,9 @@ def lay_out(folder, args):
     )
     certificates.issue(config)
     for host in hosts:
-        machine.require_free_ports(config.listen, machine.host_ports(config, host.name), "Give another --port.")
+        machine.require_free_ports(
+            config.listen, machine.host_ports(config, host.name), "Give another --port."
+        )
         Path(host.dir).mkdir()
     (folder / "rollbook.toml").write_bytes(msgspec.toml.encode(config))
     return config
@@ -84,9 +86,10 @@ async def start_packed(stack, args):
     parts = [("etcd", [host]) for host in config.etcd_members()]
     for role, count in (("keepers", args.keeper_processes), ("workers", args.worker_processes)):
         parts += [(role, names[first::count]) for first in range(min(count, len(names)))]
+    log = stack.enter_context(args.log.open("wb"))
     for role, hosts in parts:
         command = [sys.executable, __file__, "--play", role, str(folder / "rollbook.toml"), *hosts]
-        await stack.enter_async_context(child(command, grace_s=1, own_group=True))
+        await stack.enter_async_context(child(command, grace_s=1, own_group=True, stderr=log))
     return config
 
 
@@ -178,6 +181,7 @@ def main():
     parser.add_argument("--hold", type=float, default=0, help="Seconds from prepare to commit.")
     parser.add_argument("--gap", type=float, default=1, help="Seconds between checkpoints.")
     parser.add_argument("--patience", type=float, default=300, help="Seconds for every worker to join.")
+    parser.add_argument("--log", type=Path, default=Path(os.devnull), help="For the packed cluster's log.")
     parser.add_argument("--play", nargs="+", help=argparse.SUPPRESS)
     args = parser.parse_args()
     machine.raise_open_file_limit()

@@ -1,7 +1,9 @@
 """The control store across machines."""
 
 import asyncio
+import math
 import random
+import time
 from base64 import b64decode
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from functools import partial
@@ -17,6 +19,8 @@ WAIT_LIMIT_S = 5.0
 FIRST_HEDGE_S = 0.15
 RETRY_PAUSE_S = 0.05
 REST_S = 1.0
+FRESH_S = 0.1
+"""A member that answered this recently is taken to work."""
 
 
 class Unopened(ControlUnavailable):
@@ -62,6 +66,7 @@ class EtcdStore:
         self._urls = [url.rstrip("/") for url in urls]
         """The member that answered last comes first."""
         random.shuffle(self._urls)
+        self._answered_at = -math.inf
         self._data = namespace + "data/"
         self._format_key = encode(namespace + "format")
         self._format_checked = False
@@ -102,7 +107,8 @@ class EtcdStore:
         compare = [_has_version(encode(self._data + key), version) for key, version in expect.items()]
         writes = [_write(encode(self._data + key), value) for key, value in put.items()]
         # A swap can be sent only once, so first find a member that works at this moment.
-        await self._ask_any(self._gateway.probe)
+        if time.monotonic() > self._answered_at + FRESH_S:
+            await self._ask_any(self._gateway.probe)
         url = self._urls[0]
         try:
             async with asyncio.timeout(self._limit_s):
@@ -189,6 +195,7 @@ class EtcdStore:
                                 failures[member] = str(error)
                             else:
                                 self._urls.sort(key=lambda url: (url != member, url in failures))
+                                self._answered_at = time.monotonic()
                                 return answer
                         if not done:
                             failures.setdefault(url, f"etcd at {public_url(url)}: no answer")

@@ -119,7 +119,7 @@ class Run(Struct, frozen=True):
     hosts: tuple[str, ...]
     shards: int
     serial: int = 1
-    """Rises by one with every change."""
+    """Rises with every change."""
     epoch: int = 1
     timeline: int = 1
     origins: tuple[Origin, ...] = ()
@@ -215,13 +215,21 @@ def expire(run: Run, epoch: int, worker: str) -> Change | None:
     return _end_epoch(run, pause.checkpoint.refused("pause_limit", what))
 
 
-def join(run: Run, worker: str) -> Change | None:
-    """Enrol a new incarnation, numbered with the serial that this change gets."""
-    if worker.partition("/")[0] not in run.hosts:
-        return None  # No keeper would notice its death.
-    before = evict(run, Incarnation(worker, run.roster.get(worker, 0)), "restarted") or Change(run)
-    assert before.run
-    return Change(replace(before.run, roster={**run.roster, worker: run.serial + 1}), before.decided)
+def may_join(run: Run, worker: str, seen: int) -> bool:
+    """`seen` is the serial that the worker had read. A late request must not displace a later incarnation."""
+    watched = worker.partition("/")[0] in run.hosts  # Otherwise no keeper would notice its death.
+    return watched and run.roster.get(worker, 0) <= seen <= run.serial
+
+
+def join(run: Run, workers: list[str]) -> Change | None:
+    """Enrol new incarnations. Each takes a serial for its number."""
+    decided = None
+    for worker in workers:
+        before = evict(run, Incarnation(worker, run.roster.get(worker, 0)), "restarted") or Change(run)
+        assert before.run
+        run = replace(before.run, serial=run.serial + 1, roster={**run.roster, worker: run.serial + 1})
+        decided = decided or before.decided
+    return Change(run, decided) if workers else None
 
 
 def evict(run: Run, lost: Incarnation, how: str) -> Change | None:

@@ -16,6 +16,7 @@ from rollbook.core.gate import Report
 from rollbook.core.run import Change, Checkpoint, Counts, OnDoubt, Pause, Reason, Run, Stall
 from rollbook.core.tally import Tally
 from rollbook.protocol import timing
+from rollbook.protocol.fanout import Fanout
 from rollbook.protocol.ledger import LedgerUnavailable, TimelineEnded
 from rollbook.protocol.messages import Alive, Observe, Ping, Poll, Polled, WorkerState
 from rollbook.protocol.process import Process
@@ -67,7 +68,9 @@ class Coordinator:
                 if (refusal.reason, on_doubt) != ("in_doubt", "cancel"):
                     attempt = refusal.of(attempt)
         pause = Pause(attempt, limit_s, on_doubt)
-        reading = await self._view.update(lambda run, stored: barrier.begin(run, stored, pause), name)
+        reading = await self._view.update(
+            lambda run, stored: barrier.begin(run, stored, pause), name, reading
+        )
         attempt = _latest(reading, name)
         if attempt.state not in ("preparing", "prepared"):
             raise NotReached(attempt)
@@ -75,21 +78,21 @@ class Coordinator:
             # Sharing the attempt would let one trainer commit while the other was still taking snapshots.
             raise NotReached(pause.checkpoint.refused("busy", "Another request is preparing this name."))
         drained = now() + (drain_s if attempt.state == "preparing" else 0)
-        return await self._drive(attempt, "prepared", lambda run: self._close(run, drained))
+        return await self._drive(attempt, reading, "prepared", lambda run: self._close(run, drained))
 
     async def commit(self, name: str, epoch: int | None, metadata: bytes) -> Checkpoint:
-        attempt = await self._attempt(name, epoch)
+        attempt = _attempt(reading := await self._view.read(name), name, epoch)
         if attempt.state == "committed":
             return attempt
         if attempt.state != "prepared":
             raise NotReached(attempt)
-        return await self._drive(attempt, "committed", lambda run: self._release(run, metadata))
+        return await self._drive(attempt, reading, "committed", lambda run: self._release(run, metadata))
 
     async def abort(self, name: str, epoch: int | None) -> Checkpoint:
-        attempt = await self._attempt(name, epoch)
+        attempt = _attempt(reading := await self._view.read(name), name, epoch)
         if attempt.state in ("preparing", "prepared"):
             aborted = replace(attempt, state="aborted")
-            reading = await self._view.update(lambda run, _: barrier.advance(run, aborted), name)
+            reading = await self._view.update(lambda run, _: barrier.advance(run, aborted), name, reading)
             await self._announce()
             attempt = _latest(reading, name)
             if attempt.epoch != aborted.epoch:
@@ -98,14 +101,8 @@ class Coordinator:
             raise NotReached(attempt)
         return attempt
 
-    async def _attempt(self, name: str, epoch: int | None) -> Checkpoint:
-        attempt = await self.find(name)
-        if epoch not in (None, attempt.epoch):
-            raise NotReached(attempt)
-        return attempt
-
     async def _drive(
-        self, attempt: Checkpoint, goal: str, phase: Callable[[Run], Awaitable[Checkpoint]]
+        self, attempt: Checkpoint, reading: Reading, goal: str, phase: Callable[[Run], Awaitable[Checkpoint]]
     ) -> Checkpoint:
         """Run a phase and write its outcome. A worker that joins meanwhile makes the phase run again."""
         while True:
@@ -123,7 +120,7 @@ class Coordinator:
                 complete = outcome.state == "refused" or run.roster == polled.roster
                 return barrier.advance(run, outcome) if complete else None
 
-            reading = await self._view.update(write, attempt.name)
+            reading = await self._view.update(write, attempt.name, reading)
             latest = _latest(reading, attempt.name)
             if (latest.state, latest.epoch) == (goal, attempt.epoch):
                 return latest
@@ -133,11 +130,12 @@ class Coordinator:
 
     async def _roll_call(self, run: Run) -> None:
         deadline = now() + timing.REPORT
+        pings = Fanout(self._process, run.roster, Ping(), timing.PING_REPLY)
 
         async def absent(worker: str) -> bool:
             number = run.roster[worker]
             while self._view.run.roster.get(worker) == number and now() < deadline:
-                if await self._process.routes.ask(worker, Ping(), timing.PING_REPLY) == Alive(number):
+                if await pings.ask(worker) == Alive(number):
                     return False
                 await self._view.changed.wait(timing.HEARTBEAT)
             # One that has left of its own accord has settled its calls, and is not missed.
@@ -188,11 +186,12 @@ class Coordinator:
     async def _poll_workers(self, run: Run, *, release: bool) -> list[Report]:
         """Every worker's report, once it has no send left to settle. Silence is never an empty report."""
         deadline = now() + timing.REPORT
+        polls = Fanout(self._process, run.roster, Poll(run, release), timing.PING_REPLY)
 
         async def poll(worker: str) -> Report | None:
             report = None
             while self._view.run.pause_in(run.epoch) and now() < deadline:
-                reply = await self._process.routes.ask(worker, Poll(run, release), timing.PING_REPLY)
+                reply = await polls.ask(worker)
                 if not isinstance(reply, Polled) or reply.incarnation != run.roster[worker]:
                     report = None
                     await self._view.changed.wait(timing.HEARTBEAT)
@@ -297,8 +296,10 @@ class Coordinator:
 
     async def _announce(self) -> list[str]:
         """Pass the run's record to every worker. Returns those that did not answer."""
-        run, routes = self._view.run, self._process.routes
-        replies = await every(routes.ask(worker, Observe(run), timing.SURVEY) for worker in run.roster)
+        run = self._view.run
+        replies = await every(
+            map(Fanout(self._process, run.roster, Observe(run), timing.SURVEY).ask, run.roster)
+        )
         return [w for w, reply in zip(run.roster, replies, strict=True) if not isinstance(reply, WorkerState)]
 
 
@@ -312,6 +313,13 @@ def _latest(reading: Reading, name: str) -> Checkpoint:
     if latest := barrier.latest_attempt(reading.run, reading.stored, name):
         return latest
     raise ApiError(404, "unknown_checkpoint", f"No checkpoint is named {name}.")
+
+
+def _attempt(reading: Reading, name: str, epoch: int | None) -> Checkpoint:
+    attempt = _latest(reading, name)
+    if epoch not in (None, attempt.epoch):
+        raise NotReached(attempt)
+    return attempt
 
 
 def _names(names: list[str]) -> str:

@@ -10,20 +10,26 @@ from rollbook.core.queries import in_doubt
 from rollbook.core.run import Run
 from rollbook.protocol import timing
 from rollbook.protocol.election import Candidate
+from rollbook.protocol.enrolment import Registrar
+from rollbook.protocol.fanout import gather
 from rollbook.protocol.log import Log
 from rollbook.protocol.messages import (
     Ask,
     CopyState,
     Declined,
+    Enrol,
     Fetched,
+    Gather,
     Inspect,
     KeeperRequest,
     KeeperState,
+    Listen,
     NotLeader,
     Peek,
     Relay,
     Reply,
 )
+from rollbook.protocol.news import tell
 from rollbook.protocol.ports import ControlUnavailable, Disk
 from rollbook.protocol.process import Process
 from rollbook.protocol.reading import Read
@@ -50,6 +56,7 @@ class Keeper:
         self._rebuild_after_s = rebuild_after_s
         self._shards = shards or SHARDS_PER_HOST * len(hosts)
         self._watchdog = Watchdog(process)
+        self._registrar = Registrar(process)
         self._candidates: dict[int, asyncio.Task[None]] = {}
         self.replicas: dict[int, Replica] = {}
         self.booted = False
@@ -153,8 +160,14 @@ class Keeper:
     async def handle(self, request: KeeperRequest) -> Reply:
         if isinstance(request, Relay):
             return await relay(self._process.network, request)
+        if isinstance(request, Gather):
+            return await gather(self._process.network, request)
         if not self.booted:
             return Declined()
+        if isinstance(request, Listen):
+            return await tell(self._process.view, request)
+        if isinstance(request, Enrol):
+            return await self._registrar.enrol(request)
         if isinstance(request, Inspect):
             return self._state()
         replica = self.replicas.get(request.shard)

@@ -3,6 +3,7 @@
 from rollbook.core.call import Incarnation
 from rollbook.core.commands import Answer, Command, Message
 from rollbook.core.gate import Report
+from rollbook.core.placement import Placement
 from rollbook.core.pulse import Traffic
 from rollbook.core.run import Run
 from rollbook.core.takeover import Standing, Terms
@@ -54,6 +55,37 @@ class CopyState(Message):
 class KeeperState(Message):
     serial: int
     copies: list[CopyState]
+
+
+class Listen(Message):
+    """What a worker knows of the control store. Answered by `News`, after a short wait for some."""
+
+    serial: int
+    epoch: int
+    placed: int
+    """As in the last `News`."""
+
+
+class News(Message):
+    cluster: str
+    run: Run | None
+    placements: list[Placement]
+    placed: int
+    problem: str | None
+
+
+class Enrol(Message):
+    """Answered by `Enrolled` or `Declined`."""
+
+    worker: str
+    cluster: str
+    serial: int
+
+
+class Enrolled(Message):
+    """Its roster has the new incarnation."""
+
+    run: Run
 
 
 # Keeper to keeper
@@ -196,7 +228,18 @@ class Ran(Message):
 
 # Through a keeper
 
-Relayed = Ask | Ping | Observe | Poll
+Broadcast = Ping | Observe | Poll
+
+
+class Gather(Message):
+    """Ask these workers of your host for me. Answered by `Gathered`."""
+
+    workers: list[str]
+    request: Broadcast
+    seconds: float
+
+
+Relayed = Ask | Broadcast | Gather
 
 
 class Relay(Message):
@@ -211,8 +254,12 @@ class Unanswered(Message):
     pass
 
 
+class Gathered(Message):
+    replies: list[Alive | WorkerState | Polled | Declined | Unanswered]
+
+
 Replication = Survey | Fetch | Peek | Follow | Append
-KeeperRequest = Ask | Inspect | Relay | Replication
+KeeperRequest = Ask | Inspect | Listen | Enrol | Gather | Relay | Replication
 WorkerRequest = Ping | Evict | Observe | Look | Poll | Errand
 Request = KeeperRequest | WorkerRequest
 Reply = (
@@ -221,6 +268,9 @@ Reply = (
     | NotLeader
     | Superseded
     | KeeperState
+    | News
+    | Enrolled
+    | Gathered
     | Standing
     | Fetched
     | Appended

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 from random import Random
 from typing import NamedTuple, TypeVar
 
@@ -32,7 +33,8 @@ class Reading(NamedTuple):
     run: Run
     stored: Checkpoint | None
     """The last decided attempt of the checkpoint that was asked about."""
-    version: int
+    versions: dict[str, int]
+    """Of the keys that were read."""
 
 
 def _shard_key(shard: int) -> str:
@@ -63,6 +65,17 @@ class View:
     def learn(self, run: Run) -> None:
         if run.serial > self.run.serial and self.run.cluster in ("", run.cluster):
             self.run = run
+            self._announce()
+
+    def hear(self, run: Run | None, placements: list[Placement]) -> None:
+        """Take in what another process of this cluster has read."""
+        self.placements = self.placements or list(placements)
+        for shard, placement in enumerate(placements):
+            if placement.serial > self.placements[shard].serial:
+                self.placements[shard] = placement
+        if run and run.serial > self.run.serial:
+            self.run = run
+        if run or placements:
             self._announce()
 
     def _announce(self) -> None:
@@ -144,13 +157,22 @@ class View:
         return await self.update(lambda run, stored: None, name)
 
     async def update(
-        self, decide: Callable[[Run, Checkpoint | None], Change | None], name: str | None = None
+        self,
+        decide: Callable[[Run, Checkpoint | None], Change | None],
+        name: str | None = None,
+        last: Reading | None = None,
     ) -> Reading:
         """Read, decide and compare-and-set, until it succeeds or `decide` has nothing to change.
 
         `decide` may be shown its own earlier change, if the store's answer to that was lost. Raising
         `ControlUnavailable`, or being cancelled, leaves it unknown whether a change was made.
+
+        `last`, an earlier reading of `name`, saves the first read if nothing has been written since.
         """
+        if last and last.run.serial == self.run.serial and (change := decide(last.run, last.stored)):
+            with suppress(ControlUnavailable):
+                if written := await self._write(last, change, name):
+                    return written
         deadline = now() + timing.CONTROL_PATIENCE
         backoff = 0.005
         while True:
@@ -169,19 +191,22 @@ class View:
 
     async def _read(self, name: str | None) -> Reading:
         known = self.run
-        snapshot = await self._store.read(_RUN, *([_checkpoint_key(name)] if name else []))
+        keys = [_RUN, _checkpoint_key(name)] if name else [_RUN]
+        snapshot = await self._store.read(*keys)
         run = self._checked_run(snapshot, known)
         if not run.serial:
             raise ControlUnavailable("No keeper has created the cluster yet.")
         self.learn(run)
         stored = _decode(snapshot, _checkpoint_key(name), Checkpoint) if name else None
-        return Reading(run, stored, snapshot.items[_RUN].version)
+        return Reading(
+            run, stored, {key: snapshot.items[key].version if key in snapshot.items else 0 for key in keys}
+        )
 
     async def _write(self, before: Reading, change: Change, name: str | None) -> Reading | None:
         run, stored = before.run, before.stored
         put: dict[str, bytes | None] = {}
         if change.run:
-            run = replace(change.run, serial=before.run.serial + 1)
+            run = replace(change.run, serial=max(change.run.serial, before.run.serial + 1))
             put[_RUN] = msgpack.encode(run)
         if decided := change.decided:
             put[_checkpoint_key(decided.name)] = msgpack.encode(decided)
@@ -189,11 +214,12 @@ class View:
         if change.deleted:
             put[_checkpoint_key(change.deleted)] = None
             stored = None if change.deleted == name else stored
-        version = await self._store.swap({_RUN: before.version}, put)
+        version = await self._store.swap(before.versions, put)
         if version is None:
             return None
         self.learn(run)
-        return Reading(run, stored, version if change.run else before.version)
+        written = {key: 0 if put[key] is None else version for key in before.versions if key in put}
+        return Reading(run, stored, before.versions | written)
 
     async def checkpoints(self) -> list[Checkpoint]:
         """The latest attempt of each name, oldest first."""

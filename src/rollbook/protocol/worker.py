@@ -6,21 +6,18 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from rollbook.core import run as barrier
-from rollbook.core.call import Incarnation
 from rollbook.core.commands import ABANDONED, CallPage, ReadAncestry
 from rollbook.core.errors import ApiError
-from rollbook.core.placement import keeper_name
 from rollbook.core.request import CallRequest
 from rollbook.protocol import timing
 from rollbook.protocol.attempt import ClientLeft
+from rollbook.protocol.enrolment import enrol
 from rollbook.protocol.ledger import Fenced, TimelineEnded
 from rollbook.protocol.messages import (
     Alive,
     Declined,
     Errand,
     Evict,
-    Inspect,
-    KeeperState,
     Look,
     Observe,
     Ping,
@@ -29,10 +26,11 @@ from rollbook.protocol.messages import (
     WorkerRequest,
     WorkerState,
 )
+from rollbook.protocol.news import listen
 from rollbook.protocol.ports import Caller, ControlUnavailable
 from rollbook.protocol.process import Process
 from rollbook.protocol.session import Session
-from rollbook.protocol.waiting import ask, now
+from rollbook.protocol.waiting import now
 
 logger = logging.getLogger(__name__)
 
@@ -55,7 +53,7 @@ class Worker:
         """Runs until an invariant breaks, which it raises."""
         process = self.process
         process.view.listeners.append(self._observe)
-        process.crew.spawn(process.view.follow())
+        process.crew.spawn(listen(process))
         process.crew.spawn(self._stay_enrolled())
         await process.crew.watch()
 
@@ -67,31 +65,18 @@ class Worker:
         process, view = self.process, self.process.view
         while True:
             await view.changed.until(self._may_join)
-            try:
-                if not await self._is_connected():
-                    await asyncio.sleep(timing.HEARTBEAT)
+            with suppress(ControlUnavailable):
+                if incarnation := await enrol(process):
+                    self._session = Session(process, incarnation)
+                    view.changed.fire()
+                    logger.info("Joined as incarnation %d.", incarnation.number)
                     continue
-                joined = await view.update(lambda run, _: barrier.join(run, process.name))
-            except ControlUnavailable:
-                continue
-            if process.host not in joined.run.hosts:
-                continue
-            self._session = Session(process, Incarnation(process.name, joined.run.serial))
-            view.changed.fire()
-            logger.info("Joined as incarnation %d.", joined.run.serial)
+            await asyncio.sleep(timing.HEARTBEAT)
 
     def _may_join(self) -> bool:
         view = self.process.view
         member = self.process.host in view.run.hosts
         return member and bool(view.placements) and not self.session and not self.draining
-
-    async def _is_connected(self) -> bool:
-        """A worker that is cut off would only be fenced again, and refuse a checkpoint each time."""
-        process = self.process
-        others = [host for host in process.view.run.hosts if host != process.host]
-        keeper = keeper_name(process.random.choice(others or [process.host]))
-        state = await ask(process.network, keeper, Inspect(), timing.PING_REPLY / 2)
-        return isinstance(state, KeeperState) and state.serial <= (await process.view.read()).run.serial
 
     async def enrolled(self) -> Session:
         changed = self.process.view.changed

@@ -9,7 +9,7 @@ from typing import Any
 from msgspec import msgpack
 
 from rollbook.core.placement import host_of
-from rollbook.protocol.messages import Append, Ask, Ping, Reply, Request
+from rollbook.protocol.messages import Append, Ask, Listen, Ping, Reply, Request
 from rollbook.protocol.ports import Unreachable
 from rollbook.protocol.waiting import Crew, fail
 from rollbook.sim.loop import Loop, Timer
@@ -86,7 +86,7 @@ class Network:
     ) -> None:
         world = self._world
         subject = request.command if type(request) is Ask else request
-        routine = type(request) is Ping or (type(request) is Append and not request.data)
+        routine = type(request) in (Ping, Listen) or (type(request) is Append and not request.data)
         if not routine:
             world.moment(type(subject).__name__, target.name)
             if world.tracing:

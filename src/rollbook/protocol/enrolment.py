@@ -1,0 +1,70 @@
+"""Joining the roster. A keeper writes many joins at once, since all of them contend for one record."""
+
+import asyncio
+from contextlib import suppress
+
+from rollbook.core import run as barrier
+from rollbook.core.call import Incarnation
+from rollbook.core.placement import keeper_name
+from rollbook.core.run import Change, Run
+from rollbook.protocol import timing
+from rollbook.protocol.messages import Declined, Enrol, Enrolled, Inspect, KeeperState
+from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import ask
+
+
+async def enrol(process: Process) -> Incarnation | None:
+    others = [host for host in process.view.run.hosts if host != process.host]
+    keeper = keeper_name(process.random.choice(others or [process.host]))
+    # A worker that cannot hear other hosts would only be fenced again, and refuse a checkpoint each time.
+    if not isinstance(await ask(process.network, keeper, Inspect(), timing.PING_REPLY / 2), KeeperState):
+        return None
+    run = (await process.view.read()).run
+    reply = await ask(process.network, keeper, Enrol(process.name, run.cluster, run.serial), timing.PEER)
+    if not isinstance(reply, Enrolled):
+        return None
+    process.view.learn(reply.run)
+    return Incarnation(process.name, reply.run.roster[process.name])
+
+
+class Registrar:
+    """Each incarnation is given to one request, so that no two lives of a worker share one."""
+
+    def __init__(self, process: Process) -> None:
+        self._process = process
+        self._waiting: dict[str, tuple[Enrol, asyncio.Future[Enrolled | Declined]]] = {}
+        self._writing = False
+
+    async def enrol(self, request: Enrol) -> Enrolled | Declined:
+        if request.worker in self._waiting or request.cluster != self._process.view.run.cluster:
+            return Declined()
+        answer = asyncio.get_running_loop().create_future()
+        self._waiting[request.worker] = request, answer
+        if not self._writing:
+            self._writing = True
+            self._process.crew.spawn(self._write_all())
+        reply: Enrolled | Declined = await answer
+        return reply
+
+    async def _write_all(self) -> None:
+        while self._waiting:
+            await self._write()
+        self._writing = False
+
+    async def _write(self) -> None:
+        joining: list[str] = []
+        considered = list(self._waiting)
+        written: Run | None = None
+
+        def decide(run: Run, _: object) -> Change | None:
+            # Those that came while an earlier try lost go in this one.
+            considered[:] = self._waiting
+            joining[:] = [w for w in considered if barrier.may_join(run, w, self._waiting[w][0].serial)]
+            return barrier.join(run, joining)
+
+        with suppress(ControlUnavailable):
+            written = (await self._process.view.update(decide)).run
+        for worker in considered:
+            _, answer = self._waiting.pop(worker)
+            answer.set_result(Enrolled(written) if written and worker in joining else Declined())
