@@ -18,19 +18,22 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from pathlib import Path
+from random import Random
 
 import msgspec
 import uvloop
 
-from rollbook.adapters.control import joining_marker
-from rollbook.client import AsyncRollbook, RollbookError
+from rollbook.adapters.control import joining_marker, open_control
+from rollbook.client import AsyncRollbook
 from rollbook.config import Config, Host, load
 from rollbook.drill import processes
 from rollbook.host import certificates, machine
 from rollbook.host.etcd_member import Member
 from rollbook.host.process import child, keep_running, run_until_signalled
+from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.view import View
 from rollbook.server import keeper, worker
 
 IDLE_S = 10
@@ -105,15 +108,15 @@ def cpu_s():
     return spent
 
 
-async def until_whole(book, workers):
-    while True:
-        await asyncio.sleep(1)
-        try:
-            status = await book.status()
-        except RollbookError:
-            continue
-        if sum(each.state == "open" for each in status.workers) == workers and not status.problems():
-            return
+async def until_whole(config):
+    async with open_control(config) as store:
+        view = View(store, Random())
+        while len(view.run.roster) < len(config.hosts) * config.workers or not all(
+            placement.floor for placement in view.placements
+        ):
+            await asyncio.sleep(0.2)
+            with suppress(ControlUnavailable):
+                await view.refresh()
 
 
 async def timed(work):
@@ -127,10 +130,12 @@ def spread(values):
 
 
 async def checkpoints(books, args):
-    """Each has another coordinator, which has coordinated nothing before."""
+    """Each is asked of another worker."""
     prepares, commits, run = [], [], secrets.token_hex(4)
     for number in range(args.checkpoints):
         book, name = books[number % len(books)], f"barrier-{run}-{number}"
+        if not args.cold:  # A worker that serves calls is connected to every keeper.
+            await anext(aiter(book.calls()), None)
         prepared, prepare_ms = await timed(book.prepare(name))
         await asyncio.sleep(args.hold)
         _, commit_ms = await timed(book.commit(name, epoch=prepared.epoch))
@@ -147,18 +152,18 @@ async def measure(args):
         config = load(args.config) if args.config else await start_packed(stack, args)
         urls = [config.worker_urls(host.name)[i] for i in range(config.workers) for host in config.hosts]
         ca = config.https_folder and Path(config.https_folder) / "ca.pem"
-        books = [AsyncRollbook(url, config.token, ca=ca) for url in urls[: args.checkpoints + 1]]
-        await asyncio.wait_for(until_whole(books[0], len(urls)), args.patience)
+        books = [AsyncRollbook(url, config.token, ca=ca) for url in urls[: args.checkpoints]]
+        await asyncio.wait_for(until_whole(config), args.patience)
         figures = {"workers": len(urls), "control": config.control, "hold_s": args.hold}
         figures["start_s"] = round(time.monotonic() - began, 1)
 
         before = cpu_s()
         await asyncio.sleep(IDLE_S)
         figures["idle_cores"] = {role: round(s / IDLE_S, 2) for role, s in (cpu_s() - before).items()}
-        name, times = await checkpoints(books[1:] or books, args)
-        timeline, restores = (await books[0].status()).timeline, []
+        name, times = await checkpoints(books, args)
+        timeline, restores = (await books[-1].get_checkpoint(name)).timeline, []
         for _ in range(3):
-            timeline, restore_ms = await timed(books[0].restore(name, from_timeline=timeline))
+            timeline, restore_ms = await timed(books[-1].restore(name, from_timeline=timeline))
             restores.append(restore_ms)
             await asyncio.sleep(args.gap)
         print(json.dumps(figures | times | {"restore_ms": spread(restores)}))
@@ -180,6 +185,9 @@ def main():
     parser.add_argument("--checkpoints", type=int, default=20)
     parser.add_argument("--hold", type=float, default=0, help="Seconds from prepare to commit.")
     parser.add_argument("--gap", type=float, default=1, help="Seconds between checkpoints.")
+    parser.add_argument(
+        "--cold", action="store_true", help="Ask workers that have connected to no keeper yet."
+    )
     parser.add_argument("--patience", type=float, default=300, help="Seconds for every worker to join.")
     parser.add_argument("--log", type=Path, default=Path(os.devnull), help="For the packed cluster's log.")
     parser.add_argument("--play", nargs="+", help=argparse.SUPPRESS)

@@ -12,12 +12,17 @@ from rollbook.core.errors import ApiError
 from rollbook.core.placement import keeper_name
 from rollbook.core.rules import Decision
 from rollbook.protocol import hosts, membership, timing
+
+from rollbook.protocol import news, timing
 from rollbook.protocol.attempt import Attempt
 from rollbook.protocol.coordinator import Coordinator
+from rollbook.protocol.fanout import Fanout
 from rollbook.protocol.leader import Leader
 from rollbook.protocol.ledger import MAX_OVERDUE, Ledger
 from rollbook.protocol.messages import Ask, NotLeader
 from rollbook.protocol.pace import Pacer
+
+from rollbook.protocol.messages import Ask, Enrol, NotLeader
 from rollbook.protocol.recovery import find_stall, recover
 from rollbook.protocol.replica import Replica
 from rollbook.protocol.routes import Routes
@@ -281,7 +286,8 @@ async def restore_without(stage, worker):
     """Returns how to tell that worker of the restore, and not of its eviction."""
     await stage.requests.commit("c", (await stage.requests.prepare("c", 0, 28, "refuse")).epoch)
     witness, view = stage.workers[0], stage.program(worker).process.view
-    view.refresh = lambda: asyncio.sleep(LONGEST_S)
+    # A request may get through a cut after all.
+    view.refresh = stage.cluster.lives[worker].endpoint.handle = lambda *_: asyncio.sleep(LONGEST_S)
     await asyncio.sleep(1)
     stage.cluster.network.cuts.update(product(stage.cluster.processes, [worker]))
     stage.cluster.lives[worker].endpoint.handle = lambda _: asyncio.sleep(LONGEST_S)  # A cut may leak.
@@ -454,6 +460,45 @@ async def a_copy_moves_no_faster_than_its_limit(stage):
 @script(Plant(Pacer._credit_now, " + end - self._end", ""), "outrun", **SLOW_MOVES)
 async def a_limited_copy_catches_up_with_a_log_that_grows_faster(stage):
     await drain_slowly_under_load(stage)
+
+@script(Plant(news.listen, "watching or process.crew.spawn(view.follow())", "None"), "ledger_unavailable")
+async def a_worker_whose_keeper_is_frozen_finds_the_next_leader(stage):
+    host = stage.leader
+    stage.faults.freeze(keeper_name(host))
+    await stage.call(f"{host}/w0")
+
+
+@script(Plant(news.listen, "if watching:", "if False:"), "read the control store")
+async def workers_leave_the_control_store_alone_while_their_keepers_answer(stage):
+    thaw = stage.faults.freeze("h2/k")
+    await asyncio.sleep(1)
+    thaw()
+    await asyncio.sleep(1)
+    reads = []
+    for worker in stage.workers[1:]:
+        store = stage.program(worker).process.view._store
+        store.read = lambda *keys, read=store.read: reads.append(keys) or read(*keys)
+    stage.cluster.pick_worker = lambda: stage.workers[0]
+    await pause_for_a_second(stage)
+    await asyncio.sleep(0.1)
+    assert not reads, "They read the control store."
+    assert not any(stage.program(worker).process.view.run.pause for worker in stage.workers)
+
+
+@script(Plant(Fanout.__init__, "if host in leaders:", "if True:"), "waited for")
+async def a_checkpoint_does_not_wait_for_a_frozen_keeper_that_leads_nothing(stage):
+    host = next(host for host in stage.cluster.hosts if host != stage.leader)
+    stage.faults.freeze(keeper_name(host))
+    began = stage.world.now
+    assert (await stage.prepare(f"{stage.leader}/w0", "c")).state == "prepared"
+    assert stage.world.now - began < timing.PING_REPLY, "It waited for that keeper."
+
+
+@script(Plant(run.may_join, "run.roster.get(worker, 0) <= ", ""), "displaced")
+async def a_late_copy_of_a_join_displaces_nobody(stage):
+    before = stage.cluster.store.run
+    await stage.start("h1/k", stage.program("h1/k").handle(Enrol(stage.workers[0], before.cluster, 1)))
+    assert stage.cluster.store.run.roster == before.roster, "It displaced the worker."
 
 
 @pytest.mark.parametrize(("function", "undone", "symptom", "shape"), SCRIPTS)

@@ -6,6 +6,7 @@ import random
 import time
 from base64 import b64decode
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 from ssl import SSLContext
 
@@ -16,6 +17,7 @@ from rollbook.protocol.ports import ControlUnavailable, Snapshot, Versioned
 FORMAT = b"1"
 REQUEST_LIMIT_S = 3.0
 WAIT_LIMIT_S = 5.0
+WATCH_LIMIT_S = 60.0
 FIRST_HEDGE_S = 0.15
 RETRY_PAUSE_S = 0.05
 REST_S = 1.0
@@ -28,24 +30,21 @@ class Unopened(ControlUnavailable):
 
 
 class _Watch:
-    """It lasts a few seconds, so that one whose connection died in silence is not trusted for long."""
+    """Its connection may die in silence, so it is replaced now and then, and whenever its member is slow."""
 
     def __init__(self, changes: AsyncIterator[float], after: int, announce: Callable[[], None]) -> None:
         self.after = after
         self.revision: float = 0
         """Of the latest change that it has seen."""
-        self.expired = False
         self.task = asyncio.create_task(self._follow(changes, announce))
         self.task.add_done_callback(lambda _: announce())
 
     async def _follow(self, changes: AsyncIterator[float], announce: Callable[[], None]) -> None:
-        try:
-            async with asyncio.timeout(WAIT_LIMIT_S * random.uniform(0.7, 1)):
+        with suppress(TimeoutError):
+            async with asyncio.timeout(WATCH_LIMIT_S * random.uniform(0.7, 1)):
                 async for revision in changes:
                     self.revision = revision
                     announce()
-        except TimeoutError:
-            self.expired = True
 
 
 class EtcdStore:
@@ -122,14 +121,14 @@ class EtcdStore:
     async def wait(self, prefix: str, after: int) -> None:
         """Watches two members, since a frozen one looks the same as a quiet store."""
         watches = [self._watch(url, prefix, after) for url in self._urls[:2]]
-        await asyncio.sleep(0)
-        while not any(watch.revision > after for watch in watches):
-            if any(watch.expired for watch in watches):
-                return
-            if all(watch.task.done() for watch in watches):
-                await asyncio.sleep(RETRY_PAUSE_S)
-                return
-            await self._news.wait()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(WAIT_LIMIT_S * random.uniform(0.7, 1)):
+                await asyncio.sleep(0)
+                while not any(watch.revision > after for watch in watches):
+                    if all(watch.task.done() for watch in watches):
+                        await asyncio.sleep(RETRY_PAUSE_S)
+                        return
+                    await self._news.wait()
 
     def _watch(self, url: str, prefix: str, after: int) -> "_Watch":
         """A watch serves many waits, since each new one costs a TLS handshake while a failover goes on."""
@@ -204,6 +203,9 @@ class EtcdStore:
         except TimeoutError as error:
             raise ControlUnavailable("; ".join(failures.values()) or "etcd gave no answer") from error
         finally:
+            for (url, _), watch in self._watches.items():
+                if url in failures:
+                    watch.task.cancel()
             for attempt in attempts:
                 attempt.cancel()
                 attempt.add_done_callback(lambda loser: loser.cancelled() or loser.exception())
