@@ -185,9 +185,7 @@ def main():
     parser.add_argument("--checkpoints", type=int, default=20)
     parser.add_argument("--hold", type=float, default=0, help="Seconds from prepare to commit.")
     parser.add_argument("--gap", type=float, default=1, help="Seconds between checkpoints.")
-    parser.add_argument(
-        "--cold", action="store_true", help="Ask workers that have connected to no keeper yet."
-    )
+    parser.add_argument("--cold", action="store_true", help="Ask workers that have no connections yet.")
     parser.add_argument("--patience", type=float, default=300, help="Seconds for every worker to join.")
     parser.add_argument("--log", type=Path, default=Path(os.devnull), help="For the packed cluster's log.")
     parser.add_argument("--play", nargs="+", help=argparse.SUPPRESS)
