@@ -92,7 +92,13 @@ def _equals(evidence: Evidence, timeline: int, exchange: Exchange) -> list[Excha
 
 def _check_owed(evidence: Evidence, timeline: int, row: Row) -> None:
     """The restored agent asks again for its held reply. Generating afresh would make the row a phantom."""
-    repeats = _equals(evidence, timeline, evidence.history.calls[row.id].exchange)
+    owed = evidence.history.calls[row.id].exchange
+    # An agent that quotes another call, by other tool-call ids, is due no reply of this one's.
+    repeats = [
+        each
+        for each in _equals(evidence, timeline, owed)
+        if each.replay or each.prompt.parent == owed.prompt.parent or each.prompt.quote == owed.prompt.quote
+    ]
     if not repeats or not (first := repeats[0]).call or first.replay:
         return
     if all(other.sent_at > first.admitted_at for other in repeats[1:]):
