@@ -11,18 +11,14 @@ from rollbook.core.book import Book
 from rollbook.core.errors import ApiError
 from rollbook.core.placement import keeper_name
 from rollbook.core.rules import Decision
-from rollbook.protocol import hosts, membership, timing
-
-from rollbook.protocol import news, timing
+from rollbook.protocol import hosts, membership, news, timing
 from rollbook.protocol.attempt import Attempt
 from rollbook.protocol.coordinator import Coordinator
 from rollbook.protocol.fanout import Fanout
 from rollbook.protocol.leader import Leader
 from rollbook.protocol.ledger import MAX_OVERDUE, Ledger
-from rollbook.protocol.messages import Ask, NotLeader
-from rollbook.protocol.pace import Pacer
-
 from rollbook.protocol.messages import Ask, Enrol, NotLeader
+from rollbook.protocol.pace import Pacer
 from rollbook.protocol.recovery import find_stall, recover
 from rollbook.protocol.replica import Replica
 from rollbook.protocol.routes import Routes
@@ -460,6 +456,7 @@ async def a_copy_moves_no_faster_than_its_limit(stage):
 @script(Plant(Pacer._credit_now, " + end - self._end", ""), "outrun", **SLOW_MOVES)
 async def a_limited_copy_catches_up_with_a_log_that_grows_faster(stage):
     await drain_slowly_under_load(stage)
+
 
 @script(Plant(news.listen, "watching or process.crew.spawn(view.follow())", "None"), "ledger_unavailable")
 async def a_worker_whose_keeper_is_frozen_finds_the_next_leader(stage):
