@@ -15,7 +15,7 @@ from rollbook.cli.output import plain, print_json
 if TYPE_CHECKING:
     from rollbook.client import Deletion
 
-rollout_app = typer.Typer(no_args_is_help=True, help="Delete ended rollouts.")
+rollout_app = typer.Typer(no_args_is_help=True, help="Look into a rollout, or delete ended ones.")
 
 DryRun = Annotated[bool, Option("--dry-run", help="Say what would be deleted, and change nothing.")]
 

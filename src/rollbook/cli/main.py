@@ -10,6 +10,7 @@ from rollbook.cli import (
     delete,
     demo,
     drill,
+    explain,
     export,
     host,
     init,
@@ -70,6 +71,7 @@ app.command()(up.up)
 app.command()(init.init)
 app.command()(node.node)
 app.command()(status.status)
+app.command()(explain.explain)
 app.command()(export.export)
 app.command()(recover.recover)
 app.command()(stub.stub)
@@ -80,6 +82,7 @@ checkpoint.app.command()(archive.load)
 checkpoint.app.command("delete")(delete.checkpoints)
 app.add_typer(delete.rollout_app, name="rollout")
 app.add_typer(host.app, name="host")
+delete.rollout_app.command()(explain.show)
 app.add_typer(archive.app, name="archive")
 app.add_typer(drill.app, name="drill")
 drill.app.command()(matrix.matrix)

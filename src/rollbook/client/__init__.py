@@ -11,6 +11,7 @@ from rollbook.client.errors import (
     Unavailable,
 )
 from rollbook.client.hosts import Hosts
+from rollbook.client.inquiries import Explanation, Tree
 from rollbook.client.records import Call, Checkpoint, CheckpointRollout, Deletion, Rollout, Saved, Status
 from rollbook.client.samples import EndedRollout, Sample
 
@@ -24,6 +25,7 @@ __all__ = [
     "Deletion",
     "EndedRollout",
     "Hosts",
+    "Explanation",
     "IncompleteListing",
     "RequestRejected",
     "Rollbook",
@@ -33,5 +35,6 @@ __all__ = [
     "Saved",
     "Status",
     "TimelineEnded",
+    "Tree",
     "Unavailable",
 ]

@@ -14,6 +14,7 @@ from rollbook.client.base import ClientBase
 from rollbook.client.errors import CheckpointRefused, RequestRejected, RollbookError, Unavailable
 from rollbook.client.follow import Feed, query
 from rollbook.client.hosts import Hosts
+from rollbook.client.inquiries import Explanation, Tree
 from rollbook.client.records import (
     Call,
     Checkpoint,
@@ -254,6 +255,19 @@ class AsyncRollbook(ClientBase):
     async def _delete(self, kind: str, bodies: Iterable[dict[str, Any]]) -> list[Deletion]:
         answers = [await self._transport.request("POST", f"/v1/{kind}/delete", body) for body in bodies]
         return [parse(Deletion, each) for _, answer in answers for each in answer["results"]]
+
+    async def explain(
+        self, call: str, *, checkpoint: str | None = None, rollout: str | None = None, messages: bool = False
+    ) -> Explanation:
+        """What became of a call, and why `checkpoint` (by default the latest) holds it or does not."""
+        options = query(checkpoint=checkpoint, rollout=rollout, include="messages" if messages else None)
+        _, answer = await self._transport.request("GET", f"/v1/calls/{_segment(call, 'call id')}{options}")
+        return parse(Explanation, answer)
+
+    async def tree(self, rollout: str) -> Tree:
+        """The rollout's calls in the present timeline, and the checkpoints that cut across them."""
+        _, answer = await self._transport.request("GET", f"{_rollout(rollout)}/tree")
+        return parse(Tree, answer)
 
     async def status(self) -> Status:
         _, answer = await self._transport.request("GET", "/v1/status")

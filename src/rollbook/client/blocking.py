@@ -132,6 +132,8 @@ class Rollbook(ClientBase):
     delete_checkpoint = _blocking(AsyncRollbook.delete_checkpoint)
     delete_checkpoints = _blocking(AsyncRollbook.delete_checkpoints)
     keep_last = _blocking(AsyncRollbook.keep_last)
+    explain = _blocking(AsyncRollbook.explain)
+    tree = _blocking(AsyncRollbook.tree)
     status = _blocking(AsyncRollbook.status)
     hosts = _blocking(AsyncRollbook.hosts)
     add_host = _blocking(AsyncRollbook.add_host)

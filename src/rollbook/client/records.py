@@ -131,6 +131,7 @@ class WorkerStatus(Struct):
     generating: int | None = None
     held: int | None = None
     sending: int | None = None
+    delivered_per_s: float | None = None
 
 
 class ShardStatus(Struct):
@@ -138,6 +139,8 @@ class ShardStatus(Struct):
     term: int | None = None
     leader: str | None = None
     copies: list[str] = []
+    ailing: dict[str, str] = {}
+    """What is wrong with each copy that is not ready, by host."""
     problem: str | None = None
     calls: int | None = None
 
@@ -169,6 +172,11 @@ class Unresolved(Struct):
     example: str
 
 
+class Disk(Struct):
+    free_bytes: int
+    size_bytes: int
+
+
 class Status(Record):
     cluster: str
     epoch: int
@@ -179,10 +187,13 @@ class Status(Record):
     """Those whose keeper does not answer."""
     crowded: dict[str, str] = {}
     """The hosts whose disk is `low` or `full`."""
+    disks: dict[str, Disk] = {}
+    """For each host that answers, its file system or its quota, whichever has less room."""
     pause: Pause | None = None
     gate: Gate = field(default_factory=Gate)
     traffic: Traffic = field(default_factory=Traffic)
     unresolved: list[Unresolved] = []
+    recent_rollouts: list[str] = []
     workers: list[WorkerStatus] = []
     shards: list[ShardStatus] = []
     in_doubt: list[Doubt] = []

@@ -189,4 +189,4 @@ class Keeper:
                 copies.append(CopyState(shard, leading, replica.problem, book.summary.arrivals, doubts))
             else:
                 copies.append(CopyState(shard, False, "it is being created", 0, {}))
-        return KeeperState(view.run.serial, copies)
+        return KeeperState(view.run.serial, copies, self._process.room)

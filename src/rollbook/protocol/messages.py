@@ -6,6 +6,7 @@ from rollbook.core.gate import Report
 from rollbook.core.placement import Placement
 from rollbook.core.pulse import Traffic
 from rollbook.core.run import Run
+from rollbook.core.space import Room
 from rollbook.core.takeover import Standing, Terms
 
 # Worker to keeper
@@ -55,6 +56,7 @@ class CopyState(Message):
 class KeeperState(Message):
     serial: int
     copies: list[CopyState]
+    room: Room | None = None
 
 
 class Listen(Message):

@@ -5,6 +5,7 @@ from random import Random
 
 from rollbook.core.placement import host_of
 from rollbook.protocol.pace import Pace
+from rollbook.core.space import Room
 from rollbook.protocol.ports import Network
 from rollbook.protocol.routes import Routes
 from rollbook.protocol.view import View
@@ -20,6 +21,8 @@ class Process:
     crew: Crew = field(default_factory=Crew)
     pace: Pace = field(default_factory=Pace)
     routes: Routes = field(init=False)
+    room: Room | None = None
+    """The tightest bound on a keeper's disk, as last measured."""
 
     def __post_init__(self) -> None:
         self.routes = Routes(self.host, self.network, self.view, self.random)

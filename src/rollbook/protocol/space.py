@@ -32,8 +32,9 @@ async def watch_space(process: Process, disk: Space, marks: Marks) -> None:
 
     while True:
         rooms = await disk.measure()
+        process.room = min(rooms)
         if level != (level := marks.level(rooms, level)):
-            free = f"{min(room.free for room in rooms) / MIB:,.0f} MiB are free."
+            free = f"{process.room.free / MIB:,.0f} MiB are free."
             if level:
                 logger.warning("%s %s", space.advice(host, level), free)
             else:

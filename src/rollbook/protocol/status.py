@@ -81,6 +81,11 @@ async def cluster_status(process: Process, workers_per_host: int, history_s: int
         "silent_hosts": [
             h for h, r in zip(run.hosts, replies, strict=False) if not isinstance(r, KeeperState)
         ],
+        "disks": {
+            host: {"free_bytes": reply.room.free, "size_bytes": reply.room.size}
+            for host, reply in zip(run.hosts, replies, strict=False)
+            if isinstance(reply, KeeperState) and reply.room
+        },
         "workers": [_worker(name, workers.get(name)) for name in dict.fromkeys([*expected, *workers])],
         "shards": [
             _shard(shard, placement, copies, min(COPIES, len(run.hosts)))

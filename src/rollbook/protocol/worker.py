@@ -11,6 +11,7 @@ from rollbook.core.errors import ApiError
 from rollbook.core.request import CallRequest
 from rollbook.protocol import timing
 from rollbook.protocol.attempt import ClientLeft
+from rollbook.protocol.catalogue import Catalogue
 from rollbook.protocol.enrolment import enrol
 from rollbook.protocol.ledger import Fenced, TimelineEnded
 from rollbook.protocol.messages import (
@@ -38,6 +39,7 @@ logger = logging.getLogger(__name__)
 class Worker:
     def __init__(self, process: Process) -> None:
         self.process = process
+        self.catalogue = Catalogue(process.view)
         self._session: Session | None = None
         self.draining = False
         """It takes no new calls."""

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import suppress
 from typing import Any
 
 from aiohttp import web
@@ -16,8 +17,10 @@ from rollbook.core.errors import ApiError
 from rollbook.core.request import checked_name
 from rollbook.core.retention import Outcome, Target
 from rollbook.core.run import Checkpoint
+from rollbook.protocol import timing
 from rollbook.protocol.coordinator import Coordinator, NotReached, committed
 from rollbook.protocol.harvest import Harvest
+from rollbook.protocol.inquiry import Inquiry
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.records import Records
 from rollbook.protocol.retention import CheckpointDeleter, RolloutDeleter
@@ -53,6 +56,8 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
         ("GET", "/v1/endings", _Request.endings),
         ("GET", "/v1/calls", _Request.calls),
         ("GET", f"{rollout}/calls", _Request.calls),
+        ("GET", f"{rollout}/tree", _Request.tree),
+        ("GET", "/v1/calls/{call}", _Request.explain),
         ("POST", f"{rollout}/abandon", _Request.abandon),
         ("POST", f"{rollout}/cancel", _Request.cancel),
         ("POST", f"{rollout}/finish", _Request.finish),
@@ -72,10 +77,16 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
 
 
 def _handler(route: Route, worker: Worker, config: Config) -> Handler:
+    return guarded(lambda http: route(_Request(http, worker, config)), config.token)
+
+
+def guarded(route: Callable[[web.Request], Awaitable[Any]], token: str) -> Handler:
+    """Requires the token, and turns the route's result or error into JSON."""
+
     async def respond(http: web.Request) -> web.StreamResponse:
         try:
-            require_token(http, config.token)
-            answer = await route(_Request(http, worker, config))
+            require_token(http, token)
+            answer = await route(http)
             return answer if isinstance(answer, web.StreamResponse) else _json(200, answer)
         except NotReached as missed:
             return _json(409, missed.checkpoint)
@@ -241,6 +252,28 @@ class _Request:
         include = forms.included(self._http.query.getall("include", []))
         pages = (await self._records()).calls(self._rollout or None, with_data=bool(include))
         return await self._stream(forms.rows_json(pages, include, with_kind=False))
+
+    async def _inquiry(self) -> Inquiry:
+        worker = self._worker
+        session = await worker.enrolled()
+        with suppress(ControlUnavailable, TimeoutError):  # It may lag behind a commit on another worker.
+            await asyncio.wait_for(worker.process.view.read(), timing.PING_REPLY)
+        checkpoints = await worker.catalogue.checkpoints()
+        return Inquiry(session, worker.process.view.run, checkpoints)
+
+    async def tree(self) -> dict[str, Any]:
+        return await (await self._inquiry()).tree(self._rollout)
+
+    async def explain(self) -> dict[str, Any]:
+        query = sample_forms.parse(self._http.query, forms.ExplainQuery)
+        rollout = query.rollout and checked_name("rollout", query.rollout)
+        name = query.checkpoint and checked_name("checkpoint", query.checkpoint)
+        checkpoint = await (await self._coordinator()).find(name) if name else None
+        inquiry = await self._inquiry()
+        found = await inquiry.explain(self._http.match_info["call"], rollout, checkpoint)
+        if query.include:
+            found |= forms.messages_json(await inquiry.row(found["rollout"], found["id"]))
+        return found
 
     async def samples(self) -> web.StreamResponse:
         query = sample_forms.parse(self._http.query, sample_forms.SamplesQuery)

@@ -2,7 +2,7 @@
 
 from base64 import b64encode
 from collections.abc import AsyncIterator
-from typing import Annotated, Any, TypeVar
+from typing import Annotated, Any, Literal, TypeVar
 
 from msgspec import Meta, MsgspecError, Raw, Struct, field, json
 
@@ -93,6 +93,12 @@ class Weights(Body, kw_only=True):
     """A step number is kept as its text, which is how engines report one."""
 
 
+class ExplainQuery(Struct, forbid_unknown_fields=True):
+    checkpoint: str | None = None
+    rollout: str | None = None
+    include: Literal["messages"] | None = None
+
+
 B = TypeVar("B", bound=Body)
 
 
@@ -159,6 +165,12 @@ async def rows_json(
                 yield lines
                 lines = []
         yield lines
+
+
+def messages_json(row: bytes | None) -> dict[str, Raw | None]:
+    if not row:
+        return {"request": None, "reply": None}
+    return {"request": Raw(rows.request_of(row)), "reply": Raw(rows.reply_of(row))}
 
 
 def experts_json(experts: Experts | None) -> dict[str, Any] | None:

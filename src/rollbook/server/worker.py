@@ -19,7 +19,7 @@ from rollbook.core import limits
 from rollbook.core.placement import worker_name
 from rollbook.protocol.status import health_problem
 from rollbook.protocol.worker import Worker
-from rollbook.server import control_api, intake, model_api
+from rollbook.server import control_api, intake, model_api, page_api
 from rollbook.server.launch import arguments, launch, open_process, run_until_stopped
 from rollbook.server.port import open_port
 
@@ -57,6 +57,7 @@ async def serve(config: Config, host: str, index: int) -> None:
         room = intake.Intake((config.worker_buffer_mib or 0) * limits.MIB or intake.default_bytes())
         model_api.add_routes(app, worker, upstreams, config.token, room=room)
         control_api.add_routes(app, worker, config)
+        page_api.add_routes(app, worker, config)
         archivist = Archivist(worker)
         worker.run_errand = archivist.run_errand
         if config.archive:

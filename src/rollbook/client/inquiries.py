@@ -1,0 +1,65 @@
+"""What the cluster answers when asked what happened to a call or a rollout."""
+
+from typing import Any, Literal
+
+from msgspec import Struct
+
+from rollbook.client.records import Parent, Record, RolloutState
+
+
+class TreeCall(Record):
+    id: str
+    parent: Parent
+    worker: str
+    epoch: int
+    fate: str
+    cause: str | None
+    replays: int
+    first_checkpoint: str | None
+    """From this one on, the present timeline's checkpoints hold it."""
+    kind: Literal["delivered", "held"] | None
+    """Its kind in that one."""
+
+
+class Cut(Struct):
+    """The checkpoints whose gate closed between the arrival of the call `after` and that of the next."""
+
+    after: str
+    first: str
+    last: str
+    checkpoints: int
+
+
+class Tree(Record):
+    rollout: str
+    state: RolloutState
+    timeline: int
+    calls: list[TreeCall]
+    """In order of arrival."""
+    cuts: list[Cut]
+
+
+class Sighting(Struct):
+    worker: str | None
+    what: str
+    text: str
+
+
+class Verdict(Struct):
+    name: str
+    holds: bool
+    reason: str
+    why: str
+
+
+class Explanation(TreeCall, kw_only=True):
+    """The `fate` of a call that the present timeline lacks is `discarded`, `deleted` or `archived`."""
+
+    rollout: str
+    summary: str
+    lineage: str
+    sightings: list[Sighting]
+    checkpoint: Verdict | None
+    request: dict[str, Any] | None = None
+    """With a verified parent, it has only the messages that follow the parent's reply."""
+    reply: dict[str, Any] | None = None

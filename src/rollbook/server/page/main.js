@@ -1,0 +1,70 @@
+// Signing in, polling, and choosing what to show.
+
+import { get, signIn, signOut, signedIn } from "./api.js";
+import { loadCheckpoints } from "./checkpoints.js";
+import { $, fill, place } from "./dom.js";
+import { showOverview, showSilence, showVerdict } from "./overview.js";
+import { showRollout } from "./rollout.js";
+
+const POLL_MS = 1000;
+const CALL_ID = /^(chatcmpl-|resp_|msg_)[0-9a-f]{16}-/;
+let answeredAt = null;
+let polling = false;
+
+async function poll() {
+  if (polling || document.hidden || !signedIn()) return;
+  polling = true;
+  try {
+    const status = await get("page/status.json");
+    answeredAt = new Date();
+    showVerdict(status);
+    showOverview(status);
+    if (!$("#overview").hidden) loadCheckpoints(status);
+  } catch (error) {
+    if (error.status === 401) refuse();
+    else showSilence(error, answeredAt);
+  } finally {
+    polling = false;
+  }
+}
+
+function refuse() {
+  signOut();
+  route();
+  fill($("#refusal"), "That is not this cluster's token.");
+}
+
+function route() {
+  const { rollout, call } = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  $("#sign-in").hidden = signedIn();
+  for (const part of ["main", "#search", "#sign-out"]) $(part).hidden = !signedIn();
+  $("#overview").hidden = Boolean(rollout || call);
+  $("#rollout").hidden = !$("#overview").hidden;
+  if (signedIn()) showRollout(rollout, call);
+  else $("#sign-in input").focus();
+  poll();
+}
+
+function onSubmit(form, take) {
+  $(form).addEventListener("submit", (event) => {
+    event.preventDefault();
+    const text = $(`${form} input`).value.trim();
+    $(form).reset();
+    take(text);
+  });
+}
+
+onSubmit("#sign-in", (token) => {
+  if (!/^[ -~]+$/.test(token)) return refuse(); // No header could carry it.
+  signIn(token);
+  route();
+});
+onSubmit("#search", (id) => (location.hash = place(CALL_ID.test(id) ? { call: id } : { rollout: id })));
+$("#sign-out").addEventListener("click", () => {
+  signOut();
+  location.reload();
+});
+addEventListener("hashchange", route);
+document.addEventListener("visibilitychange", poll);
+setInterval(poll, POLL_MS);
+route();

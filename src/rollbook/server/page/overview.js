@@ -1,0 +1,108 @@
+// The run at a glance.
+
+import { $, count, duration, fill, heading, html, link, note, rate, several, shortId, span, sum, svg, table } from "./dom.js";
+import { showHosts } from "./hosts.js";
+
+const PROBLEMS_SHOWN = 6;
+const DOUBTS_SHOWN = 20;
+const HISTORY_S = 300;
+const PHASES = ["queued", "generating", "held", "sending"];
+
+export function showVerdict(status) {
+  const { problems, warnings, workers, shards } = status;
+  const troubles = [...problems, ...warnings];
+  const weights = status.weight_version !== null && ` · weights ${status.weight_version}`;
+  fill($("#run"), `cluster ${status.cluster} · timeline ${status.timeline} · epoch ${status.epoch}`, weights);
+  if (!troubles.length) {
+    const all = `${several(workers.length, "worker")} and ${several(shards.length, "shard")}`;
+    return verdict("well", "All is well", span("soft", `${all} are sound. No call is in doubt.`));
+  }
+  const more = troubles.length - PROBLEMS_SHOWN;
+  const items = [...troubles.slice(0, PROBLEMS_SHOWN), more > 0 && `and ${count(more)} more, shown below`];
+  const list = html("ul", {}, items.map((text) => text && html("li", {}, text)));
+  if (problems.length) verdict("ill", several(problems.length, "problem"), list);
+  else verdict("wary", several(warnings.length, "warning"), list);
+}
+
+export function showSilence(error, answeredAt) {
+  const since = answeredAt && ` The figures below are from ${answeredAt.toLocaleTimeString()}.`;
+  verdict("stale", "No news", span(null, error.message, since));
+}
+
+function verdict(state, title, detail) {
+  $("main").className = state;
+  document.title = `${title} · rollbook`;
+  fill($("#verdict"), html("strong", {}, title), detail);
+}
+
+export function showOverview(status) {
+  const { traffic, workers } = status;
+  const { p50, p90, p99 } = traffic.latency_s;
+  const phases = PHASES.map((phase) => [phase, sum(workers, (worker) => worker[phase])]);
+  showGate(status);
+  tile("#rate", "Delivered", [rate(traffic.delivered_per_s), unit("calls/s")],
+    note(`${rate(traffic.undelivered_per_s)}/s ended undelivered`));
+  tile("#latency", "Latency, last minute", [duration(p50), unit("median")],
+    note(`p90 ${duration(p90)} · p99 ${duration(p99)}`));
+  tile("#open-calls", "Open calls", count(sum(phases, ([, calls]) => calls)),
+    note(phases.map(([phase, calls]) => `${count(calls)}\u00a0${phase}`).join(" · ")));
+  showChart(traffic.history);
+  showDoubts(status.in_doubt);
+  showLinks(status.unresolved);
+  showHosts(status);
+  const recent = status.recent_rollouts.map((rollout) => link({ rollout }, rollout));
+  fill($("#recent"), heading("Rollouts", span("soft", "a few with recent calls")),
+    recent.length ? html("div", { class: "flow" }, recent) : note("No call has come yet."));
+}
+
+const unit = (text) => html("small", {}, ` ${text}`);
+
+function tile(where, title, figure, ...rest) {
+  fill($(where), html("h2", {}, title), html("p", { class: "figure" }, figure), rest);
+}
+
+function showGate({ pause, gate }) {
+  $("#gate").classList.toggle("paused", Boolean(pause));
+  if (!pause) return tile("#gate", "Gate", span("good", "Open"), note(`for ${duration(gate.age_s && Math.ceil(gate.age_s))}`));
+  const title = `Gate: ${pause.name} is ${pause.state}`;
+  if (gate.reopens_in_s === null) return tile("#gate", title, "Open", note("The checkpoint is being decided."));
+  const left = Math.max(0, gate.reopens_in_s);
+  tile("#gate", title, ["Closed", unit(`for ${Math.floor(gate.age_s)} s`)],
+    note(`Refused in ${Math.ceil(left)} s, unless committed`),
+    html("progress", { value: left, max: left + gate.age_s, "aria-label": "Time left in the pause" }));
+}
+
+function showChart({ delivered, undelivered }) {
+  const total = delivered.map((calls, age) => calls + undelivered[age]);
+  const most = Math.max(...total, 4);
+  const step = 10 ** Math.floor(Math.log10(most / 2));
+  const top = Math.ceil(most / 2 / step) * 2 * step;
+  const area = (kind, counts) =>
+    svg("path", { class: kind, d: `M${HISTORY_S} ${top}${counts.map((calls) => `V${top - calls}h-1`).join("")}V${top}Z` });
+  const plot = { viewBox: `0 0 ${HISTORY_S} ${top}`, preserveAspectRatio: "none", role: "img", "aria-label": "Calls a second" };
+  fill($("#chart"),
+    heading("Calls a second", span("legend", span("key delivered", "delivered"), span("key undelivered", "undelivered"))),
+    html("div", { class: "plot" },
+      html("div", { class: "y soft" }, [top, top / 2, 0].map((calls) => span(null, count(calls)))),
+      svg("svg", plot,
+        svg("path", { class: "grid", d: [0, top / 2, top].map((y) => `M0 ${y}h${HISTORY_S}`).join("") }),
+        area("undelivered", total), area("delivered", delivered)),
+      html("div", { class: "x soft" }, ["5 min ago", "4", "3", "2", "1", "now"].map((text) => span(null, text)))));
+}
+
+function showDoubts(doubts) {
+  $("#doubts").hidden = !doubts.length;
+  const more = doubts.length - DOUBTS_SHOWN;
+  fill($("#doubts"), heading(`${several(doubts.length, "call")} in doubt`),
+    note("Checkpoints are refused until each is settled. Ack those that reached their clients and abandon the rest, or prepare with on_doubt=cancel."),
+    table(["Rollout", "Call"], doubts.slice(0, DOUBTS_SHOWN).map(({ rollout, call }) =>
+      [link({ rollout }, rollout), link({ rollout, call }, call)])),
+    more > 0 && note(`And ${count(more)} more, which rollbook status --json lists.`));
+}
+
+function showLinks(unresolved) {
+  const rows = unresolved.map(({ reason, detail, calls, example }) =>
+    [span("id", reason), span("id", detail ?? "–"), count(calls), link({ call: example }, shortId(example))]);
+  fill($("#links"), heading("Unresolved links", span("soft", "since each worker joined")),
+    rows.length ? table(["Reason", "Detail", "Calls#", "Example"], rows) : note("Every call is a root or has a verified parent."));
+}
