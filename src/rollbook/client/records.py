@@ -187,6 +187,7 @@ class Status(Record):
     """Those whose keeper does not answer."""
     crowded: dict[str, str] = {}
     """The hosts whose disk is `low` or `full`."""
+    draining: list[str] = []
     disks: dict[str, Disk] = {}
     """For each host that answers, its file system or its quota, whichever has less room."""
     pause: Pause | None = None

@@ -21,6 +21,7 @@ from rollbook.core.call import (
     WORKER_LOST,
     Call,
     Claim,
+    Sighting,
     Stamp,
     Stored,
 )
@@ -319,6 +320,7 @@ class Book:
                 call = self.unsettled[fact.call] = branch.calls[fact.call]
                 call.claim = Claim(fact.attempt, fact.holder)
                 call.key = fact.key or call.key
+                call.note(Sighting(None, "replay", fact.holder.worker, self.summary.open_epoch))
                 branch.other_attempts[fact.attempt] = call.id
                 if branch.index:
                     branch.index.claimed(call)
@@ -348,6 +350,7 @@ class Book:
             stamp=Stamp(fact.epoch),
             claim=Claim(fact.call, fact.holder, retry=fact.retry),
             steps=fact.steps,
+            arrived_in=fact.epoch,
         )
         if branch.index:
             branch.index.arrived(branch.calls[fact.call])
@@ -361,6 +364,12 @@ class Book:
             branch.calls[fact.replaces].retried = True
 
     def _move(self, call: Call, fact: facts.Moved) -> None:
+        if fact.event is not TAKEN:
+            call.note(Sighting(fact.event, fact.cause, fact.by, self.summary.open_epoch, call.sending))
+        elif call.trail and call.claim:
+            call.note(
+                Sighting(TAKEN, fact.cause, call.claim.holder.worker, self.summary.open_epoch, call.sending)
+            )
         if fact.state is DELIVERED and call.state is not DELIVERED:
             ensure(fact.stamp.epoch >= self.summary.open_epoch, "A delivery would change a sealed checkpoint")
             ensure(call.stored, "A delivered call has no row")

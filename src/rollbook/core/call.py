@@ -98,6 +98,21 @@ class Stamp(Struct, frozen=True, array_like=True, gc=False):
     """Sent at the reopening that ended `epoch`, so that epoch's sandbox snapshots lack it."""
 
 
+class Sighting(Struct, frozen=True, array_like=True, gc=False):
+    """What one worker saw of a call. It is kept for people, and nothing is decided by it."""
+
+    event: Event | None
+    """None for the claim of a replay."""
+    cause: str
+    worker: str
+    epoch: int
+    """The shard's first unsealed epoch at the time."""
+    sending: Stamp | None = None
+
+
+_TRAIL_ENDS = 4
+
+
 class Stored(NamedTuple):
     """Where a call's row lies: in the log entry that starts at `entry`.
 
@@ -151,6 +166,13 @@ class Call(Struct, array_like=True, gc=False):
     """The restored client may not have read it, so that one repeat gets a replay."""
     loaded_from: tuple[str, int] | None = None
     """The archive's pack that its row came from, and the offset in it."""
+    arrived_in: int = 0
+    """The epoch of its arrival, or 0 if it came from an archive."""
+    trail: tuple[Sighting, ...] = ()
+    """The first and last few things that befell it. One that was simply delivered has none."""
+
+    def note(self, sighting: Sighting) -> None:
+        self.trail = (*self.trail[:_TRAIL_ENDS], *(*self.trail[_TRAIL_ENDS:], sighting)[-_TRAIL_ENDS:])
 
     @property
     def sending(self) -> Stamp | None:

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from rollbook.core.call import Event, Stamp, Stored
+from rollbook.core.call import Event, Sighting, Stamp, State, Stored
 from rollbook.core.errors import ApiError, TurnedAway
 from rollbook.core.facts import Ended, Ending, SavedRollout
 from rollbook.core.lineage import Link, Mark
@@ -312,10 +312,63 @@ class Freeze(Message):
     scope: Scope
 
 
+class TraceCall(Message):
+    """Find a call by its rollout, or else by that rollout's digest. Answered by `CallTrace`."""
+
+    scope: Scope | None
+    call: str
+    rollout: str | None
+    digest: bytes
+
+
+class TraceRollout(Message):
+    """The present timeline's calls of a rollout, after the first `skip`. Answered by `RolloutTrace`."""
+
+    rollout: str
+    skip: int
+
+
+class Seen(Struct, array_like=True, gc=False):
+    """What an explanation must know of a call."""
+
+    id: str
+    parent: Link
+    worker: str
+    arrived_in: int
+    state: State
+    cause: str
+    stamp: Stamp
+    recorded: bool
+    sending: bool
+    trail: tuple[Sighting, ...]
+
+
+class Life(Struct, array_like=True, gc=False):
+    """Some of a rollout's calls in one timeline."""
+
+    calls: list[Seen]
+    ending: Ending | None
+    deleted_in: int
+    base_epoch: int
+    """That of the checkpoint which the timeline was restored from, or 0."""
+
+
+class CallTrace(Message):
+    rollout: str
+    lives: dict[int, Life]
+    """For the present timeline, the scope's, and every other that has the call."""
+
+
+class RolloutTrace(Message):
+    life: Life
+    more: bool
+
+
+Inquiry = TraceCall | TraceRollout
 PagedQuery = ListCalls | ListRollouts | ListOutlines
 Query = ListDoubts | FindCut | ReadAncestry | PagedQuery | ReadCalls | ListEndings | ListBlocks | ReadBlock
 Page = CallPage | RolloutPage | OutlinePage
-Command = Arrive | Record | Settle | Declare | Delete | Seal | Import | Freeze | Query
+Command = Arrive | Record | Settle | Declare | Delete | Seal | Import | Freeze | Query | Inquiry
 Answer = (
     Done
     | Refused
@@ -329,4 +382,6 @@ Answer = (
     | EndingPage
     | Blocks
     | BlockPage
+    | CallTrace
+    | RolloutTrace
 )

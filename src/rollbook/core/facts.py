@@ -94,6 +94,8 @@ class Moved(RolloutFact, frozen=True, tag=9):
     cause: str
     state: State
     stamp: Stamp
+    by: str = ""
+    """The worker that saw it. For `TAKEN` that goes without saying."""
 
 
 class Acked(RolloutFact, frozen=True, tag=10):

@@ -20,7 +20,7 @@ def answer(book: Book, query: commands.Query) -> Answer:
         return _endings(book, query)
     if isinstance(query, commands.ReadAncestry):
         return _ancestry(book, query)
-    if query.scope and (refusal := _missing_seal(book, query.scope)):
+    if query.scope and (refusal := missing_seal(book, query.scope)):
         return refusal
     match query:
         case commands.FindCut(Scope(timeline, epoch)):
@@ -84,7 +84,7 @@ def _ancestry(book: Book, query: commands.ReadAncestry) -> Answer:
     return commands.CallPage([_row(call, None, True) for call in reversed(line)], None)
 
 
-def _missing_seal(book: Book, scope: Scope) -> commands.Refused | None:
+def missing_seal(book: Book, scope: Scope) -> commands.Refused | None:
     timeline = book.summary.timelines.get(scope.timeline)
     if timeline and scope.epoch in timeline.seals:
         return None

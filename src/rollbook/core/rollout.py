@@ -78,6 +78,7 @@ class Branch:
                 acked_in=call.acked_in if call.acked_in <= epoch else 0,
                 quoted_in=call.quoted_in if call.quoted_in <= epoch else 0,
                 restored_leaf=call.id not in parents,
+                trail=tuple(sighting for sighting in call.trail if sighting.epoch <= epoch),
             )
             for call in kept
         }

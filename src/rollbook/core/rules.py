@@ -7,7 +7,7 @@ the permission to send that another asks for, meet in the same log, and whicheve
 import math
 from zlib import crc32
 
-from rollbook.core import commands, facts, limits, queries, transfer
+from rollbook.core import commands, facts, limits, queries, tracing, transfer
 from rollbook.core.book import Book
 from rollbook.core.call import (
     DELIVERED,
@@ -15,6 +15,7 @@ from rollbook.core.call import (
     IN_DOUBT,
     OWED,
     PROVEN,
+    TAKEN,
     UNKNOWN,
     UNSENT,
     WORKER_LOST,
@@ -49,6 +50,7 @@ class Decision:
         self.book = book
         self._position = position
         self._asked_at = asked_at
+        self._witness = ""
         self.facts: list[facts.Fact] = []
         self.rows: list[bytes] = []
         self._next_row = position
@@ -84,9 +86,11 @@ class Decision:
             )
         for call in list(self.book.unsettled.values()):
             if call.claim and not run.enrols(call.claim.holder):
+                self._witness = call.claim.holder.worker
                 self._end_claim(call, UNKNOWN if call.sending else UNSENT, WORKER_LOST)
 
     def answer(self, command: commands.Command, sender: Incarnation) -> Answer:
+        self._witness = sender.worker
         """Raises `Wanted`, if it does, before changing anything."""
         match command:
             case commands.Arrive():
@@ -105,6 +109,10 @@ class Decision:
                 return self._import(command)
             case commands.Freeze():
                 return self._freeze(command.scope)
+            case commands.TraceCall():
+                return tracing.trace_call(self.book, command)
+            case commands.TraceRollout():
+                return tracing.trace_rollout(self.book, command)
             case _:
                 return queries.answer(self.book, command)
 
@@ -336,7 +344,8 @@ class Decision:
                 stamp = Stamp(
                     self.book.summary.open_epoch
                 )  # Late evidence never changes a sealed checkpoint.
-        self.add(facts.Moved(call.rollout, call.id, event, cause, state, stamp))
+        by = "" if event is TAKEN else self._witness
+        self.add(facts.Moved(call.rollout, call.id, event, cause, state, stamp, by))
 
 
 def _over_limit(branch: Branch, open_calls: int, repeat: Repeat | None) -> Refused | None:

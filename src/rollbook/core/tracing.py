@@ -6,10 +6,12 @@ from rollbook.core import commands
 from rollbook.core.book import Book
 from rollbook.core.call import Call
 from rollbook.core.commands import Answer, Life, Refused, Seen
-from rollbook.core.queries import PAGE_CALLS
+from rollbook.core.queries import PAGE_CALLS, missing_seal
 
 
 def trace_call(book: Book, query: commands.TraceCall) -> Answer:
+    if query.scope and (refusal := missing_seal(book, query.scope)):
+        return refusal
     for id in [query.rollout] if query.rollout else book.starting_with(query.digest):
         rollout = book.find(id)
         timelines = [t for t, b in rollout.branches.items() if query.call in b.calls] if rollout else []
@@ -20,7 +22,7 @@ def trace_call(book: Book, query: commands.TraceCall) -> Answer:
             call = book.branch(id, timeline).calls.get(query.call)
             lives[timeline] = _life(book, id, timeline, [call] if call else [])
         return commands.CallTrace(id, lives)
-    message = f"The ledger has no call {query.call}. If it had one, its rollout was deleted."
+    message = f"The ledger has no call {query.call}. If it had one, that was deleted or discarded."
     return Refused(404, "unknown_call", message)
 
 

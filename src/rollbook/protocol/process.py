@@ -4,8 +4,8 @@ from dataclasses import dataclass, field
 from random import Random
 
 from rollbook.core.placement import host_of
-from rollbook.protocol.pace import Pace
 from rollbook.core.space import Room
+from rollbook.protocol.pace import Pace
 from rollbook.protocol.ports import Network
 from rollbook.protocol.routes import Routes
 from rollbook.protocol.view import View

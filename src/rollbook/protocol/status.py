@@ -81,6 +81,7 @@ async def cluster_status(process: Process, workers_per_host: int, history_s: int
         "silent_hosts": [
             h for h, r in zip(run.hosts, replies, strict=False) if not isinstance(r, KeeperState)
         ],
+        "draining": run.draining,
         "disks": {
             host: {"free_bytes": reply.room.free, "size_bytes": reply.room.size}
             for host, reply in zip(run.hosts, replies, strict=False)

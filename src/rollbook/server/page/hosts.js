@@ -17,7 +17,8 @@ function row(host, status) {
   const workers = status.workers.filter((worker) => hostOf(worker) === host);
   const shards = status.shards.filter((shard) => shard.copies.includes(host) || Object.hasOwn(shard.ailing, host));
   return [
-    [span("id", host), status.silent_hosts.includes(host) && span("chip refused", "silent")],
+    [span("id", host), status.silent_hosts.includes(host) && span("chip refused", "silent"),
+      status.draining.includes(host) && chip("draining")],
     span("squares", workers.map(({ name, state }) => square(state === "missing" ? "down" : "up", `${name}: ${state}`))),
     span("squares", shards.map((shard) => copy(host, shard))),
     rate(sum(workers, (worker) => worker.delivered_per_s)),
