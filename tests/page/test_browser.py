@@ -1,0 +1,152 @@
+"""The status page in headless Chromium, against a real cluster."""
+
+import shutil
+
+import pytest
+from playwright.async_api import async_playwright, expect
+
+from tests.support.http import bearer, fetch
+from tests.support.waiting import PATIENCE_S
+
+HOSTILE = (
+    '<img src=x onerror="window.hacked=1"><script>window.hacked=1</script><svg onload="window.hacked=1">'
+    '</pre><a href="javascript:window.hacked=1">[x](y)</a><style>*{display:none}</style>&lt;${1}'
+)
+expect.set_options(timeout=PATIENCE_S * 1000)
+
+
+@pytest.fixture
+async def page():
+    """Any script error or breach of the page's policy fails the test."""
+    if not (chromium := shutil.which("chromium")):
+        pytest.skip("There is no chromium on PATH.")
+    async with async_playwright() as playwright:
+        browser = await playwright.chromium.launch(executable_path=chromium)
+        page, errors = await browser.new_page(viewport={"width": 1400, "height": 900}), []
+        page.on("pageerror", lambda error: errors.append(error))
+        page.on("console", lambda line: "Security Policy" in line.text and errors.append(line.text))
+        yield page
+        await browser.close()
+    assert not errors
+
+
+async def sign_in(page, token):
+    await page.get_by_label("Token").fill(token)
+    await page.keyboard.press("Enter")
+
+
+async def visit(page, scene, place=""):
+    await page.goto(f"{scene.cluster.workers[0]}/{place}")
+    await sign_in(page, scene.cluster.token)
+
+
+def test_every_worker_serves_it_and_only_the_token_opens_its_data(scene):
+    call = (agent := scene.agent()).turn()
+    data = [
+        "page/status.json",
+        "page/checkpoints.json",
+        f"v1/calls/{call}",
+        f"v1/rollouts/{agent.rollout}/tree",
+    ]
+    for worker in scene.cluster.workers:
+        assert fetch("GET", f"{worker}/").status == 200
+        for path in data:
+            assert fetch("GET", f"{worker}/{path}").status == 401
+            assert fetch("GET", f"{worker}/{path}", None, bearer(scene.cluster.token)).status == 200
+
+
+async def test_the_token_reaches_no_url_or_cookie_and_nothing_comes_from_outside(page, scene):
+    worker, token = scene.cluster.workers[0], scene.cluster.token
+    sent = []
+    page.on("request", lambda request: sent.append(request))
+    response = await page.goto(worker)
+    for wrong in "wrong", "wröng ✓":
+        await sign_in(page, wrong)
+        await expect(page.get_by_role("alert")).to_contain_text("not this cluster's token")
+        await page.reload()
+    await sign_in(page, f" {token} ")
+    await expect(page.locator("#verdict")).to_contain_text("All is well")
+    await page.reload()
+    await expect(page.locator("#hosts tbody tr")).to_have_count(3)
+    assert "default-src 'none'" in response.headers["content-security-policy"]
+    assert all(request.url.startswith(worker) and token not in request.url for request in sent)
+    assert token not in page.url + await page.content() and not await page.context.cookies()
+    await page.get_by_role("button", name="Sign out").click()
+    await expect(page.get_by_label("Token")).to_be_visible()
+    assert await page.evaluate("() => sessionStorage.length + localStorage.length") == 0
+
+
+async def test_it_follows_a_pause_a_commit_and_a_refusal(page, scene):
+    await visit(page, scene)
+    await expect(page.locator("#gate")).to_contain_text("Open")
+    stays, leaves, slow, edits = scene.agents(4)
+    edits.turn()
+    edits.messages[0] = {"role": "user", "content": "Another task."}
+    edits.turn()
+    slow.generating()
+    checkpoint, refused = scene.checkpoint(), scene.checkpoint()
+    _, leaving = checkpoint.hold(stays, leaves)
+    await expect(page.locator("#gate")).to_contain_text("Refused in")
+    await expect(page.locator("#open-calls")).to_contain_text("2 held")
+    leaving.close()
+    leaves.wait_for_fates("abandoned")
+    delivered = checkpoint.commit().ok()["counts"]["delivered"]
+    refused.prepare(pause_limit_s=0.5)
+    refused.wait_until_refused()
+
+    rows = page.locator("#checkpoints tbody tr")
+    await expect(rows.first).to_contain_text(f"{refused.name}refusedpause_limit")
+    cells = await rows.nth(1).locator("td").all_inner_texts()
+    assert cells[:2] + cells[5:] == [checkpoint.name, "committed", f"{delivered:,}", "1", "1", "1"]
+    assert all(cell.endswith("s") for cell in cells[2:5])
+    await page.get_by_label("Filter checkpoints").fill(checkpoint.name)
+    await expect(rows).to_have_count(1)
+    await page.locator("#links tr", has_text="turn_changed").get_by_role("link").click()
+    await expect(page.locator("#tree")).to_contain_text("unresolved: turn changed")
+
+
+async def test_a_tree_with_a_cut_and_hostile_text(page, scene):
+    agent = scene.agent(stub={"text": f"{HOSTILE}\u202e{'x' * 5000}END"})
+    agent.messages[0] = {"role": "user", "content": HOSTILE, "name": HOSTILE}
+    root, fork = agent.turn(), agent.snapshot()
+    checkpoint = scene.checkpoint().take()
+    fork.messages[-1] = {"role": "user", "content": "Try another way."}
+    side, *line = fork.turn(), agent.turn(), agent.turn()
+    scene.cluster.post("/v1/weights", version=HOSTILE[:200]).ok()
+    await visit(page, scene)
+    await expect(page.locator("#run")).to_contain_text(HOSTILE[:200])
+    await page.get_by_label("Rollout or call id").fill(agent.rollout)
+    await page.keyboard.press("Enter")
+
+    rows = page.locator(".tree > a, .tree > .cut")
+    await expect(rows).to_contain_text([checkpoint.name, checkpoint.name, *["delivered"] * 3])
+    assert [await row.get_attribute("id") for row in await rows.all()] == [root, None, side, *line]
+    lanes = [await dot.get_attribute("cx") for dot in await page.locator(".tree circle").all()]
+    assert lanes[0] == lanes[2] == lanes[3] != lanes[1]
+    await rows.first.click()
+    await page.get_by_role("button", name="more characters").click()
+    await expect(page.locator("#call pre")).to_have_text(
+        [HOSTILE, HOSTILE, f"{HOSTILE}\\u202e{'x' * 5000}END"]
+    )
+    assert await page.locator("#call :is(img, script, svg, a, style)").count() == 0
+    assert await page.evaluate("() => window.hacked") is None
+    with pytest.raises(Exception, match="TrustedHTML"):  # A slip in the page's own code would be stopped too.
+        await page.evaluate("() => { document.body.innerHTML = '<b>'; }")
+    await page.get_by_label("Rollout or call id").fill(HOSTILE)
+    await page.keyboard.press("Enter")
+    await expect(page.locator("#tree h2")).to_have_text(HOSTILE)
+
+
+async def test_a_doubt_a_lost_host_and_a_lost_page_server(page, own_scene):
+    scene, agent = own_scene, own_scene.agent()
+    _, call = agent.in_doubt()
+    await visit(page, scene)
+    await page.locator("#doubts").get_by_role("link", name=call).click()
+    await expect(page.locator("#call")).to_contain_text("Nobody knows whether its client has the reply")
+    await page.go_back()
+    scene.cluster.hosts[2].kill()
+    await expect(page.locator("#verdict")).to_contain_text("the keeper of host h2 does not answer")
+    await expect(page.get_by_role("img", name="h2/w0: missing")).to_be_visible()
+    await expect(page.locator("#hosts tbody tr").first).to_contain_text("free")
+    scene.cluster.hosts[0].kill()
+    await expect(page.locator("#verdict")).to_contain_text("This worker does not answer")
