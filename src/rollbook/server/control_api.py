@@ -77,15 +77,15 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
 
 
 def _handler(route: Route, worker: Worker, config: Config) -> Handler:
-    return guarded(lambda http: route(_Request(http, worker, config)), config.token)
+    return guarded(lambda http: route(_Request(http, worker, config)), config)
 
 
-def guarded(route: Callable[[web.Request], Awaitable[Any]], token: str) -> Handler:
+def guarded(route: Callable[[web.Request], Awaitable[Any]], config: Config) -> Handler:
     """Requires the token, and turns the route's result or error into JSON."""
 
     async def respond(http: web.Request) -> web.StreamResponse:
         try:
-            require_token(http, token)
+            require_token(http, config.token)
             answer = await route(http)
             return answer if isinstance(answer, web.StreamResponse) else _json(200, answer)
         except NotReached as missed:
