@@ -37,7 +37,7 @@ def test_no_control_request_takes_it(scene, pair):
     routes = control_routes()
     assert len(routes) > 20
     for method, pattern in routes:
-        path = pattern.format(checkpoint="c", rollout=mine.rollout, host="h0", rest="x")
+        path = pattern.format(checkpoint="c", rollout=mine.rollout, host="h0", call="x", rest="x")
         for headers in {}, key, {"x-api-key": key["Authorization"].removeprefix("Bearer ")}:
             assert fetch(method, scene.cluster.next_worker() + path, None, headers).status == 401, path
 

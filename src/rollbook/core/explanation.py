@@ -11,6 +11,7 @@ from rollbook.core.call import (
     DENIED,
     DROPPED,
     IN_DOUBT,
+    OPEN,
     OWED,
     PROVEN,
     TAKEN,
@@ -113,8 +114,8 @@ def sightings(call: Seen) -> list[Told]:
     """An ordinary delivery leaves no trail, and is told from the call itself."""
     epoch = f" for epoch {call.arrived_in}" if call.arrived_in else ", in the cluster that it was loaded from"
     told = [Told(call.worker, "arrived", f"Took the request in{epoch}.")]
-    if call.state in (DELIVERED, OWED) and not (call.trail and call.trail[0].event):
-        told.append(_told(Sighting(TAKEN, "taken", call.worker, 0, call.stamp)))
+    if call.arrived_in and call.state is not OPEN and not (call.trail and call.trail[0].event):
+        told.append(_told(Sighting(TAKEN, "taken", call.worker, 0, None if call.trail else call.stamp)))
     return told + [_told(sighting) for sighting in call.trail]
 
 

@@ -35,11 +35,11 @@ class Catalogue:
             self._paused[run.epoch] = run.pause.checkpoint.name
             self._paused = dict(list(self._paused.items())[-_PAUSES_KEPT:])
 
-    async def checkpoints(self) -> list[Checkpoint]:
+    async def checkpoints(self, *, afresh: bool = False) -> list[Checkpoint]:
         """The latest attempt of each name, oldest first, without its metadata or cuts."""
         async with self._reading:
-            run, loads_seen = self._view.run, self._loads_seen
-            if (names := None if loads_seen else self._decided_since(run)) is None:
+            run = self._view.run
+            if (names := None if afresh or self._loads_seen else self._decided_since(run)) is None:
                 self._as_of, self._loads_seen = None, bool(run.loading)
                 self._known = {each.name: _slim(each) for each in await self._view.checkpoints()}
             for name in names or ():

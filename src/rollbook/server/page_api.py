@@ -71,5 +71,6 @@ class _Feed:
                 self._stale_at = now() + FRESH_S
         return self._status
 
-    async def checkpoints(self, _: web.Request) -> list[dict[str, Any]]:
-        return [checkpoint_json(each) for each in await self._worker.catalogue.checkpoints()]
+    async def checkpoints(self, http: web.Request) -> list[dict[str, Any]]:
+        attempts = await self._worker.catalogue.checkpoints(afresh="afresh" in http.query)
+        return [checkpoint_json(each) for each in attempts]

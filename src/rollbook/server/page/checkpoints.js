@@ -11,9 +11,11 @@ let version = null;
 let shown = PAGE;
 
 export async function loadCheckpoints(status) {
-  if (version === (version = status.checkpoints_version)) return;
+  if (version === status.checkpoints_version) return;
+  const afresh = version === null;
+  version = status.checkpoints_version;
   try {
-    const fetched = await get("page/checkpoints.json");
+    const fetched = await get(`page/checkpoints.json${afresh ? "?afresh" : ""}`);
     if (version !== status.checkpoints_version) return;
     checkpoints = fetched.reverse();
     show();

@@ -4,8 +4,8 @@
 export function layOut(calls) {
   const rows = new Map(calls.map((call, row) => [call.id, row]));
   const spots = calls.map(({ parent }, row) => ({ row, from: rows.get(parent.id ?? parent.after), length: 1, end: row }));
-  // The longest branch stays in its parent's lane, so that the main line is straight.
-  const weight = (spot) => spot.length + (calls[spot.row].fate === "delivered" ? 0.5 : 0);
+  // The longest verified branch stays in its parent's lane, so that the main line is straight.
+  const weight = ({ row, length }) => (calls[row].parent.id ? length + (calls[row].fate === "delivered") / 2 : 0);
   for (const spot of spots.toReversed()) {
     const parent = spots[spot.from];
     if (parent && (!parent.heir || weight(spot) > weight(parent.heir))) {
