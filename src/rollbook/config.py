@@ -120,7 +120,7 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
             raise ValueError('`etcd = [...]` needs `control = "etcd"`')
         for key in ("upstreams", "etcd"):
             for url in getattr(self, key):
-                if not _is_http(url):
+                if not is_http(url):
                     raise ValueError(f"{public_url(url)!r} in `{key}` is not an http:// or https:// URL")
         if self.https_certificates and not self.https:
             raise ValueError("`https_certificates` needs `https = true`")
@@ -213,7 +213,7 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
         }
 
 
-def _is_http(url: str) -> bool:
+def is_http(url: str) -> bool:
     try:
         parts = urlsplit(url)
         return parts.scheme in ("http", "https") and bool(parts.hostname) and parts.port != 0

@@ -59,6 +59,12 @@ def keep_alive(sock: socket.socket, *, every_s: int, count: int) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, count)
 
 
+def ignore_peer(sock: socket.socket) -> None:
+    """The kernel drops every packet for this socket from now on."""
+    program = struct.pack("HP", 1, ctypes.addressof(_DROP_EVERYTHING))
+    sock.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, program)
+
+
 class _TcpInfo(NamedTuple):
     state: int
     probes: int
@@ -128,9 +134,8 @@ class _Connection:
         """
         if self._final:
             return False
-        program = struct.pack("HP", 1, ctypes.addressof(_DROP_EVERYTHING))
         try:
-            self.sock.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, program)
+            ignore_peer(self.sock)
         except OSError as error:
             log.warning("Could not tell whether a client that stopped reading has its reply: %s", error)
             return False

@@ -9,6 +9,7 @@ from rollbook.cli import (
     checkpoint,
     delete,
     demo,
+    doctor,
     drill,
     explain,
     export,
@@ -70,6 +71,7 @@ app.command()(demo.demo)
 app.command()(up.up)
 app.command()(init.init)
 app.command()(node.node)
+app.command()(doctor.doctor)
 app.command()(status.status)
 app.command()(explain.explain)
 app.command()(export.export)

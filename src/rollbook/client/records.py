@@ -87,6 +87,10 @@ class Call(Record):
     prompt_token_ids: list[int] | None = None
     token_ids: list[int] | None = None
     logprobs: list[float] | None = None
+    weight_versions: list[dict[str, Any]] | None = None
+    routed_experts: dict[str, Any] | None = None
+    cause: str | None = None
+    """A word for why it is abandoned or in doubt."""
 
 
 class CheckpointRollout(Record):
@@ -183,6 +187,7 @@ class Status(Record):
     timeline: int
     control: str
     control_problem: str | None = None
+    weight_version: str | None = None
     silent_hosts: list[str] = []
     """Those whose keeper does not answer."""
     crowded: dict[str, str] = {}

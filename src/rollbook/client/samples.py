@@ -72,7 +72,7 @@ class Sample:
     def from_json(cls, value: Any) -> Self:
         import numpy as np
 
-        line = msgspec.convert(value, _Line)
+        line = msgspec.convert(value, SampleLine)
         arrays: dict[str, Any] = {
             "token_ids": np.array(line.token_ids, np.int64),
             "loss_mask": np.array(line.loss_mask, np.uint8),
@@ -84,13 +84,13 @@ class Sample:
         return cls(**msgspec.structs.asdict(line) | arrays)
 
 
-class _Experts(Struct):
+class RoutedExperts(Struct):
     dtype: str
     shape: list[int]
     data: bytearray
 
 
-class _Line(Struct):
+class SampleLine(Struct):
     rollout: str
     state: RolloutState
     metadata: Any
@@ -102,7 +102,7 @@ class _Line(Struct):
     weight_versions: list[Weights]
     split: Split
     left_out: list[LeftOut]
-    routed_experts: _Experts | None = None
+    routed_experts: RoutedExperts | None = None
 
 
 class Ending(Rollout):

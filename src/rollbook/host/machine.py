@@ -37,6 +37,18 @@ def claim_dir(path: Path, command: str) -> Iterator[int]:
         os.close(descriptor)
 
 
+def is_claimed(path: Path) -> bool:
+    """Whether a running node has this directory."""
+    try:
+        descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    except OSError:
+        return False
+    try:
+        return not _try_lock(descriptor)
+    finally:
+        os.close(descriptor)
+
+
 def _try_lock(descriptor: int) -> bool:
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -75,13 +87,18 @@ def host_ports(config: Config, host: str) -> range:
     return range(first, first + config.ports_per_host - unused)
 
 
+def try_port(address: str, port: int) -> None:
+    socket.create_server(
+        (address, port), family=socket.AF_INET6 if ":" in address else socket.AF_INET
+    ).close()
+
+
 def require_free_ports(address: str, ports: Iterable[int], advice: str) -> None:
-    family = socket.AF_INET6 if ":" in address else socket.AF_INET
     deadline = time.monotonic() + LOCK_WAIT_S
     for port in ports:
         while True:
             try:
-                socket.create_server((address, port), family=family).close()
+                try_port(address, port)
                 break
             except OSError as error:
                 if time.monotonic() > deadline:

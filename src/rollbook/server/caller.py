@@ -6,11 +6,13 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from aiohttp import HttpVersion11, web
+from prometheus_client import Histogram
 
 from rollbook.adapters.client_socket import ClientSocket
 from rollbook.adapters.upstream import Upstreams
 from rollbook.core.errors import ApiError
 from rollbook.protocol.ports import Draft, Presence, Progress
+from rollbook.server import meters
 from rollbook.wire import rows
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.dialect import Dialect
@@ -54,12 +56,15 @@ class HttpCaller:
             _EVENTS if dialect.stream else _JSON,
         )
         self._call: str | None = None
+        self._waits_since = time.monotonic()
         self._reply = self._body = b""
         self._timer: asyncio.TimerHandle | None = None
 
     async def generate(self, call: str, basis: bytes | None) -> Draft:
         self._call = call
+        self._lap(meters.ADMISSION_WAIT)
         generation = await self._upstreams.generate(self._rollout, self._chat.for_engine, call, basis)
+        self._lap(meters.GENERATION)
         mark = self._chat.mark(generation)
         reply = dumps(self._chat.reply(call, generation))
         if (
@@ -75,10 +80,15 @@ class HttpCaller:
         return Draft(mark, own_basis, row, generation.weight_version)
 
     def recall(self, row: bytes) -> None:
+        self._lap(meters.ADMISSION_WAIT)
         reply = rows.completion_of(row)
         self._call = loads(reply)["id"]
         self._keep(reply)
         self._holding(len(self._body))
+
+    def _lap(self, stage: Histogram) -> None:
+        began, self._waits_since = self._waits_since, time.monotonic()
+        stage.observe(self._waits_since - began)
 
     def _keep(self, reply: bytes) -> None:
         """Renders it now, so that releasing thousands of held replies costs only their writes."""
@@ -108,6 +118,7 @@ class HttpCaller:
 
     def fail(self, error: ApiError) -> None:
         """Ends a stream of keep-alive events, whose status can no longer say that the call failed."""
+        meters.ERRORS.labels(error.status, error.code).inc()
         self.socket.write_aside(_chunk(self._dialect.failure(error)) + _STREAM_END)
 
     def forget(self) -> None:
@@ -122,6 +133,7 @@ class HttpCaller:
     def write(self) -> bool:
         """A stream that needed no keep-alive has a Content-Length, and so no trailer to leave unread."""
         self.quieten()
+        self._lap(meters.REPLY_WAIT)
         body = self._body
         if self.socket.begun:
             return self.socket.write(_chunk(body), _STREAM_END)

@@ -26,8 +26,8 @@ from rollbook.protocol.records import Records
 from rollbook.protocol.retention import CheckpointDeleter, RolloutDeleter
 from rollbook.protocol.status import cluster_status
 from rollbook.protocol.worker import Worker
+from rollbook.server import audit, host_api, intake, metrics, sample_forms
 from rollbook.server import control_forms as forms
-from rollbook.server import host_api, intake, metrics, sample_forms
 from rollbook.server.auth import require_token
 
 Route = Callable[["_Request"], Awaitable[Any]]
@@ -35,6 +35,7 @@ Route = Callable[["_Request"], Awaitable[Any]]
 
 def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
     checkpoint, rollout = "/v1/checkpoints/{checkpoint}", "/v1/rollouts/{rollout}"
+    exporter = metrics.Exporter(worker, config)
     routes: list[tuple[str, str, Route]] = [
         ("POST", f"{checkpoint}/prepare", _Request.prepare),
         ("POST", f"{checkpoint}/commit", _Request.commit),
@@ -69,7 +70,8 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
         ("POST", "/v1/hosts/{host}/drain", _Request.drain_host),
         ("POST", "/v1/hosts/{host}/remove", _Request.remove_host),
         ("GET", "/v1/status", _Request.status),
-        ("GET", "/metrics", _Request.metrics),
+        ("GET", "/metrics", lambda _: exporter.response()),
+        ("GET", "/v1/openapi.json", _Request.openapi),
         ("*", "/v1/{rest:.*}", _Request.unknown),
     ]
     for method, path, route in routes:
@@ -86,7 +88,7 @@ def guarded(route: Callable[[web.Request], Awaitable[Any]], config: Config) -> H
     async def respond(http: web.Request) -> web.StreamResponse:
         try:
             require_token(http, config.token)
-            answer = await route(http)
+            answer = await audit.logged(http, route(http))
             return answer if isinstance(answer, web.StreamResponse) else _json(200, answer)
         except NotReached as missed:
             return _json(409, missed.checkpoint)
@@ -340,8 +342,10 @@ class _Request:
     async def status(self) -> dict[str, Any]:
         return await cluster_status(self._worker.process, self._config.workers)
 
-    async def metrics(self) -> web.Response:
-        return metrics.response(self._worker)
+    async def openapi(self) -> dict[str, Any]:
+        from rollbook.server import openapi  # It loads the client's types, which calls never need.
+
+        return await asyncio.to_thread(openapi.document)
 
     async def unknown(self) -> None:
         hint = "An agent's base URL ends in /r/ROLLOUT/v1."

@@ -33,7 +33,7 @@ class Abort(Body):
 
 
 class Commit(Abort):
-    metadata: Raw = Raw(b"{}")
+    metadata: Raw = field(default_factory=lambda: Raw(b"{}"))
 
 
 class Restore(Body):
@@ -81,7 +81,7 @@ class DeleteRollouts(DeleteRollout, kw_only=True):
 
 class Finish(Body):
     last_call: Id | None = None
-    metadata: Raw = Raw(b"{}")
+    metadata: Raw = field(default_factory=lambda: Raw(b"{}"))
 
 
 class Ack(Body, kw_only=True):

@@ -1,36 +1,92 @@
-"""One worker's Prometheus metrics. Scrape every worker."""
+"""A worker's Prometheus metrics. Scrape every worker.
 
-from collections.abc import Iterator
+Only the first worker of the roster adds `rollbook_cluster_*`, so that a sum counts the cluster once, and a
+round of scrapes asks each process once.
+"""
+
+import asyncio
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
+from importlib.metadata import version
+from typing import Any, get_args
 
 from aiohttp import web
-from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, ProcessCollector, generate_latest
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from msgspec.structs import asdict, replace
+from prometheus_client import CONTENT_TYPE_LATEST, ProcessCollector, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from rollbook.config import Config
 from rollbook.core.call import Event
 from rollbook.core.gate import Phase
+from rollbook.core.run import Checkpoint, Reason, Run
+from rollbook.protocol import timing
+from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.status import cluster_status
 from rollbook.protocol.worker import Worker
+from rollbook.server import meters
 
 
-class _WorkerCollector(Collector):
-    def __init__(self, worker: Worker) -> None:
+class _Families(Collector):
+    def __init__(self, families: Iterable[Metric]) -> None:
+        self._families = families
+
+    def collect(self) -> Iterable[Metric]:
+        return self._families
+
+
+class Exporter:
+    def __init__(self, worker: Worker, config: Config) -> None:
         self._worker = worker
+        self._config = config
+        self._version = version("rollbook")
+        self._process = ProcessCollector(registry=None)
+        self._decided: list[Checkpoint] = []
+        self._decided_as_of: tuple[int, int] | None = None
 
-    def collect(self) -> Iterator[Metric]:
-        session, view = self._worker.session, self._worker.process.view
+    async def response(self) -> web.Response:
+        process = self._worker.process
+        families = [*self._own(), *meters.REGISTRY.collect(), *self._process.collect()]
+        if min(process.view.run.roster, default=None) == process.name:
+            status = await cluster_status(process, self._config.workers)
+            families += _cluster(status, process.view.run)
+            if status["control"] == "ok":
+                await self._read_checkpoints()
+            if self._decided_as_of:
+                families += _checkpoints(self._decided, process.view.run, bool(self._config.archive))
+        body = generate_latest(_Families(families))
+        return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+    async def _read_checkpoints(self) -> None:
+        """Only after a decision or a deletion, since the list grows with the run."""
+        view = self._worker.process.view
+        if (now := (view.run.epoch, view.run.deletions)) == self._decided_as_of:
+            return
+        with suppress(ControlUnavailable, TimeoutError):
+            attempts = await asyncio.wait_for(view.checkpoints(), timing.PEER)
+            self._decided = [
+                replace(each, metadata=b"", cuts=())
+                for each in attempts
+                if each.state in ("committed", "refused", "aborted") and not each.loaded_from
+            ]
+            self._decided_as_of = now
+
+    def _own(self) -> Iterator[Metric]:
+        session, process = self._worker.session, self._worker.process
+        view = process.view
+        names = {"worker": process.name, "host": process.host, "version": self._version}
+        yield InfoMetricFamily("rollbook_worker", "Which worker this is.", names)
         yield GaugeMetricFamily("rollbook_enrolled", "Whether this worker is in the roster.", bool(session))
         yield GaugeMetricFamily("rollbook_control_up", "Whether the control store answers.", not view.problem)
-        yield GaugeMetricFamily("rollbook_timeline", "The run's timeline.", view.run.timeline)
+        yield GaugeMetricFamily("rollbook_timeline", "This worker's timeline.", view.run.timeline)
         if not session:
             return
         gate = session.gate
         yield GaugeMetricFamily("rollbook_epoch", "This worker's epoch.", gate.epoch)
         yield GaugeMetricFamily("rollbook_gate_closed", "Whether this worker is in a pause.", gate.closed)
-        open_calls = GaugeMetricFamily("rollbook_open_calls", "Calls in each phase.", labels=["phase"])
         census = gate.census()
-        for phase in Phase:
-            open_calls.add_metric([phase.value], census[phase])
-        yield open_calls
+        yield _gauges("open_calls", "Calls in each phase.", "phase", {p.value: census[p] for p in Phase})
         ended = CounterMetricFamily(
             "rollbook_calls", "Requests by what became of the reply.", labels=["outcome"]
         )
@@ -46,8 +102,52 @@ class _WorkerCollector(Collector):
         yield unresolved
 
 
-def response(worker: Worker) -> web.Response:
-    registry = CollectorRegistry()
-    registry.register(_WorkerCollector(worker))
-    ProcessCollector(registry=registry)
-    return web.Response(body=generate_latest(registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
+def _gauge(name: str, meaning: str, value: float) -> Metric:
+    return GaugeMetricFamily(f"rollbook_{name}", meaning, value)
+
+
+def _gauges(name: str, meaning: str, label: str, values: Mapping[str, float | None]) -> Metric:
+    family = GaugeMetricFamily(f"rollbook_{name}", meaning, labels=[label])
+    for key, value in values.items():
+        if value is not None:
+            family.add_metric([key], value)
+    return family
+
+
+def _cluster(status: dict[str, Any], run: Run) -> Iterator[Metric]:
+    yield _gauge("cluster_epoch", "The run's epoch.", status["epoch"])
+    yield _gauge("cluster_timeline", "The run's timeline.", status["timeline"])
+    yield _gauge("cluster_paused", "Whether a checkpoint has the gate closed.", bool(status["pause"]))
+    workers = Counter(worker["state"] for worker in status["workers"])
+    states = {state: workers[state] for state in ("open", "closed", "missing")}
+    yield _gauges("cluster_workers", "Workers in each state.", "state", states)
+    answering = {host: host not in status["silent_hosts"] for host in run.hosts}
+    yield _gauges("cluster_keeper_up", "Whether a host's keeper answers.", "host", answering)
+    for level in "low", "full":
+        short = {host: run.crowded.get(host) == level for host in run.hosts}
+        yield _gauges(f"cluster_disk_{level}", f"Whether a host's disk is {level}.", "host", short)
+    shards = Counter(
+        "leaderless" if not shard["leader"] else "degraded" if shard["problem"] else "sound"
+        for shard in status["shards"]
+    )
+    states = {state: shards[state] for state in ("sound", "degraded", "leaderless")}
+    yield _gauges("cluster_shards", "Shards in each state.", "state", states)
+    calls = sum(shard["calls"] for shard in status["shards"])
+    yield _gauge("cluster_ledger_calls", "Calls in the ledger.", calls)
+    yield _gauge("cluster_calls_in_doubt", "Calls that would refuse a checkpoint.", len(status["in_doubt"]))
+
+
+def _checkpoints(decided: list[Checkpoint], run: Run, archived: bool) -> Iterator[Metric]:
+    latest = decided[-1].reason if decided and decided[-1].state == "refused" else None
+    refused = {reason: reason == latest for reason in get_args(Reason)}
+    yield _gauges("cluster_checkpoint_refused", "Whether the latest attempt was refused.", "reason", refused)
+    committed = [each for each in decided if each.state == "committed"]
+    epoch = committed[-1].epoch if committed else 0
+    yield _gauge("cluster_checkpoint_epoch", "The epoch of the latest committed checkpoint, or 0.", epoch)
+    unsaved = sum(archived and each.epoch > run.autosaved for each in committed)
+    yield _gauge("cluster_checkpoints_unsaved", "Committed checkpoints that wait for the archive.", unsaved)
+    for last in committed[-1:]:
+        counts = asdict(last.counts)
+        yield _gauges("cluster_checkpoint_calls", "The counts of that checkpoint.", "kind", counts)
+        stall = {step.removesuffix("_s"): seconds for step, seconds in asdict(last.stall).items()}
+        yield _gauges("cluster_checkpoint_stall_seconds", "How long its steps took.", "step", stall)

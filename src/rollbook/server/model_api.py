@@ -14,7 +14,7 @@ from rollbook.adapters.upstream import Rejected, Upstreams
 from rollbook.core.errors import ApiError, ensure
 from rollbook.core.request import CallRequest, checked_name
 from rollbook.protocol.ports import Caller
-from rollbook.server import intake
+from rollbook.server import intake, meters
 from rollbook.server.auth import require_rollout_key
 from rollbook.server.caller import HttpCaller
 from rollbook.server.intake import Intake, Seat
@@ -72,6 +72,8 @@ def add_routes(
 ) -> None:
     """The app must run with `handler_cancellation=True`, or a client that leaves stops no generation."""
     room, bookmarks = room or Intake(), Bookmarks()
+    meters.BUFFERED.set_function(lambda: room.used.bytes)
+    meters.BUFFER_LIMIT.set(room.most.bytes)
 
     async def understand(
         kind: type[Dialect], http: web.Request, rollout: str, seat: Seat
@@ -171,10 +173,12 @@ def _handler(answer: _Answer, token: str, dialect: type[Dialect] | None = None) 
             require_rollout_key(http, token, rollout)
             return await answer(http, rollout, _timeline(http))
         except Rejected as error:
+            meters.ERRORS.labels(error.status, error.code).inc()
             body = kind.rejection(error.status, error.body)
             shaped = {} if body is error.body else {"Content-Type": "application/json"}
             return web.Response(status=error.status, body=body, headers=error.headers | shaped)
         except ApiError as error:
+            meters.ERRORS.labels(error.status, error.code).inc()
             # Left alone, the SDKs would also retry a 409 or a 502, and spend all retries within 1.5 s.
             hint = {"Retry-After": "1"} if error.status == 503 else {"x-should-retry": "false"}
             body = dumps(kind.error(error))

@@ -19,7 +19,7 @@ from rollbook.core import limits
 from rollbook.core.placement import worker_name
 from rollbook.protocol.status import health_problem
 from rollbook.protocol.worker import Worker
-from rollbook.server import control_api, intake, model_api, page_api
+from rollbook.server import control_api, intake, model_api, page_api, probes
 from rollbook.server.launch import arguments, launch, open_process, run_until_stopped
 from rollbook.server.port import open_port
 
@@ -55,6 +55,7 @@ async def serve(config: Config, host: str, index: int) -> None:
         app = web.Application(client_max_size=limits.BODY_BYTES, handler_args=intake.HANDLER_ARGS)
         app.router.add_get("/healthz", health)
         room = intake.Intake((config.worker_buffer_mib or 0) * limits.MIB or intake.default_bytes())
+        probes.add_routes(app, config.token)
         model_api.add_routes(app, worker, upstreams, config.token, room=room)
         control_api.add_routes(app, worker, config)
         page_api.add_routes(app, worker, config)

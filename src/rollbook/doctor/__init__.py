@@ -1,0 +1,1 @@
+"""Checks of a deployment before a run. They contact only what its configuration or the user names."""

@@ -1,0 +1,90 @@
+"""Whether a model server's answers can be recorded. It is asked as a worker would ask it."""
+
+import asyncio
+from contextlib import suppress
+from typing import Any
+
+from msgspec.structs import replace
+
+from rollbook.adapters.token_in import TokenIn
+from rollbook.adapters.upstream import Rejected, Upstreams
+from rollbook.config import ConfigError, Engine, public_url
+from rollbook.core.errors import ApiError
+from rollbook.doctor.finding import Check, Finding
+from rollbook.wire.dialect import engine_error
+from rollbook.wire.engine import ASK_FOR, Generation
+from rollbook.wire.jsontext import dumps, loads
+
+PATIENCE_S = 120
+_ROLLOUT = "doctor"
+_ADVICE = {
+    "upstream_unavailable": "Start it, or correct its URL, which ends in /v1.",
+    "no_token_ids": "Upgrade it, and check that no gateway in between drops fields.",
+    "no_routed_experts": "Do that, or turn `routed_experts` off.",
+}
+
+
+async def tokens(url: str, settings: Engine, model: str | None) -> Finding:
+    check = Check("engine", public_url(url))
+    settings = replace(settings, update_patience_s=0.5)
+    try:
+        async with _client(url, settings) as engine, asyncio.timeout(PATIENCE_S):
+            if not (model := model or _first_model(await engine.models(_ROLLOUT))):
+                return check.fail("It lists no model.", "Check that the URL ends in /v1, or give --model.")
+            return await _converse(check, engine, model, token_in=bool(settings.tokenizer))
+    except Rejected as error:
+        found = f"It answered {error.status}: {engine_error(error.status, error.body).message[:300]}"
+        if error.status in (401, 403):
+            return check.fail(
+                found, "Set `api_key` under [engine], or ROLLBOOK_UPSTREAM_KEY with --upstream."
+            )
+        return check.fail(found, "Check that the URL ends in /v1, and that it serves the --model.")
+    except ApiError as error:
+        return check.fail(
+            error.message, _ADVICE.get(error.code, "See docs/engines.md for what it must send.")
+        )
+    except ConfigError as error:
+        return check.fail(str(error), "Correct `tokenizer` or `renderer` under [engine].")
+    except TimeoutError:
+        return check.fail(f"It did not answer in {PATIENCE_S} s.", "Wait until its model has loaded.")
+
+
+def _client(url: str, settings: Engine) -> Upstreams:
+    async def no_ancestors(rollout: str, call: str) -> list[bytes]:
+        return []
+
+    return (
+        TokenIn([url], settings, lambda: None, no_ancestors)
+        if settings.tokenizer
+        else Upstreams([url], settings)
+    )
+
+
+def _first_model(listing: bytes) -> str | None:
+    with suppress(ValueError):
+        match loads(listing):
+            case {"data": [{"id": str(name)}, *_]}:
+                return name
+    return None
+
+
+async def _converse(check: Check, engine: Upstreams, model: str, *, token_in: bool) -> Finding:
+    async def ask(*messages: dict[str, Any]) -> Generation:
+        request = {"model": model, "messages": messages, "max_tokens": 256, "temperature": 0, **ASK_FOR}
+        return await engine.generate(_ROLLOUT, dumps(request))
+
+    question = {"role": "user", "content": "Say hello."}
+    first = await ask(question)
+    before = [*loads(b"[%b]" % first.prompt[:-1]), *first.token_ids]
+    found = f"{model} gave {len(before)} token ids, {len(first.logprobs)} of them with logprobs."
+    if token_in:  # The worker builds the next prompt from these very tokens.
+        return check.ok(found)
+    reply = first.completion["choices"][0]["message"]
+    reply = {key: value for key, value in reply.items() if value} | {"content": reply.get("content") or ""}
+    second = await ask(question, reply, {"role": "user", "content": "Again."})
+    if loads(b"[%b]" % second.prompt[:-1])[: len(before)] != before:
+        return check.warn(
+            f"{found} But the next turn's prompt did not start with them, so samples will be split.",
+            "Set `tokenizer` under [engine], which turns token-in mode on.",
+        )
+    return check.ok(f"{found} The next turn's prompt starts with them.")

@@ -1,0 +1,59 @@
+"""The version of etcd."""
+
+import re
+import subprocess
+
+import aiohttp
+
+from rollbook import tls
+from rollbook.config import Config, ConfigError, public_url
+from rollbook.doctor.finding import Check, Finding
+from rollbook.host.machine import find_etcd
+
+PATIENCE_S = 5
+_STALE_READS_FIXED = {(3, 4): 42, (3, 5): 28}
+_UPGRADE = "Install etcd 3.5.28 or a later 3.5."
+
+
+def judge(check: Check, said: str) -> Finding:
+    if not (match := re.search(r'(?:etcd Version: |"etcdserver": ?")((\d+)\.(\d+)\.(\d+))', said)):
+        return check.fail(f"It gave no version, but {said[:200]!r}.", f"Check that this is etcd. {_UPGRADE}")
+    version, series, patch = match[1], (int(match[2]), int(match[3])), int(match[4])
+    if series < (3, 4):
+        return check.fail(f"Version {version} has no learners, and rollbook needs 3.4 or later.", _UPGRADE)
+    if series not in _STALE_READS_FIXED:
+        return check.warn(f"Version {version} is newer than any that rollbook is tested with.", _UPGRADE)
+    if patch < _STALE_READS_FIXED[series]:
+        return check.warn(
+            f"Version {version} can serve a stale read after a pause of its process.",
+            f"The run can go ahead, since rollbook's reads avoid that path. {_UPGRADE}",
+        )
+    return check.ok(f"Version {version}.")
+
+
+def program() -> Finding:
+    try:
+        path = find_etcd()
+        done = subprocess.run([path, "--version"], capture_output=True, timeout=PATIENCE_S)
+    except ConfigError:
+        return Check("etcd", "this machine").fail(
+            "This host runs a member, and has no `etcd` on PATH.", _UPGRADE
+        )
+    except (OSError, subprocess.TimeoutExpired) as error:
+        return Check("etcd", path).fail(f"It does not run: {error}.", _UPGRADE)
+    return judge(Check("etcd", path), (done.stdout + done.stderr).decode(errors="replace"))
+
+
+async def server(config: Config, url: str) -> Finding:
+    check = Check("etcd", public_url(url))
+    try:
+        async with (
+            aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(PATIENCE_S)) as session,
+            session.get(
+                f"{url.rstrip('/')}/version", ssl=tls.for_etcd(config) or True, allow_redirects=False
+            ) as answer,
+        ):
+            return judge(check, await answer.text(errors="replace"))
+    except (aiohttp.ClientError, OSError, ConfigError) as error:
+        found = f"It did not answer: {str(error) or 'timed out'}."
+        return check.fail(found, "Start it, or correct `etcd` and `etcd_certificates`.")

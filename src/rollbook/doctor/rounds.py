@@ -1,0 +1,95 @@
+"""Which checks apply, and their order."""
+
+import asyncio
+import socket
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import NamedTuple
+
+from rollbook.client import RollbookError
+from rollbook.client.cluster import Cluster
+from rollbook.config import Config, ConfigError, Engine, load, public_url
+from rollbook.doctor import engine, etcd, machine, ports, proxy
+from rollbook.doctor.finding import Check, Finding
+from rollbook.host.doors import require_closed
+
+
+class Patient(NamedTuple):
+    config: Path | None
+    host: str | None
+    upstreams: list[str]
+    """They replace the configuration's."""
+    upstream_key: str | None
+    model: str | None
+    proxies: list[str]
+    rollouts: int
+
+
+async def examine(patient: Patient) -> AsyncIterator[Finding]:
+    upstreams, settings = patient.upstreams, Engine(patient.upstream_key)
+    if patient.config:
+        check = Check("config", str(patient.config))
+        try:
+            config = load(patient.config)
+            here = _hosts_here(config, patient.host)
+        except ConfigError as error:
+            yield check.fail(str(error), "Correct that, and run this again.")
+            return
+        try:
+            require_closed(config, patient.config)
+            yield check.ok(f"{len(config.hosts)} x {config.workers} workers, with {config.control}.")
+        except ConfigError as error:
+            yield check.fail(str(error), "No node starts until that is done.")
+        if len(config.hosts) < 3:
+            found = "With under three hosts, the loss of one stops the cluster."
+            yield check.warn(found, "Use three or more for a run that matters.")
+        async for finding in _hosts(config, here, patient.rollouts):
+            yield finding
+        if not upstreams:
+            upstreams, settings = config.upstreams, config.engine
+    for url in upstreams:
+        yield await engine.tokens(url, settings, patient.model)
+    if patient.config:
+        async for finding in _proxies(patient.config, patient.proxies):
+            yield finding
+
+
+def _hosts_here(config: Config, named: str | None) -> list[str]:
+    if named:
+        return [config.host(named).name]
+    return [host.name for host in config.hosts if config.on_loopback or host.name == socket.gethostname()]
+
+
+async def _hosts(config: Config, here: list[str], rollouts: int) -> AsyncIterator[Finding]:
+    if here:
+        yield machine.open_files(config, rollouts)
+    else:
+        yield Check("host", socket.gethostname()).skip(
+            "No host has this machine's name, so ports, files and disk were not checked.",
+            "Run this on each host, with --host if it goes by another name.",
+        )
+    for host in here:
+        yield ports.own(config, host)
+        for finding in machine.disk(config, host):
+            yield finding
+    if config.etcd_members().keys() & here:
+        yield etcd.program()
+    others = [ports.other(config, host.name) for host in config.hosts if host.name not in here]
+    for finding in await asyncio.gather(*others, *(etcd.server(config, url) for url in config.etcd)):
+        yield finding
+
+
+async def _proxies(path: Path, urls: list[str]) -> AsyncIterator[Finding]:
+    if not urls:
+        yield Check("proxy", "none named").skip(
+            "Whether a proxy hides disconnects was not tested.",
+            "If agents come through one, start the cluster and add --proxy URL.",
+        )
+    for url in urls:
+        try:
+            cluster = Cluster.from_config(path)
+        except (RollbookError, ValueError) as error:
+            yield Check("proxy", public_url(url)).fail(str(error), "Correct that, and run this again.")
+            continue
+        for finding in await proxy.disconnects(cluster, url):
+            yield finding

@@ -1,0 +1,33 @@
+"""The metrics that a worker updates as it serves. All others are read at a scrape."""
+
+from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, disable_created_metrics
+
+disable_created_metrics()  # type: ignore[no-untyped-call]
+REGISTRY = CollectorRegistry()
+
+_WAITS_S = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1, 2.5, 5, 10, 20, 30)
+_GENERATIONS_S = (0.1, 0.25, 0.5, 1, 2.5, 5, 10, 20, 40, 80, 160, 320, 640)
+
+ADMISSION_WAIT = Histogram(
+    "rollbook_admission_wait_seconds",
+    "From a parsed request to the model, pauses included.",
+    buckets=_WAITS_S,
+    registry=REGISTRY,
+)
+GENERATION = Histogram(
+    "rollbook_generation_seconds",
+    "At the model servers, retries included.",
+    buckets=_GENERATIONS_S,
+    registry=REGISTRY,
+)
+REPLY_WAIT = Histogram(
+    "rollbook_reply_wait_seconds",
+    "From a reply being ready to its first byte: recording it, and any pause.",
+    buckets=_WAITS_S,
+    registry=REGISTRY,
+)
+ERRORS = Counter(
+    "rollbook_call_errors", "Agents' requests that got an error.", ["status", "code"], registry=REGISTRY
+)
+BUFFERED = Gauge("rollbook_buffered_bytes", "The requests and replies in this worker.", registry=REGISTRY)
+BUFFER_LIMIT = Gauge("rollbook_buffer_limit_bytes", "Past this, new calls get 503.", registry=REGISTRY)
