@@ -11,6 +11,7 @@ from openapi_spec_validator import validate
 
 from rollbook.server import control_api, openapi
 from tests.support.http import bearer, fetch
+from tests.support.ports import port_block
 
 WHERE = "OPERATIONS in src/rollbook/server/openapi.py"
 
@@ -77,7 +78,7 @@ def test_the_document_is_valid_and_so_are_real_answers(own_scene, tmp_path):
     other.turn()
     other.messages[1]["content"] = "Something that the model never said."
     other.turn()
-    ask = Tour(scene.cluster, checkpoint="step-1", rollout=agent.rollout, call=call)
+    ask = Tour(scene.cluster, checkpoint="step-1", rollout=agent.rollout, call=call, host="h3")
 
     ask("POST /v1/weights", {"version": 7})
     ask(f"POST {checkpoint}/prepare", {"drain_s": 0.1, "on_doubt": "cancel"})
@@ -99,10 +100,14 @@ def test_the_document_is_valid_and_so_are_real_answers(own_scene, tmp_path):
     ask(f"POST {checkpoint}/save", {"to": str(tmp_path / "archive")})
     ask(f"POST {checkpoint}/load", {"from": str(tmp_path / "archive")})
     ask(f"DELETE {rollout}", query="?dry_run=true")
-    ask("POST /v1/rollouts/delete", {"rollouts": [agent.rollout, other.rollout, "absent"], "dry_run": True})
+    ask("POST /v1/rollouts/delete", {"rollouts": [agent.rollout, other.rollout, "absent"]})
     ask(f"DELETE {checkpoint}", query="?dry_run=true")
     ask("POST /v1/checkpoints/delete", {"names": ["step-1"], "dry_run": True})
     ask(f"POST {checkpoint}/restore", {"from_timeline": 1})
+    with port_block() as port:
+        ask("POST /v1/hosts/{host}/add", {"address": "127.0.0.1", "port": port})
+        ask("POST /v1/hosts/{host}/drain")
+        ask("POST /v1/hosts/{host}/remove")
 
     ask(f"POST {checkpoint}/prepare", {"drain_s": -1}, status=400)
     ask(f"GET {checkpoint}", status=404, checkpoint="absent")

@@ -133,7 +133,12 @@ def list_hosts(
     timeout: Timeout = DEFAULT_TIMEOUT_S,
     as_json: Json = False,
 ) -> None:
-    """Show each host's state, copies and leads, and the moves under way."""
+    """Show each host's state, copies and leads, and the moves under way.
+
+    \b
+    Example:
+      rollbook host list --config rollbook.toml
+    """
     with _operating(directory, config, url, timeout, as_json):
         pass
 

@@ -10,9 +10,9 @@ from typing import Annotated, Any, Literal, NamedTuple
 
 from msgspec import Meta, Struct, json, structs
 
-from rollbook.client import records, samples
+from rollbook.client import hosts, records, samples
 from rollbook.server import control_forms as forms
-from rollbook.server import sample_forms
+from rollbook.server import host_api, sample_forms
 
 JSON, NDJSON = "application/json", "application/x-ndjson"
 _SCHEMAS = "#/components/schemas/{name}"
@@ -124,6 +124,12 @@ OPERATIONS = {
     "POST /v1/weights": Operation(
         "setWeights", "Set the weight version of new calls", records.WeightVersion, forms.Weights),
     "GET /v1/weights": Operation("getWeights", "The weight version of new calls", records.WeightVersion),
+    "GET /v1/hosts": Operation("listHosts", "The hosts, and the copies that are moving", hosts.Hosts),
+    "POST /v1/hosts/{host}/add": Operation(
+        "addHost", "Add a host, or end its drain", hosts.Hosts, host_api.Add),
+    "POST /v1/hosts/{host}/drain": Operation(
+        "drainHost", "Move a host's copies away", hosts.Hosts, forms.Body),
+    "POST /v1/hosts/{host}/remove": Operation("removeHost", "Forget a host", hosts.Hosts, forms.Body),
     "GET /v1/status": Operation("status", "The state of the whole cluster", records.Status),
     "GET /metrics": Operation("metrics", "This worker's Prometheus metrics", "text/plain"),
     "GET /v1/openapi.json": Operation("openapi", "This document", dict[str, Any]),
