@@ -10,7 +10,7 @@ from typing import Annotated, Any, Literal, NamedTuple
 
 from msgspec import Meta, Struct, json, structs
 
-from rollbook.client import hosts, records, samples
+from rollbook.client import hosts, inquiries, records, samples
 from rollbook.server import control_forms as forms
 from rollbook.server import host_api, sample_forms
 
@@ -112,6 +112,9 @@ OPERATIONS = {
         "endings", "Rollouts as they end", list[samples.Ending], query=sample_forms.FeedQuery),
     "GET /v1/calls": Operation("calls", "The present timeline's rows", _ROWS, query=RowsQuery),
     f"GET {_R}/calls": Operation("rolloutCalls", "A rollout's rows", _ROWS, query=RowsQuery),
+    f"GET {_R}/tree": Operation("tree", "A rollout's calls, and the cuts across them", inquiries.Tree),
+    "GET /v1/calls/{call}": Operation(
+        "explain", "Why a call is in a checkpoint or not", inquiries.Explanation, query=forms.ExplainQuery),
     f"POST {_R}/abandon": Operation(
         "abandon", "Abandon a rollout's unsent and in-doubt calls", records.Rollout, forms.Body),
     f"POST {_R}/cancel": Operation("cancel", "End a rollout", records.Rollout, forms.Body),
