@@ -4,8 +4,9 @@ from rollbook.drill.checks import continuous, durable, exact, never_wrong, refus
 from rollbook.drill.checks.history import History
 from rollbook.drill.checks.verdict import Verdict
 
-__all__ = ["History", "Verdict", "check"]
+__all__ = ["PROMISES", "History", "Verdict", "check"]
+PROMISES = exact, durable, continuous, never_wrong, refused
 
 
 def check(history: History) -> list[Verdict]:
-    return [promise.check(history) for promise in (exact, durable, continuous, never_wrong, refused)]
+    return [promise.check(history) for promise in PROMISES]

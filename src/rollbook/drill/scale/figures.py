@@ -4,7 +4,6 @@ from bisect import bisect
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from statistics import fmean
-from urllib.parse import urlsplit
 
 from rollbook.drill.checks import History
 from rollbook.drill.figures import Spread, stall_s
@@ -18,10 +17,8 @@ Figures = Iterator[tuple[str, float]]
 def measure(history: History) -> Figures:
     record = history.record
     settings, attempts = record.start.settings, record.attempts
-    urls = settings["urls"]
-    machines = len({urlsplit(url).hostname for url in urls})
-    yield "hosts", machines if machines > 1 else len(urls) // settings["workers"]
-    yield "workers", len(urls)
+    yield "hosts", settings["hosts"]
+    yield "workers", settings["hosts"] * settings["workers"]
     yield "rollouts", settings["profile"]["rollouts"]
     yield "hold_s", settings["hold_s"]
     yield "replies", sum(attempt.taken for attempt in attempts)

@@ -36,7 +36,8 @@ LOCAL_START_S = 10.0
 RECORDS_LIMIT_S = 180.0
 REPLIES_READ = 10_000
 """About this many of a timeline's replies are compared with what the agents got."""
-SAMPLES_KB = 100_000
+SAMPLED_CALLS = 500
+"""And the samples of about this many with the stub's tokens."""
 MARGIN_S = 0.5
 
 
@@ -63,7 +64,9 @@ async def lead(plan: Plan, target: Cluster | None, directory: Path, say: Callabl
             await stack.enter_async_context(child(command, grace_s=5, own_group=True, env=environment))
 
         writer = stack.enter_context(contextlib.closing(Writer(directory / record.TRAINER_FILE)))
-        described = msgspec.to_builtins(plan.settings) | {"urls": setup.workers}
+        hosts = len({host for shard in (await book.status()).shards for host in shard.copies})
+        size = {"hosts": hosts, "workers": len(setup.workers) // max(1, hosts)}
+        described = msgspec.to_builtins(plan.settings) | size
         writer.write(Start(record.FORMAT, plan.name, plan.start, setup.timeline, described, False))
         failure = None
         async with asyncio.TaskGroup() as tasks:
@@ -187,5 +190,7 @@ class _Run:
         trainer.say(f"Read {len(trainer.committed)} checkpoints")
         chosen = sorted({row.rollout for row in rows})[:: 1 + len(rows) // REPLIES_READ]
         await few_at_a_time([partial(trainer.readings.replies, timeline, each) for each in chosen], 16)
-        trainer.writer.write(await read_samples(trainer.book, timeline, rows, trainer.settings, SAMPLES_KB))
+        profile = trainer.settings.profile
+        most_kb = 1 + round(SAMPLED_CALLS * (profile.first_kb + profile.last_kb) / 2)
+        trainer.writer.write(await read_samples(trainer.book, timeline, rows, trainer.settings, most_kb))
         trainer.say("Read some rollouts' replies and samples")

@@ -1,6 +1,8 @@
 """One machine's part in a timed run, from a terminal."""
 
 import gc
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -8,7 +10,7 @@ import msgspec
 
 from rollbook.client.cluster import Cluster
 from rollbook.drill import record
-from rollbook.drill.checks import History, check
+from rollbook.drill.checks import PROMISES, History, Verdict
 from rollbook.drill.errors import DrillError
 from rollbook.drill.runner import first_error
 from rollbook.drill.scale import figures
@@ -19,6 +21,9 @@ from rollbook.drill.session import narrator
 from rollbook.host.process import run_until_signalled
 
 RESULT_FILE = "result.json"
+CHECKERS = 3
+"""Each process comes to copy much of the record, which may be gigabytes."""
+_inherited: list[History] = []
 
 
 def perform(plan: Plan, me: str | None, target: Cluster | None, directory: Path) -> dict[str, Any] | None:
@@ -51,13 +56,24 @@ def perform(plan: Plan, me: str | None, target: Cluster | None, directory: Path)
 def judge(directory: Path) -> dict[str, Any]:
     found = record.load(directory)
     history = History(found)
-    verdicts, failure = check(history), found.end.failure if found.end else "The run was interrupted."
+    failure = found.end.failure if found.end else "The run was interrupted."
+    with ProcessPoolExecutor(
+        CHECKERS, multiprocessing.get_context("fork"), _inherited.append, (history,)
+    ) as pool:
+        checking = pool.map(_check, range(len(PROMISES)))
+        measured = {name: round(value, 3) for name, value in figures.measure(history)}
+        verdicts = list(checking)
     result = {
         "name": found.start.scenario,
         "passed": not failure and all(verdict.outcome == "held" for verdict in verdicts),
         "failure": failure,
-        "figures": {name: round(value, 3) for name, value in figures.measure(history)},
+        "figures": measured,
         "verdicts": verdicts,
     }
     (directory / RESULT_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(result)))
     return result
+
+
+def _check(promise: int) -> Verdict:
+    verdict: Verdict = PROMISES[promise].check(_inherited[0])
+    return verdict
