@@ -1,0 +1,49 @@
+"""A shard's side of `explain`, where a real cluster would take too long to get there."""
+
+import pytest
+
+from rollbook.core import commands, upkeep
+from rollbook.core.book import Wanted
+from rollbook.core.call import CUT, Stamp
+from rollbook.core.placement import rollout_digest
+from rollbook.core.queries import PAGE_CALLS
+from rollbook.core.rules import Decision
+from tests.limits.shard import Shard, mark
+
+BY_DIGEST = commands.TraceCall(None, "a", None, rollout_digest("r"))
+
+
+def cut_off(times):
+    shard = Shard()
+    for attempt in ["a", *map(str, range(1, times))]:
+        shard.arrive(attempt, "hello")
+        shard.ask(commands.Record("r", attempt, commands.Draft(mark("reply"), b"", b"row"), Stamp(1)))
+        shard.ask(commands.Settle("r", attempt, CUT, f"cut {attempt}"))
+    return shard
+
+
+def test_a_digest_finds_a_rollout_on_disk_with_one_read_and_its_trail_is_whole():
+    shard = cut_off(2)
+    shard.ask(commands.Declare("r", 1, ending="cancelled"))
+    in_memory = shard.ask(BY_DIGEST)
+    upkeep.shelve(decision := Decision(shard.book, 1000), ["r"], 1, None)
+    shard.book.lend({})
+    with pytest.raises(Wanted) as wanted:
+        shard.ask(BY_DIGEST)
+    shard.book.lend(dict(zip(wanted.value.records, decision.rows, strict=True)))
+    assert shard.ask(BY_DIGEST) == in_memory and not shard.book.rollouts
+    assert [each.cause for each in in_memory.lives[1].calls[0].trail] == ["cut a", "replay", "cut 1"]
+
+
+def test_endless_replays_leave_a_short_trail_with_both_its_ends():
+    trail = cut_off(100).calls["a"].trail
+    assert (len(trail), trail[0].cause, trail[-1].cause) == (8, "cut a", "cut 99")
+
+
+def test_a_long_rollout_comes_in_pages():
+    shard, ids = Shard(), [f"c{number}" for number in range(PAGE_CALLS + 1)]
+    for id in ids:
+        shard.deliver(id, id)
+    pages = [shard.ask(commands.TraceRollout("r", skip)) for skip in (0, PAGE_CALLS)]
+    assert [page.more for page in pages] == [True, False]
+    assert [call.id for page in pages for call in page.life.calls] == ids
