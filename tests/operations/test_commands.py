@@ -6,6 +6,7 @@ import shlex
 import socket
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 import typer
@@ -14,6 +15,7 @@ from typer.testing import CliRunner
 from rollbook.cli import output
 from rollbook.cli.main import app
 from tests.support.cluster import ROLLBOOK
+from tests.support.ports import port_block
 
 ROOT = typer.main.get_command(app)
 HEAVY = {"aiohttp", "asyncio", "cryptography", "msgspec", "numpy", "obstore", "pyarrow", "rich", "uvloop"}
@@ -93,3 +95,15 @@ def test_json_is_all_that_goes_to_stdout(tmp_path):
     assert "steady" in run("drill", "list")[0]
     (pruned,) = run("archive", "prune", ".", "--dry-run")
     assert (pruned["dropped"], pruned["dry_run"]) == ([], True)
+
+
+def test_up_says_in_json_when_it_is_ready(tmp_path):
+    with port_block() as port:
+        command = [ROLLBOOK, "up", "--dir", tmp_path / "run", "--port", str(port), "--hosts", "1", "--json"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as up:
+            try:
+                ready = next(event["ready"] for event in map(json.loads, up.stdout) if "ready" in event)
+                assert json.loads(Path(ready).read_text())["hosts"][0]["name"] == "h0"
+            finally:
+                up.terminate()
+    assert up.returncode == 0

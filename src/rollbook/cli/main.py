@@ -1,5 +1,7 @@
 """The `rollbook` command. Each subcommand has its own file and imports what is heavy only when it runs."""
 
+import atexit
+import gc
 from typing import Annotated
 
 import typer
@@ -93,4 +95,7 @@ drill.app.command()(scale.scale)
 
 
 def main() -> None:
+    # Collecting during imports and at exit would be a quarter of a short command's time.
+    gc.set_threshold(10_000)
+    atexit.register(gc.freeze)
     app(prog_name="rollbook")

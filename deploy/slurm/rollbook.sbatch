@@ -1,0 +1,46 @@
+#!/usr/bin/env bash
+# A cluster on the job's nodes, for as long as your trainer runs. deploy/README.md has the steps.
+#
+#     sbatch rollbook.sbatch SHARED_DIR UPSTREAM_URL TRAINER [ARGUMENT]...
+#
+#SBATCH --job-name=rollbook
+#SBATCH --nodes=3
+#SBATCH --ntasks-per-node=1
+#SBATCH --cpus-per-task=6
+# The cluster survives the loss of a node, so the job should too.
+#SBATCH --no-kill
+set -euo pipefail
+
+shared=$(realpath -m "$1") upstream=$2
+shift 2
+
+# Each allocation has other nodes and empty disks, so each is a new cluster. Only the archive is carried over.
+job=$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
+data=${LOCAL_DISK:-/tmp}/rollbook-$job
+export ROLLBOOK_CONFIG=$shared/$job/rollbook.toml
+rollbook init --config "$ROLLBOOK_CONFIG" --dir "$data" --upstream "$upstream" --port "${PORT:-8400}" \
+    --host "$(scontrol show hostnames | paste -sd,)" >/dev/null
+sed -i '1i archive = "../archive"' "$ROLLBOOK_CONFIG"
+
+# Slurm's name for a node need not be its hostname.
+on_each_node=(srun --cpus-per-task="$SLURM_CPUS_PER_TASK" --label --no-kill --kill-on-bad-exit=0 --wait=0
+    bash -c 'exec rollbook "$@" --config "$ROLLBOOK_CONFIG" --host "$SLURMD_NODENAME"' -)
+
+"${on_each_node[@]}" doctor
+"${on_each_node[@]}" node --log "$data/node.log" &
+nodes=$!
+
+stop() {
+    scancel --signal=TERM "$SLURM_JOB_ID.1" || true # Step 0 was the doctor.
+    wait "$nodes" || true
+    srun --no-kill bash -c 'cp "$0/node.log" "$1/$SLURMD_NODENAME.log"' "$data" "$shared/$job" || true
+}
+trap stop EXIT
+
+deadline=$((SECONDS + 120))
+until rollbook status >/dev/null 2>&1; do
+    ((SECONDS < deadline)) || { rollbook status; break; }
+    sleep 1
+done
+
+"$@"
