@@ -46,6 +46,11 @@ class Fleet:
         while len(self.agents) < self._world.shape.agents:
             self.launch(self.first_prompt())
 
+    def reuse(self, rollout: str) -> None:
+        """Start a new task under an id that has been used before."""
+        self._world.counts["call.reused_id"] += 1
+        self.launch(self.first_prompt()._replace(rollout=rollout))
+
     def launch(self, prompt: Prompt) -> None:
         agent = Agent(prompt, self.timeline, pinned=self._world.tends("pinned", 0.5))
         agent.task = self._world.spawn(self._live(agent))

@@ -32,6 +32,7 @@ class Store:
         self.placements: dict[int, Placement] = {}
         self.on_placement: Callable[[int, Placement, Placement], None] = lambda *_: None
         self._revision = 0
+        self._commits: list[int] = []
         self._items: dict[str, Versioned] = {}
         self._watches: dict[asyncio.Future[None], str] = {}
 
@@ -47,7 +48,8 @@ class Store:
         self._revision += 1
         for key, value in put.items():
             if value is None:
-                self._items.pop(key, None)
+                if (old := self._items.pop(key, None)) and key.startswith("checkpoint/"):
+                    self._witness_deletion(msgpack.decode(old.value, type=Checkpoint))
             else:
                 self._items[key] = Versioned(value, self._revision)
                 self._witness(key, value)
@@ -67,7 +69,9 @@ class Store:
         if key == "live/run":
             self._witness_run(msgpack.decode(value, type=Run))
         elif key.startswith("checkpoint/"):
-            self.world.history.doubted.update(msgpack.decode(value, type=Checkpoint).doubted)
+            checkpoint = msgpack.decode(value, type=Checkpoint)
+            self.world.history.doubted.update(checkpoint.doubted)
+            self._commits += [checkpoint.epoch] * (checkpoint.state == "committed")
         elif key.startswith("live/shard/"):
             shard, new = int(key.rpartition("/")[2]), msgpack.decode(value, type=Placement)
             self.world.note("control", "shard %d: %s", shard, new)
@@ -80,6 +84,18 @@ class Store:
                     step = "term won" if new.term > old.term else "voters changed"
                     self.world.moment(step, keeper_name(new.leader or ""))
             self.placements[shard] = new
+
+    def _witness_deletion(self, checkpoint: Checkpoint) -> None:
+        world, history = self.world, self.world.history
+        world.note("control", "%s is deleted", checkpoint.name)
+        history.deleted_names.add(checkpoint.name)
+        if checkpoint.state == "committed":
+            pause = history.pauses[checkpoint.epoch]
+            pause.deleted_at = world.now
+            world.counts["checkpoint.deleted"] += 1
+            later = sum(epoch > checkpoint.epoch for epoch in self._commits)
+            if not pause.doomed and later < history.keeping_last:
+                world.fail("deleted", f"{checkpoint.name} was deleted, and nobody asked for that.")
 
     def _witness_run(self, run: Run) -> None:
         world, history, old = self.world, self.world.history, self.run

@@ -1,7 +1,6 @@
 """Damage to what disks hold, rationed to what the design tolerates: one bad disk until it has caught up."""
 
-from rollbook.core.placement import keeper_name
-from rollbook.sim.cluster import Cluster, Life
+from rollbook.sim.cluster import Cluster
 from rollbook.sim.disk import File
 from rollbook.sim.world import World
 
@@ -10,25 +9,25 @@ class Vandal:
     def __init__(self, world: World, cluster: Cluster) -> None:
         self._world = world
         self._cluster = cluster
-        self._bad: dict[str, Life | None] = {}
-        """Each host with a bad disk, and the keeper that was running at the time and cannot know it."""
+        self._bad: list[str] = []
+        """A disk stays bad until its damage has been found and replaced, and its copies have caught up."""
         self._backups: dict[str, list[dict[int, File]]] = {host: [{}] for host in cluster.hosts}
         self._wrecked = False
 
     def look_around(self) -> None:
         """Take backups, to bring back as old disks later."""
-        if "old_disk" in self._world.shape.faults:
+        if {"old_disk", "old_index"}.intersection(self._world.shape.faults):
             for host, drive in self._cluster.drives.items():
                 self._backups[host].append({shard: file.copy() for shard, file in drive.files.items()})
 
     def _still_bad(self) -> list[str]:
         cluster = self._cluster
-        self._bad = {
-            host: unaware
-            for host, unaware in self._bad.items()
+        self._bad = [
+            host
+            for host in self._bad
             if any(file.flips for file in cluster.drives[host].files.values()) or not cluster.caught_up(host)
-        }
-        return list(self._bad)
+        ]
+        return self._bad
 
     def may_damage(self, host: str) -> bool:
         return len(self._cluster.hosts) > 1 and not self._wrecked and self._still_bad() in ([], [host])
@@ -42,13 +41,8 @@ class Vandal:
                 return True
         return self._wrecked and bool(bad)
 
-    def rotting(self) -> list[str]:
-        """The keepers that run on a flipped bit which they have not met yet."""
-        drives = self._cluster.drives
-        return [keeper_name(h) for h in self._bad if any(file.flips for file in drives[h].files.values())]
-
     def _mark(self, host: str) -> None:
-        self._bad[host] = self._cluster.lives.get(keeper_name(host))
+        self._bad += [] if host in self._bad else [host]
         self._cluster.drives[host].ever_faulty = True
 
     def empty(self, host: str) -> None:
@@ -59,6 +53,26 @@ class Vandal:
         self._mark(host)
         backup = self._world.random.choice(self._backups[host][-4:])
         self._cluster.drives[host].swap_for({shard: file.copy() for shard, file in backup.items()})
+
+    def lose_segment(self, host: str) -> None:
+        self._mark(host)
+        drive = self._cluster.drives[host]
+        for file in (file for file in drive.files.values() if file.segments):
+            drive.destroyed.append(file.copy())
+            at = self._world.random.randrange(len(file.segments))
+            self._world.note("fault", "the segment at %d goes, of %s", file.segments[at], file.segments)
+            if at == len(file.segments) - 1:
+                file.cut(file.segments[at])
+            elif at == 0:
+                file.drop_first()
+            else:
+                file.flips |= dict.fromkeys(range(file.segments.pop(at), file.segments[at]), 0xFF)
+
+    def replace_index(self, host: str, *, old: bool) -> None:
+        """The log makes it again, so this is no bad disk."""
+        backup = self._world.random.choice(self._backups[host][-4:]) if old else {}
+        for shard, file in self._cluster.drives[host].files.items():
+            file.index = dict(backup.get(shard, File()).index)
 
     def flip(self, host: str) -> None:
         self._mark(host)

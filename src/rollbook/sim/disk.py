@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from copy import copy
 from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import Any
 
 from rollbook.core import frames
@@ -28,6 +29,9 @@ class File:
     segments: list[int] = field(default_factory=list)
     """Before the first, `data` is zeros."""
     index: dict[bytes, bytes] = field(default_factory=dict)
+    resumed: bool = False
+    """It had an index when it was last opened."""
+    began_in_the_middle: bool = False
 
     @property
     def first(self) -> int:
@@ -62,8 +66,9 @@ class File:
         self.data[start : start + len(data)] = data
 
     def cut(self, size: int) -> None:
-        del self.data[size:]
         self.segments = [start for start in self.segments if start < size]
+        size = size if self.segments else 0
+        del self.data[size:]
         self.flips = {at: bit for at, bit in self.flips.items() if at < size}
         # The frames that vouched for the rest may have gone with the tail.
         left = []
@@ -82,13 +87,17 @@ class Drive:
         self.files: dict[int, File] = {}
         self.destroyed: list[File] = []
         """What it held before it was swapped for an old or an empty one, or cut short at damage."""
+        self.dropped: list[bytes] = []
+        """The segments that compaction removed."""
         self.slowness_s = 0.0
         self.error = 0
         self.ever_faulty = False
         self._confirmed = confirmed
 
-    def synced(self, row: bytes) -> bool:
-        return any(row in file.data for file in (*self.files.values(), *self.destroyed))
+    def synced(self, row: bytes, *, deleted: bool) -> bool:
+        """With `deleted`, the trainer has given the row up, so it is enough that it once was."""
+        files = (file.data for file in (*self.files.values(), *self.destroyed))
+        return any(row in data for data in (*files, *(self.dropped if deleted else ())))
 
     def swap_for(self, files: dict[int, File]) -> None:
         self.destroyed += self.files.values()
@@ -119,7 +128,9 @@ class Mount:
 
     async def open(self, shard: int) -> tuple["OpenFile", "OpenIndex"]:
         await self.perform(1, lambda: self.drive.files.setdefault(shard, File()))
-        return OpenFile(self, shard, self.drive.files[shard]), OpenIndex(self, self.drive.files[shard])
+        file = self.drive.files[shard]
+        file.resumed = bool(file.index)
+        return OpenFile(self, shard, file), OpenIndex(self, file)
 
     async def remove(self, shard: int) -> None:
         self.drive.world.counts["disk.copy_removed"] += 1
@@ -139,6 +150,13 @@ class Mount:
 
         world.scheduler.after(cost * world.about(world.shape.sync_s + self.drive.slowness_s), finish)
         await done
+
+    async def change(self, whole: Callable[[], Any], partly: Callable[[], object] | None = None) -> None:
+        """Like `perform`, for what takes room and a sync, and so can fail."""
+        if code := self.drive.error:
+            await self.perform(1, partly or bool)
+            raise OSError(code, errno.errorcode[code])
+        await self.perform(1, whole, partly)
 
     def crash(self) -> None:
         for partly in self._unfinished.values():
@@ -173,23 +191,26 @@ class OpenFile:
         self._world.counts["disk.mended"] += 1
         if data != self._file.data[start : start + len(data)]:
             self._world.fail("agreement", f"{self._drive.host} mends shard {self._shard} with other bytes.")
-        await self._mount.perform(1, lambda: self._file.mend(start, data))
+        await self._mount.change(lambda: self._file.mend(start, data))
 
     async def trim(self, start: int) -> None:
         while len(self._file.segments) > 1 and self._file.segments[1] <= start:
             self._world.counts["disk.segment_dropped"] += 1
+            self._world.moment("disk trim", f"{self._drive.host}/k")
+            self._drive.check_agreement(self._shard, self._file, self._file.segments[1])
+            self._drive.dropped.append(bytes(self._file.data[self._file.first : self._file.segments[1]]))
             await self._mount.perform(1, self._file.drop_first)
 
     async def write(self, start: int, data: bytes, *, segment: bool) -> None:
         self._world.moment("disk write", f"{self._drive.host}/k")
         if segment:
-            self._world.counts["disk.began_in_the_middle"] += start > 0 and not self._file.segments
+            self._world.moment("new segment", f"{self._drive.host}/k")
+            if not self._file.segments:
+                self._file.began_in_the_middle = start > 0
+                self._world.counts["disk.began_in_the_middle"] += start > 0
             self._file.segments.append(start)
             self._file.put(start, b"")
-        if code := self._drive.error:
-            await self._mount.perform(1, lambda: self._tear(start, data))
-            raise OSError(code, errno.errorcode[code])
-        await self._mount.perform(1, lambda: self._sync(start, data), lambda: self._tear(start, data))
+        await self._mount.change(lambda: self._sync(start, data), lambda: self._tear(start, data))
 
     async def truncate(self, size: int) -> None:
         self._world.counts["disk.truncated"] += 1
@@ -197,7 +218,8 @@ class OpenFile:
         self._world.moment("disk truncate", f"{self._drive.host}/k")
         if any(at >= size for at in self._file.flips):  # What follows the damage is lost to that fault.
             self._drive.destroyed.append(self._file.copy())
-        await self._mount.perform(1, lambda: self._file.cut(size))
+        for end in [*(start for start in reversed(self._file.segments) if start > size), size]:
+            await self._mount.perform(1, partial(self._file.cut, end))
 
     def _sync(self, start: int, data: bytes) -> None:
         self._file.put(start, data)
@@ -227,7 +249,9 @@ class OpenIndex:
         return sorted(item for item in self._items.items() if start <= item[0] < end)[:most]
 
     async def write(self, changes: Changes) -> None:
-        await self._mount.perform(1, lambda: self._apply(changes))
+        drive = self._mount.drive
+        drive.world.moment("index write", f"{drive.host}/k")
+        await self._mount.change(lambda: self._apply(changes))
 
     async def clear(self) -> None:
         await self._mount.perform(1, self._items.clear)

@@ -25,6 +25,7 @@ _MOMENTS = (
     *("Arrive", "Record", "Settle", "Seal", "Declare", "Poll", "Survey", "Follow", "Fetch", "Append"),
     *("Record answered", "Record answered", "Poll answered", "Seal answered", "Survey answered"),
     *("Append answered", "ListDoubts answered", "FindCut answered", "term won", "voters changed"),
+    *("new segment", "index write", "disk trim", "Delete", "Delete answered", "Peek"),
 )
 _DURATIONS_S = ((0.02, 0.4), (0.4, 2.5), (0.4, 2.5), (3, 9))
 
@@ -71,8 +72,6 @@ class Faults:
         self._world.note("fault", "everything heals")
         for undo in list(self._active):
             self._end(undo)
-        for name in self.vandal.rotting():
-            self._cluster.kill(name)
         for name in self._cluster.processes:
             self._cluster.start(name)
 
@@ -264,6 +263,17 @@ class Faults:
 
     def flipped_bit(self, name: str) -> Undo | None:
         return self._damage(name, self.vandal.flip, restart=self._world.chance(0.6))
+
+    def lost_segment(self, name: str) -> Undo | None:
+        return self._damage(name, self.vandal.lose_segment)
+
+    def lost_index(self, name: str, *, old: bool = False) -> Undo:
+        undo = self.crash(keeper_name(host_of(name)))
+        self.vandal.replace_index(host_of(name), old=old)
+        return undo
+
+    def old_index(self, name: str) -> Undo:
+        return self.lost_index(name, old=True)
 
     def disaster(self, _: str) -> Undo | None:
         hosts = self.vandal.disaster_victims()

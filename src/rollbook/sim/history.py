@@ -65,7 +65,7 @@ class Generated(NamedTuple):
 
 @dataclass(slots=True)
 class Word:
-    """An ack, abandon, cancel or finish, however often it was repeated."""
+    """An ack, abandon, cancel, finish or delete, however often it was repeated."""
 
     kind: str
     rollout: str
@@ -88,6 +88,9 @@ class Pause:
     commit_asked_at: float = NEVER
     ended_at: float = NEVER
     committed: Checkpoint | None = None
+    doomed: bool = False
+    """A trainer has asked for it to be deleted, by name."""
+    deleted_at: float = NEVER
     rows: dict[str, Row] | None = None
     rollouts: dict[str, Resumable] | None = None
 
@@ -109,6 +112,13 @@ class History:
     exchanges: list[Exchange] = field(default_factory=list)
     calls: dict[str, Generated] = field(default_factory=dict)
     words: list[Word] = field(default_factory=list)
+    deletions: list[Word] = field(default_factory=list)
+    """Of rollouts."""
+    endings: dict[int, list[str]] = field(default_factory=dict)
+    """The rollouts that a follower was given, in each timeline."""
+    keeping_last: float = NEVER
+    """The fewest checkpoints that a trainer has asked to keep."""
+    deleted_names: set[str] = field(default_factory=set)
     pauses: dict[int, Pause] = field(default_factory=dict)
     starts: dict[int, Start] = field(default_factory=dict)
     listings: list[Listing] = field(default_factory=list)
@@ -119,3 +129,7 @@ class History:
     doubted: set[str] = field(default_factory=set)
     """The rollouts that any checkpoint has named so."""
     left_roster: dict[Incarnation, float] = field(default_factory=dict)
+
+    def kept(self) -> list[Pause]:
+        """The checkpoints that a trainer has seen committed, and that are still there."""
+        return [each for each in self.pauses.values() if each.committed and each.deleted_at == NEVER]

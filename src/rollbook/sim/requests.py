@@ -2,23 +2,33 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import suppress
 from typing import Any, TypeVar
 
-from rollbook.core.commands import Declare, Row
+from rollbook.core.commands import Declare, ListDoubts, Row
 from rollbook.core.errors import ApiError
+from rollbook.core.retention import Outcome, Target
 from rollbook.core.run import Checkpoint, OnDoubt
 from rollbook.protocol.coordinator import Coordinator, NotReached
+from rollbook.protocol.harvest import Harvest, Places
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.records import Records
+from rollbook.protocol.retention import CheckpointDeleter, RolloutDeleter
 from rollbook.protocol.session import Session
+from rollbook.protocol.waiting import every
 from rollbook.protocol.worker import Worker
 from rollbook.sim.cluster import Cluster
-from rollbook.sim.history import Listing, Pause, Word
+from rollbook.sim.history import NEVER, Listing, Pause, Word
 from rollbook.sim.oracle import live
 from rollbook.sim.world import World
 
 T = TypeVar("T")
 _UNKNOWN = object()
+_GONE = ("unknown_checkpoint", "checkpoint_deleted", "not_committed", "rollout_deleted")
+
+
+class Gone(Exception):
+    pass
 
 
 class Requests:
@@ -28,9 +38,15 @@ class Requests:
         self._history = world.history
         self.timeline = 1
         """0 while a restore is under way."""
+        self._places: dict[int, Places] = {}
 
-    async def _ask(self, what: str, work: Callable[[Worker, Session], Awaitable[T]]) -> T:
-        """Raises `ApiError` for any status but 200, 503 and a checkpoint's 409."""
+    async def _ask(
+        self, what: str, work: Callable[[Worker, Session], Awaitable[T]], gone: Callable[[], bool] = bool
+    ) -> T:
+        """Raises `ApiError` for any status but 200, 503 and a checkpoint's 409.
+
+        Raises `Gone` if the error says that the subject was deleted, and `gone` that it may have been.
+        """
         world = self._world
         while True:
             name, answer = self._cluster.pick_worker(), world.loop.create_future()
@@ -44,6 +60,9 @@ class Requests:
             timer.cancel()
             world.note("trainer", "%s: %.400r", what, "no answer" if result is _UNKNOWN else result)
             if isinstance(result, ApiError):
+                if result.code in _GONE and gone():
+                    world.counts[f"gone.{result.code}"] += 1
+                    raise Gone
                 live.check_control_error(world, what, result)
                 if result.status != 503:
                     raise result
@@ -75,9 +94,13 @@ class Requests:
             world.scheduler.after(0.05, _give, answer, _UNKNOWN)
 
     async def _coordinate(
-        self, what: str, work: Callable[[Coordinator], Awaitable[Checkpoint]]
+        self, what: str, name: str, work: Callable[[Coordinator], Awaitable[Checkpoint]]
     ) -> Checkpoint:
-        checkpoint = await self._ask(what, lambda worker, session: work(Coordinator(worker.process, session)))
+        checkpoint = await self._ask(
+            what,
+            lambda worker, session: work(Coordinator(worker.process, session)),
+            lambda: name in self._history.deleted_names,
+        )
         live.check_answer(self._world, checkpoint)
         return checkpoint
 
@@ -86,7 +109,9 @@ class Requests:
             self._history.cancelling_since = min(self._history.cancelling_since, self._world.now)
         what = f"prepare {name} within {limit_s:g} s, on doubt {on_doubt}"
         id = f"{self._world.random.getrandbits(64):x}" if self._world.tends("request_ids", 0.8) else None
-        checkpoint = await self._coordinate(what, lambda c: c.prepare(name, drain_s, limit_s, on_doubt, id))
+        checkpoint = await self._coordinate(
+            what, name, lambda c: c.prepare(name, drain_s, limit_s, on_doubt, id)
+        )
         if checkpoint.state == "prepared":
             pause = self._history.pauses[checkpoint.epoch]
             pause.prepared_at = min(pause.prepared_at, self._world.now)
@@ -96,18 +121,75 @@ class Requests:
     async def commit(self, name: str, epoch: int) -> Checkpoint:
         pause = self._history.pauses[epoch]
         pause.commit_asked_at = min(pause.commit_asked_at, self._world.now)
-        return await self._coordinate(f"commit {name} {epoch}", lambda c: c.commit(name, epoch, b"{}"))
+        return await self._coordinate(f"commit {name} {epoch}", name, lambda c: c.commit(name, epoch, b"{}"))
 
     async def abort(self, name: str, epoch: int) -> Checkpoint:
-        return await self._coordinate(f"abort {name} {epoch}", lambda c: c.abort(name, epoch))
+        return await self._coordinate(f"abort {name} {epoch}", name, lambda c: c.abort(name, epoch))
 
     async def restore(self, name: str) -> int:
         start, self.timeline = self.timeline, 0
-        self.timeline = await self._ask(
-            f"restore {name}",
-            lambda worker, session: Coordinator(worker.process, session).restore(name, start),
-        )
+        try:
+            self.timeline = await self._ask(
+                f"restore {name}",
+                lambda worker, session: Coordinator(worker.process, session).restore(name, start),
+                lambda: name in self._history.deleted_names and self._cluster.store.run.timeline == start,
+            )
+        except Gone:
+            self.timeline = start
+            raise
         return self.timeline
+
+    async def delete_checkpoint(self, pause: Pause) -> None:
+        assert pause.committed
+        pause.doomed, target = True, Target(pause.name, pause.committed.epoch)
+        await self._ask(f"delete {pause.name}", lambda worker, _: _deleter(worker).delete(target))
+        if pause.deleted_at == NEVER:
+            self._world.fail("deleted", f"{pause.name} is still there after its deletion was answered.")
+
+    async def keep_last(self, count: int) -> None:
+        self._history.keeping_last = min(self._history.keeping_last, count)
+        await self._ask(f"keep the last {count}", lambda worker, _: _deleter(worker).keep_last(count, ""))
+
+    async def delete_rollout(self, rollout: str) -> bool:
+        word = Word("delete", rollout, None, self.timeline, self._world.now)
+        self._history.deletions.append(word)
+
+        async def tell(worker: Worker, session: Session) -> list[Outcome]:
+            deleter = RolloutDeleter(session, worker.process.view)
+            return await deleter.delete([rollout], dry_run=False) if self.timeline == word.timeline else []
+
+        for outcome in await self._ask(f"delete {rollout}", tell):
+            self._world.counts[f"trainer.delete.{outcome.reason or outcome.state}"] += 1
+            if outcome.state == "deleted":
+                word.answered_at = self._world.now
+                self._world.counts["trainer.delete.in_a_pause"] += bool(self._cluster.store.run.pause)
+        return word.answered_at < NEVER
+
+    async def follow_endings(self, wait_s: float) -> None:
+        """Read on to the last ending of the present timeline."""
+        timeline, more = self.timeline, True
+
+        async def read(worker: Worker, session: Session) -> Any:
+            harvest = Harvest(session, worker.process.view)
+            await harvest.require_timeline(timeline)
+            places = self._places.get(timeline) or (0,) * self._world.shape.shards
+            return await harvest.endings(places, wait_s)
+
+        while timeline and more:
+            try:
+                found, self._places[timeline], more = await self._ask("follow endings", read)
+            except ApiError:
+                return  # A restore has ended the timeline. Any other error has failed the run.
+            self._history.endings.setdefault(timeline, []).extend(ended.rollout for ended, _ in found)
+            self._world.counts["trainer.ending_followed"] += len(found)
+
+    async def pad_logs(self, entries: int) -> None:
+        await self._ask(
+            "pad the logs",
+            lambda _, s: every(
+                s.ledger.ask(shard, ListDoubts(), 0) for shard in [*s.ledger.shards] * entries
+            ),
+        )
 
     async def checkpoints(self) -> list[Checkpoint]:
         found = await self._ask("list checkpoints", lambda worker, _: worker.process.view.checkpoints())
@@ -118,14 +200,18 @@ class Requests:
     async def read_checkpoint(self, pause: Pause) -> None:
         checkpoint = pause.committed
         assert checkpoint
-        rows = await self._ask(
-            f"rows of {pause.name}",
-            lambda _, s: _collect(Records(s).checkpoint_calls(checkpoint, with_data=True)),
-        )
-        rollouts = await self._ask(
-            f"rollouts of {pause.name}", lambda _, s: _collect(Records(s).checkpoint_rollouts(checkpoint))
-        )
-        live.check_reading(self._world, pause, rows, rollouts)
+        with suppress(Gone):
+            rows = await self._ask(
+                f"rows of {pause.name}",
+                lambda _, s: _collect(Records(s).checkpoint_calls(checkpoint, with_data=True)),
+                lambda: pause.deleted_at < NEVER,
+            )
+            rollouts = await self._ask(
+                f"rollouts of {pause.name}",
+                lambda _, s: _collect(Records(s).checkpoint_rollouts(checkpoint)),
+                lambda: pause.deleted_at < NEVER,
+            )
+            live.check_reading(self._world, pause, rows, rollouts)
 
     async def calls(self, rollout: str | None) -> list[Row]:
         timeline = self.timeline
@@ -149,13 +235,22 @@ class Requests:
             # Nothing in these requests names a timeline, so a trainer must let none straddle its restore.
             return await Records(session).declare(command) if self.timeline == word.timeline else None
 
+        def gone() -> bool:
+            return any(each.rollout == rollout for each in self._history.deletions)
+
         try:
-            if await self._ask(f"{kind} {rollout} {ack or ''}", tell):
+            if await self._ask(f"{kind} {rollout} {ack or ''}", tell, gone):
                 word.answered_at = self._world.now
                 self._world.counts[f"trainer.{kind}"] += 1
+        except Gone:
+            pass
         except ApiError as error:
             if error.code != "rollout_ended":
                 raise
+
+
+def _deleter(worker: Worker) -> CheckpointDeleter:
+    return CheckpointDeleter(worker.process.view, must_be_saved=False, dry_run=False)
 
 
 async def _collect(pages: AsyncIterator[list[T]]) -> list[T]:

@@ -12,12 +12,16 @@ PROCESS_FAULTS = (
 )
 NETWORK_FAULTS = ("isolate", "partition", "one_way", "lossy", "delays")
 CONTROL_FAULTS = ("control_down", "control_cut", "control_slow", "control_flaky")
-DISK_FAULTS = ("slow_disk", "full_disk", "failing_sync", "empty_disk", "old_disk", "flipped_bit")
+DISK_FAULTS = (
+    *("slow_disk", "full_disk", "failing_sync", "empty_disk", "old_disk", "flipped_bit"),
+    *("lost_segment", "lost_index", "old_index"),
+)
 
 # Clients and trainers do these on a good day too, and none of them may cost a refusal or an error.
 HABITS = (
     *("close", "reset", "hidden", "unmarked", "keys", "forks", "equal_replies", "rewritten_ids", "edits"),
     *("slow_reader", "pinned", "abort", "restore", "words", "drain", "request_ids"),
+    *("deletes", "prunes", "follows"),
 )
 BAD_HABITS = (
     *("silent", "never_reads", "lost_ack", "model_errors"),
@@ -59,6 +63,8 @@ class Shape:
     """The last hosts run from the start, and are not members until they are added."""
     moves_at_once: int = 2
     move_bytes_per_s: float = 1e9
+    purges: bool = False
+    """If it churns, the trainer deletes everything at the end."""
 
     @staticmethod
     def draw(random: Random) -> "Shape":
@@ -96,6 +102,7 @@ class Shape:
             churns=random.random() < 0.5,
             hasty=not calm and not long and random.random() < 0.5,
             loses_host=weather == "faulty" and hosts >= 3 and random.random() < 0.06,
+            purges=random.random() < 0.4,
         )
         return shape._with_changing_hosts(Random(duration_s))
 

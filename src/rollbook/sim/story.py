@@ -4,12 +4,14 @@ import asyncio
 
 from rollbook.core.placement import host_of
 from rollbook.sim.agents import Fleet
+from rollbook.sim.books import Fold, check_books, copies
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.faults import Faults
-from rollbook.sim.history import Listing
+from rollbook.sim.history import NEVER, Listing
 from rollbook.sim.operator import Operator
 from rollbook.sim.oracle.moves import imbalance
 from rollbook.sim.oracle.verdict import judge
+from rollbook.sim.purge import Purge
 from rollbook.sim.requests import Requests
 from rollbook.sim.trainer import Trainer
 from rollbook.sim.world import World
@@ -45,6 +47,7 @@ class Story:
         await asyncio.sleep(shape.duration_s)
         trouble.cancel()
         operating.cancel()
+        check_books(world, self._cluster)
         world.habits.clear()
         self._faults.heal()
 
@@ -58,28 +61,36 @@ class Story:
         quiet.cancel()
         if shape.changes_hosts:
             deadline.cancel()
-            world.loop.call_later(_RECOVERY_S, self._give_up)
+            deadline = world.loop.call_later(_RECOVERY_S, self._give_up)
             await self._balance()
         if shape.loses_host:
             deadline.cancel()
-            world.loop.call_later(_RECOVERY_S, self._give_up)
+            deadline = world.loop.call_later(_RECOVERY_S, self._give_up)
             await self._lose_host()
         await self._progress()
         await self._audit()
-        self._end()
+        judge(world)
+        check_books(world, self._cluster)
+        if shape.churns and shape.purges:
+            deadline.cancel()
+            world.loop.call_later(2 * _RECOVERY_S, self._give_up)
+            self._goal = "a deletion is not answered"
+            await Purge(world, self._cluster, self._requests, self._fleet).run()
+            check_books(world, self._cluster)
+        if shape.churns:
+            logs = filter(None, self._cluster.confirmed.values())
+            world.counts["book.relocated"] += sum(Fold(bytes(log)).relocations for log in logs)
+        world.scheduler.stopped = True
 
     def _accept_stall(self) -> None:
         counts = self._world.counts
         if self._cluster.problem() and self._faults.vandal.excuses_stall():
             counts["stall.disaster" if counts["fault.disaster"] else "stall.bad_disk_and_torn_write"] += 1
-            self._end()
+            judge(self._world)
+            self._world.scheduler.stopped = True
 
     def _give_up(self) -> None:
         self._world.fail("progress", f"With every fault healed, {self._goal}.")
-
-    def _end(self) -> None:
-        judge(self._world)
-        self._world.scheduler.stopped = True
 
     async def _health(self) -> None:
         while problem := self._cluster.problem():
@@ -132,7 +143,7 @@ class Story:
         self._goal = "the ledger cannot be read"
         listed = {each.epoch for each in await requests.checkpoints() if each.state == "committed"}
         for epoch, pause in list(world.history.pauses.items()):
-            if pause.committed and epoch not in listed:
+            if pause.committed and epoch not in listed and pause.deleted_at == NEVER:
                 world.fail("immutable", f"{pause.name} was committed, and is no longer listed so.")
             elif pause.committed:
                 await requests.read_checkpoint(pause)
@@ -143,6 +154,8 @@ class Story:
             await asyncio.sleep(0.3)
             await self._trainer.checkpoint()
         world.history.final = Listing(requests.timeline, world.history.listings[-1].rows)
+        if "follows" in world.shape.habits:
+            await requests.follow_endings(0)
         for row in world.history.final.rows:
             world.counts[f"row.{row.fate}"] += 1
             world.counts[f"parent.{row.parent.reason or row.parent.link}"] += 1
@@ -152,11 +165,12 @@ class Story:
 
     def _lagging_copy(self) -> str | None:
         cluster = self._cluster
+        firsts = {(host, shard): log.first for host, shard, log in copies(cluster)}
         for shard, confirmed in cluster.confirmed.items():
             for host in cluster.store.placements[shard].voters:
-                file = cluster.drives[host].files.get(shard)
+                file, first = cluster.drives[host].files.get(shard), firsts.get((host, shard), 0)
                 if host not in cluster.network.dark and not (
-                    file and file.read(file.first, len(confirmed) - file.first) == confirmed[file.first :]
+                    file and file.read(first, len(confirmed) - first) == confirmed[first:]
                 ):
                     return f"the copy of shard {shard} on {host} differs from what was confirmed"
         return None

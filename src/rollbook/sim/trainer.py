@@ -1,12 +1,14 @@
 """The trainer: it checkpoints, restores and ends rollouts, and on a bad day walks away or has a rival."""
 
 import asyncio
+from contextlib import suppress
 from typing import Any
 
 from rollbook.core.run import Checkpoint, OnDoubt
 from rollbook.sim.agents import Fleet
 from rollbook.sim.history import Prompt, Start
-from rollbook.sim.requests import Requests
+from rollbook.sim.requests import Gone, Requests
+from rollbook.sim.retention import Housekeeper
 from rollbook.sim.world import World
 
 
@@ -28,6 +30,7 @@ class Trainer:
             self._others.append(world.spawn(self._manage_rollouts()))
         if "rival" in world.habits:
             self._others.append(world.spawn(self._meddle()))
+        self._others += map(world.spawn, Housekeeper(world, self._requests, self._fleet).chores())
 
     async def stop(self) -> None:
         """Returns once the checkpoint or restore under way has been seen through."""
@@ -43,13 +46,19 @@ class Trainer:
             await asyncio.sleep(0 if world.chance(0.15) else world.about(world.shape.duration_s / 12))
             if self._busy:
                 await self.checkpoint()
-            restorable = [epoch for epoch in self._snapshots if world.history.pauses[epoch].committed]
+            kept = world.history.kept()
+            restorable = [epoch for epoch in self._snapshots if world.history.pauses[epoch] in kept]
             if restorable and world.chance(0.3):
                 await self._requests.read_checkpoint(world.history.pauses[world.random.choice(restorable)])
             if restorable and world.tends("restore", 0.3):
                 await self._restore(restorable[-1] if world.chance(0.7) else world.random.choice(restorable))
 
     async def checkpoint(self) -> Checkpoint:
+        while True:
+            with suppress(Gone):  # A deletion took the attempt's record before its answer was repeated.
+                return await self._attempt()
+
+    async def _attempt(self) -> Checkpoint:
         world, requests, limit_s = self._world, self._requests, self._world.shape.pause_limit_s
         self._round += 1
         name = f"c{self._round}"
@@ -104,10 +113,17 @@ class Trainer:
 
     async def _restore(self, epoch: int) -> None:
         world, fleet, base = self._world, self._fleet, self._world.history.pauses[epoch]
+        if base.rows is None and "prunes" in world.shape.habits:
+            await self._requests.read_checkpoint(base)
         stale = fleet.snapshot()
         fleet.stop(spare_pinned=world.chance(0.5))
         await asyncio.sleep(0.05)
-        fleet.timeline = await self._requests.restore(base.name)
+        try:
+            fleet.timeline = await self._requests.restore(base.name)
+        except Gone:
+            if self._busy:
+                fleet.fill()
+            return
         world.history.starts[fleet.timeline] = Start(base, world.now)
         world.counts["trainer.restore"] += 1
         if not self._busy:
@@ -119,6 +135,9 @@ class Trainer:
             later = made and made.exchange.admitted_at > base.prepared_at
             if later and "equal_replies" not in world.habits and world.chance(0.2):
                 fleet.launch(prompt)
+        for word in world.history.deletions[-3:]:
+            if world.chance(0.5):
+                fleet.reuse(word.rollout)
         fleet.fill()
 
     async def _manage_rollouts(self) -> None:
@@ -144,9 +163,10 @@ class Trainer:
             await asyncio.sleep(world.about(world.shape.duration_s / 8))
             rounds += 1
             name = f"c{self._round}" if world.chance(0.6) else f"rival{rounds}"
-            checkpoint = await requests.prepare(name, 0, world.shape.pause_limit_s, "refuse")
-            if checkpoint.state == "prepared":
-                await asyncio.sleep(world.about(0.1))
-                # It never commits the other's attempt, whose snapshots may not be done.
-                finish = requests.commit if name.startswith("rival") and world.chance(0.7) else requests.abort
-                await finish(name, checkpoint.epoch)
+            with suppress(Gone):
+                checkpoint = await requests.prepare(name, 0, world.shape.pause_limit_s, "refuse")
+                if checkpoint.state == "prepared":
+                    await asyncio.sleep(world.about(0.1))
+                    # It never commits the other's attempt, whose snapshots may not be done.
+                    own = name.startswith("rival") and world.chance(0.7)
+                    await (requests.commit if own else requests.abort)(name, checkpoint.epoch)

@@ -4,7 +4,7 @@ from collections import Counter
 
 from rollbook.core.commands import Row
 from rollbook.sim.history import NEVER, Exchange, Listing
-from rollbook.sim.oracle.evidence import Evidence, Violation
+from rollbook.sim.oracle.evidence import Evidence, Moment, Violation
 
 
 def check_rows(evidence: Evidence) -> None:
@@ -33,7 +33,7 @@ def _check_parent(evidence: Evidence, row: Row, exchange: Exchange, has_equals: 
     if link.link == "root" or not prompt.quote:
         right = link.link == "root" and not prompt.quote
     elif link.link == "unresolved":
-        right = has_equals or not prompt.parent
+        right = has_equals or not prompt.parent or evidence.may_be_forgotten(prompt.parent, exchange.timeline)
     else:
         # If a restore took the true parent, a call with the same request and reply is the one candidate.
         right = bool(link.id and evidence.belongs(link.id, exchange.timeline))
@@ -48,10 +48,11 @@ def check_final(evidence: Evidence) -> None:
         return
     timeline, listed = evidence.history.final
     rows, inherited = {row.id: row for row in listed}, evidence.inherited(timeline) or {}
-    for call in inherited:
-        if call not in rows or not rows[call].data:
+    omitted = evidence.omitted(Moment.last(timeline), listed)
+    for call, restored_row in inherited.items():
+        if restored_row.rollout not in omitted and (call not in rows or not rows[call].data):
             raise Violation("continuous", f"{call} was restored, and is not listed.")
-    for exchange in evidence.written:
+    for exchange in (each for each in evidence.written if each.prompt.rollout not in omitted):
         row = rows.get(exchange.call)
         if exchange.timeline == timeline and not (row and row.data):
             raise Violation("durable", f"The reply to {exchange} was sent, and is not in the ledger.")

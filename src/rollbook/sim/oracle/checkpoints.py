@@ -3,7 +3,7 @@
 from rollbook.core.call import Incarnation
 from rollbook.core.commands import Row
 from rollbook.sim.history import NEVER, Exchange, Pause
-from rollbook.sim.oracle.evidence import Evidence, Violation
+from rollbook.sim.oracle.evidence import Evidence, Moment, Violation
 
 
 def _surely_closed(evidence: Evidence, pause: Pause) -> tuple[float, float]:
@@ -58,15 +58,16 @@ def check_rows(evidence: Evidence, pause: Pause) -> None:
         _check_no_phantom(evidence, pause, row, inherited)
         if row.parent.id and row.parent.id not in rows:
             raise Violation("exact", f"{pause.name} holds {row.id} without its parent.")
+    omitted = evidence.omitted(Moment.of(pause), rows.values())
     for row in inherited.values():
-        if not row.held and (row.id not in rows or rows[row.id].held):
+        if not row.held and row.rollout not in omitted and (row.id not in rows or rows[row.id].held):
             raise Violation("continuous", f"{pause.name} lacks {row.id}, which its timeline began with.")
     for exchange in evidence.history.exchanges:
-        if exchange.timeline == pause.timeline:
+        if exchange.timeline == pause.timeline and exchange.prompt.rollout not in omitted:
             _check_no_orphan(evidence, pause, exchange, rows)
     for word in evidence.history.words:
         acked = word.ack and word.timeline == pause.timeline and word.answered_at < pause.began_at
-        if acked and word.ack not in rows:
+        if acked and word.ack not in rows and word.rollout not in omitted:
             raise Violation("exact", f"{pause.name} lacks {word.ack}, which was acked before it.")
 
 
@@ -114,23 +115,10 @@ def check_rollouts(evidence: Evidence, pause: Pause) -> None:
         calls.setdefault(row.rollout, []).append(row)
     for rollout, rows in calls.items():
         listed = pause.rollouts.get(rollout)
-        must_end, may_end = _ended(evidence, pause, rollout)
+        must_end, may_end = evidence.ended(Moment.of(pause), rollout)
         if listed and must_end:
             raise Violation("rollouts", f"{pause.name} resumes {rollout}, which had ended.")
         if not listed and not may_end:
             raise Violation("rollouts", f"{pause.name} does not resume {rollout}, which had not ended.")
         if listed and (listed.last_call, listed.held) != (rows[-1].id, [row.id for row in rows if row.held]):
             raise Violation("rollouts", f"{pause.name} resumes {listed}, against its own rows.")
-
-
-def _ended(evidence: Evidence, pause: Pause, rollout: str) -> tuple[bool, bool]:
-    """Whether the rollout must have ended in this checkpoint, and whether it may have."""
-    history, key = evidence.history, (pause.timeline, rollout)
-    endings = [word for word in evidence.words[key] if word.kind in ("cancel", "finish")]
-    must = any(word.answered_at < pause.began_at for word in endings)
-    may = any(word.asked_at < pause.prepared_at for word in endings)
-    if evidence.may_be_cancelled(rollout, pause.ended_at):
-        may |= any(evidence.unsure(exchange, pause.ended_at) for exchange in evidence.by_rollout[key])
-    start = history.starts.get(pause.timeline)
-    before = _ended(evidence, start.base, rollout) if start else (False, pause.timeline > 1)
-    return must or before[0], may or before[1]

@@ -1,15 +1,39 @@
 """A history, arranged for the questions that the checks ask of it."""
 
 from collections import defaultdict
+from collections.abc import Iterable
+from typing import NamedTuple
 
 from rollbook.core.commands import Row
-from rollbook.sim.history import NEVER, Exchange, History, Word
+from rollbook.sim.history import NEVER, Exchange, History, Pause, Word
 
 
 class Violation(Exception):
     def __init__(self, check: str, message: str) -> None:
         super().__init__(message)
         self.check = check
+
+
+class Moment(NamedTuple):
+    """What was answered before `began_at` counts, and what was asked before `prepared_at` may."""
+
+    timeline: int
+    began_at: float
+    prepared_at: float
+    ended_at: float
+
+    @staticmethod
+    def of(pause: Pause) -> "Moment":
+        return Moment(pause.timeline, pause.began_at, pause.prepared_at, pause.ended_at)
+
+    @staticmethod
+    def last(timeline: int) -> "Moment":
+        return Moment(timeline, NEVER, NEVER, NEVER)
+
+
+class Bounds(NamedTuple):
+    must: bool
+    may: bool
 
 
 class Evidence:
@@ -24,6 +48,9 @@ class Evidence:
             self.by_rollout[exchange.timeline, exchange.prompt.rollout].append(exchange)
         for word in history.words:
             self.words[word.timeline, word.rollout].append(word)
+        self._deletions: dict[tuple[int, str], list[Word]] = defaultdict(list)
+        for word in history.deletions:
+            self._deletions[word.timeline, word.rollout].append(word)
         self.written = [exchange for exchange in history.exchanges if exchange.written_at < NEVER]
 
     def inherited(self, timeline: int) -> dict[str, Row] | None:
@@ -35,6 +62,42 @@ class Evidence:
         """False if the call is known to be of another timeline, and not restored into this one."""
         made, inherited = self.history.calls.get(call), self.inherited(timeline)
         return not made or made.exchange.timeline == timeline or inherited is None or call in inherited
+
+    def ended(self, moment: Moment, rollout: str) -> Bounds:
+        key = moment.timeline, rollout
+        endings = [word for word in self.words[key] if word.kind in ("cancel", "finish")]
+        must = any(word.answered_at < moment.began_at for word in endings)
+        may = any(word.asked_at < moment.prepared_at for word in endings)
+        if self.may_be_cancelled(rollout, moment.ended_at):
+            may |= any(self.unsure(exchange, moment.ended_at) for exchange in self.by_rollout[key])
+        if not (start := self.history.starts.get(moment.timeline)):
+            return Bounds(must, may or moment.timeline > 1)
+        base = Moment.of(start.base)
+        before = self.ended(base, rollout)
+        # No checkpoint holds a rollout that was deleted before it, so a restore may free its id.
+        return Bounds(must or (before.must and not self.deleted(base, rollout).may), may or before.may)
+
+    def deleted(self, moment: Moment, rollout: str) -> Bounds:
+        """In this timeline. Deleting a rollout that has not ended does nothing."""
+        words = self._deletions[moment.timeline, rollout]
+        must = any(
+            word.answered_at < moment.began_at
+            and self.ended(moment._replace(began_at=word.asked_at), rollout).must
+            for word in words
+        )
+        asked = any(word.asked_at < moment.prepared_at for word in words)
+        return Bounds(must, asked and self.ended(moment, rollout).may)
+
+    def omitted(self, moment: Moment, rows: Iterable[Row]) -> set[str]:
+        """The rollouts that may have been deleted, and have gone whole."""
+        absent = {word.rollout for word in self.history.deletions} - {row.rollout for row in rows}
+        return {rollout for rollout in absent if self.deleted(moment, rollout).may}
+
+    def may_be_forgotten(self, call: str, timeline: int) -> bool:
+        """A discarded call is remembered while any checkpoint from before the restore is kept."""
+        made, start = self.history.calls[call].exchange, self.history.starts.get(timeline)
+        deleted = any(word.rollout == made.prompt.rollout for word in self.history.deletions)
+        return not self.belongs(call, timeline) and (deleted or not start or start.base.deleted_at < NEVER)
 
     def unsure(self, exchange: Exchange, by: float) -> bool:
         """The ledger may never have learnt how this send ended."""

@@ -1,6 +1,6 @@
 """Every check of a finished history."""
 
-from rollbook.sim.oracle import calls, checkpoints
+from rollbook.sim.oracle import calls, checkpoints, deletions
 from rollbook.sim.oracle.evidence import Evidence, Violation
 from rollbook.sim.world import World
 
@@ -18,5 +18,8 @@ def judge(world: World) -> None:
         calls.check_restores(evidence)
         calls.check_evictions(evidence)
         calls.check_final(evidence)
+        deletions.check_omissions(evidence)
+        deletions.check_late_calls(evidence)
+        deletions.check_endings(evidence)
     except Violation as violation:
         world.fail(violation.check, str(violation))

@@ -1,0 +1,103 @@
+"""Each copy's book, however it came to be, against a fold of the whole log from its first byte."""
+
+from collections.abc import Iterator
+from zlib import crc32
+
+from rollbook.core import facts, frames
+from rollbook.core.book import Book
+from rollbook.core.call import Stored
+from rollbook.core.rollout import Rollout, from_record
+from rollbook.protocol.log import Log
+from rollbook.sim.cluster import Cluster
+from rollbook.sim.world import World
+
+_ALL = 10**9
+
+
+class Fold:
+    def __init__(self, data: bytes) -> None:
+        self.data = data
+        self.book = Book()
+        self.relocations = 0
+        for frame in frames.split(data, 0):
+            for fact in frame.facts:
+                self.book.apply(fact, frame.start)
+                self.relocations += _moves_rows(fact)
+
+    def read(self, stored: Stored) -> bytes:
+        start = stored.entry + frames.HEADER_SIZE
+        return self.data[start : start + stored.size]
+
+    def rollouts(self) -> list[Rollout]:
+        shelved = [from_record(self.read(card.record)) for card in self.book.shelf.cards(None, _ALL)]
+        return [*self.book.rollouts.values(), *shelved]
+
+    def problem(self) -> str | None:
+        book = self.book
+        cards = book.shelf.cards(None, _ALL)
+        needed = [card.record for card in cards] + [row for each in self.rollouts() for row in each.rows()]
+        for stored in needed:
+            if stored.entry < book.summary.start or crc32(self.read(stored)) != stored.crc:
+                return f"needs {stored}, which the log from {book.summary.start} on lacks"
+        live = sum(card.size for card in cards) + sum(each.size for each in book.rollouts.values())
+        if live != book.summary.live_bytes:
+            return f"counts {book.summary.live_bytes} live bytes, and has {live}"
+        return None
+
+
+def _moves_rows(fact: facts.Fact) -> bool:
+    if isinstance(fact, facts.Shelved):
+        return bool(fact.was and fact.card and fact.card.calls and fact.card.oldest > fact.was.oldest)
+    return isinstance(fact, facts.Relocated)
+
+
+def _contents(book: Book) -> dict[str, object]:
+    """A leader keeps the branches that it derives for a query, so every branch is compared as derived."""
+    shelf = book.shelf
+    return {
+        "summary": book.summary,
+        "unsettled calls": book.unsettled,
+        "cards": shelf.cards(None, _ALL),
+        "orders": (shelf.by_number(0, _ALL), shelf.by_ending(0, _ALL), shelf.by_age(_ALL)),
+        "rollouts": {
+            id: (
+                *(each.number, each.obeyed, each.changed_in, each.size, each.oldest),
+                *(each.resting, each.buried),
+                [book.derived(each, timeline) for timeline in book.summary.timelines],
+            )
+            for id, each in book.rollouts.items()
+        },
+    }
+
+
+def copies(cluster: Cluster) -> Iterator[tuple[str, int, Log]]:
+    for host in cluster.hosts:
+        if keeper := cluster.keeper(host):
+            for shard, replica in keeper.replicas.items():
+                placement = cluster.store.placements.get(shard)
+                if placement and host in placement.members:
+                    yield host, shard, replica.log
+
+
+def whole_log(cluster: Cluster, host: str, shard: int) -> bytes:
+    """What this copy has on disk, after what it has dropped or never had."""
+    file = cluster.drives[host].files[shard]
+    return bytes(cluster.confirmed.get(shard, b"")[: file.first]) + file.data[file.first :]
+
+
+def check_books(world: World, cluster: Cluster) -> None:
+    folds: dict[bytes, Fold] = {}
+    for host, shard, log in copies(cluster):
+        file, data = cluster.drives[host].files[shard], whole_log(cluster, host, shard)[: log.end]
+        if not log.whole or not 0 < log.end == log.durable == len(data):
+            continue
+        if data not in folds:
+            folds[data] = Fold(data)
+            if problem := folds[data].problem():
+                world.fail("book", f"The book of shard {shard} {problem}.")
+        right, found = _contents(folds[data].book), _contents(log.book)
+        if wrong := [part for part in right if right[part] != found[part]]:
+            world.fail("book", f"The {wrong[0]} of shard {shard} on {host} differ from a fold of its log.")
+        world.counts["book.compared"] += 1
+        world.counts["book.compared_after_snapshot"] += file.resumed
+        world.counts["book.compared_from_the_middle"] += file.began_in_the_middle
