@@ -1,27 +1,33 @@
 """A shard's index, in SQLite. Damage deletes it and stops the keeper, which then makes it again from the log.
 
 Reads are made on the event loop: one takes microseconds, and a thread would cost more. SQLite has no
-checksums, so each item has one, and a key counts as absent only if the items on both sides of it are sound.
+checksums, and a damaged page can lose items without a trace. So each item has a checksum and names the next
+key, and a key counts as absent only if the item before it says so.
 """
 
 import os
 import sqlite3
 import weakref
 from collections.abc import Mapping
+from itertools import pairwise
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 from zlib import crc32
+
+from msgspec import msgpack
 
 _SCHEMA = """
     PRAGMA auto_vacuum = FULL;
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA journal_size_limit = 1048576;
-    CREATE TABLE IF NOT EXISTS items_1 (key BLOB PRIMARY KEY, value BLOB, crc INTEGER) WITHOUT ROWID;
+    DROP TABLE IF EXISTS items_1;
+    CREATE TABLE IF NOT EXISTS items_2 (key BLOB PRIMARY KEY, value BLOB, next BLOB, crc INT) WITHOUT ROWID;
 """
+_PUT = "REPLACE INTO items_2 VALUES (?, ?, ?, ?)"
 _AROUND = """
-    SELECT * FROM (SELECT * FROM items_1 WHERE key < ?1 ORDER BY key DESC LIMIT 1)
-    UNION ALL SELECT * FROM (SELECT * FROM items_1 WHERE key >= ?1 ORDER BY key LIMIT ?2)
+    SELECT * FROM (SELECT * FROM items_2 WHERE key < ?1 ORDER BY key DESC LIMIT 1)
+    UNION ALL SELECT * FROM (SELECT * FROM items_2 WHERE key >= ?1 ORDER BY key LIMIT ?2)
 """
 
 
@@ -30,8 +36,19 @@ def remove_index(path: Path) -> None:
         Path(f"{path}{suffix}").unlink(missing_ok=True)
 
 
-def _crc(key: bytes, value: bytes) -> int:
-    return crc32(value, crc32(key))
+class _Item(NamedTuple):
+    key: bytes
+    value: bytes
+    next: bytes
+    """The following item's key, or nothing for the last."""
+
+    @property
+    def crc(self) -> int:
+        return crc32(msgpack.encode(self))
+
+
+_HEAD = _Item(b"", b"", b"")
+"""It is always there, so every key has an item before it."""
 
 
 class Database:
@@ -44,8 +61,10 @@ class Database:
         for connection in (self._reader, self._writer):
             weakref.finalize(self, connection.close)
         try:
-            self._writer.executescript(_SCHEMA)
-        except sqlite3.Error as error:
+            with self._writer:
+                self._writer.executescript(_SCHEMA)
+                self._writer.execute("INSERT OR IGNORE INTO items_2 VALUES (?, ?, ?, ?)", (*_HEAD, _HEAD.crc))
+        except (sqlite3.Error, UnicodeError) as error:
             raise self._damaged(error) from error
 
     def _damaged(self, why: object) -> OSError:
@@ -57,27 +76,52 @@ class Database:
         return found[0][1] if found else None
 
     def scan(self, start: bytes, end: bytes, most: int) -> list[tuple[bytes, bytes]]:
+        return [item[:2] for item in self._around(self._reader, start, most)[1:] if item.key < end]
+
+    def _around(self, connection: sqlite3.Connection, start: bytes, most: int) -> list[_Item]:
+        """The item before `start`, and the first `most` from there on."""
         try:
-            found: list[Any] = self._reader.execute(_AROUND, (start, most)).fetchall()
-            sound = all(_crc(key, value) == crc for key, value, crc in found)
-        except (sqlite3.Error, TypeError) as error:
+            rows = connection.execute(_AROUND, (start, most)).fetchall()
+        except (sqlite3.Error, UnicodeError) as error:
             raise self._damaged(error) from error
-        if not sound:
+        items = [_Item._make(row[:3]) for row in rows]
+        if not items or any(item.crc != row[3] for item, row in zip(items, rows, strict=True)):
             raise self._damaged("an item does not match its checksum")
-        return [(key, value) for key, value, _ in found if start <= key < end]
+        first, last = items[0], items[-1]
+        linked = all(item.next == following.key for item, following in pairwise(items))
+        if not linked or first.key >= start or b"" < first.next < start or (len(items) <= most and last.next):
+            raise self._damaged("an item is missing")
+        return items
 
     def write(self, changes: Mapping[bytes, bytes | None]) -> None:
-        ordered = sorted(changes.items())
+        items = self._linked(changes)
         self._commit(
-            ("DELETE FROM items_1 WHERE key = ?", [(key,) for key, value in ordered if value is None]),
-            (
-                "REPLACE INTO items_1 VALUES (?, ?, ?)",
-                [(k, v, _crc(k, v)) for k, v in ordered if v is not None],
-            ),
+            ("DELETE FROM items_2 WHERE key = ?", [(key,) for key, item in items.items() if not item]),
+            (_PUT, [(*item, item.crc) for item in items.values() if item]),
         )
 
+    def _linked(self, changes: Mapping[bytes, bytes | None]) -> dict[bytes, _Item | None]:
+        """The changes as items, with those before them whose links change."""
+        items: dict[bytes, _Item | None] = {}
+        before, done = self._around(self._writer, b"\0", 1)[0], b""
+        for key, value in sorted(changes.items()):
+            old = None
+            if b"" < before.next <= key:  # Otherwise no stored item lies between it and the last change.
+                found = self._around(self._writer, key, 1)
+                before = found[0] if found[0].key > done else before
+                old = found[1] if before.next == key else None
+            following, done = (old or before).next, key
+            if value is not None:
+                if not old:
+                    items[before.key] = before._replace(next=key)
+                before = items[key] = _Item(key, value, following)
+            elif old:
+                before = before._replace(next=following)
+                items[before.key], items[key] = before, None
+        return items
+
     def clear(self) -> None:
-        self._commit(("DELETE FROM items_1", [()]))
+        self._commit(("DELETE FROM items_2", [()]), (_PUT, [(*_HEAD, _HEAD.crc)]))
 
     def _commit(self, *statements: tuple[str, list[Any]]) -> None:
         try:
