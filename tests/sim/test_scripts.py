@@ -95,19 +95,20 @@ async def a_leader_is_deposed_and_refolds_while_it_reads_a_page(stage):
     assert all(item.data for item in await stage.requests.calls(None))
 
 
-async def recover_from(stage, survivor):
-    """Every keeper is down. The two other disks come back empty."""
+async def recover_from(stage, survivor, kept=()):
+    """The disks come back empty, but for the survivor's and those that are `kept`."""
     cluster, worker = stage.cluster, stage.workers[0]
     cluster.confirmed.clear()  # Recovery gives up confirmed entries.
-    cluster.drives[survivor].files[0].confirmed = 0
     for host in cluster.hosts:
-        if host != survivor:
+        if host == survivor or host in kept:
+            cluster.drives[host].files[0].confirmed = 0
+        else:
             stage.faults.vandal.empty(host)
         cluster.start(keeper_name(host))
     await asyncio.sleep(2)
     process = stage.program(worker).process
     stall = await stage.start(worker, find_stall(process, 0))
-    assert stall.survivor == survivor
+    assert stall.survivor == survivor, f"It chose {stall.survivor}."
     assert await stage.start(worker, recover(process, stall))
     await stage.health()
 

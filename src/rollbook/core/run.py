@@ -261,7 +261,7 @@ def restore(run: Run, checkpoint: Checkpoint) -> Change:
     origin = Origin(timeline, epoch, checkpoint.name, checkpoint.scope, left=run.timeline)
     origins = (*run.origins, origin)[-_ORIGINS_KEPT:]
     what = f"Checkpoint {checkpoint.name} was restored during the pause."
-    run = replace(run, weight_version=checkpoint.weight_version)
+    run = replace(run, weight_version=checkpoint.weight_version, deletions=run.deletions + bool(run.pause))
     return Change(
         replace(run, timeline=timeline, epoch=epoch, origins=origins, pause=None),
         run.pause.checkpoint.refused("restored", what) if run.pause else None,

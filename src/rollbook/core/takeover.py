@@ -36,6 +36,8 @@ class Standing(Message):
     """It knows of a leader that is working."""
     first: int = 0
     """It has dropped the log before this position."""
+    whole: bool = True
+    """False while a copy that began in the middle lacks rollouts, and so is of no use alone."""
 
     @property
     def rank(self) -> tuple[int, int]:

@@ -255,6 +255,23 @@ class Coordinator:
 
     async def restore(self, name: str, from_timeline: int | None) -> int:
         """Returns the new timeline, once no worker can take a call into the old one."""
+        try:
+            timeline = await self._start_timeline(name, from_timeline)
+        except ApiError as error:
+            # An earlier try may have restored it before it was deleted.
+            deleted = error.code in ("unknown_checkpoint", "checkpoint_deleted", "not_committed")
+            origins = (await self._view.read()).run.origins if deleted else ()
+            started = [each.timeline for each in origins if (each.left, each.name) == (from_timeline, name)]
+            if not started:
+                raise
+            timeline = started[0]
+        await self._tell_everyone("Restored")
+        # A worker that was dropped without hearing of it gets no further than the shards.
+        ledger = self._session.ledger
+        await every(ledger.ask(shard, commands.ListDoubts(), 0) for shard in ledger.shards)
+        return timeline
+
+    async def _start_timeline(self, name: str, from_timeline: int | None) -> int:
         reading = await self._view.read(name)
         checkpoint = committed(_latest(reading, name))
         start = reading.run.timeline if from_timeline is None else from_timeline
@@ -276,9 +293,6 @@ class Coordinator:
         ]
         if not started:
             raise ApiError(409, "timeline_changed", f"The run is in timeline {run.timeline}, not {start}.")
-        await self._tell_everyone("Restored")
-        # A worker that was dropped without hearing of it gets no further than the shards.
-        await every(ledger.ask(shard, commands.ListDoubts(), 0) for shard in ledger.shards)
         return started[0]
 
     async def set_weights(self, version: str, request_id: str | None) -> str | None:

@@ -91,6 +91,8 @@ class Candidate:
             replica.log.append_copy(reply.first or start, reply.data, first=reply.first is not None)
             if replica.log.backlogged:
                 await replica.log.drain()
+        if not replica.log.whole:  # Only `rollbook recover` can choose it. A restart would empty it too.
+            await replica.agree(won.term, [], 0)
         if replica.term == won.term:
             logger.info("Leading shard %d in term %d.", replica.shard, won.term)
             replica.caught_up()

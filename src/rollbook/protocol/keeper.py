@@ -146,7 +146,7 @@ class Keeper:
                 self._candidates.pop(shard).cancel()
                 replica.fence(replica.term + 1)
                 await replica.standing()  # Waits for a truncation that is under way.
-                await replica.log.drain()
+                await replica.log.truncate(0)  # So that a read under way is not taken for damage.
                 await self._disk.remove(shard)
                 logger.info("Removed the copy of shard %d, which was rebuilt elsewhere.", shard)
 

@@ -12,8 +12,9 @@ import asyncio
 import logging
 from bisect import bisect_right
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 from zlib import crc32
 
@@ -45,6 +46,11 @@ class Damaged(OSError):
 
 class Unreadable(Exception):
     """Those bytes have been dropped from this copy, or are damaged and no peer has mended them yet."""
+
+
+class Unmended(NamedTuple):
+    position: int
+    retry: Callable[[], Awaitable[object]]
 
 
 class _Step(NamedTuple):
@@ -94,6 +100,8 @@ class Log:
         self._steps: deque[_Step] = deque()
         self._start = 0
         self._scrubbed = 0
+        self.unmended: Unmended | None = None
+        """The latest damage for which no peer had the bytes."""
 
     @property
     def first(self) -> int:
@@ -288,10 +296,16 @@ class Log:
                 # One leader writes each term, so a frame with this term at this position is the same frame.
                 if all(frame.term == self._term_at(frame.start) for frame in found):
                     return await self._mend(start, data, truncations)
+        self.unmended = Unmended(start, partial(self.check, start))
         raise Unreadable(f"The frame at {start} is damaged, and no other copy has supplied it.")
 
     async def scrub(self) -> None:
         """Check the file's next chunk, round and round."""
+        if unmended := self.unmended:
+            with suppress(Unreadable):
+                await unmended.retry()
+            if self.unmended is unmended:
+                self.unmended = None
         truncations = self._truncations
         start = self._scrubbed if self.first <= self._scrubbed < self.durable else self.first
         try:
@@ -325,6 +339,7 @@ class Log:
             row = await peer(start, stored.size)
             if (len(row), crc32(row)) == (stored.size, stored.crc):
                 return await self._mend(start, row, truncations)
+        self.unmended = Unmended(start, partial(self.rows, [stored]))
         raise Unreadable(f"The row at {stored.entry} is damaged, and no other copy has supplied it.")
 
     def _require_settled(self, start: int, truncations: int) -> None:

@@ -29,9 +29,8 @@ async def find_stall(process: Process, shard: int) -> Stall | None:
     try:
         choose_log(placement, {host: s for host, s in standings.items() if host in placement.voters})
     except Stalled as why:
-        return Stall(
-            shard, placement, str(why), max(standings, key=lambda h: standings[h].rank, default=None)
-        )
+        best = max(standings, key=lambda host: (standings[host].whole, standings[host].rank), default=None)
+        return Stall(shard, placement, str(why), best)
     return None
 
 

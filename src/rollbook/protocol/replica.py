@@ -56,6 +56,8 @@ class Replica:
 
     @property
     def problem(self) -> str | None:
+        if damage := self.log.unmended:
+            return f"it is damaged at byte {damage.position}, and no other copy has supplied that"
         if leader := self.leading:
             return None if leader.working and leader.confirmed else "it cannot reach a second copy"
         if self._following != self.term or self.silence > timing.PEER:
@@ -78,7 +80,9 @@ class Replica:
             log = self.log
             floor = log.floor if log.whole else max(log.floor, log.end + 1)
             terms = list(log.terms)
-            return Standing(self.term, self.boot, terms, log.end, self.current, floor, self.led, log.first)
+            return Standing(
+                self.term, self.boot, terms, log.end, self.current, floor, self.led, log.first, log.whole
+            )
 
     async def agree(self, term: int, terms: Terms, first: int) -> bool:
         """Keep only what a log with `terms` and `first` can continue. Returns False if `term` is over."""
@@ -110,7 +114,8 @@ class Replica:
 
     async def _append(self, request: Append) -> Reply:
         log = self.log
-        if self._following != request.term:
+        # A leader that has trimmed past this copy empties it, and its earlier appends may still arrive.
+        if self._following != request.term or self._truncating.locked():
             return Declined(self.term)
         if not log.backlogged:
             log.append_copy(request.start, request.data, first=request.first)

@@ -94,7 +94,7 @@ class Drive:
         self.ever_faulty = False
         self._confirmed = confirmed
 
-    def synced(self, row: bytes, *, deleted: bool) -> bool:
+    def synced(self, row: bytes, *, deleted: bool = False) -> bool:
         """With `deleted`, the trainer has given the row up, so it is enough that it once was."""
         files = (file.data for file in (*self.files.values(), *self.destroyed))
         return any(row in data for data in (*files, *(self.dropped if deleted else ())))

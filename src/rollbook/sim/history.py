@@ -130,6 +130,13 @@ class History:
     """The rollouts that any checkpoint has named so."""
     left_roster: dict[Incarnation, float] = field(default_factory=dict)
 
+    def given_up(self, exchange: Exchange) -> bool:
+        """Its rollout may be deleted, or the checkpoint whose restore discarded it is."""
+        if any(word.rollout == exchange.prompt.rollout for word in self.deletions):
+            return True
+        successor = self.starts.get(exchange.timeline + 1)
+        return bool(successor and successor.base.deleted_at < NEVER)
+
     def kept(self) -> list[Pause]:
         """The checkpoints that a trainer has seen committed, and that are still there."""
         return [each for each in self.pauses.values() if each.committed and each.deleted_at == NEVER]

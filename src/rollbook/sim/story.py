@@ -90,6 +90,8 @@ class Story:
             self._world.scheduler.stopped = True
 
     def _give_up(self) -> None:
+        if self._world.counts["fault.disaster"] and any(log.unmended for *_, log in copies(self._cluster)):
+            self._accept_stall()  # Old damage shows only once it is read.
         self._world.fail("progress", f"With every fault healed, {self._goal}.")
 
     async def _health(self) -> None:

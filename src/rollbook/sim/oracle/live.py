@@ -16,10 +16,7 @@ _CLIENTS_OWN_DOING = ("client_left", "call_abandoned", "rollout_ended", "discard
 def check_write(world: World, exchange: Exchange, drives: Iterable[Drive]) -> None:
     if exchange.written_at != NEVER:
         world.fail("exact", f"The reply to {exchange} was written twice.")
-    history = world.history
-    row, successor = history.calls[exchange.call].row, history.starts.get(exchange.timeline + 1)
-    deleted = any(word.rollout == exchange.prompt.rollout for word in history.deletions)
-    deleted |= bool(successor and successor.base.deleted_at < NEVER)
+    row, deleted = world.history.calls[exchange.call].row, world.history.given_up(exchange)
     holders = [drive.host for drive in drives if drive.synced(row, deleted=deleted)]
     if len(holders) < min(2, world.shape.hosts):
         world.fail("durable", f"The reply to {exchange} was sent while it was synced only on {holders}.")

@@ -43,6 +43,7 @@ class Moves:
             for each in world.history.exchanges
             if each.written_at < before
             and not each.replay
+            and not world.history.given_up(each)
             and shard_of(each.prompt.rollout, world.shape.shards) == shard
         ]
         drives = [self._drives[host] for host in placement.voters]

@@ -1,0 +1,204 @@
+"""Scripts for trimmed logs. Each passes in every seed, and fails in the way named once its fix is undone."""
+
+import asyncio
+
+import pytest
+
+from rollbook.core import run, upkeep
+from rollbook.core.commands import Seal
+from rollbook.core.placement import keeper_name
+from rollbook.protocol import recovery
+from rollbook.protocol.coordinator import Coordinator
+from rollbook.protocol.election import Candidate
+from rollbook.protocol.log import Log
+from rollbook.protocol.messages import Append, Follow
+from rollbook.protocol.replica import Replica
+from rollbook.sim.books import check_books
+from rollbook.sim.plants import Plant
+from tests.sim.stage import perform
+from tests.sim.test_scripts import SEEDS, SEEDS_WITHOUT_FIX, recover_from
+
+SCRIPTS = []
+
+
+def script(undone, symptom, **shape):
+    def register(function):
+        SCRIPTS.append(pytest.param(function, undone, symptom, shape, id=function.__name__))
+        return function
+
+    return register
+
+
+def log_on(stage, host):
+    return stage.program(keeper_name(host)).replicas[0].log
+
+
+def followers(stage):
+    return [host for host in stage.cluster.hosts if host != stage.leader]
+
+
+async def trim_past(stage, position):
+    while log_on(stage, stage.leader).first <= position:
+        await stage.requests.pad_logs(20)
+        await asyncio.sleep(0.1)
+
+
+async def checkpoint(stage, name):
+    epoch = (await stage.requests.prepare(name, 0, 28, "refuse")).epoch
+    await stage.requests.commit(name, epoch)
+    return stage.world.history.pauses[epoch]
+
+
+async def some_calls(stage, count):
+    return [await stage.call(stage.workers[0]) for _ in range(count)]
+
+
+@script(Plant(Replica._append, " or self._truncating.locked()", ""), "other bytes")
+async def an_old_append_arrives_while_a_copy_is_emptied(stage):
+    await some_calls(stage, 3)
+    name = keeper_name(host := followers(stage)[0])
+    endpoint, keeper, held = stage.cluster.lives[name].endpoint, stage.program(name), []
+
+    async def swallow(request):
+        if not isinstance(request, Append | Follow):
+            return await keeper.handle(request)
+        held.append(request)
+        await asyncio.sleep(999)
+
+    await stage.until(lambda: log_on(stage, host).end == log_on(stage, stage.leader).end)
+    endpoint.handle, keeper.replicas[0].heard = swallow, float("inf")
+    await some_calls(stage, 1)
+    await stage.until(lambda: any(isinstance(each, Append) and each.data for each in held) or len(held) > 1)
+    log, leader = log_on(stage, host), log_on(stage, stage.leader)
+    replica, missed = keeper.replicas[0], stage.cluster.drives[stage.leader].files[0].read(log.end, 200)
+    late = Append(0, replica.term, replica.boot, 0, log.end, missed, False)
+    await trim_past(stage, log.end + 200)
+    truncate = log._file.truncate
+
+    async def interrupted(size):
+        log._file.truncate = truncate
+        stage.start(name, keeper.handle(late))
+        await truncate(size)
+
+    log._file.truncate, endpoint.handle = interrupted, keeper.handle
+    await stage.until(lambda: log.first > late.start and log.durable == leader.end)
+    assert log._file.truncate is truncate
+    check_books(stage.world, stage.cluster)
+
+
+async def half_a_copy(stage):
+    """Returns a host whose copy began in the middle and got no further. The other keepers are down."""
+    await some_calls(stage, 12)
+    await trim_past(stage, log_on(stage, stage.leader).end)
+    cluster, leader, (host, other) = stage.cluster, stage.leader, followers(stage)
+    cluster.kill(keeper_name(host))
+    stage.faults.vandal.empty(host)
+    cluster.start(keeper_name(host))
+    endpoint = cluster.lives[keeper_name(host)].endpoint
+    handle = endpoint.handle
+
+    async def take_one_append(request):
+        if isinstance(request, Append) and cluster.keeper(host):
+            request.data = b"" if log_on(stage, host).end else request.data
+        return await handle(request)
+
+    endpoint.handle = take_one_append
+    await stage.until(lambda: cluster.keeper(host))
+    await stage.until(lambda: log_on(stage, host).durable > log_on(stage, host).first)
+    stage.faults.crash(keeper_name(leader), keeper_name(other))
+    await asyncio.sleep(2)
+    endpoint.handle = handle
+    assert not log_on(stage, host).whole
+    return host
+
+
+@script(
+    Plant(Candidate._take_over, "if not replica.log.whole:", "if False:"), "never ended", small_buffers=True
+)
+async def recovery_has_only_half_a_copy(stage):
+    host = await half_a_copy(stage)
+    process = stage.program(stage.workers[0]).process
+    stall = await stage.start(stage.workers[0], recovery.find_stall(process, 0))
+    stage.cluster.confirmed.clear()
+    stage.cluster.drives[host].files[0].confirmed = 0
+    assert await stage.start(stage.workers[0], recovery.recover(process, stall))
+    for other in set(stage.cluster.hosts) - {host}:
+        stage.faults.vandal.empty(other)
+    stage.faults.heal()
+    await stage.health()
+    exchange = await stage.call(stage.workers[0])
+    assert [row.id for row in await stage.requests.calls(None)] == [exchange.call]
+    assert all(log_on(stage, each).whole for each in stage.cluster.hosts)
+
+
+@script(Plant(recovery.find_stall, "standings[host].whole", "0"), "chose", small_buffers=True)
+async def recovery_prefers_an_old_whole_copy_to_half_a_new_one(stage):
+    await stage.call(stage.workers[0])
+    await asyncio.sleep(0.5)
+    old = stage.cluster.drives[stage.leader].files[0].copy()
+    host = await half_a_copy(stage)
+    other = next(each for each in stage.cluster.hosts if each != host)
+    stage.cluster.drives[other].swap_for({0: old})
+    await recover_from(stage, other, kept=[host, other])
+    assert [row.id for row in await stage.requests.calls(None)] == [stage.world.history.exchanges[0].call]
+
+
+@script(Plant(Coordinator.restore, "if deleted else ()", "if False else ()"), "No checkpoint is named")
+async def a_restore_is_repeated_after_its_checkpoint_is_deleted(stage):
+    pause, worker = await checkpoint(stage, "c"), stage.program(stage.workers[0])
+    await stage.requests.restore("c")
+    await stage.requests.delete_checkpoint(pause)
+    repeat = Coordinator(worker.process, worker.session).restore("c", 1)
+    assert await stage.start(stage.workers[0], repeat) == 2
+
+
+@script(Plant(run.restore, " + bool(run.pause)", ""), "never ended")
+async def a_restore_ends_an_attempt_that_a_shard_has_sealed(stage):
+    kept = await checkpoint(stage, "c")
+    epoch = (await stage.requests.prepare("d", 0, 28, "refuse")).epoch
+    await stage.start(stage.workers[0], stage.program(stage.workers[0]).session.ledger.ask(0, Seal(epoch), 1))
+    await stage.requests.restore("c")
+    book = log_on(stage, stage.leader).book
+    await stage.until(lambda: list(upkeep.seals(book)) == [(1, kept.committed.epoch)])
+
+
+@script(Plant(Log.scrub, "self.unmended = None", "pass"), "never ended", hosts=1)
+async def damage_that_no_peer_can_mend_is_reported_while_it_lasts(stage):
+    await some_calls(stage, 3)
+    log, file = log_on(stage, "h0"), stage.cluster.drives["h0"].files[0]
+    while log.indexed <= log.first:
+        await stage.requests.pad_logs(10)
+        await asyncio.sleep(1)
+    file.flips = {log.first: 1}
+    await stage.until(stage.cluster.problem)
+    assert "is damaged at byte" in stage.cluster.problem()
+    file.flips = {}
+    await stage.health()
+
+
+@script(Plant(upkeep._card, "- rollout.buried >=", ">="), "too soon")
+async def a_tombstone_lasts_for_so_many_rollouts(stage):
+    async def admitted():
+        await trim_past(stage, log_on(stage, stage.leader).end)  # Compaction has looked at every rollout.
+        connection = stage.send(stage.workers[0], first.prompt)
+        await connection.over
+        return connection.exchange.error != "rollout_ended"
+
+    upkeep.TOMBSTONE_ROLLOUTS = 4  # `play` puts it back.
+    [first] = await some_calls(stage, 1)
+    await stage.requests.declare("cancel", first.prompt.rollout)
+    await stage.requests.delete_rollout(first.prompt.rollout)
+    await asyncio.sleep(1)
+    await some_calls(stage, 3)
+    assert not await admitted(), "It was forgotten too soon."
+    await some_calls(stage, 1)
+    assert await admitted()
+    stage.world.history.exchanges.pop()  # To the oracle, an id names one rollout in each timeline.
+
+
+@pytest.mark.parametrize(("function", "undone", "symptom", "shape"), SCRIPTS)
+def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
+    for seed in SEEDS:
+        assert perform(function, seed, churns=True, **shape) is None, f"seed {seed}"
+    failures = (perform(function, seed, undone, churns=True, **shape) for seed in SEEDS_WITHOUT_FIX)
+    assert any(failure and symptom in failure.message for failure in failures)
