@@ -18,7 +18,8 @@ from rollbook.sim.shape import (
 # The test runners share these out, and there is one runner for every few cores.
 SEEDS = min(3000, 250 * len(os.sched_getaffinity(0)))
 AT_A_TIME = 100
-UNCOUNTED = ("words", "rival", "equal_replies")  # They show in the trainer's counts and in ambiguous links.
+# They show in the trainer's counts and in ambiguous links.
+UNCOUNTED = ("words", "rival", "equal_replies", "deletes", "prunes", "follows")
 
 
 @pytest.mark.parametrize("first", range(1000, 1000 + SEEDS, AT_A_TIME))
@@ -38,6 +39,10 @@ def test_a_few_seeds_reach_every_kind_of_trouble():
         *("checkpoint.committed", "checkpoint.held_rows", "checkpoint.carried_calls", "trainer.restore"),
         *("checkpoint.refused.busy", "checkpoint.refused.in_doubt", "checkpoint.refused.pause_limit"),
         *("call.replayed", "send.cut", "send.unknown", "parent.ambiguous", "trainer.cancel"),
+        *("trainer.delete.in_a_pause", "trainer.delete.rollout_live", "checkpoint.deleted", "call.reused_id"),
+        *("trainer.ending_followed", "trainer.purge", "gone.checkpoint_deleted", "book.relocated"),
+        *("disk.mended", "disk.began_in_the_middle", "disk.segment_dropped"),
+        *("book.compared_after_snapshot", "book.compared_from_the_middle"),
     ]
     assert not summary.failures
     assert [name for name in expected if not summary.counts[name]] == []

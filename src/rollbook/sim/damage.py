@@ -79,6 +79,8 @@ class Vandal:
         for file in self._cluster.drives[host].files.values():
             size = len(file.data)
             self._flip(file, max(file.first, size - 300) if self._world.chance(0.4) else file.first, size)
+            if file.index and self._world.chance(0.5):  # Where it is mended in place, and not cut off.
+                self._flip(file, file.first, file.segments[-1] if file.segments else 0)
 
     def _flip(self, file: File, start: int, end: int) -> None:
         if start < end:

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from rollbook.core import upkeep
 from rollbook.core.call import DELIVERED
+from rollbook.protocol.log import Log
 from rollbook.sim.agents import Fleet
 from rollbook.sim.books import Fold, copies, whole_log
 from rollbook.sim.cluster import Cluster
@@ -22,12 +23,14 @@ class Purge:
         self._cluster = cluster
         self._requests = requests
         self._fleet = fleet
+        self._numbered: dict[int, int] = {}
 
     async def run(self) -> None:
         world, requests, history = self._world, self._requests, self._world.history
         assert history.final
         listed = [row.rollout for row in history.final.rows]
-        await self._delete(listed)
+        ended = [word.rollout for word in history.words if word.kind in ("cancel", "finish")]
+        await self._delete(listed + ended + sorted(history.doubted))
         while kept := [each for each in await requests.checkpoints() if each.state == "committed"]:
             await requests.delete_checkpoint(history.pauses[kept[0].epoch])
         await self._await(self._rows_left)
@@ -35,6 +38,7 @@ class Purge:
             await self._call_late(rollout)
 
         await self._delete([each.prompt.rollout for each in history.exchanges])
+        self._numbered = {shard: log.book.summary.numbered for shard, log in self._leading_logs().items()}
         upkeep.TOMBSTONE_ROLLOUTS = 0  # As if any number of rollouts had come since. `play` puts it back.
         await self._await(self._anything_left, busy=True)
         world.counts["trainer.purge"] += 1
@@ -66,7 +70,21 @@ class Purge:
                 self._world.fail("leak", f"With everything deleted, {found}.")
             if busy:
                 await self._requests.pad_logs(40)
+                await self._delete(self._reborn())
             await asyncio.sleep(0.3)
+
+    def _leading_logs(self) -> dict[int, Log]:
+        placements = self._cluster.store.placements
+        return {shard: log for host, shard, log in copies(self._cluster) if host == placements[shard].leader}
+
+    def _reborn(self) -> list[str]:
+        """A message that the faults delayed can outlast a tombstone, now that those last no time at all."""
+        found = []
+        for shard, log in self._leading_logs().items():
+            first = self._numbered.get(shard, 0)
+            found += [id for id, rollout in log.book.rollouts.items() if rollout.number >= first]
+            found += [id for _, id in log.book.shelf.by_number(first, 10)]
+        return found
 
     def _rows_left(self) -> str | None:
         """Compaction alone finds a discarded rollout that had only abandoned or owed calls."""
