@@ -23,6 +23,7 @@ def restore_against_delete(winners):
         world, store = stage.world, stage.cluster.store
         prepared = await stage.requests.prepare("c", 0, 28, "refuse")
         await stage.requests.commit("c", prepared.epoch)
+        world.history.pauses[prepared.epoch].doomed = True
         first, second = map(stage.program, stage.workers[:2])
         restoring = stage.start(stage.workers[0], Coordinator(first.process, first.session).restore("c", 1))
         await asyncio.sleep(world.about(8 * world.shape.latency_s))

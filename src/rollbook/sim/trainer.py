@@ -115,12 +115,13 @@ class Trainer:
         world, fleet, base = self._world, self._fleet, self._world.history.pauses[epoch]
         if base.rows is None and "prunes" in world.shape.habits:
             await self._requests.read_checkpoint(base)
-        stale = fleet.snapshot()
+        stale, agents = fleet.snapshot(), fleet.agents
         fleet.stop(spare_pinned=world.chance(0.5))
         await asyncio.sleep(0.05)
         try:
             fleet.timeline = await self._requests.restore(base.name)
         except Gone:
+            fleet.agents += [agent for agent in agents if agent.task and not agent.task.done()]
             if self._busy:
                 fleet.fill()
             return
