@@ -62,7 +62,8 @@ def load(rollouts, epoch, rng):
 
 def restored(book, rollout, timeline, epoch):
     branch = book.branch(rollout, timeline).restored(epoch)
-    return branch.ended, [structs.replace(call, stored=call.stored[1:]) for call in branch.calls.values()]
+    unsaved = {"arrived_in": 0, "trail": ()}  # An archive keeps the call, and not what befell it on the way.
+    return branch.ended, [structs.replace(c, stored=c.stored[1:], **unsaved) for c in branch.calls.values()]
 
 
 def test_incremental_saves_load_as_the_checkpoints_that_they_came_from(monkeypatch):
