@@ -62,6 +62,8 @@ def load(rollouts, epoch, rng):
 
 def restored(book, rollout, timeline, epoch):
     branch = book.branch(rollout, timeline).restored(epoch)
+    if branch.deleted_in:  # A checkpoint omits what was deleted before it, tombstone and all.
+        return None, []
     unsaved = {"arrived_in": 0, "trail": ()}  # An archive keeps the call, and not what befell it on the way.
     return branch.ended, [structs.replace(c, stored=c.stored[1:], **unsaved) for c in branch.calls.values()]
 

@@ -63,7 +63,7 @@ async def an_old_append_arrives_while_a_copy_is_emptied(stage):
         if not isinstance(request, Append | Follow):
             return await keeper.handle(request)
         held.append(request)
-        await asyncio.sleep(999)
+        return await asyncio.sleep(999)
 
     await stage.until(lambda: log_on(stage, host).end == log_on(stage, stage.leader).end)
     endpoint.handle, keeper.replicas[0].heard = swallow, float("inf")
