@@ -5,7 +5,6 @@ import os
 import weakref
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import groupby
 from operator import itemgetter
@@ -13,27 +12,34 @@ from pathlib import Path
 from typing import TypeVar
 
 from rollbook.adapters.index import Database, remove_index
+from rollbook.adapters.threads import Threads
 from rollbook.core.shelf import Changes
+from rollbook.protocol.waiting import fail
 
 T = TypeVar("T")
 
 STALL_S = 20
 
-# Threads are made on demand. There are enough for every shard to be waiting for its disk at once.
-_threads = ThreadPoolExecutor(64, "disk")
-
-
-def _in_thread(work: Callable[..., T], *args: object) -> asyncio.Future[T]:
-    return asyncio.get_running_loop().run_in_executor(_threads, work, *args)
+_in_thread = Threads("disk").run
 
 
 async def _unless_stalled(work: Callable[..., T], *args: object) -> T:
     """A keeper that went on answering would count as a copy for ever, and never be rebuilt elsewhere."""
-    writing = _in_thread(work, *args)
-    for _ in range(STALL_S):  # Counted, so that a freeze of this process is not blamed on the disk.
-        if (await asyncio.wait([writing], timeout=1))[0]:
-            return writing.result()
-    raise OSError(f"The disk has not finished a write in {STALL_S} s.")
+    done, loop = _in_thread(work, *args), asyncio.get_running_loop()
+    timer: asyncio.TimerHandle
+
+    def look(left: int) -> None:  # Counted, so that a freeze of this process is not blamed on the disk.
+        nonlocal timer
+        if left:
+            timer = loop.call_later(1, look, left - 1)
+        else:
+            fail(done, OSError(f"The disk has not finished a write in {STALL_S} s."))
+
+    timer = loop.call_later(1, look, STALL_S - 1)
+    try:
+        return await done
+    finally:
+        timer.cancel()
 
 
 def sync_directory(path: Path) -> None:

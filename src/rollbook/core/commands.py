@@ -81,6 +81,8 @@ class Record(Message):
     attempt: str
     draft: Draft | None
     stamp: Stamp | None
+    built_on: Generate | None = None
+    """What the draft's arrival was told."""
 
 
 class Settle(Message):

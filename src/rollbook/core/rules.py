@@ -37,6 +37,7 @@ from rollbook.core.tally import Tally
 _CANDIDATES_SHOWN = 8
 # Worth retrying, because a loop around the SDK starts counting afresh and its client may well be waiting.
 _OVERTAKEN = Refused(503, "overtaken", "A later retry of this request is already open.")
+_LOST = Refused(503, "ledger_lost", "The ledger lost this call when hosts failed. Try again.", made_call=True)
 
 
 class Decision:
@@ -209,33 +210,44 @@ class Decision:
             return commands.Replay(call.stored)
         if call.parent.link == "unresolved":
             return commands.Generate(None, unresolved=call.parent)
-        parent = self.book.branch(rollout).calls.get(call.parent.id or "")
-        return commands.Generate(parent.basis if parent else None)
+        return commands.Generate(self._basis(call))
+
+    def _basis(self, call: Call) -> bytes | None:
+        return self.book.branch(call.rollout).calls[call.parent.id].basis if call.parent.id else None
+
+    def _fits(self, call: Call, told: commands.Generate | None) -> bool:
+        return not told or told.basis == self._basis(call)
+
+    def _knows(self, rollout: str, attempt: str) -> bool:
+        """Whether the attempt has arrived, or never can."""
+        branch = self.book.branch(rollout)
+        return bool(branch.ended) or attempt in branch.calls or attempt in branch.other_attempts
 
     def _record(self, command: commands.Record) -> Answer:
         call = self._claimed(command.rollout, command.attempt)
         if not call:
-            return ABANDONED
-        if (draft := command.draft) and not call.stored:
+            return ABANDONED if self._knows(command.rollout, command.attempt) else _LOST
+        if (draft := command.draft) and (
+            call.id != command.attempt or not self._fits(call, command.built_on)
+        ):
+            return _LOST  # The arrival was lost, and a late copy of it has been judged otherwise.
+        if draft and not call.stored:
             (_, size, crc), version = self.attach(draft.row), draft.weight_version
             self.add(facts.Recorded(call.rollout, call.id, draft.mark, draft.basis, size, crc, version))
         if not call.stored:  # `rollbook recover` lost the row.
             self._end_claim(call, UNSENT, "ledger_lost")
-            return Refused(503, "ledger_lost", "The ledger lost this call's row. Try again.", made_call=True)
+            return _LOST
         if command.stamp and not call.sending:
             self.add(facts.Permitted(call.rollout, call.id, command.stamp))
         return Done()
 
     def _settle(self, command: commands.Settle) -> Answer:
-        branch = self.book.branch(command.rollout)
         if call := self._claimed(command.rollout, command.attempt):
             if call.sending or command.event is UNSENT:
                 self._end_claim(call, command.event, command.cause)
             else:  # `rollbook recover` lost the permission.
                 self._end_claim(call, UNSENT, "ledger_lost")
-        elif not (
-            branch.ended or command.attempt in branch.calls or command.attempt in branch.other_attempts
-        ):
+        elif not self._knows(command.rollout, command.attempt):
             self.add(facts.Withdrawn(command.rollout, command.attempt))
         return Done()
 

@@ -43,6 +43,7 @@ class Attempt:
         """Done once the reply has been written, or with the error to answer instead."""
         self.gate_moved = Signal()
         self.unresolved: Link | None = None
+        self._told: commands.Generate | None = None
         self._request = request
         self._caller = caller
         self._gate = gate
@@ -114,7 +115,7 @@ class Attempt:
             while isinstance(step := await self._ask(arrive), commands.Wait):
                 await asyncio.sleep(0.02)
             if isinstance(step, commands.Generate):
-                self.unresolved = step.unresolved
+                self.unresolved, self._told = step.unresolved, commands.Generate(step.basis)
             await self.gate_moved.until(lambda: self._gate.phase(self.id) is not Phase.QUEUED)
             self._gate.start(self.id)
             self._started.fire()
@@ -159,7 +160,8 @@ class Attempt:
             draft = None
 
     async def _record(self, draft: commands.Draft | None, stamp: Stamp | None) -> None:
-        await self._ask(commands.Record(self._request.rollout, self.id, draft, stamp))
+        told = self._told if draft else None
+        await self._ask(commands.Record(self._request.rollout, self.id, draft, stamp, told))
 
     async def _outcome(self) -> Event:
         """Watch the socket until the client's end has taken the whole reply, or never will."""

@@ -15,10 +15,11 @@ from rollbook.core.batches import batches
 from rollbook.core.call import Stored
 from rollbook.core.rules import Decision
 from rollbook.protocol import timing
-from rollbook.protocol.leader import Deposed, Leader
+from rollbook.protocol.leader import Leader
 from rollbook.protocol.log import Log, Unreadable
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
+from rollbook.protocol.quorum import Deposed
 from rollbook.protocol.waiting import now
 
 logger = logging.getLogger(__name__)

@@ -92,6 +92,7 @@ class Log:
         self.end = 0
         self.durable = 0
         """The end of what is on this disk. A leader's `confirmed` is the end of what is on a quorum."""
+        self._flushed = 0
         self._tail = bytearray()
         self._confirmed = 0
         """The most that any frame says is confirmed."""
@@ -188,7 +189,7 @@ class Log:
         """Add an entry whose facts are in the book already."""
         frame = frames.encode(term, self.end, confirmed, inside, rows)
         self._extend(term, self.end + len(frame), confirmed, inside)
-        self._store(frame)
+        self._tail += frame
 
     def append_copy(self, start: int, data: bytes, *, first: bool = False) -> None:
         """Add what is new of another copy's frames from `start`. A gap or a bad frame adds nothing.
@@ -206,11 +207,12 @@ class Log:
             return
         if empty:
             self.durable = start
-        self._store(data[: self.end - start])
+        self._tail += memoryview(data)[: self.end - start]
 
-    def _store(self, data: bytes) -> None:
-        self._tail += data
-        if not self._writing:
+    def flush(self) -> None:
+        """Start to make all that has been added durable."""
+        self._flushed = self.end
+        if not self._writing and self.durable < self.end:
             self._writing = True
             self._crew.spawn(self._write())
 
@@ -218,7 +220,7 @@ class Log:
         if self._has_junk:
             await self._file.truncate(self.durable if self.durable > self.first else 0)
             self._has_junk = False
-        while (start := self.durable) < self.end:
+        while (start := self.durable) < self._flushed:
             at = bisect_right(self.segments, start)
             end = self.segments[at] if at < len(self.segments) else self.end
             vouched = self._confirmed if end == self.end else self._vouched
@@ -253,6 +255,7 @@ class Log:
         self.synced.fire()
 
     async def drain(self) -> None:
+        self.flush()
         await self.synced.until(lambda: self.durable == self.end and not self._settling)
 
     async def truncate(self, end: int) -> None:

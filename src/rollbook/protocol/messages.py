@@ -146,6 +146,8 @@ class Append(Message):
     data: bytes
     first: bool = False
     """The leader's copy starts here."""
+    sync: bool = True
+    """Answer once all is on disk, and not at once."""
 
 
 class Appended(Message):

@@ -119,8 +119,10 @@ class Replica:
             return Declined(self.term)
         if not log.backlogged:
             log.append_copy(request.start, request.data, first=request.first)
-        end = log.end
-        await log.synced.until(lambda: log.durable >= end, timing.SYNC_REPLY)
+        end = log.end if request.sync else 0
+        if log.durable < end:
+            log.flush()
+            await log.synced.until(lambda: log.durable >= end, timing.SYNC_REPLY)
         if self.term != request.term:
             return Declined(self.term)
         self.heard = now()

@@ -11,6 +11,14 @@ RETURN_HOME = 5.0
 """How long a shard's home follows steadily before it takes the lead back."""
 SYNC_REPLY = 0.5
 """A follower answers within this long even if its disk has not, so that slow is not taken for dead."""
+SEND_GAP = 0.002
+"""The least time between a shard's rounds of arrivals. A busy shard then shares each among several calls."""
+SYNC_GAP = 0.005
+"""The same for its syncs."""
+SETTLE_DELAY = 0.02
+"""How long an outcome waits for another call's sync. No client waits for it."""
+HEDGE = 0.01
+"""How long a round may take before the third copy is asked too."""
 PEER = 2.0
 DROP_VOTER = 5.0
 SCRUB = 0.25

@@ -20,7 +20,7 @@ from rollbook.core.rules import Decision
 from rollbook.protocol import membership
 from rollbook.protocol.attempt import Attempt
 from rollbook.protocol.coordinator import Coordinator
-from rollbook.protocol.leader import Leader
+from rollbook.protocol.quorum import Quorum
 from rollbook.protocol.replica import Replica
 from rollbook.protocol.session import Session
 
@@ -35,12 +35,14 @@ class Plant(NamedTuple):
 
 PLANTS = {
     # Replication
-    "send_before_fsync": Plant(Leader.durable, "self._log.durable if", "self._log.end if"),
+    "send_before_fsync": Plant(Quorum.durable, "self._log.durable if", "self._log.end if"),
     "ack_before_fsync": Plant(
         Replica._append, "Appended(log.end, log.durable)", "Appended(log.end, log.end)"
     ),
     "one_copy_commit": Plant(
-        Leader._count, "self.confirmed = ends[self._quorum - 1]", "self.confirmed = ends[0]"
+        Quorum._count,
+        "durable(host) for host in counted])[-needed]",
+        "durable(host) for host in counted])[-1]",
     ),
     "no_term_fence": Plant(Replica.fence, "if self.leader:", "if False:"),
     "trusted_old_disk": Plant(Replica.__init__, "self.current = term == 0", "self.current = True"),

@@ -1,0 +1,67 @@
+"""Doing something once for everyone who has asked for it."""
+
+import asyncio
+import math
+from collections import deque
+from collections.abc import Callable
+
+from rollbook.protocol.waiting import now, resolve
+
+
+class Beat:
+    """Pushes a log's entries toward some guarantee, in as few rounds as the waiters' deadlines allow."""
+
+    def __init__(self, push: Callable[[], None]) -> None:
+        self.reached = 0
+        """The log has the guarantee up to here."""
+        self.pushed = 0
+        """It is on its way up to here."""
+        self.last = -math.inf
+        self._push = push
+        self._due = math.inf
+        self._timer: asyncio.TimerHandle | None = None
+        self._waiters: deque[tuple[int, asyncio.Future[None]]] = deque()
+
+    @property
+    def outstanding(self) -> bool:
+        return bool(self._waiters) and self._waiters[0][0] <= self.pushed
+
+    def push_by(self, due: float) -> None:
+        if due >= self._due:
+            return
+        if due - now() < 0.001:  # Loops round timers to the millisecond.
+            self._fire()
+        else:
+            self._cancel()
+            self._due, self._timer = due, asyncio.get_running_loop().call_at(due, self._fire)
+
+    def _fire(self) -> None:
+        self.last = now()
+        self._push()
+
+    def covers(self, end: int) -> None:
+        """Note that all there is has been pushed."""
+        self.pushed = end
+        self._cancel()
+
+    def _cancel(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._due, self._timer = math.inf, None
+
+    def wait(self, end: int) -> asyncio.Future[None]:
+        waiter = asyncio.get_running_loop().create_future()
+        self._waiters.append((end, waiter))
+        return waiter
+
+    def reach(self, end: int) -> bool:
+        """Returns whether anyone was waiting for that."""
+        self.reached, waiting = max(self.reached, end), len(self._waiters)
+        while self._waiters and self._waiters[0][0] <= end:
+            resolve(self._waiters.popleft()[1])
+        return len(self._waiters) < waiting
+
+    def give_up(self) -> None:
+        self._cancel()
+        while self._waiters:
+            resolve(self._waiters.popleft()[1])
