@@ -215,9 +215,6 @@ class Decision:
     def _basis(self, call: Call) -> bytes | None:
         return self.book.branch(call.rollout).calls[call.parent.id].basis if call.parent.id else None
 
-    def _fits(self, call: Call, told: commands.Generate | None) -> bool:
-        return not told or told.basis == self._basis(call)
-
     def _knows(self, rollout: str, attempt: str) -> bool:
         """Whether the attempt has arrived, or never can."""
         branch = self.book.branch(rollout)
@@ -227,11 +224,9 @@ class Decision:
         call = self._claimed(command.rollout, command.attempt)
         if not call:
             return ABANDONED if self._knows(command.rollout, command.attempt) else _LOST
-        if (draft := command.draft) and (
-            call.id != command.attempt or not self._fits(call, command.built_on)
-        ):
+        if (told := command.built_on) and (call.id, told.basis) != (command.attempt, self._basis(call)):
             return _LOST  # The arrival was lost, and a late copy of it has been judged otherwise.
-        if draft and not call.stored:
+        if (draft := command.draft) and not call.stored:
             (_, size, crc), version = self.attach(draft.row), draft.weight_version
             self.add(facts.Recorded(call.rollout, call.id, draft.mark, draft.basis, size, crc, version))
         if not call.stored:  # `rollbook recover` lost the row.

@@ -113,6 +113,7 @@ def _faulty_code(function: Any, right: str, wrong: str) -> CodeType:
     if right not in source:
         raise LookupError(f"Cannot plant the bug: {function.__qualname__} no longer has `{right}`.")
     made: dict[str, Any] = {}
-    exec(compile(source.replace(right, wrong), "<planted>", "exec"), dict(function.__globals__), made)
-    code: CodeType = made[function.__name__].__code__
+    faulty = "class Planted:\n" + textwrap.indent(source.replace(right, wrong), " ")  # For `super()`.
+    exec(compile(faulty, "<planted>", "exec"), dict(function.__globals__), made)
+    code: CodeType = vars(made["Planted"])[function.__name__].__code__
     return code
