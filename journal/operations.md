@@ -13,7 +13,7 @@ If each of 64 workers exported the cluster's state, `sum()` would count every sh
 
 Only the last was built. The counts are arithmetic. A test kills the reporter's host under a real Prometheus, and sees another take
 over. A worker that is cut off from the cluster but not from Prometheus can go on reporting its own view beside the new reporter's,
-which can raise an alert but not hide one. If the reporter dies while the control store is down, nobody takes over, so there is an
+and so raise a false alert. If the reporter dies while the control store is down, nobody takes over, so there is an
 alert for silence.
 
 Counting checkpoints at the worker that serves the request was the first idea. It counts a repeated request twice, and misses a

@@ -179,6 +179,18 @@ def test_an_engine_that_is_down_or_misnamed(upstream):
     assert "ends in /v1" in said(doctor("--upstream", upstream.url.removesuffix("/v1"), exits=1), "engine")
 
 
+def test_an_engine_that_refuses_the_key_and_quotes_it():
+    async def refuse(request):
+        return web.json_response({"error": f"Bad key: {request.headers['Authorization']}"}, status=401)
+
+    app = web.Application()
+    app.router.add_get("/v1/models", refuse)
+    with serving(app) as url:
+        environment = os.environ | {"ROLLBOOK_UPSTREAM_KEY": "hunter2"}
+        found = said(doctor("--upstream", f"{url}/v1", exits=1, env=environment), "engine")
+    assert "It answered 401: Bad key: Bearer [key]" in found and "`api_key`" in found
+
+
 def test_bad_usage(tmp_path):
     for arguments in [], ["--proxy", "127.0.0.1:8080"], ["--dir", tmp_path, "--proxy", "ftp://127.0.0.1"]:
         assert doctor(*arguments, exits=2) == []

@@ -47,6 +47,7 @@ def play(scene):
     time.sleep(0.3)
     checkpoint.commit().ok()
     agent.wait_for_fate(exchange.answer().id, "delivered")
+    scene.cluster.wait_for_calls("sending", 0)
     assert agent.ask(messages=7).status == 400
     return checkpoint
 
@@ -126,7 +127,8 @@ def test_prometheus_fills_every_panel_and_sees_the_reporters_host_die(own_scene,
         for expression in QUERIES:
             filled = expression.replace("$job", "rollbook").replace("$__rate_interval", "1m")
             until(lambda: query(filled), f"data for {filled}")  # noqa: B023
-        until(lambda: not query("ALERTS"), lambda: f"no alerts: {query('ALERTS')}")
+        alerts = 'ALERTS{alertname!="RollbookDiskLow"}'  # That one depends on the machine.
+        until(lambda: not query(alerts), lambda: f"no alerts: {query(alerts)}")
         own_scene.cluster.hosts[0].kill()
         until(lambda: query('ALERTS{alertname="RollbookHostDown", host="h0"}'), "an alert")
         until(lambda: query('sum(rollbook_cluster_workers{state="missing"}) == 2'), "one new reporter")

@@ -71,9 +71,9 @@ def matrix(
             raise KeyboardInterrupt
     failed = [result for result in results if result.failures]
     if as_json:
+        keys = [title.lower().replace(" ", "_") for title in table.HEADER]
         rows = [
-            dict(zip(map(str.lower, table.HEADER), result.row(), strict=True)) | {"failures": result.failures}
-            for result in results
+            dict(zip(keys, result.row(), strict=True)) | {"failures": result.failures} for result in results
         ]
         print_json({"passed": not failed, "cases": rows})
     else:
