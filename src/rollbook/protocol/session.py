@@ -20,6 +20,8 @@ from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import Signal, now
 
 _ROLLOUTS_SHOWN = 4
+_STARTS_PER_TURN = 4
+"""Of the event loop, which reads its sockets between turns."""
 
 
 class Session:
@@ -125,8 +127,18 @@ class Session:
         return reopened
 
     def _wake(self, attempts: list[str]) -> None:
-        for id in attempts:
-            self.attempts[id].gate_moved.fire()
+        """The commit waits for the held replies and not for the queue, so that starts a few at a time."""
+        woken = [self.attempts[id] for id in attempts]
+        for attempt in woken:
+            if self.gate.stamp(attempt.id):
+                attempt.gate_moved.fire()
+        self._start_some([attempt for attempt in woken if not self.gate.stamp(attempt.id)])
+
+    def _start_some(self, queue: list[Attempt]) -> None:
+        for attempt in queue[:_STARTS_PER_TURN]:
+            attempt.gate_moved.fire()
+        if rest := queue[_STARTS_PER_TURN:]:
+            asyncio.get_running_loop().call_soon(self._start_some, rest)
 
     def _start_timer(self, epoch: int, seconds: float) -> None:
         if self._timer:
