@@ -93,6 +93,16 @@ async def test_a_client_that_answers_no_probe_is_silent_until_it_does(client, tr
 
 
 @connected
+async def test_a_client_that_thaws_is_probed_without_waiting_for_the_next_turn(client, transport):
+    transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 3600)
+    deafen(client)
+    await until(lambda: ClientSocket(transport).presence() is Presence.SILENT)
+    client.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+    reply = ClientSocket(transport)
+    await asyncio.wait_for(until(lambda: reply.presence() is Presence.THERE), 30)
+
+
+@connected
 async def test_a_reply_leaves_at_once_and_stays_delivered_after_the_close(client, transport):
     reply = ClientSocket(transport)
     assert reply.write(b"reply")

@@ -8,11 +8,13 @@ import asyncio
 import ctypes
 import fcntl
 import logging
+import math
 import os
 import socket
 import struct
 import sys
 import termios
+import time
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -173,6 +175,7 @@ class ClientSocket:
         self._end = 0
         """The connection's count of acknowledged bytes at which this reply is complete."""
         self._trailer = b""
+        self._probed_at = -math.inf
         self.begun = False
         """Bytes that carry nothing of the reply have gone ahead of it."""
 
@@ -191,6 +194,10 @@ class ClientSocket:
         info = _tcp_info(self._transport.get_extra_info("socket").fileno())
         if info.state != _ESTABLISHED:
             return Presence.GONE
+        if info.probes and time.monotonic() > self._probed_at + 1:
+            # A sandbox that was frozen for its snapshot may be back. Setting this sends the next probe now.
+            self._probed_at = time.monotonic()
+            self._transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
         # The kernel sends no probes while data is unacknowledged, so then the data is the probe.
         return Presence.SILENT if info.probes or (self.begun and info.in_flight) else Presence.THERE
 
