@@ -19,6 +19,7 @@ import tempfile
 import time
 from collections import Counter
 from contextlib import AsyncExitStack, suppress
+from itertools import product
 from pathlib import Path
 from random import Random
 
@@ -53,6 +54,7 @@ def lay_out(folder, args):
         control=args.control,
         sqlite=str(folder / "control.db") if args.control == "sqlite" else None,
         certificates=str(folder / "tls"),
+        encrypt_loopback=not args.plain,
     )
     certificates.issue(config)
     for host in hosts:
@@ -64,7 +66,7 @@ def lay_out(folder, args):
     return config
 
 
-def play(role, path, *hosts):
+def play(stagger_s, role, path, *hosts):
     """One process of a packed cluster."""
     config = load(Path(path))
     if role == "etcd":
@@ -73,10 +75,16 @@ def play(role, path, *hosts):
             run_until_signalled(keep_running("etcd", Member(config, hosts[0], machine.find_etcd(), lock).run))
         return
 
+    async def start_worker(turn, host, index):
+        await asyncio.sleep(turn * stagger_s)
+        await worker.serve(config, host, index)
+
     async def serve():
-        keepers = [keeper.serve(config, host) for host in hosts if role == "keepers"]
-        indexes = range(config.workers if role == "workers" else 0)
-        await asyncio.gather(*keepers, *(worker.serve(config, host, i) for host in hosts for i in indexes))
+        if role == "keepers":
+            await asyncio.gather(*(keeper.serve(config, host) for host in hosts))
+        else:
+            workers = enumerate(product(hosts, range(config.workers)))
+            await asyncio.gather(*(start_worker(turn, *each) for turn, each in workers))
 
     gc.freeze()
     uvloop.run(serve())
@@ -91,7 +99,15 @@ async def start_packed(stack, args):
         parts += [(role, names[first::count]) for first in range(min(count, len(names)))]
     log = stack.enter_context(args.log.open("wb"))
     for role, hosts in parts:
-        command = [sys.executable, __file__, "--play", role, str(folder / "rollbook.toml"), *hosts]
+        command = [
+            sys.executable,
+            __file__,
+            "--play",
+            role,
+            str(folder / "rollbook.toml"),
+            *hosts,
+            f"--stagger={args.stagger}",
+        ]
         await stack.enter_async_context(child(command, grace_s=1, own_group=True, stderr=log))
     return config
 
@@ -160,6 +176,7 @@ async def measure(args):
         before = cpu_s()
         await asyncio.sleep(IDLE_S)
         figures["idle_cores"] = {role: round(s / IDLE_S, 2) for role, s in (cpu_s() - before).items()}
+        figures["load"] = round(os.getloadavg()[0], 1)
         name, times = await checkpoints(books, args)
         timeline, restores = (await books[-1].get_checkpoint(name)).timeline, []
         for _ in range(3):
@@ -181,7 +198,14 @@ def main():
     parser.add_argument("--control", choices=("etcd", "sqlite"), default="etcd")
     parser.add_argument("--worker-processes", type=int, default=4)
     parser.add_argument("--keeper-processes", type=int, default=4)
-    parser.add_argument("--port", type=int, default=6500, help="The first of the packed cluster's ports.")
+    parser.add_argument(
+        "--stagger",
+        type=float,
+        default=0.15,
+        help="Seconds between workers that share a core for handshakes.",
+    )
+    parser.add_argument("--plain", action="store_true", help="No TLS among workers and keepers.")
+    parser.add_argument("--port", type=int, default=2500, help="The first of the packed cluster's ports.")
     parser.add_argument("--checkpoints", type=int, default=20)
     parser.add_argument("--hold", type=float, default=0, help="Seconds from prepare to commit.")
     parser.add_argument("--gap", type=float, default=1, help="Seconds between checkpoints.")
@@ -192,7 +216,7 @@ def main():
     args = parser.parse_args()
     machine.raise_open_file_limit()
     if args.play:
-        play(*args.play)
+        play(args.stagger, *args.play)
     else:
         uvloop.run(measure(args))
 

@@ -8,8 +8,7 @@ from collections.abc import Iterable
 
 from rollbook.core.placement import host_of, keeper_name
 from rollbook.protocol import timing
-from rollbook.protocol.messages import Broadcast, Gather, Gathered, Reply, Unanswered
-from rollbook.protocol.ports import Network
+from rollbook.protocol.messages import Broadcast, Gather, Gathered, Ping, Reply, Unanswered
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import ask, every
 
@@ -41,7 +40,10 @@ class Fanout:
         return dict(zip(workers, reply.replies, strict=True)) if isinstance(reply, Gathered) else {}
 
 
-async def gather(network: Network, request: Gather) -> Gathered:
+async def gather(process: Process, request: Gather) -> Gathered:
+    network = process.network
+    if not isinstance(request.request, Ping):
+        process.view.learn(request.request.run)  # The asker's next question is for the shards here.
     replies = await every(
         ask(network, worker, request.request, request.seconds) for worker in request.workers
     )

@@ -160,10 +160,10 @@ class Keeper:
     async def handle(self, request: KeeperRequest) -> Reply:
         if isinstance(request, Relay):
             return await relay(self._process.network, request)
-        if isinstance(request, Gather):
-            return await gather(self._process.network, request)
         if not self.booted:
             return Declined()
+        if isinstance(request, Gather):
+            return await gather(self._process, request)
         if isinstance(request, Listen):
             return await tell(self._process.view, request)
         if isinstance(request, Enrol):

@@ -16,6 +16,8 @@ from rollbook.protocol.waiting import ask, now, within
 logger = logging.getLogger(__name__)
 
 _NEIGHBOURS = 2
+_AT_FULL_RATE = 48
+"""With more workers than this to watch, those of other hosts are asked less often while they answer."""
 
 
 class Watchdog:
@@ -62,7 +64,8 @@ class Watchdog:
             silent = misses >= 3 and now() - since >= timing.WORKER_SILENCE
             if (silent or (refused and misses >= 2)) and await self._others_agree(target):
                 await self._evict(target, "died" if refused else "went silent")
-            await asyncio.sleep(timing.PING)
+            urgent = misses or host_of(target.worker) == self._process.host
+            await asyncio.sleep(timing.PING * (1 if urgent else max(1, len(self._watched) / _AT_FULL_RATE)))
 
     async def _others_agree(self, target: Incarnation) -> bool:
         """Keeps a keeper that is itself cut off from evicting workers that everyone else can reach."""
