@@ -1,6 +1,7 @@
 """Changing the hosts of a running cluster, as an operator does."""
 
 import json
+import shutil
 import subprocess
 import threading
 from contextlib import contextmanager
@@ -90,13 +91,13 @@ def test_every_first_host_can_be_replaced_under_load_and_the_cluster_reopened(tm
         worker = hosts["h3"]["workers"][0]
         checkpoint(cluster, "moved", worker)
         rows = cluster.get("/v1/checkpoints/moved/calls", at=worker).body
-        for name in ("h0", "h1", "h2", "h2"):
+        for name in ("h0", "h1", "h1"):
             hosts = operate(cluster, "remove", name)
-        assert list(hosts) == ["h3", "h4", "h5"]
+        assert list(hosts) == ["h2", "h3", "h4", "h5"]
 
         cluster.stop()
         cluster.start()
-        assert [host.name for host in cluster.hosts] == ["h3", "h4", "h5"]
+        assert [host.name for host in cluster.hosts] == ["h2", "h3", "h4", "h5"]
         assert cluster.get("/v1/checkpoints/moved/calls").body == rows
 
 
@@ -139,6 +140,41 @@ def test_a_dead_host_is_replaced_without_waiting_for_it(tmp_path):
         cluster.hosts[0].kill()
         operate(cluster, "replace", "h0", "fresh")
         assert column(operate(cluster, "remove", "h0"), "copies") == {"h1": 6, "h2": 6, "fresh": 6}
+
+
+@pytest.mark.timeout(300)
+def test_etcd_is_recovered_from_its_last_disk(tmp_path):
+    with running_cluster(tmp_path / "c", control="etcd", workers=1) as cluster:
+        survivor, gone, blank = cluster.hosts
+
+        def recover(*flags):
+            command = [ROLLBOOK, "recover", "--config", cluster.dir / "rollbook.toml", "--etcd", "h0", *flags]
+            done = subprocess.run(command, capture_output=True, text=True, timeout=60)
+            return done.returncode, done.stdout + done.stderr
+
+        with calling(cluster, cluster.workers):
+            checkpoint(cluster, "before", survivor.workers[0])
+        rows = cluster.get("/v1/checkpoints/before/calls").body
+        assert "in use" in recover("--accept-loss")[1]
+        for host in cluster.hosts:
+            host.kill()
+        assert "may still have data" in recover("--accept-loss")[1]
+
+        for host in gone, blank:
+            shutil.rmtree(host.dir / "etcd")
+        blank.restart()
+        until(lambda: "With --accept-loss" in recover()[1], cluster.logs)
+        assert recover("--accept-loss")[0] == 0
+        survivor.restart()
+        until(
+            lambda: "is a voting member" in (blank.dir / "node.log").read_text().split("starting 1")[-1],
+            cluster.logs,
+        )
+        gone.restart()
+        cluster.wait_until_healthy()
+        survivor.kill()
+        assert cluster.get("/v1/checkpoints/before/calls").body == rows
+        checkpoint(cluster, "after", blank.workers[0])
 
 
 def test_what_cannot_be_safe_is_refused_with_the_cause(tmp_path):

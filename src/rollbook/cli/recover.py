@@ -17,6 +17,12 @@ def recover(
     shard: Annotated[
         list[int] | None, typer.Option(metavar="N", help="Only this shard; repeatable.", show_default="all")
     ] = None,
+    etcd: Annotated[
+        str | None,
+        typer.Option(
+            metavar="HOST", help="Rebuild etcd from this host's disk. Run it there, with the node stopped."
+        ),
+    ] = None,
     accept_loss: Annotated[
         bool, typer.Option("--accept-loss", help="Go ahead. Without this, nothing is changed.")
     ] = False,
@@ -28,23 +34,44 @@ def recover(
     can, since that loses nothing. After a recovery, restore a checkpoint: one that the loss touched is
     refused as `checkpoint_lost`. Exits 1 if any shard is left stalled.
 
+    With --etcd, it is the control store that has lost two of its three disks.
+
     \b
     Examples:
       rollbook recover --config /etc/rollbook.toml
       rollbook recover --config /etc/rollbook.toml --shard 7 --accept-loss
+      rollbook recover --config /etc/rollbook.toml --etcd policy2 --accept-loss
     """
     import asyncio
 
     from rollbook.config import ConfigError, load
     from rollbook.protocol.ports import ControlUnavailable
 
+    if etcd and shard:
+        raise typer.BadParameter("Recover etcd first, and then the shards.", param_hint="--shard")
     try:
-        with working("Asking the keepers"):
-            done = asyncio.run(_recover(load(config), shard, accept_loss, as_json))
+        if etcd:
+            done = asyncio.run(_recover_etcd(load(config), etcd, accept_loss, as_json))
+        else:
+            with working("Asking the keepers"):
+                done = asyncio.run(_recover(load(config), shard, accept_loss, as_json))
     except (ConfigError, ControlUnavailable) as error:
         typer.echo(f"rollbook recover: {error}", err=True)
         raise typer.Exit(1) from error
     raise typer.Exit(0 if done else 1)
+
+
+async def _recover_etcd(config: "Config", host: str, accept_loss: bool, as_json: bool) -> bool:
+    from rollbook.host.etcd_recovery import recover_etcd
+
+    await recover_etcd(config, host, accept_loss=accept_loss)
+    if as_json:
+        print_json({"etcd": host, "recovered": accept_loss})
+    elif accept_loss:
+        typer.echo(f"Start the node on {host}. etcd carries on from its disk, and the other members join it.")
+    else:
+        typer.echo(f"With --accept-loss, etcd would carry on from the disk of {host}, which may lack writes.")
+    return accept_loss
 
 
 async def _recover(config: "Config", shards: list[int] | None, accept_loss: bool, as_json: bool) -> bool:

@@ -64,6 +64,15 @@ TUNING = [
 ]
 
 
+def has_data(config: Config, host: str) -> bool:
+    return any((config.host_dir(host) / "etcd" / "member" / "wal").glob("*.wal"))
+
+
+def survivor_marker(config: Config, host: str) -> Path:
+    """`rollbook recover --etcd` leaves it, for one start that forgets the other members."""
+    return config.host_dir(host) / "etcd" / "survivor"
+
+
 class Member:
     def __init__(self, config: Config, host: str, program: str, lock: int) -> None:
         self._config = config
@@ -129,12 +138,12 @@ class Member:
                 # The members may have moved since this host last heard.
                 if healthy := healthy or await peers.those_in_quorum(self._seats.elsewhere):
                     try:
-                        await self._seats.read(healthy)
+                        founded = (await self._seats.read(healthy)).run.serial
                         if not self._seats.mine:
                             await self._leave(peers, healthy[0])
                             return None
-                        if flags := await self._rejoin(peers, healthy[0]):
-                            return flags
+                        if founded or await self._has_turn(peers, healthy[0]):
+                            return await self._rejoin(peers, healthy[0])
                     except ControlUnavailable as error:
                         log.info("etcd cannot join yet: %s", error)
                 elif self._may_found() and all(state is Peer.BLANK for state in states):
@@ -142,9 +151,7 @@ class Member:
                 elif self._has_data():
                     electing = states and all(state is Peer.UNSETTLED for state in states)
                     if not electing or clock() - started > ELECTION_WAIT_S:
-                        log.info("etcd starts from its disk: the other members have no quorum")
-                        # Ignored if the data is whole. If it is not, "existing" forbids a new cluster.
-                        return self._bootstrap_flags("existing", {self._host: self._peer_url})
+                        return self._from_disk()
                 elif clock() - reminded > REMINDER_S:
                     reminded = clock()
                     log.warning(
@@ -155,7 +162,18 @@ class Member:
                 await asyncio.sleep(POLL_S)
 
     def _has_data(self) -> bool:
-        return any((self._data / "member" / "wal").glob("*.wal"))
+        return has_data(self._config, self._host)
+
+    def _from_disk(self) -> list[str]:
+        log.info("etcd starts from its disk: the other members have no quorum")
+        # Ignored if the data is whole. If it is not, "existing" forbids a new cluster.
+        flags = self._bootstrap_flags("existing", {self._host: self._peer_url})
+        if (marker := survivor_marker(self._config, self._host)).exists():
+            log.warning("etcd forgets the other members, as `rollbook recover` asked")
+            marker.unlink()
+            sync_dir(self._data)
+            flags.append("--force-new-cluster")
+        return flags
 
     def _may_found(self) -> bool:
         return self._is_founder and (not self._has_data() or self._founding.exists())
@@ -168,11 +186,11 @@ class Member:
         flags = self._bootstrap_flags("new", {self._host: self._peer_url})
         return [*flags, f"--initial-cluster-token={secrets.token_hex(8)}"]
 
-    async def _rejoin(self, peers: Peers, url: str) -> list[str] | None:
-        members = await peers.members(url)
-        if _voters(members) < list(self._members).index(self._host):
-            # On a first start, take turns: etcd drops one of two concurrent changes without an answer.
-            return None
+    async def _has_turn(self, peers: Peers, url: str) -> bool:
+        """On a first start, take turns: etcd drops one of two concurrent changes without an answer."""
+        return _voters(await peers.members(url)) >= list(self._members).index(self._host)
+
+    async def _rejoin(self, peers: Peers, url: str) -> list[str]:
         await self._leave(peers, url)
         await self._seats.make_room(peers, url)
         added = await peers.change(url, "add", {"peerURLs": [self._peer_url], "isLearner": True})

@@ -189,11 +189,22 @@ class _Cluster:
                         return response.status
                 return None
 
+            async def on_its_way_out(host: str) -> bool:
+                """Such a host is never healthy."""
+                url, key = config.worker_urls(host)[0], {"Authorization": f"Bearer {config.token}"}
+                with suppress(aiohttp.ClientError, TimeoutError):
+                    async with session.get(f"{url}/v1/hosts", ssl=trust, headers=key) as response:
+                        states = {h["name"]: h["state"] for h in (await response.json()).get("hosts", ())}
+                        return bool(states) and states.get(host) != "active"
+                return False
+
             async def late_part() -> _Part | None:
                 if self._stub_port and await status(http_url((LOOPBACK, self._stub_port))) is None:
                     return self._parts[0]
                 for url, host in health_urls.items():  # Stops at the first, to spare a busy machine.
-                    if not control_copy_ready(config, host) or await status(url) != 200:
+                    if not control_copy_ready(config, host):
+                        return self._hosts[host]
+                    if await status(url) != 200 and not await on_its_way_out(host):
                         return self._hosts[host]
                 return None
 

@@ -1,0 +1,32 @@
+"""An operator's way out when two of etcd's three disks are lost: the third founds a cluster of one."""
+
+from contextlib import aclosing
+
+from rollbook import tls
+from rollbook.adapters.etcd_peers import Peer, Peers
+from rollbook.config import Config, ConfigError
+from rollbook.host.etcd_member import has_data, survivor_marker
+from rollbook.host.etcd_seats import Seats
+from rollbook.host.machine import claim_dir, write_private
+
+
+async def recover_etcd(config: Config, host: str, *, accept_loss: bool) -> None:
+    """Raises `ConfigError` unless this host's disk is the only way on. Its next start does the work."""
+    if not config.etcd_members():
+        raise ConfigError("rollbook runs no etcd for this cluster.")
+    if not has_data(config, host):
+        raise ConfigError(f"{config.host_dir(host)} has no etcd data. Run this on the host that has it.")
+    with claim_dir(config.host_dir(host), "rollbook node"):
+        seats = Seats(config, host)
+        async with aclosing(Peers(tls.for_etcd(config))) as peers:
+            if await peers.those_in_quorum([*seats.others, *seats.elsewhere]):
+                raise ConfigError("etcd has a quorum, and needs no recovering. Start this host's node.")
+            unknown = [url for url in seats.others if await peers.state(url) is not Peer.BLANK]
+        # Two members that came back with their disks would be a second cluster.
+        if len(unknown) > 1:
+            raise ConfigError(
+                f"etcd at {' and '.join(unknown)} may still have data. Start a node there: with its disk, "
+                "nothing needs recovering, and with an empty one, this command can go ahead."
+            )
+        if accept_loss:
+            write_private(survivor_marker(config, host), b"")
