@@ -45,7 +45,10 @@ and the gap closes at the set rate under any load. The first version capped its 
 the script, with 9 KB/s of load and a limit of 1.5 KB/s, the gap then stayed near 10 KB for 14 s. Capping only the credit
 for time closes it at 1.5 KB/s.
 
-MEASURED
+With 600 MiB in six shards, adding a host took 19.0 s at 16 MiB/s, 8.8 s at 64 and 8.0 s with no limit, and p99 latency
+rose by 5 to 13 ms at every rate ([the table](../docs/hosts.md#measured)). So one machine with its logs in the page cache
+shows no harm from an unlimited move. The default of 64 is not tuned by that: it keeps two moves near a tenth of a 10 Gbit
+link. It has not been measured between separate machines.
 
 ## One host
 

@@ -45,9 +45,10 @@ def timed(cluster, what, work):
         for each in agents:
             each.result()
     waits = sorted(1000 * seconds for _, seconds in calls)
+    p50, p99 = (waits[len(waits) * percent // 100] for percent in (50, 99))
     print(
         f"{what:24} {took:5.1f} s, {len(calls)} calls, {sum(status != 200 for status, _ in calls)} failed, "
-        f"p50 {waits[len(waits) // 2]:.0f} ms, p99 {waits[len(waits) * 99 // 100]:.0f} ms, max {waits[-1]:.0f} ms",
+        f"p50 {p50:.0f} ms, p99 {p99:.0f} ms, max {waits[-1]:.0f} ms",
         flush=True,
     )
 

@@ -51,7 +51,7 @@ class _Operator:
             config = local_config.with_host(self._directory, name)
             address, port = config.site(name)
             self.book.add_host(name, address=address, port=port)
-            local_config.store(self._directory, config)
+            local_config.change_hosts(self._directory, config)
             return
         if self._config and not (address or port):
             config = load(self._config)
@@ -68,7 +68,7 @@ class _Operator:
 
         host = self.book.hosts().find(name)
         if self._directory and (not host or host.state == "drained"):
-            local_config.store(self._directory, local_config.without_host(self._directory, name))
+            local_config.change_hosts(self._directory, local_config.without_host(self._directory, name))
             self.wait(lambda hosts: _until_stopped(hosts, name))
         self.book.remove_host(name)
 

@@ -15,6 +15,7 @@ from rollbook.host.machine import write_private
 LOOPBACK = "127.0.0.1"
 CONFIG_NAME = "rollbook.toml"
 STUB_OFFSET = 999
+_HOSTS_CHANGED = ".hosts-changed"
 
 T = TypeVar("T")
 
@@ -57,7 +58,9 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
             )
         return next(value for value in (wish, was, default) if value is not None)
 
-    hosts = fixed("--hosts", wishes.hosts, len(stored.hosts) if stored else None, 3)
+    # The command that created the cluster still reopens it after `rollbook host` has changed it.
+    wished_hosts = None if (directory / _HOSTS_CHANGED).exists() else wishes.hosts
+    hosts = fixed("--hosts", wished_hosts, len(stored.hosts) if stored else None, 3)
     workers = fixed("--workers", wishes.workers, stored.workers if stored else None, 2)
     control = fixed("--control", wishes.control, stored.control if stored else None, "sqlite")
     port = wishes.port or (stored.port if stored else 8400)
@@ -142,8 +145,13 @@ def without_host(directory: Path, name: str) -> Config:
     return replace(config, hosts=[host for host in config.hosts if host.name != name])
 
 
-def store(directory: Path, config: Config) -> None:
+def change_hosts(directory: Path, config: Config) -> None:
     """A running `up` starts the hosts that this adds, and stops those that it leaves out."""
+    write_private(directory / _HOSTS_CHANGED, b"")
+    store(directory, config)
+
+
+def store(directory: Path, config: Config) -> None:
     write_private(directory / CONFIG_NAME, msgspec.toml.encode(config))
 
 

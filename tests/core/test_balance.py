@@ -1,0 +1,51 @@
+"""The balancer, with every move ending at once."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from rollbook.core import balance
+from rollbook.core.placement import first_placement
+from rollbook.core.run import Run
+
+
+def with_hosts(run, hosts, draining=()):
+    return replace(run, hosts=hosts, draining=draining, roster={f"{host}/w0": 1 for host in hosts})
+
+
+def settle(run, placements, random):
+    """Returns how many copies moved."""
+    moved = 0
+    while not balance.settled(run, placements):
+        shard = random.randrange(run.shards)
+        if new := balance.next_move(run, placements, shard, 1):
+            moved += bool(new.leaving)
+            voters = tuple(host for host in new.members if host != new.leaving)
+            placements[shard] = replace(new, voters=voters, learner=None, leaving=None, leader=new.home)
+    return moved
+
+
+def spread(places, hosts):
+    counts = [places.count(host) for host in hosts]
+    assert sum(counts) == len(places)
+    return max(counts) - min(counts)
+
+
+@pytest.mark.parametrize("size", [3, 4, 7, 16])
+def test_adding_and_draining_move_little_and_end_even(size):
+    random, hosts = Random(size), tuple(f"h{i}" for i in range(size))
+    run = with_hosts(Run("c", (), 2 * size), hosts)
+    placements = [first_placement(run, shard) for shard in range(run.shards)]
+    placements = [replace(each, floor=1, leader=each.home) for each in placements]
+    assert balance.settled(run, placements)
+    for turn in range(6):
+        hosts = (*hosts, f"new{turn}")
+        moved = settle(with_hosts(run, hosts), placements, random)
+        assert moved == sum(hosts[-1] in each.voters for each in placements)
+        old = random.choice(hosts)
+        held = sum(old in each.voters for each in placements)
+        assert held <= settle(with_hosts(run, hosts, (old,)), placements, random) <= 2 * held
+        hosts = tuple(host for host in hosts if host != old)
+        assert spread([host for each in placements for host in set(each.voters)], hosts) == 0
+        assert spread([each.leader for each in placements], hosts) == 0
