@@ -33,7 +33,7 @@ from rollbook.protocol.waiting import Crew
 
 logger = logging.getLogger(__name__)
 
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 
 _Ending = Callable[[], Awaitable[None]]
 
@@ -93,6 +93,7 @@ def _tune_memory() -> None:
         mallopt = ctypes.CDLL(None).mallopt
         mallopt(_M_MMAP_THRESHOLD, 4 * MIB)
         mallopt(_M_TRIM_THRESHOLD, 16 * MIB)
+        mallopt(_M_ARENA_MAX, 1)  # Or each of a keeper's many disk threads would keep buffers of its own.
     gc.freeze()
     gc.set_threshold(10_000)
 
