@@ -3,9 +3,9 @@
 // Returns, for each call, its lane, its depth, and the row that it hangs from, if any.
 export function layOut(calls) {
   const rows = new Map(calls.map((call, row) => [call.id, row]));
-  const spots = calls.map(({ parent }, row) => ({ row, from: rows.get(parent.id ?? parent.after), length: 1, end: row }));
-  // The longest verified branch stays in its parent's lane, so that the main line is straight.
-  const weight = ({ row, length }) => (calls[row].parent.id ? length + (calls[row].fate === "delivered") / 2 : 0);
+  const spots = calls.map(({ parent }, row) => ({ row, from: rows.get(parent.id), length: 1, end: row }));
+  // The longest branch stays in its parent's lane, so that the main line is straight.
+  const weight = ({ row, length }) => length + (calls[row].fate === "delivered") / 2;
   for (const spot of spots.toReversed()) {
     const parent = spots[spot.from];
     if (parent && (!parent.heir || weight(spot) > weight(parent.heir))) {

@@ -45,7 +45,7 @@ export function showOverview(status) {
   tile("#latency", "Latency, last minute", [duration(p50), unit("median")],
     note(`p90 ${duration(p90)} · p99 ${duration(p99)}`));
   tile("#open-calls", "Open calls", count(sum(phases, ([, calls]) => calls)),
-    note(phases.map(([phase, calls]) => `${count(calls)}\u00a0${phase}`).join(" · ")));
+    note(phases.map(([phase, calls]) => [span("number", count(calls)), span(null, ` ${phase}`)])));
   showChart(traffic.history);
   showDoubts(status.in_doubt);
   showLinks(status.unresolved);
@@ -63,7 +63,7 @@ function tile(where, title, figure, ...rest) {
 
 function showGate({ pause, gate }) {
   $("#gate").classList.toggle("paused", Boolean(pause));
-  if (!pause) return tile("#gate", "Gate", span("good", "Open"), note(`for ${duration(gate.age_s && Math.ceil(gate.age_s))}`));
+  if (!pause) return tile("#gate", "Gate", span("good", "Open"), note(`for ${duration(gate.age_s && Math.ceil(gate.age_s)).replace(".0 s", " s")}`));
   const title = `Gate: ${pause.name} is ${pause.state}`;
   if (gate.reopens_in_s === null) return tile("#gate", title, "Open", note("The checkpoint is being decided."));
   const left = Math.max(0, gate.reopens_in_s);

@@ -60,7 +60,7 @@ function draw(first) {
   const graph = svg("svg", { width, height: lines.length * ROW_PX, "aria-hidden": "true" },
     page.map((spot) => edge(spots[spot.from], spot, calls[spot.row])),
     page.map(({ x, y, row }) => svg("circle", { cx: x, cy: y, r: 4.5, class: calls[row].fate })));
-  const head = html("div", { class: "line head" }, ["Turn", "Call", "Fate", "Worker", "First in", ""].map((name) => span(null, name)));
+  const head = html("div", { class: "line head" }, ["Depth", "Call", "Fate", "Worker", "First in", ""].map((name) => span(null, name)));
   const drawing = html("div", { class: "tree" }, head, graph, lines);
   drawing.style.setProperty("--lanes", `${width}px`);
   drawing.style.setProperty("--row", `${ROW_PX}px`);
@@ -81,10 +81,11 @@ function draw(first) {
 }
 
 function edge(parent, { x, y }, call) {
+  if (call.parent.link === "unresolved") return svg("path", { d: `M${x} ${y}v-${ROW_PX * 0.6}`, class: "unresolved" });
   if (!parent) return null;
   const top = parent.y ?? 0;
   const d = `M${parent.x ?? x} ${top}Q${x} ${top} ${x} ${Math.min(y, top + ROW_PX / 2)}V${y}`;
-  return svg("path", { d, class: call.parent.link });
+  return svg("path", { d });
 }
 
 function callLine(call, spot) {

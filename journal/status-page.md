@@ -1,0 +1,64 @@
+# The status page and `explain`
+
+An operator could list rows and read `/v1/status`, but nothing gave a rate, the length of a pause, or who had abandoned a
+call. The ledger had no way from a call's id to the call. The figures here are from one busy machine with 16 hosts, 64
+workers and 911 checkpoints. Only the chosen options were built, so the others have reasons and no numbers.
+
+## Finding a call by its id
+
+| Option | Cost |
+| --- | --- |
+| An index of call ids | 43 million keys a day on each of three copies, for a question asked a few times |
+| Require the rollout | Whoever has only a reply's `id` cannot ask |
+| The shard's number in the id | Wrong once an archive is loaded into a cluster of another size |
+| A 4-byte digest of the rollout | It does not give the shard, so every shard is asked, and each answer waits for an fsync |
+| **The whole 8-byte digest** | 17 more characters. One shard, one rollout, 20 ms with the messages |
+
+The digest goes last, because token-in mode makes tool-call ids from the first 16 characters, which must differ between
+the calls of one rollout.
+
+## Who saw what
+
+The log had most of it, but compaction drops old entries and reading them is a scan. So a call keeps a *trail*, which is
+empty if it was simply delivered. `Moved` names the worker that asked. A client can cause replays without end, so only the
+first and last four are kept.
+
+Each entry has the shard's first unsealed epoch. Without that, a call that was carried past a checkpoint and abandoned
+afterwards looks like one abandoned in the pause. For one checkpoint under load, 4,763 explanations were compared with
+its rows, and none differed. They called 147 held and 23 carried, as did the workers' own counts.
+
+## The token in a browser
+
+| Option | Why not |
+| --- | --- |
+| In the query | It reaches proxies' logs and the history |
+| In the fragment | It still reaches the history, and whoever is sent the link |
+| A cookie | It goes to every port of the host, and another site could have it sent with a `restore` |
+| Basic authentication | Sent unasked in the same way, and there is no signing out |
+| **A form, session storage and a header** | The page's files must be public, and any script on the page could read the token |
+
+That last risk is why the policy also has Trusted Types with no policy at all: `innerHTML` throws, whatever our code does.
+`form-action 'none'` keeps the token out of the URL even if the script fails to load.
+
+## Rates
+
+Differences between polls would leave the chart empty when the page is opened, which is when it is wanted. So each worker
+keeps 300 one-second counts, at 0.7 µs a call, and they are added up by age, which needs no common clock. Latency is in
+buckets of an eighth of a doubling, since quantiles cannot be added.
+
+An idle cluster used 1.57 and 1.41 cores, and 1.54 and 1.41 with a page open. The cost is lost in that noise.
+
+Metadata can be 1 MiB a checkpoint, and the store gives it with the list. Reading all of it after each pause would grow
+with the run, so a worker keeps the list and reads only the name whose pause it saw. Opening the page still reads it all.
+
+## The stall
+
+One number would mislead: the gate is closed for as long as the trainer's snapshots take, and the commit goes on after
+the reopening. So there are three, each from one clock. An attempt that is refused or aborted has no `closed_s`, since
+the workers do not report on it again. The protocol has no wall clock, so a checkpoint has no time of day.
+
+## Wrong guesses
+
+- An unresolved call was first hung from its last intact call. A harness that prunes old turns then gets a dashed line
+  hundreds of rows long for each pruning, and one of those took the main lane. Now it starts a branch with a short stub.
+- The open calls' four phases were on one line, which wrapped in a pause and moved the whole page.
