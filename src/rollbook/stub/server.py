@@ -3,6 +3,7 @@
 import asyncio
 import mmap
 import multiprocessing
+import os
 import signal
 import socket
 import struct
@@ -139,6 +140,8 @@ def serve(model: Model, engine: Engine, listen: str, port: int, processes: int) 
     counters, updates = Counters(processes), Updates()
 
     def run(row: int) -> None:
+        if row:
+            os.setsid()  # Linux shares a busy machine between sessions, so one would starve them all.
         counters.row = row
         listener = socket.create_server((listen, port), family=family, reuse_port=processes > 1)
         uvloop.run(_serve_until_stopped(make_app(model, counters, engine, updates), listener))
