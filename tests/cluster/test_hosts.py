@@ -6,6 +6,7 @@ import subprocess
 import threading
 from contextlib import contextmanager
 
+import msgspec
 import pytest
 
 from tests.support.cluster import CONTROL_STORES, ROLLBOOK, Host, health, running_cluster
@@ -132,6 +133,53 @@ def test_two_hosts_grow_to_three_and_then_survive_the_loss_of_the_first(tmp_path
         until(lambda: health(worker) and health(cluster.hosts[1].workers[0]), cluster.logs)
         cluster.hosts[0].kill()
         checkpoint(cluster, "grown", worker)
+
+
+@pytest.mark.timeout(300)
+def test_a_machine_joins_with_a_new_certificate_while_the_others_keep_their_old_files(tmp_path):
+    with running_cluster(tmp_path / "c", control="etcd", workers=1, options=["--tls"]) as cluster:
+        settings = msgspec.toml.decode((cluster.dir / "rollbook.toml").read_bytes())
+        port = settings["hosts"][0]["port"] + 50
+        shutil.copytree(cluster.dir / "rollbook-tls", tmp_path / "tls")
+        shutil.copy(cluster.dir / "rollbook-tls-ca.key", tmp_path / "tls-ca.key")
+        settings |= {"certificates": "tls", "listen": "127.0.0.2"}
+        # First in the file, where it would found etcd if the cluster were new.
+        settings["hosts"].insert(0, {"name": "far", "address": "127.0.0.2", "port": port, "dir": "far"})
+        file = tmp_path / "rollbook.toml"
+        file.touch(0o600)
+        file.write_bytes(msgspec.toml.encode(settings))
+
+        def run(*words):
+            done = subprocess.run(
+                [ROLLBOOK, *words, "--config", file], capture_output=True, text=True, timeout=120
+            )
+            assert done.returncode == 0, done.stderr + cluster.logs()
+
+        run("init")
+        log = tmp_path / "far.log"
+        log.touch()
+        node = subprocess.Popen([ROLLBOOK, "node", "--config", file, "--host", "far", "--log", log])
+        try:
+            until(lambda: "Waiting for `rollbook host add far`" in log.read_text(), log.read_text)
+            assert not (tmp_path / "far" / "etcd" / "member").exists()
+            with calling(cluster, cluster.workers):
+                run("host", "replace", "h0", "far")
+            far = operate(cluster, "list")["far"]
+            assert (far["copies"], far["etcd"], far["workers"]) == (6, True, [f"https://127.0.0.2:{port}"])
+
+            until(lambda: health(far["workers"][0]), log.read_text)
+            for host in cluster.hosts[1], cluster.hosts[0]:
+                host.kill()
+            checkpoint(cluster, "on-far", far["workers"][0])
+            shutil.rmtree(cluster.hosts[1].dir)  # It returns knowing nothing of the new host.
+            cluster.hosts[1].dir.mkdir(0o700)
+            cluster.hosts[1].restart()
+            cluster.wait_until_healthy()
+            cluster.hosts[2].kill()
+            checkpoint(cluster, "again", cluster.hosts[1].workers[0])
+        finally:
+            node.kill()
+            node.wait()
 
 
 @pytest.mark.timeout(300)
