@@ -215,6 +215,14 @@ async def the_roll_call_refuses_with_the_gate_open(stage):
 @script(Plant(Coordinator._release, "run.pause.on_doubt", '"refuse"'), "are in doubt", generate_s=3)
 async def a_doubt_that_arises_in_the_commit_is_cancelled(stage):
     gone, stays = stage.send(stage.workers[0]), stage.send(stage.workers[1])
+
+    async def end_in_the_pause(generate, worker, *args):
+        draft = await generate(*args)
+        await stage.until(lambda: stage.program(worker).session.gate.closed)
+        return draft
+
+    for each in gone, stays:
+        each.generate = partial(end_in_the_pause, each.generate, each.exchange.worker)
     await stage.until(lambda: gone.exchange.call and stays.exchange.call)
     prepared = await stage.requests.prepare("c", 0, 28, "cancel")
     await stage.until(lambda: max(gone.exchange.ready_at, stays.exchange.ready_at) < NEVER)
@@ -461,23 +469,21 @@ async def a_limited_copy_catches_up_with_a_log_that_grows_faster(stage):
     await drain_slowly_under_load(stage)
 
 
-@script(Plant(news.listen, "watching or process.crew.spawn(view.follow())", "None"), "ledger_unavailable")
+@script(Plant(news.listen, "hosts = view.run.hosts or (process.host,)", "continue"), "ledger_unavailable")
 async def a_worker_whose_keeper_is_frozen_finds_the_next_leader(stage):
     host = stage.leader
     stage.faults.freeze(keeper_name(host))
     await stage.call(f"{host}/w0")
 
 
-@script(Plant(news.listen, "if watching:", "if False:"), "read the control store")
-async def workers_leave_the_control_store_alone_while_their_keepers_answer(stage):
-    thaw = stage.faults.freeze("h2/k")
-    await asyncio.sleep(1)
-    thaw()
+@script(Plant(news.listen, "misses % _MISSES_BEFORE_READING == 0", "True"), "read the control store")
+async def workers_leave_the_control_store_alone_while_any_keeper_answers(stage):
     await asyncio.sleep(1)
     reads = []
     for worker in stage.workers[1:]:
         store = stage.program(worker).process.view._store
         store.read = lambda *keys, read=store.read: reads.append(keys) or read(*keys)
+    stage.faults.freeze("h2/k")
     stage.cluster.pick_worker = lambda: stage.workers[0]
     await pause_for_a_second(stage)
     await asyncio.sleep(0.1)

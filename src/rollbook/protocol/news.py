@@ -5,9 +5,12 @@ import asyncio
 from rollbook.core.placement import keeper_name
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Listen, News
+from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
 from rollbook.protocol.view import View
-from rollbook.protocol.waiting import ask
+from rollbook.protocol.waiting import ask, now
+
+_MISSES_BEFORE_READING = 3
 
 
 def _placed(view: View) -> int:
@@ -29,17 +32,32 @@ async def tell(view: View, asked: Listen) -> News:
 
 
 async def listen(process: Process) -> None:
-    """While its keeper does not answer, a worker watches the control store itself."""
-    view, placed = process.view, -1
-    watching: asyncio.Task[None] | None = None
+    """While its keeper does not answer, a worker listens to the next host's.
+
+    Watching the control store instead would add handshakes and reads just when the keepers are busiest.
+    """
+    view, placed, misses, missed_at = process.view, -1, 0, 0.0
+    host = process.host
     while True:
         asked = Listen(view.run.serial, view.run.epoch, placed)
-        news = await ask(process.network, keeper_name(process.host), asked, 2 * timing.PING)
+        news = await ask(process.network, keeper_name(host), asked, 2 * timing.PING)
         if isinstance(news, News) and view.run.cluster in ("", news.cluster):
-            if watching:
-                watching.cancel()
-            watching, placed, view.problem = None, news.placed, news.problem
+            placed, misses, view.problem = news.placed, 0, news.problem
             view.hear(news.run, news.placements)
-        else:
-            watching = watching or process.crew.spawn(view.follow())
-            await asyncio.sleep(timing.HEARTBEAT)
+            host = host if now() < missed_at + timing.DETOUR else process.host
+            continue
+        hosts = view.run.hosts or (process.host,)
+        host = hosts[(hosts.index(host) + 1 if host in hosts else 0) % len(hosts)]
+        placed, misses, missed_at = -1, misses + 1, now()
+        if misses % _MISSES_BEFORE_READING == 0:
+            await _read(view)
+
+
+async def _read(view: View) -> None:
+    """No keeper may be running, and only the control store can say whether that is its fault."""
+    try:
+        await view.refresh()
+        view.problem = None
+    except ControlUnavailable as error:
+        view.problem = str(error)
+    await asyncio.sleep(timing.PING)

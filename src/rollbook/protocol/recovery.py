@@ -20,6 +20,7 @@ class Stall(NamedTuple):
 
 async def find_stall(process: Process, shard: int) -> Stall | None:
     """None if the shard has a leader, or can get one by itself."""
+    await process.view.refresh()
     placement = process.view.placements[shard]
     hosts = placement.members
     replies = await every(ask(process.network, keeper_name(h), Survey(shard), timing.PEER) for h in hosts)
