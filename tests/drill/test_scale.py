@@ -12,6 +12,7 @@ from rollbook.drill.cluster import free_ports
 from rollbook.drill.record import Link, Listing, Row, Start, Writer
 from rollbook.drill.scale import clock
 from rollbook.drill.scale.readings import as_changes
+from rollbook.drill.scale.session import judge
 from tests.support.cluster import ROLLBOOK
 
 SMALL = "--rollouts 60 --first-kb 1 --last-kb 4 --latency 0.2 --think 0.2 --processes 1"
@@ -55,6 +56,17 @@ def test_the_merged_record_is_checked_and_its_checks_bite(spread_run):
     del merged.attempts[len(merged.attempts) // 2 :]
     found = {kind for verdict in check(History(merged)) for kind in verdict.violations}
     assert {"phantom", "altered reply"} <= found
+
+
+def test_a_violation_found_in_a_fork_fails_the_run(spread_run, tmp_path):
+    for path in spread_run.glob("*.jsonl"):
+        lines = path.read_bytes().splitlines(keepends=True)
+        (tmp_path / path.name).write_bytes(
+            b"".join(lines if path.name == record.TRAINER_FILE else lines[::2])
+        )
+    result = judge(tmp_path)
+    assert not result["passed"] and len(result["verdicts"]) == 5
+    assert result["verdicts"][0].violations["phantom"]
 
 
 @pytest.mark.parametrize("later", ["abcd", "bX", "", "abb"])

@@ -1,8 +1,7 @@
 """One machine's part in a timed run, from a terminal."""
 
 import gc
-import multiprocessing
-from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +13,7 @@ from rollbook.drill.checks import PROMISES, History, Verdict
 from rollbook.drill.errors import DrillError
 from rollbook.drill.runner import first_error
 from rollbook.drill.scale import figures
+from rollbook.drill.scale.forks import in_a_fork
 from rollbook.drill.scale.lead import lead
 from rollbook.drill.scale.member import take_part
 from rollbook.drill.scale.plan import Plan
@@ -21,9 +21,8 @@ from rollbook.drill.session import narrator
 from rollbook.host.process import run_until_signalled
 
 RESULT_FILE = "result.json"
-CHECKERS = 3
-"""Each process comes to copy much of the record, which may be gigabytes."""
-_inherited: list[History] = []
+CHECKERS = slice(0, 1), slice(1, 3), slice(3, None)
+"""Which promises share a process. Each process comes to copy much of the record."""
 
 
 def perform(plan: Plan, me: str | None, target: Cluster | None, directory: Path) -> dict[str, Any] | None:
@@ -57,12 +56,9 @@ def judge(directory: Path) -> dict[str, Any]:
     found = record.load(directory)
     history = History(found)
     failure = found.end.failure if found.end else "The run was interrupted."
-    with ProcessPoolExecutor(
-        CHECKERS, multiprocessing.get_context("fork"), _inherited.append, (history,)
-    ) as pool:
-        checking = pool.map(_check, range(len(PROMISES)))
-        measured = {name: round(value, 3) for name, value in figures.measure(history)}
-        verdicts = list(checking)
+    waits = [in_a_fork(partial(_check, history, promises)) for promises in CHECKERS]
+    measured = {name: round(value, 3) for name, value in figures.measure(history)}
+    verdicts = [verdict for wait in waits for verdict in wait()]
     result = {
         "name": found.start.scenario,
         "passed": not failure and all(verdict.outcome == "held" for verdict in verdicts),
@@ -74,6 +70,5 @@ def judge(directory: Path) -> dict[str, Any]:
     return result
 
 
-def _check(promise: int) -> Verdict:
-    verdict: Verdict = PROMISES[promise].check(_inherited[0])
-    return verdict
+def _check(history: History, promises: slice) -> list[Verdict]:
+    return [promise.check(history) for promise in PROMISES[promises]]
