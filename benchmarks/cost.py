@@ -35,13 +35,14 @@ LOADS = {
     "128kb": bench.SATURATING,
     "4kb": replace(bench.SATURATING, first_kb=1.5, last_kb=5, turns=6, reply_tokens=64),
 }
-LOAD_PROCESSES = 6
+LOAD_PROCESSES = 12
+"""Of the stub, which takes more CPU a call than rollbook does. With fewer, it is the limit."""
 SATURATED = 0.85
 
 
 def rollbook_cost(load: Profile, options: argparse.Namespace) -> bench.Cost:
     cost = bench.Cost()
-    base = Settings(hosts=3, workers=options.workers, processes=2 * 3 * options.workers)
+    base = Settings(hosts=3, workers=options.workers, processes=LOAD_PROCESSES * options.workers)
     report = perform(bench.saturation(base, options.seconds, cost, replace(load, rollouts=options.callers)))
     if not report.passed:
         raise DrillError("\n".join(report.verdict_lines()))

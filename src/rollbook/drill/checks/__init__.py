@@ -5,7 +5,7 @@ from rollbook.drill.checks.history import History
 from rollbook.drill.checks.verdict import Verdict
 
 __all__ = ["PROMISES", "History", "Verdict", "check"]
-PROMISES = exact, durable, continuous, never_wrong, refused
+PROMISES = [exact, durable, continuous, never_wrong, refused]
 
 
 def check(history: History) -> list[Verdict]:
