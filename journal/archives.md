@@ -33,9 +33,21 @@ the manifest's. They are sums, so they do not depend on the number of shards.
 A frozen timeline is dormant until it is restored. Otherwise its calls would count as discarded, and a load would turn
 some unresolved links of a serving cluster into 410s.
 
-Loading live rollouts first was not built. `restore` checks a digest of the whole checkpoint, and a call to a rollout
-that has not arrived yet would have to wait or be wrongly taken for a new one. Loading everything took 2.0 to 2.3 s for
-4,000 live rollouts and 64,000 calls. That will not hold for days of ended rollouts.
+## Live rollouts first
+
+Loading everything took 2.0 to 2.3 s for 4,000 live rollouts and 64,000 calls, which cannot hold for days of ended ones.
+The trouble with serving early is that a shard cannot tell a new rollout from an ended one that has yet to arrive.
+
+| Option | Why not |
+| --- | --- |
+| Serve unknown rollouts, and sort out a clash when the import reaches them | A call to an ended rollout would be served, where it must get 410 |
+| Make unknown rollouts wait | Every new episode would wait for the whole past |
+| Leave ended rollouts in the archive, and read them on demand | The archive becomes part of the ledger, and can no longer be pruned or lost |
+| Put each ended rollout's 8-byte digest in the manifest, and tell the shards first (chosen) | The manifest grows by 8 bytes a rollout |
+
+A checkpoint's digest covers the ended rollouts, and their share of it in each new shard is not known until they are read.
+So no checkpoint can be taken until they are in. A damaged pack among them is found only after the restore, which is why a
+small archive is still loaded whole or not at all.
 
 ## What failed
 

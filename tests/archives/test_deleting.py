@@ -47,9 +47,9 @@ def test_tries_at_a_load_agree_until_it_is_deleted_or_displaced():
     first = retention.load_under_way(run, ours)
     run = retention.delete(run, "unrelated").run
     assert (retention.begin_load(run, ours), retention.load_under_way(run, ours)) == (None, first)
-    assert retention.end_load(run, first).run.loading == {}
+    assert retention.note_load(run, first).run.loading == {}
 
     for later in retention.delete(run, "c").run, retention.begin_load(run, other).run:
         assert later.deletions > run.deletions
         with pytest.raises(ApiError, match="was deleted"):
-            retention.end_load(retention.begin_load(later, ours).run, first)
+            retention.note_load(retention.begin_load(later, ours).run, first)

@@ -19,6 +19,7 @@ import zstandard
 from msgspec import Meta, MsgspecError, Struct, msgpack
 
 from rollbook.archive.stores import open_store
+from rollbook.core.commands import Cut
 from rollbook.core.errors import ApiError
 from rollbook.core.facts import SavedRollout
 from rollbook.core.run import Checkpoint
@@ -42,6 +43,8 @@ class Part(Struct, frozen=True):
     """The index and every pack that it points into, with their sizes."""
     tally: Tally
     """With no call counted as held, so that it suits any later checkpoint too."""
+    ended: bytes | None = None
+    """If all its rollouts have ended, their digests end to end."""
 
 
 class Manifest(Struct, frozen=True):
@@ -63,6 +66,10 @@ class Manifest(Struct, frozen=True):
 class Damaged(ApiError):
     def __init__(self, location: str, file: str, how: str) -> None:
         super().__init__(422, "archive_damaged", f"The file {file} of the archive {location} {how}.")
+
+
+def total(shares: Iterable[Part | Cut]) -> Tally:
+    return sum((share.tally for share in shares), Tally())
 
 
 def manifest_file(name: str) -> str:

@@ -18,6 +18,7 @@ from rollbook.core.batches import batches
 from rollbook.core.commands import Scope
 from rollbook.core.errors import ApiError
 from rollbook.core.facts import Ended, SavedRollout
+from rollbook.core.placement import rollout_digest
 from rollbook.core.saved import Place, SavedCall
 from rollbook.core.tally import Tally
 from rollbook.protocol.ledger import Ledger
@@ -85,7 +86,8 @@ async def save_part(ledger: Ledger, job: SavePart) -> Moved:
     if await archive.store.read(name) != index:
         await archive.store.write(name, index)
         written += len(index)
-    return Moved(Part(job.shard, job.block, name, sizes | {name: len(index)}, tally), written)
+    ended = b"".join(rollout_digest(r.id) for r in rollouts) if all(r.ended for r in rollouts) else None
+    return Moved(Part(job.shard, job.block, name, sizes | {name: len(index)}, tally, ended), written)
 
 
 async def _read_block(ledger: Ledger, job: SavePart) -> tuple[list[SavedRollout], Tally]:

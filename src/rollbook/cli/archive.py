@@ -70,6 +70,12 @@ def load(
     source: Annotated[
         str | None, Option("--from", metavar="ARCHIVE", help=_WHERE, show_default="the cluster's")
     ] = None,
+    whole: Annotated[
+        bool | None,
+        Option(
+            "--whole/--live-first", help="Wait for the ended rollouts too.", show_default="if they are few"
+        ),
+    ] = None,
     directory: Dir = None,
     config: Config = None,
     urls: Urls = None,
@@ -84,7 +90,7 @@ def load(
       rollbook checkpoint restore step-120 --dir run2
     """
     with connect(directory, config, urls, DEFAULT_TIMEOUT_S, as_json, doing=f"Loading {name}") as book:
-        print_checkpoint(book.load(name, source, timeout_s=timeout), as_json)
+        print_checkpoint(book.load(name, source, whole=whole, timeout_s=timeout), as_json)
 
 
 @app.command("list")

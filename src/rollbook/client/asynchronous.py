@@ -108,10 +108,19 @@ class AsyncRollbook(ClientBase):
         return parse(Saved, await self._transfer(name, "save", {"to": _location(to)}, timeout_s))
 
     async def load(
-        self, name: str, source: Location | None = None, *, timeout_s: float = TRANSFER_TIMEOUT_S
+        self,
+        name: str,
+        source: Location | None = None,
+        *,
+        whole: bool | None = None,
+        timeout_s: float = TRANSFER_TIMEOUT_S,
     ) -> Checkpoint:
-        """Bring a checkpoint from an archive into this cluster, ready for `restore`."""
-        return parse(Checkpoint, await self._transfer(name, "load", {"from": _location(source)}, timeout_s))
+        """Bring a checkpoint from an archive into this cluster, ready for `restore`.
+
+        If it has many ended rollouts, they follow in the background, unless `whole` says otherwise.
+        """
+        body = {"from": _location(source), "whole": whole}
+        return parse(Checkpoint, await self._transfer(name, "load", body, timeout_s))
 
     async def _transfer(self, name: str, action: str, body: dict[str, Any], timeout_s: float) -> Any:
         # A cluster that is not there is reported within the usual timeout, not within this long one.

@@ -36,6 +36,15 @@ class Stall(Struct):
     commit_s: float | None = None
 
 
+class Loading(Struct):
+    """How far the ended rollouts of a loaded checkpoint have got."""
+
+    location: str
+    parts: int
+    loaded: int
+    problem: str | None = None
+
+
 class Checkpoint(Record):
     name: str
     state: CheckpointState
@@ -49,6 +58,7 @@ class Checkpoint(Record):
     metadata: Any = None
     weight_version: str | None = None
     stall: Stall = field(default_factory=Stall)
+    loading: Loading | None = None
 
 
 class Saved(Checkpoint, kw_only=True):

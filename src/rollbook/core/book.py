@@ -85,6 +85,13 @@ class Book:
     def present(self) -> Timeline:
         return self.summary.timelines[self.summary.timeline]
 
+    @property
+    def unfinished_base(self) -> Timeline | None:
+        """The frozen timeline that the present one was restored from, while some of it is still to come."""
+        restored = self.present.base
+        base = self.summary.timelines[restored.base_timeline] if restored else None
+        return base if base and base.expected is not None else None
+
     # Reading
 
     def lend(self, records: Mapping[Stored, bytes]) -> None:
@@ -204,11 +211,15 @@ class Book:
                 self._restore(fact)
             case facts.Imported():
                 self._import(fact, position)
+            case facts.Expected():
+                self._frozen(fact.timeline).expected = fact.rollouts
             case facts.Frozen():
-                shard.timelines.setdefault(fact.timeline, Timeline(dormant=True)).seals[fact.epoch] = position
+                self._frozen(fact.timeline).seals[fact.epoch] = position
+                self._frozen(fact.timeline).expected = None
             case facts.Released():
                 shard.timelines[fact.timeline].seals.pop(fact.epoch, None)
                 shard.timelines[fact.timeline].released.add(fact.epoch)
+                shard.timelines[fact.timeline].expected = None
             case facts.Shelved():
                 self._shelve(fact, position)
             case facts.Revived():
@@ -271,9 +282,13 @@ class Book:
         rollout.add_row(stored)
         self.summary.live_bytes += stored.size
 
+    def _frozen(self, timeline: int) -> Timeline:
+        return self.summary.timelines.setdefault(timeline, Timeline(dormant=True))
+
     def _import(self, fact: facts.Imported, position: int) -> None:
         shard = self.summary
-        timeline = shard.timelines.setdefault(fact.timeline, Timeline(dormant=True))
+        timeline = self._frozen(fact.timeline)
+        base = self.present.base if self.unfinished_base is timeline else None
         ensure(not timeline.seals, "An import would change a sealed checkpoint")
         for saved in fact.rollouts:
             rollout = self._touch(saved.id, position)
@@ -285,6 +300,8 @@ class Book:
                 call = branch.calls[each.id] = each.revived(rollout.id, position)
                 self._add_row(rollout, Stored(position, each.size, each.crc))
                 timeline.count(call, call.stamp)
+                if base and not call.held_in(base.base_epoch):  # As the restore would have counted it.
+                    self.present.count(call, call.stamp)
                 position += each.size
                 shard.arrivals += 1
                 shard.ticks = max(shard.ticks, call.delivery)  # Whatever is delivered here comes after it.

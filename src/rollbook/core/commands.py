@@ -38,6 +38,7 @@ DISCARDED = Refused(
     "This history continues a call that a restore discarded. Restore the agent from the same checkpoint.",
 )
 DELETED = Refused(404, "rollout_deleted", "The rollout was deleted.")
+LOADING = Refused(503, "still_loading", "The checkpoint's ended rollouts are still being loaded. Ask again.")
 
 
 class Arrive(Message):
@@ -308,6 +309,14 @@ class Import(Message):
     rows: dict[str, bytes]
 
 
+class Expect(Message):
+    """A frozen timeline has all its live rollouts, and may be restored. These ended ones will follow."""
+
+    timeline: int
+    rollouts: bytes
+    """Their digests, end to end."""
+
+
 class Freeze(Message):
     """Seal a frozen timeline. Answered by `Cut`."""
 
@@ -370,7 +379,7 @@ Inquiry = TraceCall | TraceRollout
 PagedQuery = ListCalls | ListRollouts | ListOutlines
 Query = ListDoubts | FindCut | ReadAncestry | PagedQuery | ReadCalls | ListEndings | ListBlocks | ReadBlock
 Page = CallPage | RolloutPage | OutlinePage
-Command = Arrive | Record | Settle | Declare | Delete | Seal | Import | Freeze | Query | Inquiry
+Command = Arrive | Record | Settle | Declare | Delete | Seal | Import | Expect | Freeze | Query | Inquiry
 Answer = (
     Done
     | Refused

@@ -207,8 +207,15 @@ class Snapshot(_Fact, frozen=True, tag=22):
     terms: list[tuple[int, int]]
 
 
+class Expected(_Fact, frozen=True, tag=23):
+    """The digests of the ended rollouts that an import has yet to bring."""
+
+    timeline: int
+    rollouts: bytes
+
+
 Fact = (
-    (Elected | Aligned | Restored | Sealed | Imported | Frozen)
+    (Elected | Aligned | Restored | Sealed | Imported | Expected | Frozen)
     | (Arrived | Claimed | Recorded | Permitted | Moved | Acked | Withdrawn | Ended | Obeyed | Deleted)
     | (Relocated | Shelved | Revived | Released | Trimmed | Snapshot)
 )

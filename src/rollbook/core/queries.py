@@ -20,7 +20,8 @@ def answer(book: Book, query: commands.Query) -> Answer:
         return _endings(book, query)
     if isinstance(query, commands.ReadAncestry):
         return _ancestry(book, query)
-    if query.scope and (refusal := missing_seal(book, query.scope)):
+    refusal = missing_seal(book, query.scope) if query.scope else None
+    if refusal and not (refusal is commands.LOADING and isinstance(query, commands.ListRollouts)):
         return refusal
     match query:
         case commands.FindCut(Scope(timeline, epoch)):
@@ -90,6 +91,8 @@ def missing_seal(book: Book, scope: Scope) -> commands.Refused | None:
         return None
     if timeline and timeline.released & {scope.epoch, LOADING}:
         return commands.Refused(404, "checkpoint_deleted", "This checkpoint was deleted.")
+    if timeline and timeline.expected is not None:
+        return commands.LOADING
     return commands.Refused(500, "checkpoint_lost", "A shard has lost the end of this checkpoint.")
 
 
@@ -201,7 +204,9 @@ def _endings(book: Book, query: commands.ListEndings) -> Answer:
     for place, rollout in page.rollouts:
         if size >= PAGE_BYTES:
             return commands.EndingPage(found, place - 1, more=True)
-        branch = book.branch(rollout)
+        known = book.find(rollout)
+        assert known
+        branch = book.derived(known, book.summary.timeline)  # More of it may be on its way from an archive.
         if branch.place == place and (ended := branch.ended_by(None)):  # Otherwise it has been undone.
             found.append((place, ended))
             size += len(ended.metadata)

@@ -37,6 +37,9 @@ def judge(run: Run, stored: Checkpoint | None, target: Target, *, must_be_saved:
     if latest and _is_open(latest):
         why = f"Checkpoint {name} is {latest.state}. Commit or abort it first."
         return Outcome(name, "kept", "checkpoint_open", why)
+    if run.base_is_loading and run.loading.get(name) == run.origins[-1].base:
+        why = f"The run was restored from {name}, which is still being loaded."
+        return Outcome(name, "kept", "still_loading", why)
     if latest and must_be_saved and (why := _why_unsaved(run, latest)):
         return Outcome(name, "kept", "not_saved", f"{why} To lose it instead, delete it with `force`.")
     return Outcome(name, "deleted")
@@ -74,10 +77,11 @@ def begin_load(run: Run, checkpoint: Checkpoint) -> Change | None:
     return Change(replace(run, deletions=deletions, loading=loading))
 
 
-def end_load(run: Run, loaded: Checkpoint) -> Change:
+def note_load(run: Run, loaded: Checkpoint) -> Change:
+    """Record the checkpoint. That ends its load, unless it has a `rest`."""
     if run.loading.get(loaded.name) != loaded.scope:  # The shards may be freeing its calls.
         raise ApiError(404, "checkpoint_deleted", f"Checkpoint {loaded.name} was deleted as it was loaded.")
-    return Change(replace(run, loading=_other_loads(run, loaded.name)), loaded)
+    return Change(run if loaded.rest else replace(run, loading=_other_loads(run, loaded.name)), loaded)
 
 
 def _other_loads(run: Run, name: str) -> dict[str, Scope]:

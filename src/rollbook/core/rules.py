@@ -91,8 +91,10 @@ class Decision:
                 self._end_claim(call, UNKNOWN if call.sending else UNSENT, WORKER_LOST)
 
     def answer(self, command: commands.Command, sender: Incarnation) -> Answer:
-        self._witness = sender.worker
         """Raises `Wanted`, if it does, before changing anything."""
+        self._witness = sender.worker
+        if (unfinished := self.book.unfinished_base) and (early := transfer.too_early(unfinished, command)):
+            return early
         match command:
             case commands.Arrive():
                 return self._arrive(command, sender)
@@ -108,6 +110,8 @@ class Decision:
                 return self._seal(command.epoch)
             case commands.Import():
                 return self._import(command)
+            case commands.Expect():
+                return self._expect(command)
             case commands.Freeze():
                 return self._freeze(command.scope)
             case commands.TraceCall():
@@ -314,6 +318,12 @@ class Decision:
                 self._revive(rollout.id)
             self.rows += rows
             self.add(imported)
+        return Done()
+
+    def _expect(self, command: commands.Expect) -> Answer:
+        known = self.book.summary.timelines.get(command.timeline)
+        if not self._is_frozen(command.timeline) and not (known and known.expected is not None):
+            self.add(facts.Expected(command.timeline, command.rollouts))
         return Done()
 
     def _freeze(self, scope: commands.Scope) -> Answer:

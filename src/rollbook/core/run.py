@@ -14,7 +14,9 @@ from rollbook.core.call import Incarnation
 from rollbook.core.commands import Cut, Scope
 
 OnDoubt = Literal["refuse", "cancel"]
-Reason = Literal["worker_unreachable", "in_doubt", "pause_limit", "busy", "ledger_unavailable", "restored"]
+Reason = Literal[
+    "worker_unreachable", "in_doubt", "pause_limit", "busy", "ledger_unavailable", "restored", "still_loading"
+]
 
 Site = tuple[str, int]
 """A host's address, and its first port."""
@@ -29,6 +31,7 @@ _ADVICE: dict[Reason, str] = {
     "pause_limit": "Discard these snapshots, prepare again, and commit sooner.",
     "busy": "Wait for it to end, or abort it.",
     "ledger_unavailable": "See `rollbook status`, bring hosts back, and prepare again.",
+    "still_loading": "`rollbook checkpoint show` says how far that has got. Prepare again once it is done.",
     "restored": "Prepare again in the new timeline.",
 }
 _DRAIN_ADVICE = "It was still preparing, and `drain_s` counts toward the limit. Prepare again with less."
@@ -50,6 +53,15 @@ class Stall(Struct, frozen=True):
     """The longest that any worker's gate was closed. It includes the trainer's snapshots."""
     commit_s: float | None = None
     """From the order to reopen until every shard had sealed. Calls flow meanwhile."""
+
+
+class Rest(Struct, frozen=True):
+    """The parts of a loaded checkpoint that hold only ended rollouts, while they are being loaded."""
+
+    location: str
+    parts: int
+    loaded: int = 0
+    problem: str | None = None
 
 
 class Checkpoint(Struct, frozen=True):
@@ -75,6 +87,8 @@ class Checkpoint(Struct, frozen=True):
     loaded_after: int = 0
     """`Run.deletions` when its load began. The shards never take back a timeline that they have freed."""
     stall: Stall = Stall()
+    rest: Rest | None = None
+    """It can be restored meanwhile, but has no `cuts` yet."""
     format: Literal[1] = 1
 
     @property
@@ -151,6 +165,10 @@ class Run(Struct, frozen=True):
     def enrols(self, incarnation: Incarnation) -> bool:
         return self.roster.get(incarnation.worker) == incarnation.number
 
+    @property
+    def base_is_loading(self) -> bool:
+        return bool(self.origins) and self.origins[-1].base in self.loading.values()
+
     def pause_in(self, epoch: int) -> Pause | None:
         return self.pause if self.epoch == epoch else None
 
@@ -179,6 +197,9 @@ def begin(run: Run, stored: Checkpoint | None, pause: Pause) -> Change | None:
     if run.pause:
         other = run.pause.checkpoint
         return Change(None, attempt.refused("busy", f"Checkpoint {other.name} is {other.state}."))
+    if run.base_is_loading:
+        what = f"The ended rollouts of {run.origins[-1].name} are still being loaded."
+        return Change(None, attempt.refused("still_loading", what))
     if attempt.state == "refused":
         return _end_epoch(run, attempt)
     return Change(replace(run, pause=replace(pause, checkpoint=attempt)))

@@ -21,10 +21,12 @@ class Timeline(Struct, array_like=True):
     """It was loaded from an archive and never restored, so it is no part of this run's past."""
     released: set[int] = set()
     """The epochs whose seals have gone."""
+    expected: bytes | None = None
+    """From `Expected` until the seal."""
 
     @property
     def loading(self) -> bool:
-        return self.dormant and not self.seals and not self.released
+        return (self.dormant or self.expected is not None) and not self.seals and not self.released
 
     def keeps(self, epoch: int) -> bool:
         return not self.released if epoch == LOADING else epoch in self.seals

@@ -5,15 +5,23 @@ together end together, so an old block stops changing, and later saves pass over
 
 A load builds a *frozen* timeline, which has a negative number, is never the present one, and holds just that
 checkpoint. Until it is restored, nothing in the present timeline depends on it.
+
+It may be restored once its live rollouts are in. The ended ones then follow, and until they have, nothing may
+look at them in the present timeline, which would take a part of one for the whole.
 """
 
 from rollbook.core import commands, facts, summary
 from rollbook.core.book import Book
 from rollbook.core.facts import SavedRollout
+from rollbook.core.placement import rollout_digest
 from rollbook.core.saved import SavedCall
+from rollbook.core.summary import Timeline
 
 _PAGE_CALLS = 500
 _PAGE_BYTES = 2**20
+_UNAFFECTED = (
+    commands.ListDoubts | commands.ListEndings | commands.ReadCalls | commands.Import | commands.Expect
+)
 
 
 def changed_blocks(book: Book, since: int) -> commands.Blocks:
@@ -49,3 +57,18 @@ def unimported(book: Book, command: commands.Import) -> tuple[facts.Imported, li
             rollouts.append(SavedRollout(saved.id, ended, calls))
             rows += (command.rows[call.id] for call in calls)
     return facts.Imported(command.timeline, rollouts), rows
+
+
+def too_early(base: Timeline, command: commands.Command) -> commands.Answer | None:
+    """The answer, if the command depends on the part of the present timeline's base that is still to come."""
+    of_a_checkpoint = getattr(command, "scope", None) and not isinstance(command, commands.TraceCall)
+    if of_a_checkpoint or isinstance(command, _UNAFFECTED):
+        return None
+    rollout = (
+        command.request.rollout if isinstance(command, commands.Arrive) else getattr(command, "rollout", None)
+    )
+    if rollout and rollout_digest(rollout) not in (base.expected or b""):
+        return None
+    if isinstance(command, commands.Arrive):
+        return commands.Refused(410, "rollout_ended", "This rollout has ended.")
+    return commands.Done() if isinstance(command, commands.Settle) else commands.LOADING

@@ -276,14 +276,14 @@ class Coordinator:
         checkpoint = committed(_latest(reading, name))
         start = reading.run.timeline if from_timeline is None else from_timeline
         ledger = self._session.ledger
-        cuts = await every(
-            ledger.ask(shard, commands.FindCut(checkpoint.scope), 0) for shard in ledger.shards
-        )
+        shards = () if checkpoint.rest else ledger.shards
+        cuts = await every(ledger.ask(shard, commands.FindCut(checkpoint.scope), 0) for shard in shards)
         if tuple(cuts) != checkpoint.cuts:
             raise ApiError(500, "checkpoint_lost", f"The ledger no longer matches the digests of {name}.")
 
         def write(run: Run, stored: Checkpoint | None) -> Change | None:
-            if run.timeline == start and stored != checkpoint:  # The shards may be freeing its calls.
+            kept = stored and (stored.state, stored.scope) == ("committed", checkpoint.scope)
+            if run.timeline == start and not kept:  # The shards may be freeing its calls.
                 raise ApiError(404, "checkpoint_deleted", f"Checkpoint {name} was deleted meanwhile.")
             return barrier.restore(run, checkpoint) if run.timeline == start else None
 
@@ -320,6 +320,12 @@ class Coordinator:
 def committed(checkpoint: Checkpoint) -> Checkpoint:
     if checkpoint.state != "committed":
         raise ApiError(409, "not_committed", f"Checkpoint {checkpoint.name} is {checkpoint.state}.")
+    return checkpoint
+
+
+def whole(checkpoint: Checkpoint) -> Checkpoint:
+    if committed(checkpoint).rest:
+        raise commands.LOADING.error()
     return checkpoint
 
 

@@ -10,6 +10,7 @@ from aiohttp.typedefs import Handler
 from msgspec import json
 
 from rollbook.archive.archivist import Archivist
+from rollbook.archive.loader import Loader
 from rollbook.config import Config
 from rollbook.core import limits
 from rollbook.core.commands import Declare
@@ -18,7 +19,7 @@ from rollbook.core.request import checked_name
 from rollbook.core.retention import Outcome, Target
 from rollbook.core.run import Checkpoint
 from rollbook.protocol import timing
-from rollbook.protocol.coordinator import Coordinator, NotReached, committed
+from rollbook.protocol.coordinator import Coordinator, NotReached, committed, whole
 from rollbook.protocol.harvest import Harvest
 from rollbook.protocol.inquiry import Inquiry
 from rollbook.protocol.ports import ControlUnavailable
@@ -167,14 +168,14 @@ class _Request:
 
     async def save(self) -> dict[str, Any]:
         location = self._archive("to", (await self._body(forms.Save)).to)
-        checkpoint = committed(await self.checkpoint())
+        checkpoint = whole(await self.checkpoint())
         saved = await Archivist(self._worker).save(checkpoint, location)
         sizes = {"archive": location, "bytes": saved.total, "new_bytes": saved.written}
         return forms.checkpoint_json(checkpoint) | sizes
 
     async def load(self) -> Checkpoint:
-        location = self._archive("from", (await self._body(forms.Load)).source)
-        return await Archivist(self._worker).load(self._name, location)
+        body = await self._body(forms.Load)
+        return await Loader(self._worker).load(self._name, self._archive("from", body.source), body.whole)
 
     def _archive(self, field: str, given: str | None) -> str:
         if (location := self._config.archive if given is None else given) is None:
@@ -242,7 +243,7 @@ class _Request:
 
     async def checkpoint_calls(self) -> web.StreamResponse:
         include = forms.included(self._http.query.getall("include", []))
-        checkpoint = committed(await self.checkpoint())
+        checkpoint = whole(await self.checkpoint())
         pages = (await self._records()).checkpoint_calls(checkpoint, with_data=bool(include))
         return await self._stream(forms.rows_json(pages, include, with_kind=True))
 
@@ -279,7 +280,7 @@ class _Request:
 
     async def samples(self) -> web.StreamResponse:
         query = sample_forms.parse(self._http.query, sample_forms.SamplesQuery)
-        checkpoint = committed(await self.checkpoint()) if self._name else None
+        checkpoint = whole(await self.checkpoint()) if self._name else None
         harvest = await self._harvest()
         await harvest.require_timeline(query.timeline or harvest.timeline)
         outlines = harvest.outline(self._rollout) if self._rollout else harvest.outlines(checkpoint)

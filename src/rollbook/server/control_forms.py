@@ -46,6 +46,7 @@ class Save(Body):
 
 class Load(Body):
     source: str | None = field(default=None, name="from")
+    whole: bool | None = None
 
 
 class Deletion(Body):
@@ -122,7 +123,7 @@ def error_json(error: ApiError) -> bytes:
 
 def checkpoint_json(checkpoint: Checkpoint) -> dict[str, Any]:
     shown = ("name", "state", "epoch", "timeline", "reason", "detail", "counts", "doubted", "weight_version")
-    more = {"stall": checkpoint.stall, "metadata": Raw(checkpoint.metadata)}
+    more = {"stall": checkpoint.stall, "loading": checkpoint.rest, "metadata": Raw(checkpoint.metadata)}
     return {name: getattr(checkpoint, name) for name in shown} | more
 
 

@@ -14,6 +14,8 @@ from rollbook.adapters.token_in import TokenIn
 from rollbook.adapters.upstream import Upstreams
 from rollbook.archive.archivist import Archivist
 from rollbook.archive.autosave import save_every_checkpoint
+from rollbook.archive.errands import Errands
+from rollbook.archive.loader import Loader
 from rollbook.config import Config
 from rollbook.core import limits
 from rollbook.core.placement import worker_name
@@ -59,10 +61,10 @@ async def serve(config: Config, host: str, index: int) -> None:
         model_api.add_routes(app, worker, upstreams, config.token, room=room)
         control_api.add_routes(app, worker, config)
         page_api.add_routes(app, worker, config)
-        archivist = Archivist(worker)
-        worker.run_errand = archivist.run_errand
+        worker.run_errand = Errands(worker).run
+        process.crew.spawn(Loader(worker).finish_loads())
         if config.archive:
-            process.crew.spawn(save_every_checkpoint(process, archivist, config.archive))
+            process.crew.spawn(save_every_checkpoint(process, Archivist(worker), config.archive))
         runner = web.AppRunner(app, handler_cancellation=True, access_log=None)
         await runner.setup()
         sock = listen(config.listen, config.http_endpoint(host, index)[1])
