@@ -41,7 +41,7 @@ def test_live_rollouts_are_served_while_the_ended_ones_wait_for_a_damaged_pack(n
     for path in "/v1/calls", f"{arrived.path}/calls", f"{arrived.path}/samples":
         answer = fetch("GET", new.cluster.next_worker() + path, None, bearer(new.cluster.token))
         assert answer.error == (503, "still_loading")
-    assert new.checkpoint().prepare().json()["reason"] == "still_loading"
+    assert new.checkpoint().prepare().json["reason"] == "still_loading"
     assert new.cluster.request("DELETE", arrived.path).error == (409, "still_loading")
 
     new.cluster.stop()
