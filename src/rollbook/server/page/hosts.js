@@ -16,13 +16,14 @@ export function showHosts(status) {
 function row(host, status) {
   const workers = status.workers.filter((worker) => hostOf(worker) === host);
   const shards = status.shards.filter((shard) => shard.copies.includes(host) || Object.hasOwn(shard.ailing, host));
+  const known = workers.some((worker) => worker.state !== "missing");
   return [
     [span("id", host), status.silent_hosts.includes(host) && span("chip refused", "silent"),
       status.draining.includes(host) && chip("draining")],
     span("squares", workers.map(({ name, state }) => square(state === "missing" ? "down" : "up", `${name}: ${state}`))),
     span("squares", shards.map((shard) => copy(host, shard))),
-    rate(sum(workers, (worker) => worker.delivered_per_s)),
-    count(sum(workers, (worker) => worker.queued + worker.generating + worker.held + worker.sending)),
+    known ? rate(sum(workers, (worker) => worker.delivered_per_s)) : "–",
+    known ? count(sum(workers, (worker) => worker.queued + worker.generating + worker.held + worker.sending)) : "–",
     disk(host, status),
   ];
 }
