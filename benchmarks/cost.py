@@ -36,7 +36,7 @@ LOADS = {
     "4kb": replace(bench.SATURATING, first_kb=1.5, last_kb=5, turns=6, reply_tokens=64),
 }
 LOAD_PROCESSES = 12
-"""Of the stub, which takes more CPU a call than rollbook does. With fewer, it is the limit."""
+"""Of the stub, which takes more CPU a call than rollbook does."""
 SATURATED = 0.85
 
 
