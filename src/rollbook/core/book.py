@@ -248,7 +248,10 @@ class Book:
         self.shelf.replace(fact.was, fact.card, position)
         self._cards.pop(fact.rollout, None)
         self._borrowed.pop(fact.rollout, None)
+        if fact.was:
+            self._block(fact.number).unshelve(fact.was)
         if fact.card:
+            self._block(fact.number).shelve(fact.card)
             shard.live_bytes += fact.card.size
         else:
             self._block(fact.number).rollouts -= 1
@@ -261,6 +264,7 @@ class Book:
         rollout = self.rollouts[id] = borrowed or from_record(fact.record)
         self.summary.live_bytes += rollout.size - fact.card.size
         self.shelf.replace(fact.card, None, position)
+        self._block(rollout.number).unshelve(fact.card)
 
     def _block(self, number: int) -> Block:
         return self.summary.blocks.setdefault(number // summary.BLOCK_ROLLOUTS, Block())

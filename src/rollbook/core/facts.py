@@ -149,6 +149,8 @@ class Card(Struct, frozen=True, array_like=True, gc=False):
     changed_in: int
     pin: tuple[int, int] | None
     """If `timeline` has no use for it, the (timeline, epoch) of a checkpoint that has."""
+    ended: tuple[int, int] | None = None
+    """If every branch with calls has ended, the first and last epochs of those endings."""
 
 
 class Shelved(_Fact, frozen=True, tag=16):

@@ -1,6 +1,6 @@
 """Questions that read a shard's book and change nothing."""
 
-from rollbook.core import commands, limits, transfer
+from rollbook.core import commands, limits, summary, transfer
 from rollbook.core.book import Book, Page
 from rollbook.core.call import DELIVERED, IN_DOUBT, Call
 from rollbook.core.commands import Answer, Row, Scope
@@ -151,7 +151,13 @@ def _row(call: Call, scope: Scope | None, with_data: bool) -> Row:
 
 
 def _rollouts(book: Book, query: commands.ListRollouts) -> commands.RolloutPage:
-    epoch, page = query.scope.epoch, _listed(book, None, query.cursor)
+    epoch, size = query.scope.epoch, summary.BLOCK_ROLLOUTS
+    blocks = book.summary.blocks_with_unended(query.scope.timeline, epoch)
+    starts = [at * size for at in blocks if (at + 1) * size > query.cursor[0]]
+    if not starts:
+        return commands.RolloutPage([], None)
+    page = book.by_number(max(starts[0], query.cursor[0]), PAGE_CALLS, starts[0] + size)
+    page = page._replace(next=page.next or next(iter(starts[1:]), None))
     found: list[commands.Resumable] = []
     for _, rollout in page.rollouts:
         branch = book.branch(rollout, query.scope.timeline)

@@ -1,5 +1,7 @@
 """What a shard knows beside its rollouts. It is small at any age. Field order is a stored format."""
 
+import math
+
 from msgspec import Struct
 
 from rollbook.core import facts
@@ -50,6 +52,18 @@ class Block(Struct, array_like=True, gc=False):
 
     rollouts: int = 0
     changed_in: int = 0
+    ended: int = 0
+    """How many of them are on the shelf and have ended in every branch."""
+    endings: tuple[int, int] | None = None
+    """Those endings are in these epochs or between them."""
+
+    def shelve(self, card: facts.Card) -> None:
+        if card.ended:
+            epochs = (*card.ended, *(self.endings or ()))
+            self.ended, self.endings = self.ended + 1, (min(epochs), max(epochs))
+
+    def unshelve(self, card: facts.Card) -> None:
+        self.ended -= bool(card.ended)
 
 
 class Summary(Struct, array_like=True):
@@ -72,3 +86,17 @@ class Summary(Struct, array_like=True):
     """Nothing needs the log before this position."""
     live_bytes: int = 0
     """How much of the log from there on is needed."""
+
+    def blocks_with_unended(self, timeline: int, epoch: int) -> list[int]:
+        """The blocks that may have a rollout which is in that checkpoint and has not ended there."""
+        undone: list[tuple[int, float]] = [(epoch + 1, math.inf)]
+        while base := self.timelines[timeline].base:
+            undone.append((base.base_epoch + 1, base.first_epoch))
+            timeline = base.base_timeline
+        return sorted(
+            at
+            for at, block in self.blocks.items()
+            if block.ended < block.rollouts
+            or not (span := block.endings)
+            or any(span[0] <= last and first <= span[1] for first, last in undone)
+        )

@@ -96,7 +96,14 @@ def _card(decision: Decision, rollout: Rollout, unchanged: Card | None) -> Card 
         timeline=shard.timeline,
         changed_in=rollout.changed_in,
         pin=pin,
+        ended=_ended(rollout),
     )
+
+
+def _ended(rollout: Rollout) -> tuple[int, int] | None:
+    branches = rollout.branches.values()
+    epochs = [branch.ended.epoch for branch in branches if branch.ended]
+    return (min(epochs), max(epochs)) if epochs and all(b.ended or not b.calls for b in branches) else None
 
 
 def _has_content(rollout: Rollout) -> bool:

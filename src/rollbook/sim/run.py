@@ -8,7 +8,7 @@ from contextlib import ExitStack, contextmanager
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
-from rollbook.core import book, queries, upkeep
+from rollbook.core import book, queries, summary, upkeep
 from rollbook.protocol import election, janitor, log, reading, timing
 from rollbook.sim.plants import PLANTS, Plant, planted
 from rollbook.sim.story import Story
@@ -27,6 +27,7 @@ _CHURNING = (
     (janitor, "STEP_BYTES", 200),
     (janitor, "STEP_ROLLOUTS", 3),
     (book, "PAGE_ROLLOUTS", 3),
+    (summary, "BLOCK_ROLLOUTS", 2),
     (upkeep, "TOMBSTONE_ROLLOUTS", upkeep.TOMBSTONE_ROLLOUTS),  # A purge lowers it.
     (timing, "SCRUB", 0.1),
     (timing, "UPKEEP", 0.15),
