@@ -49,4 +49,5 @@ def test_live_rollouts_are_served_while_the_ended_ones_wait_for_a_damaged_pack(n
     new.cluster.start()
     until(lambda: not arrived.show()["loading"], "the load to end")
     assert listing(new.cluster, f"{arrived.path}/calls?include=reply,tokens") == rows
-    assert set(new.checkpoint().take().kinds()) == {row["id"] for row in rows} | {later}
+    following = listing(new.cluster, f"{new.checkpoint().take().path}/calls")
+    assert {row["id"] for row in following} == {row["id"] for row in rows} | {later}

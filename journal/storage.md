@@ -1,0 +1,54 @@
+# A ledger that does not age
+
+**Decision:** everything stays in the log. A rollout at rest is written into it as one record, memory is written into it as
+a snapshot, and compaction copies what is alive to its end. A SQLite index for each copy only says where records are.
+
+## The problem
+
+A keeper folded its whole log into memory. Memory, restarts and the refolding after a lost takeover all grew with the
+ledger, by 43 million calls a day, and nothing could be deleted, because a row's address was its place in one file.
+
+## Options
+
+These were argued, not built. The figures for the one that was are in [age](age.md).
+
+| Option | For | Against |
+| --- | --- | --- |
+| The log as a write-ahead log, over an embedded store with rollouts and rows | The usual design | Every row is written twice. Copies differ, so catching up needs a second protocol, which ships a store while it changes. The book runs ahead of what is confirmed, and the store must not |
+| Punch holes in the log | No row moves | Rows are about as large as a disk block, so few blocks would be wholly dead |
+| Each copy rewrites its own old segments | No traffic, and any segment can be chosen | Copies differ again, so neither catching up nor repair is a plain read |
+| Only a hash and a position for each ended rollout, in memory | No index at all | 24 bytes a rollout is small, but a restart would read something of every segment: thousands of files after six days |
+| Records, snapshots and compaction all as log entries (chosen) | Copies stay identical. Catching up and repair are still reads of the same bytes, and a follower has no logic of its own | Space comes back only from the log's start, and moving rows uses the network |
+
+## What followed from it
+
+- **Folding never reads.** To change a rollout that is on the shelf, the leader first appends its whole record. That costs
+  about 400 bytes a call, rarely, and keeps followers and restarts synchronous.
+- **"Not in memory" cannot pass for "unknown".** A lookup that finds a card raises `Wanted`, and the leader reads the record
+  and runs the command again. The first sketch had a function that listed what each command would need. It would have
+  stood beside every query, and one omission would have been a wrong answer.
+- **The index is read on the event loop.** Each new rollout needs one lookup, and a thread costs more than the lookup. It
+  also leaves no gap between a lookup and the decision. A disk that hangs stalls that keeper, and its shards are taken over.
+- **SQLite has no checksums,** and a flipped bit in a key would turn an ended rollout into a new one. Each item has a CRC, and
+  a key is absent only if the items on both sides of it are sound.
+- **A restart no longer reads the old segments,** so restarting at damage would loop for ever. Those are mended in place. Any
+  peer's frame with the same term and position is the same frame, so this needs no leader.
+- **Shards find deleted checkpoints for themselves.** A message to release a seal can be lost with its sender. A leader
+  compares its seals with the control store whenever a counter in the run's record moves.
+- **A deletion is a negative tally** in the epoch that it belongs to, so a checkpoint still costs the same at any size.
+- **Tombstones end.** Kept for ever, they would grow without bound. A deleted id is forgotten once its shard has seen 10,000
+  more rollouts, which is about six hours of today's run.
+- **Calls that a restore discarded** are what gives a stale client its 410. Nobody can name them to delete them, so they go when
+  the trainer has deleted every checkpoint from before that restore.
+
+Compaction starts when a third of the log is waste, so it copies at most two bytes for each that it frees. Snapshots are at
+most a twelfth of the log, which keeps a ledger with no deletions below that mark.
+
+## What went wrong
+
+- The first simulator run failed 130 of 601 seeds with "reads differently the second time". A listed row carried its place in
+  the log to the worker, and rows now move. The leader no longer sends it.
+- A claim had a field that only the leader set. Once calls were written into snapshots, it would have reached other hosts'
+  books, with another clock's reading. A test that compares the leader's book with a follower's caught it.
+- Listing a checkpoint's unended rollouts read every record: 650 ms for 86 among 5,000, up from 190 ms. Each block of 128
+  rollouts now counts those that have ended, and the epochs in which they did, so whole blocks are passed over.
