@@ -57,3 +57,14 @@ and `keep_last` would have deleted the only one that the run could go on from. I
 A load was the third. A deletion of any checkpoint made the shards free a load that was under way, and a checkpoint that
 was loaded, deleted and loaded again landed in the timeline that they had freed. A load now enters its timeline in the
 run's record first, and that timeline depends on the count of deletions.
+
+## What the soak found
+
+All on a shared machine, with a load average between 25 and 110.
+
+- With deletion of rollouts turned off, the disk grew in a straight line and the soak called it flat: a margin of 32 MiB
+  hid it in a one-minute run. The margin is now 4 MiB.
+- Keepers rose from 101 MiB at 160 s to about 130 MiB at 610 s. Their `smaps` showed 22 to 27 malloc arenas holding 35 to
+  43 MiB, one for each disk thread. With one arena they held 86 to 99 MiB at 610 s.
+- Workers grew by 1.5 KB a call. Wrong guess: the drill's listings, but 43 rounds of them left a worker at 72 MiB. The
+  growth stops after about ten minutes, at about the size of the workers' 16 MiB cache of bookmarks.
