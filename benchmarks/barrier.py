@@ -9,7 +9,6 @@ event loops are shared, so a figure includes waiting for neighbours that would h
 
 import argparse
 import asyncio
-import gc
 import json
 import os
 import secrets
@@ -36,6 +35,7 @@ from rollbook.host.process import child, keep_running, run_until_signalled
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.view import View
 from rollbook.server import keeper, worker
+from rollbook.server.launch import launch
 
 IDLE_S = 10
 
@@ -86,8 +86,7 @@ def play(stagger_s, role, path, *hosts):
             workers = enumerate(product(hosts, range(config.workers)))
             await asyncio.gather(*(start_worker(turn, *each) for turn, each in workers))
 
-    gc.freeze()
-    uvloop.run(serve())
+    launch(role, config, serve())
 
 
 async def start_packed(stack, args):
