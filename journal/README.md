@@ -4,7 +4,7 @@ One file for each key decision: the problem, the options and their numbers, the 
 
 | Area | Decisions |
 | --- | --- |
-| The barrier | [Release before the last vote](release-before-the-last-vote.md), [what TCP shows](what-tcp-shows.md), [buffered streams](buffered-streams.md), [keep-alives](keep-alives.md) |
+| The barrier | [Release before the last vote](release-before-the-last-vote.md), [what TCP shows](what-tcp-shows.md), [buffered streams](buffered-streams.md), [keep-alives](keep-alives.md), [the stall](stall.md) |
 | The ledger | [The store](ledger-store.md), [the control store](control-store.md), [failover times](failover-times.md), [archives](archives.md) |
 | Lineage | [At the shard](lineage-at-the-shard.md), [the canonical form](canonical-form.md), [`previous_response_id`](previous-response-id.md), [real clients](real-clients.md) |
 | Training | [Samples](samples.md), [token-in mode](token-in.md), [weight versions](weight-versions.md) |
