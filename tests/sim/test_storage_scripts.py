@@ -4,15 +4,18 @@ import asyncio
 
 import pytest
 
-from rollbook.core import run, upkeep
+from rollbook.core import retention, run, upkeep
 from rollbook.core.commands import Seal
 from rollbook.core.placement import keeper_name
 from rollbook.protocol import recovery
 from rollbook.protocol.coordinator import Coordinator
 from rollbook.protocol.election import Candidate
+from rollbook.protocol.janitor import Janitor
+from rollbook.protocol.keeper import Keeper
 from rollbook.protocol.log import Log
 from rollbook.protocol.messages import Append, Follow
 from rollbook.protocol.replica import Replica
+from rollbook.protocol.view import View
 from rollbook.sim.books import check_books
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
@@ -160,6 +163,58 @@ async def a_restore_ends_an_attempt_that_a_shard_has_sealed(stage):
     await stage.requests.restore("c")
     book = log_on(stage, stage.leader).book
     await stage.until(lambda: list(upkeep.seals(book)) == [(1, kept.committed.epoch)])
+
+
+@script(Plant(Janitor._release, "await view.read()  #", "#"), "was restored")
+async def a_checkpoint_is_restored_and_deleted_while_a_shard_looks_for_what_to_free(stage):
+    [exchange] = await some_calls(stage, 1)
+    spare, base = await checkpoint(stage, "spare"), await checkpoint(stage, "base")
+    await stage.requests.declare("finish", exchange.prompt.rollout)
+    await stage.requests.delete_rollout(exchange.prompt.rollout)
+    view, worker = stage.program(keeper_name(stage.leader))._process.view, stage.program(stage.workers[0])
+    checkpoints, refresh, deaf = view.checkpoints, view.refresh, stage.world.loop.create_future()
+
+    async def overtaken():
+        view.checkpoints, view.refresh, base.doomed = checkpoints, lambda: asyncio.sleep(2, 0), True
+        other = View(view._store, stage.world.random)
+        await asyncio.sleep(1)
+        await other.update(lambda record, _: run.restore(record, base.committed))
+        await other.update(lambda record, _: retention.delete(record, "base"))
+        stage.world.scheduler.after(1.5, deaf.set_result, None)
+        return await checkpoints()
+
+    view.checkpoints = overtaken
+    await stage.requests.delete_checkpoint(spare)
+    await deaf
+    view.refresh = refresh
+    await stage.start(stage.workers[0], worker.process.view.read())
+    stage.requests.timeline, stage.cluster.pick_worker = 2, lambda: stage.workers[0]
+    assert [row.id for row in await stage.requests.calls(None)] == [exchange.call], (
+        "It was restored, and lost."
+    )
+
+
+@script(Plant(Keeper._match_placements, "replica.log.truncate(0)", "replica.log.drain()"), "damaged", hosts=4)
+async def a_copy_is_removed_while_it_is_read(stage):
+    await some_calls(stage, 2)
+    host = next(each for each in stage.cluster.store.placements[0].voters if each != stage.leader)
+    log, drive = log_on(stage, host), stage.cluster.drives[host]
+    read, waiting = log._file.read, []
+
+    async def slow_read(start, length):
+        if not waiting and start >= log.indexed:
+            waiting.append(start)
+            await stage.until(lambda: not drive.files)
+        return await read(start, length)
+
+    log._file.read = slow_read
+    await stage.until(lambda: waiting)
+    heal = stage.faults.isolate(keeper_name(host))
+    await stage.until(lambda: host not in stage.cluster.store.placements[0].members)
+    await stage.health()
+    heal()
+    await stage.until(lambda: not drive.files)
+    await asyncio.sleep(1)
 
 
 @script(Plant(Log.scrub, "self.unmended = None", "pass"), "never ended", hosts=1)

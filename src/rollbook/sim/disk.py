@@ -134,7 +134,7 @@ class Mount:
 
     async def remove(self, shard: int) -> None:
         self.drive.world.counts["disk.copy_removed"] += 1
-        await self.perform(1, lambda: self.drive.files.pop(shard, None))
+        await self.perform(1, lambda: self.drive.files.pop(shard, File()).cut(0))
 
     async def perform(
         self, cost: float, whole: Callable[[], Any], partly: Callable[[], object] | None = None

@@ -12,14 +12,17 @@ from functools import cache
 from types import CodeType
 from typing import Any, NamedTuple
 
-from rollbook.core import queries, repeats, run, takeover
+from rollbook.core import queries, repeats, retention, run, takeover, upkeep
 from rollbook.core.book import Book
 from rollbook.core.gate import Gate
 from rollbook.core.rollout import Branch
 from rollbook.core.rules import Decision
+from rollbook.core.shelf import Shelf
 from rollbook.protocol import membership
 from rollbook.protocol.attempt import Attempt
 from rollbook.protocol.coordinator import Coordinator
+from rollbook.protocol.janitor import Janitor
+from rollbook.protocol.log import Log
 from rollbook.protocol.quorum import Quorum
 from rollbook.protocol.replica import Replica
 from rollbook.protocol.session import Session
@@ -91,6 +94,39 @@ PLANTS = {
         Branch.restored, "call.in_checkpoint(epoch)", "call.state is DELIVERED"
     ),
     "parent_guessed": Plant(Decision._parent, "if len(present) > 1:", "if False:"),
+    # Deletions
+    "kept_seal_released": Plant(Janitor._release, "(timeline, epoch) not in kept", "True"),
+    "undecided_seal_released": Plant(Janitor._release, "epoch < run.epoch and", ""),
+    "seals_never_released": Plant(Janitor._free_deleted, "await self._release()", "pass"),
+    "no_sweep": Plant(Janitor._sweep, "upkeep.suspect(book, card)", "False"),
+    "pin_ignored": Plant(upkeep._pin, "if first < end and", "if False and"),
+    "discarded_calls_freed_early": Plant(upkeep._pin, "if discarded and", "if False and"),
+    "freed_during_the_pause": Plant(upkeep.shelve, "_deleted_in(book, rollout) <= decided", "True"),
+    "deletion_ignores_the_pause": Plant(Decision._delete, "max(command.epoch,", "max(0,"),
+    "deletion_does_nothing": Plant(Decision._delete, "self.add(facts.Deleted(command.rollout, epoch))", "0"),
+    "restore_keeps_a_deletion": Plant(Branch.restored, "self.deleted_by(epoch)", "self.deleted_in"),
+    "no_tombstone": Plant(Branch.tombstone, 'ended=replace(self.ended, metadata=b""), ', ""),
+    "tombstones_stay": Plant(upkeep._card, ">= TOMBSTONE_ROLLOUTS", "< 0"),
+    "keep_last_keeps_one": Plant(retention.surplus, "[-keep_last:]", "[-1:]"),
+    "shelved_endings_skipped": Plant(Book.by_ending, " + self.shelf.by_ending(first, PAGE_ROLLOUTS + 1)", ""),
+    # Storage
+    "shelved_while_open": Plant(upkeep.shelve, "id not in busy and", ""),
+    "trim_ignores_memory": Plant(upkeep.oldest, "in_memory + ", ""),
+    "no_relocation": Plant(Janitor._compact, "size - shard.live_bytes <= allowed", "True"),
+    "record_keeps_old_places": Plant(upkeep.shelve, "None if moves is not None else was", "was"),
+    "snapshot_omits_open_calls": Plant(Book._resume, "in snapshot.unsettled", "in ()"),
+    "index_keeps_old_keys": Plant(Shelf.replace, ", *_other_keys(was)", ""),
+    "unconfirmed_trim": Plant(Log._write, "self._confirmed if end == self.end else self._vouched", "end"),
+    "old_index_kept": Plant(Log.load, "if not at:\n        await self._index.clear()", "if not at:"),
+    "half_a_copy_counts": Plant(
+        Replica.standing,
+        "log.floor if log.whole",
+        "log.floor if True",
+        Plant(Log.load, "if not self.whole:", "if False:"),
+    ),
+    "lagging_copy_not_emptied": Plant(Replica.agree, "common if common >= first else 0", "common"),
+    "damaged_row_served": Plant(Log.rows, "crc32(row) == each.crc", "True"),
+    "no_scrub": Plant(Log.scrub, "if start < self.durable else 0", "if False else 0"),
 }
 
 

@@ -1,0 +1,89 @@
+"""Bytes that were stored once, and what they mean. Every later release must read them the same way."""
+
+import json
+import sqlite3
+from pathlib import Path
+
+from msgspec import msgpack
+
+from rollbook.adapters.index import Database
+from rollbook.core import facts, frames
+from rollbook.core.book import Book
+from rollbook.core.call import DELIVERED, TAKEN, Call, Claim, Incarnation, Sighting, Stamp, Stored
+from rollbook.core.lineage import Link, Mark
+from rollbook.core.rollout import Branch, Rollout, from_record
+from rollbook.core.saved import Place, SavedCall
+from rollbook.core.shelf import Shelf
+from rollbook.core.summary import Block, Summary, Timeline
+from rollbook.core.tally import Tally
+
+STORED = json.loads(Path(__file__).with_name("formats.json").read_text())
+
+# Fields go by name and differ in value, so that a change in their order shows.
+ENDED = facts.Ended(rollout="r", ending="finished", epoch=5, metadata=b"{}")
+CARD = facts.Card(
+    rollout="r", number=1, record=Stored(entry=2, size=3, crc=4), oldest=5, size=6, calls=7,
+    places=(8, 9), timeline=10, changed_in=11, pin=(-12, 13),
+)  # fmt: skip
+SHARED = dict(  # noqa: C408
+    id="a", worker="h0/w0", request=b"q", key=b"k", parent=Link("verified", "p"),
+    stamp=Stamp(epoch=1, held=True), steps=b"s", mark=Mark(b"c", b"i", b"r"), basis=b"b",
+    weight_version="v", acked_in=2, quoted_in=3, delivery=4,
+)  # fmt: skip
+SAVED = SavedCall(**SHARED, size=5, crc=6, place=Place(pack="0" * 32, offset=7))
+FACTS = [
+    facts.Deleted(rollout="r", epoch=1),
+    facts.Relocated(rollout="r", moves={1: 2}),
+    facts.Shelved(rollout="r", number=1, was=None, card=CARD),
+    facts.Revived(card=CARD, record=b"record"),
+    facts.Released(timeline=1, epoch=2),
+    facts.Trimmed(start=3),
+    facts.Imported(timeline=-1, rollouts=[facts.SavedRollout(id="r", ended=ENDED, calls=[SAVED])]),
+    facts.Frozen(timeline=-1, epoch=2),
+    facts.Snapshot(terms=[(1, 0), (3, 90)]),
+]
+CALL = Call(
+    **SHARED, rollout="r", state=DELIVERED, cause="taken", stored=Stored(5, 6, 7), has_child=True,
+    claim=Claim(attempt="t", holder=Incarnation("h1/w0", 8), stamp=Stamp(9), permitted=10, retry=11),
+    retried=False, restored_leaf=True, loaded_from=("pack", 12), arrived_in=13,
+    trail=(Sighting(event=TAKEN, cause="taken", worker="h2/w0", epoch=14, sending=Stamp(15)),),
+)  # fmt: skip
+BRANCH = Branch(calls={"a": CALL}, other_attempts={"t": "a", "u": None}, ended=ENDED, place=1, deleted_in=6)
+ROLLOUT = Rollout(
+    id="r", number=1, branches={2: BRANCH}, obeyed=("x",), changed_in=3, size=4, oldest=5, resting=True,
+    buried=6,
+)  # fmt: skip
+TIMELINE = Timeline(
+    base=facts.Restored(2, 9, 1, 4), tallies={Stamp(1): Tally(rows=-2, held=3, digest=2**64 - 1)},
+    seals={4: 5}, dormant=True, released={6},
+)  # fmt: skip
+SUMMARY = Summary(
+    cluster="c", serial=1, timeline=2, timelines={2: TIMELINE}, open_epoch=3, numbered=4, endings=5,
+    arrivals=6, ticks=7, lost_sends=8, blocks={9: Block(rollouts=10, changed_in=11)}, start=12, live_bytes=13,
+)  # fmt: skip
+
+
+def test_the_facts_of_deletion_compaction_and_loading():
+    frame = frames.decode(bytes.fromhex(STORED["frame"]), 0, 100)
+    assert frame.facts == FACTS
+    assert [fact[0] for fact in msgpack.decode(frame.packed_facts)] == list(range(14, 23))
+
+
+def test_a_record():
+    assert from_record(bytes.fromhex(STORED["record"])) == ROLLOUT
+
+
+def test_a_snapshot():
+    book = Book(snapshot=bytes.fromhex(STORED["snapshot"]))
+    assert (book.summary, book.rollouts, book.unsettled) == (SUMMARY, {"r": ROLLOUT}, {"a": CALL})
+
+
+def test_an_index(tmp_path):
+    with sqlite3.connect(tmp_path / "i") as connection:
+        connection.executescript("\n".join(STORED["index"]))
+    connection.close()
+    index = Database(tmp_path / "i")
+    shelf = Shelf(index)
+    assert shelf.card("r") == CARD
+    assert (shelf.by_number(0, 9), shelf.by_age(9)) == ([(1, "r")], [(5, "r")])
+    assert shelf.by_ending(0, 9) == [(8, "r"), (9, "r")]

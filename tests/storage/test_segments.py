@@ -1,0 +1,211 @@
+"""A log on real files. `one_file` is a shard from before logs had segments, and what its listings were."""
+
+import json
+import shutil
+from pathlib import Path
+from zlib import crc32
+
+import pytest
+
+from rollbook.adapters.disk import Directory
+from rollbook.core import commands, facts, upkeep
+from rollbook.core.book import Wanted
+from rollbook.core.call import Incarnation
+from rollbook.core.rules import Decision
+from rollbook.protocol.log import Damaged, Log, Unreadable
+from rollbook.protocol.waiting import Crew
+
+ONE_FILE = Path(__file__).with_name("one_file")
+LISTINGS = json.loads((ONE_FILE / "listings.json").read_text())
+
+
+async def opened(path, peer=None):
+    log = Log(*await Directory(path).open(0), Crew())
+    log.peers = lambda: [peer.raw] if peer else []
+    await log.load()
+    return log
+
+
+async def decide(log, work):
+    records = {}
+    while True:
+        decision = Decision(log.book, log.end)
+        log.book.lend(records)
+        try:
+            return decision, work(decision)
+        except Wanted as wanted:
+            records |= zip(wanted.records, await log.rows(wanted.records), strict=True)
+
+
+async def append(log, work):
+    """As a leader would, with a second entry that vouches for it."""
+    decision, result = await decide(log, work)
+    for inside, rows in [(decision.facts, b"".join(decision.rows)), ([], b"")]:
+        log.append_own(log.terms[-1][0], log.end, inside, rows)
+    await log.drain()
+    return result
+
+
+async def roll(log):
+    await append(log, lambda d: (d.add(facts.Snapshot(list(log.terms))), d.attach(log.book.snapshot())))
+
+
+async def listings(log):
+    found = []
+    for listing in LISTINGS:
+        query = commands.ListCalls(listing["scope"] and commands.Scope(*listing["scope"]), None, True)
+        _, page = await decide(log, lambda d, query=query: d.answer(query, Incarnation("h0/w0", 1)))
+        crcs = [crc32((await log.rows([row.stored]))[0]) if row.stored else 0 for row in page.items]
+        rows = zip(page.items, crcs, strict=True)
+        lines = [f"{row.id} {row.fate} {row.held} {row.parent.id} {crc}" for row, crc in rows]
+        found.append({"scope": listing["scope"], "rows": lines})
+    return found
+
+
+async def shelved(path):
+    """Four segments: the rows, their records, nothing much, and the latest snapshot."""
+    shutil.copytree(ONE_FILE, path, ignore=shutil.ignore_patterns("*.json"))
+    log = await opened(path)
+    await roll(log)
+    await append(log, lambda decision: upkeep.shelve(decision, list(log.book.rollouts), 99))
+    await roll(log)
+    await roll(log)
+    assert not log.book.rollouts
+    return log
+
+
+async def compact(log):
+    ids, start = [id for _, id in upkeep.oldest(log.book, 999)], log.segments[-1]
+    _, old = await decide(log, lambda decision: upkeep.rows_of(decision.book, ids))
+    rows = await log.rows(old)
+    new = await append(log, lambda decision: [decision.attach(row) for row in rows])
+    moves = {before.entry: after.entry for before, after in zip(old, new, strict=True)}
+    await append(log, lambda decision: upkeep.shelve(decision, ids, 99, moves))
+    await append(log, lambda decision: decision.add(facts.Trimmed(start)))
+
+
+def segment(path, start):
+    return path / (f"shard-0000.{start}.log" if start else "shard-0000.log")
+
+
+def flip(file, at):
+    data = bytearray(file.read_bytes())
+    data[at] ^= 1
+    file.write_bytes(data)
+
+
+async def scrub(log):
+    for _ in range(2 * len(log.segments)):
+        await log.scrub()
+
+
+async def test_a_log_from_before_segments_opens_whole(tmp_path):
+    shutil.copytree(ONE_FILE, tmp_path / "a")
+    log = await opened(tmp_path / "a")
+    assert (log.end, log.floor) == ((ONE_FILE / "shard-0000.log").stat().st_size, 0)
+    assert await listings(log) == LISTINGS
+
+
+@pytest.mark.parametrize("index", ["kept", "lost", "old"])
+async def test_it_reads_the_same_once_shelved_and_compacted(tmp_path, index):
+    log = await shelved(tmp_path / "a")
+    assert await listings(await opened(tmp_path / "a")) == LISTINGS
+    shutil.copytree(tmp_path / "a", tmp_path / "old")
+    await compact(log)
+    await roll(log)
+    await roll(log)
+    assert set(tmp_path.glob("a/*.log")) == {segment(tmp_path / "a", start) for start in log.segments}
+    assert log.first > 0
+
+    shutil.copytree(tmp_path / "a", tmp_path / "b", ignore=shutil.ignore_patterns("*.index*"))
+    for file in tmp_path.glob({"kept": "a", "lost": "none", "old": "old"}[index] + "/*.index*"):
+        shutil.copy(file, tmp_path / "b")
+    again = await opened(tmp_path / "b")
+    assert (again.end, again.indexed) == (log.end, log.indexed)
+    assert await listings(again) == LISTINGS
+
+
+async def test_a_damaged_index_is_refused_once_and_then_made_again(tmp_path):
+    await shelved(tmp_path / "a")
+    shutil.copytree(tmp_path / "a", tmp_path / "b")
+    (tmp_path / "b/shard-0000.index-wal").unlink(missing_ok=True)
+    (tmp_path / "b/shard-0000.index").write_bytes(b"not a database" * 999)
+    with pytest.raises(OSError, match="made again from the log"):
+        await opened(tmp_path / "b")
+    assert await listings(await opened(tmp_path / "b")) == LISTINGS
+
+
+@pytest.mark.parametrize("which", range(4))
+async def test_a_missing_segment_is_mended_or_shows(tmp_path, which):
+    peer, path = await shelved(tmp_path / "a"), tmp_path / "b"
+    shutil.copytree(tmp_path / "a", path)
+    segment(path, peer.segments[which]).unlink()
+    log = await opened(path, peer)
+    if which == 0:
+        assert not log.end and log.floor >= peer.indexed
+    elif which == 3:
+        assert log.end == peer.segments[3]  # It is an old disk, which a takeover allows for.
+    else:
+        await scrub(log)
+        assert log.mended
+    while log.end < peer.end:
+        log.append_copy(log.end, await peer.read(log.end))
+    await log.drain()
+    alone = await opened(path)
+    await scrub(alone)
+    assert (alone.end, alone.unmended) == (peer.end, None)
+    assert await listings(alone) == LISTINGS
+
+
+async def test_a_damaged_row_is_never_served_and_is_mended_once_a_peer_answers(tmp_path):
+    peer, path = await shelved(tmp_path / "a"), tmp_path / "b"
+    shutil.copytree(tmp_path / "a", path)
+    flip(
+        segment(path, 0),
+        segment(path, 0).read_bytes().index(b"<" + LISTINGS[1]["rows"][0].split()[0].encode()),
+    )
+    log = await opened(path)
+    with pytest.raises(Unreadable):
+        await listings(log)
+    assert log.unmended
+    log.peers = lambda: [peer.raw]
+    await log.scrub()
+    assert not log.unmended
+    assert segment(path, 0).read_bytes() == segment(tmp_path / "a", 0).read_bytes()
+
+
+async def test_damage_after_the_last_snapshot_stops_the_keeper_and_then_shows(tmp_path):
+    log = await shelved(tmp_path / "a")
+    flip(segment(tmp_path / "a", log.indexed), 50)
+    with pytest.raises(Damaged):
+        await scrub(log)
+    again = await opened(tmp_path / "a")
+    assert again.floor > again.end == log.segments[-1]
+
+
+async def test_a_copy_that_began_in_the_middle_counts_only_once_it_has_every_rollout(tmp_path):
+    peer = await shelved(tmp_path / "a")
+    await compact(peer)
+    data = await (await opened(tmp_path / "a")).read(peer.first)
+    for name, part in [("half", data[: len(data) // 2]), ("all", data)]:
+        log = await opened(tmp_path / name)
+        log.append_copy(peer.first, part, first=True)
+        await log.drain()
+        assert log.end and log.whole == (name == "all")
+    assert not (await opened(tmp_path / "half")).end
+    assert await listings(await opened(tmp_path / "all")) == LISTINGS
+
+
+async def test_a_segment_that_a_crash_left_empty_is_dropped(tmp_path):
+    end = (await shelved(tmp_path / "a")).end
+    segment(tmp_path / "a", end).touch()
+    log = await opened(tmp_path / "a")
+    await append(log, lambda decision: None)
+    assert not segment(tmp_path / "a", end).exists()
+    assert (await opened(tmp_path / "a")).end == log.end > end
+
+
+async def test_removing_a_copy_leaves_no_file(tmp_path):
+    await shelved(tmp_path / "a")
+    await Directory(tmp_path / "a").remove(0)
+    assert not list(tmp_path.glob("a/*"))
