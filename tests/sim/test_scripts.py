@@ -108,6 +108,7 @@ async def recover_from(stage, survivor, kept=()):
     await asyncio.sleep(2)
     process = stage.program(worker).process
     stall = await stage.start(worker, find_stall(process, 0))
+    assert stall, "The shard did not stall."
     assert stall.survivor == survivor, f"It chose {stall.survivor}."
     assert await stage.start(worker, recover(process, stall))
     await stage.health()

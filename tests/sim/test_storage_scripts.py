@@ -134,6 +134,11 @@ async def recovery_has_only_half_a_copy(stage):
     assert all(log_on(stage, each).whole for each in stage.cluster.hosts)
 
 
+@script(
+    Plant(Replica.standing, "log.floor if log.whole", "log.floor if True"),
+    "did not stall",
+    small_buffers=True,
+)
 @script(Plant(recovery.find_stall, "standings[host].whole", "0"), "chose", small_buffers=True)
 async def recovery_prefers_an_old_whole_copy_to_half_a_new_one(stage):
     await stage.call(stage.workers[0])
@@ -211,10 +216,24 @@ async def a_copy_is_removed_while_it_is_read(stage):
     await stage.until(lambda: waiting)
     heal = stage.faults.isolate(keeper_name(host))
     await stage.until(lambda: host not in stage.cluster.store.placements[0].members)
-    await stage.health()
+    await stage.until(lambda: len(stage.cluster.store.placements[0].voters) == 3)
     heal()
     await stage.until(lambda: not drive.files)
     await asyncio.sleep(1)
+
+
+@script(Plant(upkeep._pin, "if discarded and", "if False and"), "is unresolved")
+async def a_stale_client_is_told_so_after_compaction(stage):
+    await checkpoint(stage, "c")
+    [discarded] = await some_calls(stage, 1)
+    await stage.requests.restore("c")
+    await asyncio.sleep(1)
+    await trim_past(stage, log_on(stage, stage.leader).end)
+    stale = stage.fleet.send(
+        stage.fleet.next_prompt(discarded), 2, stage.workers[0], marked=False, pinned=False
+    )
+    await stale.over
+    assert stale.exchange.error == "discarded_history", "Its link is unresolved."
 
 
 @script(Plant(Log.scrub, "self.unmended = None", "pass"), "never ended", hosts=1)

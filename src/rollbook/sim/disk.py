@@ -9,6 +9,8 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any
 
+from msgspec import msgpack
+
 from rollbook.core import frames
 from rollbook.core.shelf import Changes
 from rollbook.protocol.waiting import resolve
@@ -240,6 +242,7 @@ class OpenFile:
 class OpenIndex:
     def __init__(self, mount: Mount, file: File) -> None:
         self._mount = mount
+        self._file = file
         self._items = file.index
 
     def get(self, key: bytes) -> bytes | None:
@@ -250,6 +253,10 @@ class OpenIndex:
 
     async def write(self, changes: Changes) -> None:
         drive = self._mount.drive
+        position, _ = msgpack.decode(changes[b"@"] or b"")
+        sound = frames.split(bytes(self._file.data[position:]), position)
+        if all(frame.confirmed < sound[0].end for frame in sound):
+            drive.world.fail("book", f"{drive.host} builds on a snapshot that it has not seen confirmed.")
         drive.world.moment("index write", f"{drive.host}/k")
         await self._mount.change(lambda: self._apply(changes))
 
