@@ -95,3 +95,45 @@ it. The oracle knew only of replays.
 
 The third sweep, at `0418a6b`, was clean: 943,500 seeds in ranges from 10,000,001 up, most of which the earlier sweeps had
 also run, and 120,000 from 3,000,001. With about one new failure in 300,000 seeds so far, a longer one may well find more.
+
+## Deletion, the shelf and compaction
+
+Found by reading the new storage code, unless a seed is named. Each has a script in `tests/sim/test_storage_scripts.py`
+or a test in `tests/storage` that fails without its fix.
+
+**A flipped bit in the index could hide rollouts.** Each item had a checksum, and a key counted as absent if its
+neighbours were sound. But a flip in a page's cell count or child pointer drops items and leaves sound neighbours. The
+shard would take those rollouts for unknown, and compaction, which asks the index for the oldest row, would trim their rows on
+every copy. Each item now names the next key. Writing a rollout's four keys went from 22 to 49 µs of CPU, and a
+lookup from 11 to 13 µs (20,000 rollouts, one run, a busy machine).
+
+**An old append could land in a copy that was being emptied.** Truncation used to happen only at a new term, when the
+old leader's appends are refused. A leader that has trimmed past a follower now empties it within one term. The script
+gets `agreement`. Appends are refused during a truncation.
+
+**`rollbook recover` could choose half a copy.** A copy that began in the middle ranks above an older whole one, and
+lacks rollouts. The shard led from it, no second copy ever became whole, and a restart would have emptied it. Whole copies
+now come first, and half a copy that is chosen for want of any other is emptied.
+
+**A repeated restore got 404 though it had happened** (seeds 74, 1394 and 1680 of the first 3,000 with deletions). Its
+answer was lost and the checkpoint was deleted before the repeat. The trainer would think itself still in the old
+timeline. The repeat now finds its restore in the run's record.
+
+**Damage that no peer could mend was reported nowhere but in a log line** (about 1 seed in 1,000, all with one host). The
+shard looked healthy and answered 503 for ever. Stalling the whole shard would give up its sound rollouts too, so it goes
+on, and the status and `/healthz` name the damage until it is mended or trimmed.
+
+**A restore during a commit left that attempt's seal behind,** which kept deleted rollouts until the next deletion of a
+checkpoint. **Removing a copy while it was read** looked like damage and stopped the keeper.
+
+Not fixed:
+
+- A copy that was emptied because it lagged counts as lost in a takeover. With one bad disk and a restart of the third copy
+  in that window, the shard stalls until `rollbook recover`, which then loses nothing. These stalls and the torn-write ones
+  were 10 in 3,700 seeds, against 17 in 12,000 before. The seeds also have more disk faults now.
+- A discarded rollout that had only abandoned or owed calls is freed when compaction reaches it, and not before. A rollout
+  id that only ever had a withdrawn request or an `abandon` stays until it is cancelled and deleted.
+- An archive has no tombstones, so after a load a deleted rollout's id is free.
+
+Our wrong guess: two planted bugs hung the search, because the janitor moved the same rows for ever and virtual time
+hardly advanced. A bound on a log's length now fails such a run.

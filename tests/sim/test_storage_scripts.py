@@ -1,4 +1,4 @@
-"""Scripts for trimmed logs. Each passes in every seed, and fails in the way named once its fix is undone."""
+"""Scripts for trimmed logs, deletions and lost arrivals. Each must fail once its fix is undone."""
 
 import asyncio
 
@@ -6,7 +6,8 @@ import pytest
 
 from rollbook.core import retention, run, upkeep
 from rollbook.core.commands import Seal
-from rollbook.core.placement import keeper_name
+from rollbook.core.placement import host_of, keeper_name
+from rollbook.core.rules import Decision
 from rollbook.protocol import recovery
 from rollbook.protocol.coordinator import Coordinator
 from rollbook.protocol.election import Candidate
@@ -14,9 +15,11 @@ from rollbook.protocol.janitor import Janitor
 from rollbook.protocol.keeper import Keeper
 from rollbook.protocol.log import Log
 from rollbook.protocol.messages import Append, Follow
+from rollbook.protocol.quorum import Quorum
 from rollbook.protocol.replica import Replica
 from rollbook.protocol.view import View
 from rollbook.sim.books import check_books
+from rollbook.sim.history import Prompt
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
 from tests.sim.test_scripts import SEEDS, SEEDS_WITHOUT_FIX, recover_from
@@ -268,6 +271,52 @@ async def a_tombstone_lasts_for_so_many_rollouts(stage):
     await some_calls(stage, 1)
     assert await admitted()
     stage.world.history.exchanges.pop()  # To the oracle, an id names one rollout in each timeline.
+
+
+@script(Plant(Quorum._count, ".end for host in counted])[-needed]", ".end for host in counted])[-1]"), "lost")
+async def an_arrival_outlives_its_leader(stage):
+    await some_calls(stage, 1)
+    leader = keeper_name(stage.leader)
+    worker = next(each for each in stage.workers if host_of(each) != stage.leader)
+    stage.cluster.network.cuts.update((leader, keeper_name(host)) for host in followers(stage))
+    connection = stage.send(worker)
+    connection.at_step["admitted"] = lambda: stage.leader == host_of(leader) and stage.cluster.kill(leader)
+    await connection.over
+    assert connection.exchange.read, connection.exchange.error
+
+
+@script(Plant(Decision._record, "(told := command.built_on) and", "(told := None) and"), "was recorded")
+async def a_lost_arrival_comes_again_and_gets_another_parent(stage):
+    async def call(prompt):
+        connection = stage.send(worker, prompt)
+        await connection.over
+        return connection.exchange
+
+    async def generate_slowly(*args):
+        stage.faults.crash(*map(keeper_name, stage.cluster.hosts))
+        draft = await generate(*args)
+        await stage.until(lambda: repeated)
+        return draft
+
+    async def noting(shard, command, *args):
+        asked.append(command)
+        return await ask(shard, command, *args)
+
+    stage.world.habits.add("equal_replies")
+    worker, root, asked, repeated = stage.workers[0], Prompt("r", b"\1\1", None), [], False
+    ledger, parent = stage.program(worker).session.ledger, await call(root)
+    await asyncio.sleep(1)
+    child = stage.send(worker, stage.fleet.next_prompt(parent))
+    generate, child.generate, ask, ledger.ask = child.generate, generate_slowly, ledger.ask, noting
+    await stage.until(lambda: child.exchange.call)
+    stage.faults.heal()
+    await stage.health()
+    await call(root)  # Its reply equals the parent's.
+    again = await stage.start(worker, ask(0, asked[0], 1))
+    repeated = True
+    await child.over
+    assert again.unresolved
+    assert child.exchange.error == "ledger_lost", "It was recorded against a parent that it has not."
 
 
 @pytest.mark.parametrize(("function", "undone", "symptom", "shape"), SCRIPTS)

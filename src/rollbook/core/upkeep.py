@@ -18,7 +18,8 @@ from rollbook.core.summary import LOADING
 
 TOMBSTONE_ROLLOUTS = 10_000
 """A deleted rollout's id is remembered until the shard has seen this many more."""
-_CARD_BYTES = 200
+_CARD_BYTES = 160
+"""With the id three times, what moving a record adds. If that were waste, moving might never end."""
 
 Seal = tuple[int, int]
 """A timeline and an epoch."""
@@ -90,7 +91,7 @@ def _card(decision: Decision, rollout: Rollout, unchanged: Card | None) -> Card 
         rollout.number,
         record,
         oldest=record.entry if rollout.oldest is None else rollout.oldest,
-        size=rollout.size + record.size + _CARD_BYTES,
+        size=rollout.size + record.size + _CARD_BYTES + 3 * len(rollout.id),
         calls=sum(len(branch.calls) for branch in rollout.branches.values()),
         places=tuple(sorted(rollout.places())),
         timeline=shard.timeline,

@@ -17,6 +17,10 @@ from rollbook.protocol.waiting import resolve
 from rollbook.sim.loop import Loop
 from rollbook.sim.world import World
 
+# More than this is compaction that moves the same rows round and round.
+_LOG_BYTES = 500_000
+_LOG_BYTES_PER_REQUEST = 10_000
+
 
 @dataclass(eq=False)
 class File:
@@ -206,6 +210,8 @@ class OpenFile:
     async def write(self, start: int, data: bytes, *, segment: bool) -> None:
         self._world.moment("disk write", f"{self._drive.host}/k")
         if segment:
+            if start > _LOG_BYTES + _LOG_BYTES_PER_REQUEST * len(self._world.history.exchanges):
+                self._world.fail("leak", f"The log of shard {self._shard} grows without end.")
             self._world.moment("new segment", f"{self._drive.host}/k")
             if not self._file.segments:
                 self._file.began_in_the_middle = start > 0

@@ -22,6 +22,7 @@ from rollbook.protocol import membership
 from rollbook.protocol.attempt import Attempt
 from rollbook.protocol.coordinator import Coordinator
 from rollbook.protocol.janitor import Janitor
+from rollbook.protocol.leader import Leader
 from rollbook.protocol.log import Log
 from rollbook.protocol.quorum import Quorum
 from rollbook.protocol.replica import Replica
@@ -46,6 +47,9 @@ PLANTS = {
         Quorum._count,
         "durable(host) for host in counted])[-needed]",
         "durable(host) for host in counted])[-1]",
+    ),
+    "reply_on_a_sighting": Plant(
+        Leader._enough_for, "type(answer) is commands.Generate", "type(command) is commands.Record"
     ),
     "no_term_fence": Plant(Replica.fence, "if self.leader:", "if False:"),
     "trusted_old_disk": Plant(Replica.__init__, "self.current = term == 0", "self.current = True"),
