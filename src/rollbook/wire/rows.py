@@ -71,7 +71,7 @@ class _Basis(Struct, array_like=True, gc=False):
 
 class _PerThread(threading.local):
     def __init__(self) -> None:
-        self.compress = zstandard.ZstdCompressor(1).compress
+        self.compressor = zstandard.ZstdCompressor(1)
 
 
 _own = _PerThread()
@@ -123,7 +123,15 @@ def pack(request: bytes, reply: bytes, generation: Generation, basis: bytes | No
         experts,
     )
     own_basis = msgpack.encode(_Basis(prefixes, layout))
-    return _BASIS_VERSION + own_basis, _ROW_VERSION + _own.compress(msgpack.encode(row))
+    return _BASIS_VERSION + own_basis, _compressed(row)
+
+
+def _compressed(row: _Row) -> bytes:
+    """The text gets a block of its own, and so its own Huffman table, which suits it and not the tokens."""
+    data, text = memoryview(msgpack.encode(row)), len(row.request) + len(row.reply)
+    frame = _own.compressor.compressobj(len(data))
+    head = frame.compress(data[:text]), frame.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK)
+    return b"".join((_ROW_VERSION, *head, frame.compress(data[text:]), frame.flush()))
 
 
 def _packed_ids(prompt: bytes, start: int) -> bytes:
