@@ -29,7 +29,7 @@ from rollbook.protocol.waiting import Crew, fail
 
 logger = logging.getLogger(__name__)
 
-FORMAT = 1
+FORMAT = 2
 _HEADER = struct.Struct("<IQ")
 _MAX_MESSAGE_BYTES = 2**30
 _MAX_UNSENT_BYTES = 2**28
