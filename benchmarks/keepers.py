@@ -1,0 +1,120 @@
+"""What the keepers alone spend on a call, and how long it waits for them, at fixed rates.
+
+It sends the commands that workers send for 128 KB requests, at random moments, without HTTP or a model.
+"""
+
+import argparse
+import asyncio
+import gc
+import tempfile
+import time
+from collections import Counter
+from contextlib import AsyncExitStack
+from pathlib import Path
+from random import Random
+
+import uvloop
+
+from rollbook.config import load
+from rollbook.core import commands
+from rollbook.core.call import TAKEN, Incarnation, Stamp
+from rollbook.core.lineage import Fingerprint, Mark, step
+from rollbook.core.request import CallRequest
+from rollbook.drill import processes
+from rollbook.drill.cluster import LocalCluster
+from rollbook.drill.figures import Spread
+from rollbook.drill.settings import Settings
+from rollbook.host.local_config import CONFIG_NAME
+from rollbook.protocol.ledger import Ledger
+from rollbook.protocol.process import Process
+from rollbook.server.launch import open_process
+
+TURNS = 33
+ROW_BYTES = 9000
+GENERATION_S = 0.1
+WARM_UP_S = 2
+
+
+class Load:
+    def __init__(self, workers: list[Process]) -> None:
+        self._run = run = workers[0].view.run
+        self._ledgers = [Ledger(each, Incarnation(each.name, run.roster[each.name])) for each in workers]
+        self._random = Random()
+        self._idle: list[tuple[str, Mark | None, int]] = []
+        self.waits_s: list[float] = []
+
+    async def offer(self, calls_per_s: float, seconds: float) -> None:
+        due = began = time.monotonic()
+        async with asyncio.TaskGroup() as group:
+            while (due := due + self._random.expovariate(calls_per_s)) < began + seconds:
+                await asyncio.sleep(due - time.monotonic())
+                group.create_task(self._call())
+
+    async def _call(self) -> None:
+        random, epoch, ledger = self._random, self._run.epoch, self._random.choice(self._ledgers)
+        rollout, quote, turn = self._idle.pop(0) if self._idle else (random.randbytes(8).hex(), None, 0)
+        id, mark = f"chatcmpl-{random.randbytes(20).hex()}", Mark(random.randbytes(16), bytes(8), b"")
+        steps = (step("user", mark.chain) + step("assistant", mark.chain)) * turn + step("user", mark.chain)
+        request = CallRequest(rollout, Fingerprint(random.randbytes(16), quote, steps))
+        draft = commands.Draft(mark, bytes(60), bytes(ROW_BYTES))
+
+        async def ask(command: commands.Command) -> tuple[commands.Answer, float]:
+            began = time.monotonic()
+            return await ledger.ask(ledger.shard_of(rollout), command, 0), time.monotonic() - began
+
+        told, arrival_s = await ask(commands.Arrive(id, request, epoch))
+        await asyncio.sleep(GENERATION_S * 2 * random.random())
+        _, record_s = await ask(commands.Record(rollout, id, draft, Stamp(epoch), told))
+        self.waits_s.append(arrival_s + record_s)
+        await ask(commands.Settle(rollout, id, TAKEN, "taken"))
+        if turn + 1 < TURNS:
+            self._idle.append((rollout, mark, turn + 1))
+        else:
+            await ask(commands.Declare(rollout, epoch, ending="finished"))
+
+
+def spent(cluster: LocalCluster) -> Counter[str]:
+    total: Counter[str] = Counter()
+    for keeper in (each for each in processes.family(cluster.pid) if each.kind == "keeper"):
+        for thread in Path(f"/proc/{keeper.pid}/task").iterdir():
+            running_ns, _, switches = map(int, (thread / "schedstat").read_text().split())
+            total.update(ms=running_ns / 1e6, switches=switches)
+            if thread.name != str(keeper.pid):
+                io = dict(line.split(": ") for line in (thread / "io").read_text().splitlines())
+                total.update(thread_ms=running_ns / 1e6, thread_writes=int(io["syscw"]))
+    return total
+
+
+async def main(options: argparse.Namespace) -> None:
+    async with AsyncExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="rollbook-keepers-")))
+        cluster = LocalCluster(directory / "cluster", Settings(hosts=3, workers=1, processes=1))
+        stack.push_async_callback(cluster.stop)
+        await cluster.start()
+        config = load(cluster.directory / CONFIG_NAME)
+        workers = [
+            await stack.enter_async_context(open_process(config, f"{h.name}/w0")) for h in config.hosts
+        ]
+        for worker in workers:
+            await worker.view.refresh()
+        offered = Load(workers)
+        for rate in options.rates:
+            await offered.offer(rate, WARM_UP_S)
+            before, offered.waits_s = spent(cluster), []
+            await offered.offer(rate, options.seconds)
+            each = {name: count / len(offered.waits_s) for name, count in (spent(cluster) - before).items()}
+            waits = Spread.of(offered.waits_s)
+            print(
+                f"{rate:5} calls/s: {each['ms']:.2f} ms of CPU a call ({each['thread_ms']:.2f} in threads), "
+                f"{each['switches']:.1f} context switches, {each['thread_writes']:.2f} writes by threads; "
+                f"waits {1000 * waits.p50:.1f} ms, p99 {1000 * waits.p99:.1f}",
+                flush=True,
+            )
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rates", type=int, nargs="+", default=[100, 1000], help="calls a second")
+    parser.add_argument("--seconds", type=float, default=6, help="how long each is timed")
+    gc.disable()  # Its pauses here would count as the keepers'.
+    uvloop.run(main(parser.parse_args()))
