@@ -120,7 +120,7 @@ async def a_worker_settles_a_send_whose_permission_recovery_lost(stage):
     other, survivor = (keeper_name(host) for host in cluster.hosts if host != leader)
     cluster.kill(other)  # So the survivor has the call's arrival, and nothing after it.
     leading = stage.program(keeper_name(leader)).replicas[0].leading
-    leading.sighting = leading.confirmation  # It has the arrival on disk.
+    leading._once_seen = leading._once_confirmed  # It has the arrival on disk.
     connection = stage.send(stage.workers[0])
     connection.at_step["ready"] = lambda: (cluster.kill(survivor), cluster.start(other))
     connection.at_step["written"] = lambda: stage.faults.crash(keeper_name(leader), other)

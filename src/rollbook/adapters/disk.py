@@ -54,14 +54,16 @@ def _put(fd: int, offset: int, data: bytes) -> None:
     written = 0
     while written < len(data):
         written += os.pwrite(fd, memoryview(data)[written:], offset + written)
-    os.fdatasync(fd)
 
 
 class _Open:
-    """A segment that is open for writing, until nothing refers to it."""
+    """A segment that is open for writing, until nothing refers to it.
+
+    Its writes sync themselves, since a thread must win the interpreter's lock back after each system call.
+    """
 
     def __init__(self, path: Path) -> None:
-        self.fd = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+        self.fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_DSYNC, 0o600)
         weakref.finalize(self, os.close, self.fd)
         os.fdatasync(self.fd)
         # After a failed sync, the cache can hold pages that the disk never got.

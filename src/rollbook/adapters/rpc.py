@@ -231,16 +231,25 @@ class _Incoming(_Framed):
 async def serve_peers(
     config: Config, process: str, crew: Crew, handle: Callable[[Any], Awaitable[Reply]]
 ) -> asyncio.Server:
-    """Whatever `handle` raises stops the process."""
+    """Whatever `handle` raises stops the process. If it returns a future, that must not fail."""
     prove = partial(_proof, config.token, process)
     context = tls.accepting(config.peer_folder, mutual=True) if config.peer_folder else None
     decode = msgpack.Decoder(KeeperRequest if process.endswith("/k") else WorkerRequest).decode
 
-    async def answer(connection: _Incoming, number: int, request: object) -> None:
-        connection.send(number, _encode(await handle(request)))
+    async def answer(connection: _Incoming, number: int, reply: Awaitable[Reply]) -> None:
+        connection.send(number, _encode(await reply))
 
     def respond(connection: _Incoming, number: int, body: bytearray) -> None:
-        crew.spawn(answer(connection, number, decode(body)))
+        request = decode(body)
+        try:
+            reply = handle(request)
+        except Exception as error:
+            crew.fail(error)
+            return
+        if isinstance(reply, asyncio.Future):
+            reply.add_done_callback(lambda done: connection.send(number, _encode(done.result())))
+        else:
+            crew.spawn(answer(connection, number, reply))
 
     port = config.peer_endpoint(process)[1]
     loop = asyncio.get_running_loop()

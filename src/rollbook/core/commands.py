@@ -48,6 +48,10 @@ class Arrive(Message):
     request: CallRequest
     epoch: int
 
+    @property
+    def rollout(self) -> str:
+        return self.request.rollout
+
 
 class Generate(Message):
     basis: bytes | None

@@ -5,7 +5,8 @@ import math
 from collections import deque
 from collections.abc import Callable
 
-from rollbook.protocol.waiting import now, resolve
+from rollbook.protocol.messages import NotLeader, Reply
+from rollbook.protocol.waiting import now
 
 
 class Beat:
@@ -20,7 +21,7 @@ class Beat:
         self._push = push
         self._due = math.inf
         self._timer: asyncio.TimerHandle | None = None
-        self._waiters: deque[tuple[int, asyncio.Future[None]]] = deque()
+        self._waiters: deque[tuple[int, asyncio.Future[Reply], Reply]] = deque()
 
     @property
     def outstanding(self) -> bool:
@@ -49,19 +50,25 @@ class Beat:
             self._timer.cancel()
         self._due, self._timer = math.inf, None
 
-    def wait(self, end: int) -> asyncio.Future[None]:
+    def hold(self, reply: Reply, end: int, due: float) -> asyncio.Future[Reply]:
+        """Gives `reply` once the log has the guarantee up to `end`, or else `NotLeader`."""
         waiter = asyncio.get_running_loop().create_future()
-        self._waiters.append((end, waiter))
+        self._waiters.append((end, waiter, reply))
+        self.push_by(due)
         return waiter
 
     def reach(self, end: int) -> bool:
         """Returns whether anyone was waiting for that."""
-        self.reached, waiting = max(self.reached, end), len(self._waiters)
-        while self._waiters and self._waiters[0][0] <= end:
-            resolve(self._waiters.popleft()[1])
-        return len(self._waiters) < waiting
+        waiters, waiting = self._waiters, len(self._waiters)
+        self.reached = max(self.reached, end)
+        while waiters and waiters[0][0] <= end:
+            _, waiter, reply = waiters.popleft()
+            if not waiter.done():
+                waiter.set_result(reply)
+        return len(waiters) < waiting
 
     def give_up(self) -> None:
         self._cancel()
         while self._waiters:
-            resolve(self._waiters.popleft()[1])
+            if not (waiter := self._waiters.popleft()[1]).done():
+                waiter.set_result(NotLeader())

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+from collections.abc import Awaitable
 from functools import partial
 
 from rollbook.core.placement import COPIES, SHARDS_PER_HOST, keeper_name
@@ -158,6 +159,18 @@ class Keeper:
         self._watchdog.observe()
 
     async def handle(self, request: KeeperRequest) -> Reply:
+        return await self.begin(request)
+
+    def begin(self, request: KeeperRequest) -> Awaitable[Reply]:
+        """Like `handle`, but it may act at once, and return a future that needs no task."""
+        if type(request) is Ask and self.booted and (replica := self.replicas.get(request.shard)):
+            if request.run:
+                self._process.view.learn(request.run)
+            if leader := replica.leading:
+                return leader.answer(request)
+        return self._handle(request)
+
+    async def _handle(self, request: KeeperRequest) -> Reply:
         if isinstance(request, Relay):
             return await relay(self._process.network, request)
         if not self.booted:
@@ -170,12 +183,10 @@ class Keeper:
             return await self._registrar.enrol(request)
         if isinstance(request, Inspect):
             return self._state()
+        if isinstance(request, Ask):
+            return NotLeader()
         replica = self.replicas.get(request.shard)
-        if not isinstance(request, Ask):
-            return await replica.handle(request) if replica else Declined()
-        if request.run:
-            self._process.view.learn(request.run)
-        return await replica.leading.answer(request) if replica and replica.leading else NotLeader()
+        return await replica.handle(request) if replica else Declined()
 
     def _state(self) -> KeeperState:
         view = self._process.view

@@ -25,6 +25,14 @@ from rollbook.protocol.waiting import ask, now
 
 T = TypeVar("T")
 
+_OF_A_CALL = (commands.Arrive, commands.Record, commands.Settle)
+_PATIENT = (*_OF_A_CALL, commands.Declare)
+_USUAL = (commands.Generate, commands.Done)
+
+
+async def _ready(reply: Reply) -> Reply:
+    return reply
+
 
 class Leader(Quorum):
     """Its log already holds every entry that an earlier term confirmed."""
@@ -52,17 +60,52 @@ class Leader(Quorum):
             self.append(decision)
         self.confirm_by(now())
 
-    async def answer(self, asked: Ask) -> Reply:
-        asked_at = now() - asked.waited_s
+    def answer(self, asked: Ask) -> Awaitable[Reply]:
+        """A call's usual commands are decided here and now, and get a future, so that they need no task."""
+        command, book = asked.command, self._log.book
+        if self.deposed or not isinstance(command, _OF_A_CALL) or command.rollout not in book.rollouts:
+            return self._answer_slowly(asked)
+        decision = Decision(book, self._log.end, now() - asked.waited_s)
+        return self._carry_out(asked, decision, self._answer(asked, decision))
+
+    async def _answer_slowly(self, asked: Ask) -> Reply:
         try:
-            decision, answer = await self.decide(partial(self._answer, asked), asked_at)
-            if not isinstance(answer, commands.Answer) or isinstance(answer, commands.Wait):
-                return answer
+            decision, answer = await self.decide(partial(self._answer, asked), now() - asked.waited_s)
+        except (Deposed, Unreadable):  # Rows may have moved meanwhile. Every command is safe to repeat.
+            return NotLeader()
+        return await self._carry_out(asked, decision, answer)
+
+    def _carry_out(self, asked: Ask, decision: Decision, answer: Reply) -> Awaitable[Reply]:
+        if type(answer) in _USUAL and not decision.evicted:
             self.append(decision)
-            await self._enough_for(asked.command, decision, answer)
-            for worker, attempt in decision.evicted:
-                self._process.crew.spawn(ask(self._process.network, worker, Evict(attempt), timing.PEER))
-            if isinstance(asked.command, commands.ListDoubts) and isinstance(answer, commands.Doubts):
+            return self._enough_for(asked, answer)
+        if not isinstance(answer, commands.Answer) or isinstance(answer, commands.Wait):
+            return _ready(answer)
+        self.append(decision)
+        return self._complete(asked.command, decision, self._once_confirmed(answer, self._gap_s(asked)))
+
+    def _enough_for(self, asked: Ask, answer: Reply) -> Awaitable[Reply]:
+        """If an arrival is lost, its row is refused and nothing is sent. So it need not be on disk yet."""
+        gap_s, kind = self._gap_s(asked), type(asked.command)
+        if type(answer) is commands.Generate:
+            return self._once_seen(answer, max(gap_s, timing.SEND_GAP))
+        if self._process.view.run.pause:
+            return self._once_confirmed(answer)
+        if kind is commands.Settle:
+            return self._once_confirmed(answer, gap_s, now() + timing.SETTLE_DELAY)
+        return self._once_confirmed(answer, max(gap_s, timing.SYNC_GAP) if kind is commands.Record else 0)
+
+    def _gap_s(self, asked: Ask) -> float:
+        patient = isinstance(asked.command, _PATIENT) and not self._process.view.run.pause
+        return asked.gap_s if patient else 0
+
+    async def _complete(self, command: commands.Command, decision: Decision, held: Awaitable[Reply]) -> Reply:
+        if isinstance(answer := await held, NotLeader):
+            return answer
+        for worker, attempt in decision.evicted:
+            self._process.crew.spawn(ask(self._process.network, worker, Evict(attempt), timing.PEER))
+        try:
+            if isinstance(command, commands.ListDoubts) and isinstance(answer, commands.Doubts):
                 answer.straggling_s = max(0.0, self._straggling_until - now())
             if isinstance(answer, commands.Replay):
                 (answer.row,) = await self._rows([answer.stored])
@@ -71,17 +114,8 @@ class Leader(Quorum):
                 for (row, _), data in zip(stored, await self._rows([at for _, at in stored]), strict=True):
                     row.stored, row.data = None, data
             return answer
-        except (Deposed, Unreadable):  # Rows may have moved meanwhile. Every command is safe to repeat.
+        except (Deposed, Unreadable):
             return NotLeader()
-
-    def _enough_for(self, command: commands.Command, decision: Decision, answer: Reply) -> Awaitable[None]:
-        """If an arrival is lost, its row is refused and nothing is sent. So it need not be on disk yet."""
-        paused = self._process.view.run.pause
-        if type(answer) is commands.Generate and not decision.evicted:
-            return self.sighting(timing.SEND_GAP)
-        if type(command) is commands.Settle and not paused:
-            return self.confirmation(delay_s=timing.SETTLE_DELAY)
-        return self.confirmation(timing.SYNC_GAP if type(command) is commands.Record and not paused else 0)
 
     def _answer(self, asked: Ask, decision: Decision) -> Reply:
         run = self._process.view.run

@@ -11,6 +11,7 @@ from rollbook.core.placement import keeper_name, shard_of
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Ask, Declined, NotLeader, Outdated, Reply, Superseded
 from rollbook.protocol.process import Process
+from rollbook.protocol.slack import Slack
 from rollbook.protocol.waiting import now
 
 MAX_OVERDUE = 16
@@ -41,6 +42,7 @@ class Ledger:
         self._targets = [placement.leader or placement.voters[0] for placement in process.view.placements]
         self._in_flight: list[dict[asyncio.Future[Any], None]] = [{} for _ in self._terms]
         self._overdue = [0] * len(self._terms)
+        self._slack = Slack()
 
     @property
     def shards(self) -> range:
@@ -72,7 +74,8 @@ class Ledger:
                 raise TimelineEnded
             if (waited := now() - began) > patience:
                 raise LedgerUnavailable(shard)
-            asked = Ask(shard, self._sender, timeline, run.serial, command, run if with_run else None, waited)
+            told, gap_s = run if with_run else None, self._slack.gap_s()
+            asked = Ask(shard, self._sender, timeline, run.serial, command, told, waited, gap_s)
             reply = await self._try(host, asked)
             if isinstance(reply, Refused):
                 raise reply.error()

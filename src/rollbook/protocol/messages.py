@@ -25,6 +25,8 @@ class Ask(Message):
     run: Run | None = None
     waited_s: float = 0.0
     """Since the first try."""
+    gap_s: float = 0.0
+    """The sender is busy enough for the shard's rounds to be this far apart."""
 
 
 class Outdated(Message):

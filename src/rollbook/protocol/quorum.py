@@ -8,14 +8,16 @@ heartbeats, and at once whenever the first two copies are slow.
 """
 
 import asyncio
+import math
 from dataclasses import dataclass, field
 
+from rollbook.core.commands import Done
 from rollbook.core.placement import Placement, copies_to_confirm, keeper_name
 from rollbook.core.takeover import Standing
 from rollbook.protocol import timing
 from rollbook.protocol.beat import Beat
 from rollbook.protocol.log import Log, Unreadable
-from rollbook.protocol.messages import Append, Appended, Declined, Follow, Reply
+from rollbook.protocol.messages import Append, Appended, Declined, Follow, NotLeader, Reply
 from rollbook.protocol.pace import Pacer
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import Signal, ask, now
@@ -112,25 +114,21 @@ class Quorum:
         """Start to confirm all that has been appended, at that time at the latest."""
         self._synced.push_by(due)
 
-    async def confirmation(self, gap_s: float = 0.0, delay_s: float = 0.0) -> None:
-        """Returns once the entry that was just appended is confirmed.
-
-        To share a sync with later entries, it waits `delay_s`, and until `gap_s` after the last sync.
-        """
-        await self._until(self._synced, max(self._synced.last + gap_s, now() + delay_s))
-
-    async def sighting(self, gap_s: float) -> None:
-        """Returns once it has been seen. A lone copy would not outlive a crash, so must have it on disk."""
-        beat = self._seen if self._needed > 1 else self._synced
-        await self._until(beat, max(self._seen.last, self._synced.last) + gap_s)
-
-    async def _until(self, beat: Beat, due: float) -> None:
-        end = self._log.end
-        waiter = beat.wait(end)
-        beat.push_by(due)
-        await waiter
-        if beat.reached < end:
+    async def confirmation(self) -> None:
+        """Returns once the entry that was just appended is confirmed."""
+        if isinstance(await self._once_confirmed(Done()), NotLeader):
             raise Deposed
+
+    def _once_confirmed(
+        self, reply: Reply, gap_s: float = 0, earliest: float = -math.inf
+    ) -> asyncio.Future[Reply]:
+        """To share a sync with later entries, it waits until `earliest`, and `gap_s` after the last sync."""
+        return self._synced.hold(reply, self._log.end, max(self._synced.last + gap_s, earliest))
+
+    def _once_seen(self, reply: Reply, gap_s: float) -> asyncio.Future[Reply]:
+        """A lone copy would not outlive a crash, so must have it on disk."""
+        beat = self._seen if self._needed > 1 else self._synced
+        return beat.hold(reply, self._log.end, max(self._seen.last, self._synced.last) + gap_s)
 
     # Pushing
 

@@ -15,6 +15,12 @@ SEND_GAP = 0.002
 """The least time between a shard's rounds of arrivals. A busy shard then shares each among several calls."""
 SYNC_GAP = 0.005
 """The same for its syncs."""
+WIDEST_GAP = 0.05
+"""The most that a busy worker can stretch those two to."""
+GAP_PER_LAG = 4
+"""A command waits half a gap on average, which is then twice as long as its worker's loop is late."""
+LAG_SAMPLE = 0.02
+"""How often a worker that has calls measures that."""
 SETTLE_DELAY = 0.02
 """How long an outcome waits for another call's sync. No client waits for it."""
 HEDGE = 0.01

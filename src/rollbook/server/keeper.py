@@ -35,7 +35,7 @@ async def serve(config: Config, host: str) -> None:
         keeper = Keeper(process, Directory(config.host_dir(host) / "ledger"), hosts, config.rebuild_after_s)
         _watch_space(process, config.host_dir(host) / "ledger", config.disk)
         process.crew.spawn(_register(process, keeper, config))
-        async with await serve_peers(config, process.name, process.crew, keeper.handle):
+        async with await serve_peers(config, process.name, process.crew, keeper.begin):
             # Workers that are stopping at the same time have their last outcomes to record.
             await run_until_stopped(process, keeper.run(), lambda: asyncio.sleep(timing.STOP / 2))
 

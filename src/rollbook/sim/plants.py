@@ -49,7 +49,7 @@ PLANTS = {
         "durable(host) for host in counted])[-1]",
     ),
     "reply_on_a_sighting": Plant(
-        Leader._enough_for, "type(answer) is commands.Generate", "type(command) is commands.Record"
+        Leader._enough_for, "type(answer) is commands.Generate", "kind is commands.Record"
     ),
     "no_term_fence": Plant(Replica.fence, "if self.leader:", "if False:"),
     "trusted_old_disk": Plant(Replica.__init__, "self.current = term == 0", "self.current = True"),

@@ -5,6 +5,7 @@ Beside it, `LOG.synced` holds how much of that log a power cut would leave.
 """
 
 import errno
+import fcntl
 import os
 import sys
 import time
@@ -28,7 +29,10 @@ class Disk:
         if self._read("fault") == "full":
             _pwrite(fd, data[: len(data) // 2], at)
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-        return _pwrite(fd, data, at)
+        written = _pwrite(fd, data, at)
+        if fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_DSYNC:
+            self.fdatasync(fd)
+        return written
 
     def fdatasync(self, fd: int) -> None:
         mark, size = Path(f"/proc/self/fd/{fd}").readlink().name + ".synced", os.fstat(fd).st_size
