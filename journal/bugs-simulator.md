@@ -130,10 +130,11 @@ Not fixed:
 
 - A copy that was emptied because it lagged counts as lost in a takeover. With one bad disk and a restart of the third copy
   in that window, the shard stalls until `rollbook recover`, which then loses nothing. These stalls and the torn-write ones
-  were 10 in 3,700 seeds, against 17 in 12,000 before. The seeds also have more disk faults now.
+  were 12 in 8,700 seeds, against 17 in 12,000 before.
 - A discarded rollout that had only abandoned or owed calls is freed when compaction reaches it, and not before. A rollout
   id that only ever had a withdrawn request or an `abandon` stays until it is cancelled and deleted.
 - An archive has no tombstones, so after a load a deleted rollout's id is free.
 
 Our wrong guess: two planted bugs hung the search, because the janitor moved the same rows for ever and virtual time
-hardly advanced. A bound on a log's length now fails such a run.
+hardly advanced. A bound on a log's length now fails such a run. The first bound ignored time, and failed one long,
+churning seed in 5,000 (7031 at `10d03e9`), which ends and frees everything when left to run. The bound now grows with time.

@@ -20,6 +20,7 @@ from rollbook.sim.world import World
 # More than this is compaction that moves the same rows round and round.
 _LOG_BYTES = 500_000
 _LOG_BYTES_PER_REQUEST = 10_000
+_LOG_BYTES_PER_SECOND = 20_000
 
 
 @dataclass(eq=False)
@@ -210,7 +211,8 @@ class OpenFile:
     async def write(self, start: int, data: bytes, *, segment: bool) -> None:
         self._world.moment("disk write", f"{self._drive.host}/k")
         if segment:
-            if start > _LOG_BYTES + _LOG_BYTES_PER_REQUEST * len(self._world.history.exchanges):
+            earned = _LOG_BYTES_PER_REQUEST * len(self._world.history.exchanges)
+            if start > _LOG_BYTES + earned + _LOG_BYTES_PER_SECOND * self._world.now:
                 self._world.fail("leak", f"The log of shard {self._shard} grows without end.")
             self._world.moment("new segment", f"{self._drive.host}/k")
             if not self._file.segments:
