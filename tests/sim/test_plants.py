@@ -16,7 +16,7 @@ CAUGHT = {
     "trusted_old_disk": ("progress", 128),
     "trusted_empty_disks": ("agreement", 15),
     "conflicting_tail_kept": ("progress", 28),
-    "unsafe_voter_drop": ("progress", 3055),
+    "unsafe_voter_drop": ("progress", 341),
     "swap_before_caught_up": ("moves", 27),
     "moves_not_serialized": ("moves", 76),
     "no_worker_fence": ("progress", 8),

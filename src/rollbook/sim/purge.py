@@ -37,7 +37,8 @@ class Purge:
         for rollout in listed[:1]:
             await self._call_late(rollout)
 
-        await self._delete([each.prompt.rollout for each in history.exchanges])
+        called = [each.prompt.rollout for each in history.exchanges]
+        await self._delete(called + [word.rollout for word in history.words])
         self._numbered = {shard: log.book.summary.numbered for shard, log in self._leading_logs().items()}
         upkeep.TOMBSTONE_ROLLOUTS = 0  # As if any number of rollouts had come since. `play` puts it back.
         await self._await(self._anything_left, busy=True)
