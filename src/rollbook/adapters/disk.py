@@ -11,7 +11,7 @@ from operator import itemgetter
 from pathlib import Path
 from typing import TypeVar
 
-from rollbook.adapters.index import Database, remove_index
+from rollbook.adapters.index import Database, remove_index, uncache
 from rollbook.adapters.threads import Threads
 from rollbook.core.shelf import Changes
 from rollbook.protocol.waiting import fail
@@ -108,6 +108,10 @@ class Segments:
                     found[at] = os.pread(file.fileno(), length, start - holder) if start >= holder else b""
         return found
 
+    async def uncache(self, position: int) -> None:
+        with suppress(FileNotFoundError):
+            await _in_thread(uncache, self._path(self._holder(position)))
+
     async def write(self, start: int, data: bytes, *, segment: bool) -> None:
         if segment:
             self._last = await _unless_stalled(_Open, self._path(start))
@@ -150,6 +154,10 @@ class IndexFile:
 
     async def clear(self) -> None:
         await _in_thread(self._database.clear)
+
+    async def check(self) -> None:
+        await _in_thread(self._database.check)
+        self._database.forget_pages()
 
 
 class Directory:

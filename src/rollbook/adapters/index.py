@@ -9,6 +9,7 @@ import os
 import sqlite3
 import weakref
 from collections.abc import Mapping
+from contextlib import closing
 from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -34,6 +35,11 @@ _AROUND = """
 def remove_index(path: Path) -> None:
     for suffix in ("", "-wal", "-shm"):
         Path(f"{path}{suffix}").unlink(missing_ok=True)
+
+
+def uncache(path: Path) -> None:
+    with path.open("rb") as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 class _Item(NamedTuple):
@@ -70,6 +76,20 @@ class Database:
     def _damaged(self, why: object) -> OSError:
         remove_index(self._path)
         return OSError(f"{self._path} is unusable, and will be made again from the log: {why}")
+
+    def check(self) -> None:
+        """It may run in another thread. A connection of its own has no pages cached."""
+        try:
+            uncache(self._path)
+            with closing(sqlite3.connect(f"{self._path.absolute().as_uri()}?mode=ro", uri=True)) as fresh:
+                (verdict,) = fresh.execute("PRAGMA quick_check(1)").fetchone()
+        except (sqlite3.Error, UnicodeError, FileNotFoundError) as error:
+            raise self._damaged(error) from error
+        if verdict != "ok":
+            raise self._damaged(verdict.splitlines()[-1])
+
+    def forget_pages(self) -> None:
+        self._reader.execute("PRAGMA shrink_memory")
 
     def get(self, key: bytes) -> bytes | None:
         found = self.scan(key, key + b"\0", 1)

@@ -26,6 +26,7 @@ from rollbook.cli import (
     status,
     stub,
     up,
+    verify,
 )
 
 app = typer.Typer(
@@ -77,6 +78,7 @@ app.command()(doctor.doctor)
 app.command()(status.status)
 app.command()(explain.explain)
 app.command()(export.export)
+app.command()(verify.verify)
 app.command()(recover.recover)
 app.command()(stub.stub)
 app.command()(simulate.simulate)

@@ -14,6 +14,7 @@ from rollbook.client.hosts import Hosts
 from rollbook.client.inquiries import Explanation, Tree
 from rollbook.client.records import Call, Checkpoint, CheckpointRollout, Deletion, Rollout, Saved, Status
 from rollbook.client.samples import EndedRollout, Sample
+from rollbook.client.verification import Verification
 
 __all__ = [
     "AsyncRollbook",
@@ -37,4 +38,5 @@ __all__ = [
     "TimelineEnded",
     "Tree",
     "Unavailable",
+    "Verification",
 ]

@@ -2,7 +2,8 @@
 
 import os
 import uuid
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from contextlib import aclosing
 from functools import cached_property, partial
 from types import TracebackType
 from typing import Any, Literal, Self
@@ -29,6 +30,7 @@ from rollbook.client.records import (
 )
 from rollbook.client.samples import Ending, Sample
 from rollbook.client.transport import Listing, Transport, parse
+from rollbook.client.verification import Verification
 
 OnDoubt = Literal["refuse", "cancel"]
 Location = str | os.PathLike[str]
@@ -281,6 +283,20 @@ class AsyncRollbook(ClientBase):
     async def status(self) -> Status:
         _, answer = await self._transport.request("GET", "/v1/status")
         return parse(Status, answer)
+
+    async def verify(
+        self, *, mib_s: float | None = None, progress: Callable[[Verification], object] | None = None
+    ) -> Verification:
+        """Check every copy and checkpoint, and repair from peers. `progress` gets the report so far."""
+        findings: list[Any] = []
+        async with aclosing(self._transport.stream("/v1/verify", _given(mib_s=mib_s))) as batches:
+            async for batch in batches:
+                for step in batch:
+                    findings = findings + step["findings"]
+                    report = parse(Verification, step | {"findings": findings})
+                    if progress:
+                        progress(report)
+        return report
 
     async def hosts(self) -> Hosts:
         _, answer = await self._transport.request("GET", "/v1/hosts")

@@ -135,6 +135,7 @@ class Rollbook(ClientBase):
     explain = _blocking(AsyncRollbook.explain)
     tree = _blocking(AsyncRollbook.tree)
     status = _blocking(AsyncRollbook.status)
+    verify = _blocking(AsyncRollbook.verify)
     hosts = _blocking(AsyncRollbook.hosts)
     add_host = _blocking(AsyncRollbook.add_host)
     drain_host = _blocking(AsyncRollbook.drain_host)

@@ -86,22 +86,25 @@ class Transport:
         async with _session(self._cluster) as session:
             return await self._fail_over(session, f"GET {path}", read)
 
-    async def stream(self, path: str) -> AsyncGenerator[list[Any], None]:
+    async def stream(self, path: str, body: dict[str, Any] | None = None) -> AsyncGenerator[list[Any], None]:
         """A listing's rows, in batches. It fails over only until the first: two listings cannot be joined."""
+        method, data = ("GET", None) if body is None else ("POST", msgspec.json.encode(body))
 
         async def begin(worker: str) -> tuple[list[Any], AsyncGenerator[list[Any], None]]:
-            batches = _read_listing(await self._send(session, "GET", worker + path, None), {})
+            batches = _read_listing(await self._send(session, method, worker + path, data), {})
             return await anext(batches, []), batches
 
         async with _session(self._cluster) as session:
-            first, rest = await self._fail_over(session, f"GET {path}", begin)
+            first, rest = await self._fail_over(session, f"{method} {path}", begin)
             async with aclosing(rest):
                 yield first
                 try:
                     async for batch in rest:
                         yield batch
                 except _WORTH_RETRYING as error:
-                    raise IncompleteListing(f"GET {path} broke off: {_why(error)}. List again.") from error
+                    raise IncompleteListing(
+                        f"{method} {path} broke off: {_why(error)}. Ask again."
+                    ) from error
 
     async def _send(
         self, session: aiohttp.ClientSession, method: str, url: str, data: bytes | None

@@ -6,6 +6,7 @@ there, so the latest changes lie over it in memory.
 """
 
 from collections import deque
+from collections.abc import Callable
 from typing import Protocol
 
 from msgspec import msgpack
@@ -43,6 +44,7 @@ class Shelf:
         self._changes: deque[tuple[int, Changes]] = deque()
         """Those that the index lacks, each with its log position."""
         self._recent: Changes = {}
+        self.watchers: list[Callable[[Card | None, Card | None], None]] = []
 
     def replace(self, was: Card | None, card: Card | None, position: int) -> None:
         changes: Changes = dict.fromkeys([_id_key(was.rollout), *_other_keys(was)]) if was else {}
@@ -51,6 +53,8 @@ class Shelf:
             changes[_id_key(card.rollout)] = msgpack.encode(card)
         self._changes.append((position, changes))
         self._recent |= changes
+        for watcher in self.watchers:
+            watcher(was, card)
 
     def changes_before(self, position: int) -> Changes:
         return {key: value for at, each in self._changes if at < position for key, value in each.items()}
@@ -62,9 +66,28 @@ class Shelf:
         self._recent = {key: value for _, each in self._changes for key, value in each.items()}
 
     def card(self, rollout: str) -> Card | None:
-        key = _id_key(rollout)
-        value = self._recent[key] if key in self._recent else self._index and self._index.get(key)
+        value = self._get(_id_key(rollout))
         return _decode_card(value) if value else None
+
+    def _get(self, key: bytes) -> bytes | None:
+        if key in self._recent:
+            return self._recent[key]
+        return self._index.get(key) if self._index else None
+
+    def lists(self, card: Card) -> bool:
+        """Whether every order has this card's rollout in its place."""
+        return all(self._get(key) == card.rollout.encode() for key in _other_keys(card))
+
+    def strays(self, after: bytes, most: int) -> tuple[bytes | None, list[str]]:
+        """The rollouts that the next keys name wrongly, and the last of those keys if there may be more."""
+        items = self._index.scan(after + b"\0", b"\xff", most) if self._index else []
+        wrong = []
+        for key, value in items:
+            if key not in self._recent and key[:1] in (_BY_ID, _BY_NUMBER, _BY_ENDING, _BY_AGE):
+                card = _decode_card(value) if key[:1] == _BY_ID else self.card(value.decode())
+                if not card or not (self.lists(card) if key[:1] == _BY_ID else key in _other_keys(card)):
+                    wrong.append(card.rollout if card else value.decode())
+        return items[-1][0] if items else None, wrong
 
     def cards(self, after: str | None, most: int) -> list[Card]:
         """In no order that means anything, but always the same one."""

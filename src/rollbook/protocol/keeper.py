@@ -12,23 +12,29 @@ from rollbook.core.run import Run
 from rollbook.protocol import timing
 from rollbook.protocol.election import Candidate
 from rollbook.protocol.enrolment import Registrar
+from rollbook.protocol.examination import Examiner
 from rollbook.protocol.fanout import gather
-from rollbook.protocol.log import Log
+from rollbook.protocol.log import Damaged, Log
 from rollbook.protocol.messages import (
     Ask,
     CopyState,
     Declined,
     Enrol,
+    Examine,
+    Extent,
     Fetched,
     Gather,
     Inspect,
     KeeperRequest,
     KeeperState,
     Listen,
+    Measure,
     NotLeader,
     Peek,
     Relay,
+    Remake,
     Reply,
+    Verifying,
 )
 from rollbook.protocol.news import tell
 from rollbook.protocol.ports import ControlUnavailable, Disk
@@ -58,6 +64,7 @@ class Keeper:
         self._shards = shards or SHARDS_PER_HOST * len(hosts)
         self._watchdog = Watchdog(process)
         self._registrar = Registrar(process)
+        self._examiner = Examiner(process.crew)
         self._candidates: dict[int, asyncio.Task[None]] = {}
         self.replicas: dict[int, Replica] = {}
         self.booted = False
@@ -143,13 +150,15 @@ class Keeper:
             if wanted and shard not in self.replicas:
                 self._adopt(shard, await self._open(shard))
             elif not wanted and shard in self.replicas and len(placements[shard].voters) == COPIES:
-                replica = self.replicas.pop(shard)
-                self._candidates.pop(shard).cancel()
-                replica.fence(replica.term + 1)
-                await replica.standing()  # Waits for a truncation that is under way.
+                await self._silence(replica := self.replicas.pop(shard))
                 await replica.log.truncate(0)  # So that a read under way is not taken for damage.
                 await self._disk.remove(shard)
                 logger.info("Removed the copy of shard %d, which was rebuilt elsewhere.", shard)
+
+    async def _silence(self, replica: Replica) -> None:
+        self._candidates.pop(replica.shard).cancel()
+        replica.fence(replica.term + 1)
+        await replica.standing()  # Waits for a truncation that is under way.
 
     def _observe(self) -> None:
         for shard, replica in self.replicas.items():
@@ -186,7 +195,28 @@ class Keeper:
         if isinstance(request, Ask):
             return NotLeader()
         replica = self.replicas.get(request.shard)
+        if isinstance(request, Verifying):
+            return await self._verify(request, replica) if replica else Declined()
         return await replica.handle(request) if replica else Declined()
+
+    async def _verify(self, request: Verifying, replica: Replica) -> Reply:
+        if isinstance(request, Examine):
+            return await self._examiner.handle(request, replica)
+        if isinstance(request, Measure) and replica.leading and (end := replica.leading.confirmed):
+            log = replica.log
+            return Extent(list(log.terms), [*(start for start in log.segments if start < end), end])
+        if isinstance(request, Remake) and request.boot == replica.boot:
+            self.booted = False
+            self._process.crew.spawn(self._remake(replica, request))
+        return Declined()
+
+    async def _remake(self, replica: Replica, request: Remake) -> None:
+        await self._silence(replica)
+        if request.kind == "copies":
+            await replica.log.truncate(0)
+        elif request.kind == "index":
+            await replica.log.drop_index()
+        raise Damaged(f"`rollbook verify` found shard {replica.shard} damaged, and it will be made again.")
 
     def _state(self) -> KeeperState:
         view = self._process.view

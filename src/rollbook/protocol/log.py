@@ -68,6 +68,7 @@ class Log:
         self._file = file
         self._index = index
         self._crew = crew
+        self.uncache, self.check_index = file.uncache, index.check
         self.floor = 0
         self.synced = Signal()
         self.on_sync: Callable[[], None] | None = None
@@ -270,6 +271,11 @@ class Log:
         self._truncations += 1
         if self.end not in (0, end):
             raise Damaged(f"The frame at {self.end} is damaged.")
+
+    async def drop_index(self) -> None:
+        """The keeper must stop after this."""
+        await self._housekeeping.acquire()  # For good: a later write would mark what is left as whole.
+        await self._index.clear()
 
     # Reading
 

@@ -1,6 +1,11 @@
 """What processes say to each other. Any message may be lost, delayed, repeated or reordered."""
 
+from typing import Literal
+
+from msgspec import field
+
 from rollbook.core.call import Incarnation
+from rollbook.core.census import Kind, Sealed
 from rollbook.core.commands import Answer, Command, Message
 from rollbook.core.gate import Report
 from rollbook.core.placement import Placement
@@ -90,6 +95,80 @@ class Enrolled(Message):
     """Its roster has the new incarnation."""
 
     run: Run
+
+
+# Verifying
+
+
+class Measure(Message):
+    """Answered by `Extent`, if the keeper leads the shard."""
+
+    shard: int
+
+
+class Extent(Message):
+    terms: Terms
+    marks: list[int]
+    """Where each segment starts, and lastly where the confirmed log ends."""
+
+
+class Plan(Message):
+    terms: Terms
+    marks: list[int]
+    checkpoints: list[Sealed]
+    bytes_per_s: float
+
+
+class Examine(Message):
+    """Start on `plan`, or say how the job is going. Answered by `Examined`, or `Declined` if it is lost."""
+
+    shard: int
+    job: int
+    plan: Plan | None
+
+
+WoundState = Literal["mended", "lost", "recent"]
+"""Recent damage is in the segments that a restart folds, and only a restart repairs it."""
+
+
+class Wound(Message):
+    """The first damage of its kind in a segment."""
+
+    segment: int
+    position: int
+    state: WoundState
+
+
+class Examined(Message):
+    state: Literal["running", "done", "behind"]
+    progress: float = 0
+    boot: int = 0
+    size: int = 0
+    rollouts: int = 0
+    digests: dict[int, bytes] = field(default_factory=dict)
+    """Of each segment that could be read in full."""
+    wounds: list[Wound] = field(default_factory=list)
+    lost: list[str] = field(default_factory=list)
+    """Rollouts with rows that no copy has."""
+    harmed: list[str] = field(default_factory=list)
+    """The checkpoints that hold those rows."""
+    index: str | None = None
+    """What is wrong with it."""
+    counted: bool = False
+    """Every rollout was read, so the checkpoints were checked."""
+    mismatched: list[str] = field(default_factory=list)
+
+    @property
+    def log_is_sound(self) -> bool:
+        return all(wound.state == "mended" for wound in self.wounds)
+
+
+class Remake(Message):
+    """Drop the copy's index, or for `copies` all of it, and restart. It gets no answer."""
+
+    shard: int
+    boot: int
+    kind: Kind
 
 
 # Keeper to keeper
@@ -264,8 +343,9 @@ class Gathered(Message):
     replies: list[Alive | WorkerState | Polled | Declined | Unanswered]
 
 
+Verifying = Measure | Examine | Remake
 Replication = Survey | Fetch | Peek | Follow | Append
-KeeperRequest = Ask | Inspect | Listen | Enrol | Gather | Relay | Replication
+KeeperRequest = Ask | Inspect | Listen | Enrol | Gather | Relay | Replication | Verifying
 WorkerRequest = Ping | Evict | Observe | Look | Poll | Errand
 Request = KeeperRequest | WorkerRequest
 Reply = (
@@ -278,6 +358,8 @@ Reply = (
     | Enrolled
     | Gathered
     | Standing
+    | Extent
+    | Examined
     | Fetched
     | Appended
     | Declined

@@ -48,6 +48,9 @@ class LogFile(Protocol):
     async def read_all(self, spans: Sequence[tuple[int, int]]) -> list[bytes]:
         """A `read` of each (start, length)."""
 
+    async def uncache(self, position: int) -> None:
+        """Make the next reads of the segment with `position` come from the disk itself."""
+
     async def write(self, start: int, data: bytes, *, segment: bool) -> None:
         """Add to the last segment, or start a new one."""
 
@@ -68,6 +71,9 @@ class IndexFile(Index, Protocol):
         """None deletes a key."""
 
     async def clear(self) -> None: ...
+
+    async def check(self) -> None:
+        """Read all of it from the disk itself. Raises `OSError` if its structure is damaged."""
 
 
 class Disk(Protocol):

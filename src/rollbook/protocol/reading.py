@@ -1,6 +1,7 @@
 """Reading frames from bytes that may be torn, damaged or missing."""
 
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 from rollbook.core import frames
 from rollbook.core.frames import BadFrame, Frame, ShortFrame
@@ -27,6 +28,18 @@ async def read_frames(read: Read, start: int, end: int) -> tuple[bytes, list[Fra
             return data[: found[-1].end - start], found
 
 
+async def next_sound(read: Read, at: int, end: int) -> int:
+    """Where the first sound frame after `at` starts, or else `end`."""
+    while at < end and (data := await read(at + 1, CHUNK_BYTES)):
+        found = data.find(frames.MAGIC)
+        at += 1 + (found if found >= 0 else max(0, len(data) - len(frames.MAGIC)))
+        with suppress(BadFrame):
+            if at < end:
+                await read_frames(read, at, end)
+                return at
+    return end
+
+
 async def confirmed_beyond(file: LogFile, at: int, size: int) -> int:
     """The furthest position that any sound frame after `at` says was confirmed."""
     floor, segments = 0, file.segments()
@@ -37,9 +50,5 @@ async def confirmed_beyond(file: LogFile, at: int, size: int) -> int:
             # Not just the last one's word: a term's first frames vouch for nothing.
             floor, at = max(floor, *(frame.confirmed for frame in sound)), sound[-1].end
         except BadFrame:
-            if data := await file.read(at + 1, CHUNK_BYTES):
-                found = data.find(frames.MAGIC)
-                at += 1 + (found if found >= 0 else max(0, len(data) - len(frames.MAGIC)))
-            else:
-                at = next((start for start in segments if start > at), size)
+            at = await next_sound(file.read, at, next((start for start in segments if start > at), size))
     return floor

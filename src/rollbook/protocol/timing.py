@@ -43,6 +43,12 @@ SHELVE_ENDED = 2.0
 SHELVE_IDLE = 120.0
 """The same for any other."""
 
+# Verifying
+VERIFY_POLL = 0.5
+VERIFY_PATIENCE = 10.0
+"""How long an examination goes on with nobody asking for it, or waits for a copy that does not grow."""
+VERIFY_TRIES = 4
+
 # Membership
 PING = 0.25
 PING_REPLY = 1.0

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from typing import Any
 
 from aiohttp import web
@@ -26,6 +26,7 @@ from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.records import Records
 from rollbook.protocol.retention import CheckpointDeleter, RolloutDeleter
 from rollbook.protocol.status import cluster_status
+from rollbook.protocol.verification import Verification
 from rollbook.protocol.worker import Worker
 from rollbook.server import audit, host_api, intake, metrics, sample_forms
 from rollbook.server import control_forms as forms
@@ -70,6 +71,7 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
         ("POST", "/v1/hosts/{host}/add", _Request.add_host),
         ("POST", "/v1/hosts/{host}/drain", _Request.drain_host),
         ("POST", "/v1/hosts/{host}/remove", _Request.remove_host),
+        ("POST", "/v1/verify", _Request.verify),
         ("GET", "/v1/status", _Request.status),
         ("GET", "/metrics", lambda _: exporter.response()),
         ("GET", "/v1/openapi.json", _Request.openapi),
@@ -339,6 +341,14 @@ class _Request:
     async def remove_host(self) -> dict[str, Any]:
         await self._body(forms.Body)
         return await self._hosts().remove()
+
+    async def verify(self) -> web.StreamResponse:
+        rate = (await self._batch(forms.Verify)).mib_s * limits.MIB
+        await self._worker.enrolled()
+        async with aclosing(Verification(self._worker.process, rate).run()) as steps:
+            with suppress(ConnectionError):  # Hanging up is how it is stopped.
+                return await self._stream([step] async for step in steps)
+        return web.Response()
 
     async def status(self) -> dict[str, Any]:
         return await cluster_status(self._worker.process, self._config.workers)

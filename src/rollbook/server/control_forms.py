@@ -49,6 +49,10 @@ class Load(Body):
     whole: bool | None = None
 
 
+class Verify(Body):
+    mib_s: Annotated[float, Meta(ge=1)] = 32
+
+
 class Deletion(Body):
     dry_run: bool = False
 

@@ -10,7 +10,7 @@ from typing import Annotated, Any, Literal, NamedTuple
 
 from msgspec import Meta, Struct, json, structs
 
-from rollbook.client import hosts, inquiries, records, samples
+from rollbook.client import hosts, inquiries, records, samples, verification
 from rollbook.server import control_forms as forms
 from rollbook.server import host_api, sample_forms
 
@@ -133,6 +133,8 @@ OPERATIONS = {
     "POST /v1/hosts/{host}/drain": Operation(
         "drainHost", "Move a host's copies away", hosts.Hosts, forms.Body),
     "POST /v1/hosts/{host}/remove": Operation("removeHost", "Forget a host", hosts.Hosts, forms.Body),
+    "POST /v1/verify": Operation(
+        "verify", "Check and repair every copy", list[verification.Verification], forms.Verify),
     "GET /v1/status": Operation("status", "The state of the whole cluster", records.Status),
     "GET /metrics": Operation("metrics", "This worker's Prometheus metrics", "text/plain"),
     "GET /v1/openapi.json": Operation("openapi", "This document", dict[str, Any]),

@@ -194,6 +194,9 @@ class OpenFile:
         await self._mount.perform(0.02, bool)
         return [self._file.read_segment(*span) for span in spans]
 
+    async def uncache(self, position: int) -> None:
+        await self._mount.perform(0.02, bool)
+
     async def mend(self, start: int, data: bytes) -> None:
         self._world.counts["disk.mended"] += 1
         if data != self._file.data[start : start + len(data)]:
@@ -270,6 +273,9 @@ class OpenIndex:
 
     async def clear(self) -> None:
         await self._mount.perform(1, self._items.clear)
+
+    async def check(self) -> None:
+        await self._mount.perform(0.02, bool)
 
     def _apply(self, changes: Changes) -> None:
         for key, value in changes.items():
