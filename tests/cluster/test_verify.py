@@ -80,7 +80,7 @@ def test_old_segments_are_mended_while_the_keepers_run(ledger):
     sound = first[0].read_bytes()
     flip(first[0], len(sound) - 9)
     os.truncate(first[1], len(sound) // 2 + 5_000_000)
-    assert brief(ledger.findings(0))[0] == ("h0", "log", "repaired")
+    assert brief(ledger.findings(0)) == [("h0", "log", "repaired"), ("h1", "log", "repaired")]
     assert [file.read_bytes() == sound for file in first] == [True] * 3
 
     first[2].unlink()

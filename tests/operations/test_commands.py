@@ -19,7 +19,7 @@ from tests.support.ports import port_block
 
 ROOT = typer.main.get_command(app)
 HEAVY = {"aiohttp", "asyncio", "cryptography", "msgspec", "numpy", "obstore", "pyarrow", "rich", "uvloop"}
-OWN_PROGRESS = {"export"}
+OWN_PROGRESS = {"export", "verify"}
 
 
 def leaves(command, path=()):

@@ -157,7 +157,8 @@ class LocalCluster:
                     await asyncio.sleep(0.1)
 
     async def _spawn(self, command: list[str]) -> asyncio.subprocess.Process:
-        env = os.environ | shim_environment(self.directory) if self._settings.disk_shim else None
+        shim = shim_environment(self.directory, self._settings.segment_kib)
+        env = os.environ | shim if self._settings.disk_shim else None
         with self._log.open("ab") as log:
             starting = child(command, grace_s=STOP_GRACE_S, own_group=True, stdout=log, stderr=log, env=env)
             return await self._children.enter_async_context(starting)

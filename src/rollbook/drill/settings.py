@@ -37,6 +37,8 @@ class Settings(Struct, frozen=True):
     """For each host's ledger, if not 0."""
     disk_shim: bool = False
     """Start the keepers with disks that can be made to misbehave."""
+    segment_kib: int = 0
+    """With `disk_shim`, the size of the logs' segments, if not 0."""
 
     checkpoints: int = 2
     restores: int = 1

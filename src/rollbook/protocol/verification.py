@@ -75,7 +75,9 @@ class Verification:
             work.cancel()
 
     async def _kept(self) -> list[Checkpoint]:
-        return [each for each in await self._process.view.checkpoints() if each.state == "committed"]
+        """One that is still being loaded has no digests yet."""
+        attempts = await self._process.view.checkpoints()
+        return [each for each in attempts if each.state == "committed" and not each.rest]
 
     def _progress(self, *, ended: bool) -> Progress:
         placements, findings, self._findings = self._process.view.placements, self._findings, []

@@ -4,19 +4,26 @@ import asyncio
 import fcntl
 import os
 import shutil
+from contextlib import suppress
 from pathlib import Path
 from random import Random
 from typing import NamedTuple
 
 _KEPT = "node.log"
+Spans = dict[str, range]
 
 
-def shim_environment(cluster: Path) -> dict[str, str]:
+def shim_environment(cluster: Path, segment_kib: int = 0) -> dict[str, str]:
     paths = [str(Path(__file__).with_name("shim")), os.environ.get("PYTHONPATH")]
     return {
         "PYTHONPATH": os.pathsep.join(filter(None, paths)),
         "ROLLBOOK_DRILL_DISKS": str(cluster / "disks"),
+        "ROLLBOOK_DRILL_SEGMENT_KIB": str(segment_kib),
     }
+
+
+def _start(log: Path) -> int:
+    return int(log.stem.partition(".")[2] or 0)
 
 
 class Flip(NamedTuple):
@@ -26,8 +33,13 @@ class Flip(NamedTuple):
 
     @property
     def mended(self) -> bool:
-        with self.log.open("rb") as file:
-            return os.pread(file.fileno(), 1, self.at) not in (b"", bytes([self.wrong]))
+        """Or dropped, by compaction."""
+        try:
+            with self.log.open("rb") as file:
+                return os.pread(file.fileno(), 1, self.at) not in (b"", bytes([self.wrong]))
+        except FileNotFoundError:
+            shard = self.log.name.partition(".")[0]
+            return min(map(_start, self.log.parent.glob(f"{shard}.*log")), default=0) > _start(self.log)
 
 
 class Disk:
@@ -37,7 +49,21 @@ class Disk:
         self._image = self._path.with_name(f"{self._path.name}.image")
 
     def logs(self) -> list[Path]:
-        return sorted(self._path.glob("ledger/*.log"))
+        return [log for logs in self.segments().values() for log in logs]
+
+    def segments(self) -> dict[str, list[Path]]:
+        """Each shard's files, the oldest first."""
+        found: dict[str, list[Path]] = {}
+        for log in sorted(self._path.glob("ledger/*.log"), key=_start):
+            found.setdefault(log.name.partition(".")[0], []).append(log)
+        return dict(sorted(found.items()))
+
+    def spans(self) -> Spans:
+        """The positions that each shard's files cover."""
+        return {
+            shard: range(_start(logs[0]), _start(logs[-1]) + logs[-1].stat().st_size)
+            for shard, logs in self.segments().items()
+        }
 
     async def until_unused(self) -> None:
         """Returns once every process of the host has ended, since they share a lock on its directory."""
@@ -71,12 +97,18 @@ class Disk:
         for entry in self._image.iterdir():
             entry.rename(self._path / entry.name)
 
-    def flip_bits(self) -> list[Flip]:
-        """One in every log."""
+    def garble_index(self) -> None:
+        index = self._rng.choice(sorted(self._path.glob("ledger/*.index")))
+        for part in (index, index.with_suffix(".index-wal")):
+            with part.open("r+b") as file:
+                file.write(self._rng.randbytes(part.stat().st_size))
+
+    def flip_bits(self, among: slice = slice(None)) -> list[Flip]:
+        """One in each of these segments of every log."""
         flips = []
-        for log in self.logs():
-            with log.open("r+b", buffering=0) as file:
-                if size := log.stat().st_size:
+        for log in (log for logs in self.segments().values() for log in logs[among]):
+            with suppress(FileNotFoundError), log.open("r+b", buffering=0) as file:
+                if size := os.fstat(file.fileno()).st_size:
                     at = self._rng.randrange(size)
                     byte = os.pread(file.fileno(), 1, at)[0] ^ 1 << self._rng.randrange(8)
                     os.pwrite(file.fileno(), bytes([byte]), at)
@@ -85,15 +117,18 @@ class Disk:
 
     def tear_tails(self) -> None:
         """Every log loses its last bytes, synced or not."""
-        for log in self.logs():
+        for *_, log in self.segments().values():
             self._tear(log, max(0, log.stat().st_size - self._rng.randint(1, 4096)))
 
     def drop_unsynced(self) -> int:
         """Returns how many bytes had been written and not synced."""
         unsynced = 0
         for log in self.logs():
-            size, synced = log.stat().st_size, int((self._shim / f"{log.name}.synced").read_text())
-            if synced < size:
+            size, mark = log.stat().st_size, self._shim / f"{log.name}.synced"
+            if not mark.exists():  # A new segment, whose name was not yet durable.
+                unsynced += size
+                log.unlink()
+            elif (synced := int(mark.read_text())) < size:
                 unsynced += size - synced
                 self._tear(log, self._rng.choice((synced, self._rng.randrange(synced, size))))
         return unsynced

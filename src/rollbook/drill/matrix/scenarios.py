@@ -6,7 +6,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from rollbook.drill.matrix import beyond, harms, host_changes, outage, probes
+from rollbook.drill.matrix import beyond, compaction, harms, host_changes, outage, probes
 from rollbook.drill.matrix.disks import Disk
 from rollbook.drill.matrix.harms import Harm, bad_disk, freeze, kill, return_with
 from rollbook.drill.matrix.rounds import play_round, play_rounds
@@ -18,6 +18,7 @@ from rollbook.drill.trainer import Action, Trainer
 _BUSY = Profile(rollouts=80, first_kb=2, last_kb=12, reply_tokens=40, latency_s=0.25, think_s=0.4)
 LIGHT = Settings(replace(_BUSY, max_latency_s=3, busy=0), processes=1, play_s=1.5, hold_s=0.6)
 _SHIMMED = replace(LIGHT, disk_shim=True)
+_SEGMENTED = replace(_SHIMMED, segment_kib=128)
 _PEAK = Settings(FULL_SIZE, hosts=16, workers=4, play_s=8, hold_s=1)
 _STORES = ("sqlite", "etcd")
 _FREEZES = "is frozen, and woken at some phase after it has been replaced."
@@ -117,8 +118,31 @@ def _entries() -> list[Entry]:
             commit_target_s=inf,
             slow=True,
         ),
+        *_compacting(),
         *_changing_hosts(),
         *_beyond_one_failure(),
+    ]
+
+
+def _compacting() -> list[Entry]:
+    settings = replace(_SEGMENTED, profile=replace(LIGHT.profile, turns=4))
+    scripts: tuple[tuple[str, str, Action], ...] = (
+        ("kill-in-compaction", "Each host is killed as it compacts a log.", compaction.kill_in_compaction),
+        (
+            "return-after-compaction",
+            "An old disk and an empty one return after the others have dropped all that they had.",
+            compaction.return_after_compaction,
+        ),
+        (
+            "verify",
+            "Segments and indexes are damaged, and `rollbook verify` repairs them.",
+            compaction.verify,
+        ),
+    )
+    about = "Every host dies and loses its unsynced bytes, while its logs keep starting new segments."
+    return [
+        *(Entry(_scenario(*script, settings), phased=False) for script in scripts),
+        Entry(_rounds("power-cut-in-segments", about, harms.power_cut, _SEGMENTED), commit_target_s=inf),
     ]
 
 

@@ -2,6 +2,7 @@
 
 Under $ROLLBOOK_DRILL_DISKS/HOST, the file `fault` holds `full`, `failing` or the seconds that a sync takes.
 Beside it, `LOG.synced` holds how much of that log a power cut would leave.
+$ROLLBOOK_DRILL_SEGMENT_KIB, if not 0, makes segments small, so that a short run has many.
 """
 
 import errno
@@ -56,3 +57,7 @@ if "rollbook.server.keeper" in sys.orig_argv:
     _host = sys.orig_argv[sys.orig_argv.index("--host") + 1]
     _disk = Disk(Path(os.environ["ROLLBOOK_DRILL_DISKS"], _host))
     vars(os).update(pwrite=_disk.pwrite, fdatasync=_disk.fdatasync)
+    if _kib := int(os.environ["ROLLBOOK_DRILL_SEGMENT_KIB"]):
+        from rollbook.protocol import janitor
+
+        janitor.SEGMENT_BYTES, janitor.SEGMENT_SNAPSHOTS = _kib * 1024, 3
