@@ -12,6 +12,7 @@ from collections import Counter
 from contextlib import AsyncExitStack
 from pathlib import Path
 from random import Random
+from types import SimpleNamespace
 
 import uvloop
 
@@ -36,9 +37,11 @@ WARM_UP_S = 2
 
 
 class Load:
-    def __init__(self, workers: list[Process]) -> None:
+    def __init__(self, workers: list[Process], gap_s: float) -> None:
         self._run = run = workers[0].view.run
         self._ledgers = [Ledger(each, Incarnation(each.name, run.roster[each.name])) for each in workers]
+        for ledger in self._ledgers:
+            ledger._slack = SimpleNamespace(gap_s=lambda: gap_s)
         self._random = Random()
         self._idle: list[tuple[str, Mark | None, int]] = []
         self.waits_s: list[float] = []
@@ -81,7 +84,7 @@ def spent(cluster: LocalCluster) -> Counter[str]:
             total.update(ms=running_ns / 1e6, switches=switches)
             if thread.name != str(keeper.pid):
                 io = dict(line.split(": ") for line in (thread / "io").read_text().splitlines())
-                total.update(thread_ms=running_ns / 1e6, thread_writes=int(io["syscw"]))
+                total.update(thread_ms=running_ns / 1e6, syncs=int(io["syscw"]) / 2)  # And a wake-up.
     return total
 
 
@@ -97,7 +100,7 @@ async def main(options: argparse.Namespace) -> None:
         ]
         for worker in workers:
             await worker.view.refresh()
-        offered = Load(workers)
+        offered = Load(workers, options.gap_ms / 1000)
         for rate in options.rates:
             await offered.offer(rate, WARM_UP_S)
             before, offered.waits_s = spent(cluster), []
@@ -106,7 +109,7 @@ async def main(options: argparse.Namespace) -> None:
             waits = Spread.of(offered.waits_s)
             print(
                 f"{rate:5} calls/s: {each['ms']:.2f} ms of CPU a call ({each['thread_ms']:.2f} in threads), "
-                f"{each['switches']:.1f} context switches, {each['thread_writes']:.2f} writes by threads; "
+                f"{each['switches']:.1f} context switches, {each['syncs']:.2f} syncs; "
                 f"waits {1000 * waits.p50:.1f} ms, p99 {1000 * waits.p99:.1f}",
                 flush=True,
             )
@@ -116,5 +119,6 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rates", type=int, nargs="+", default=[100, 1000], help="calls a second")
     parser.add_argument("--seconds", type=float, default=6, help="how long each is timed")
+    parser.add_argument("--gap-ms", type=float, default=0, help="what the workers allow; 50 if saturated")
     gc.disable()  # Its pauses here would count as the keepers'.
     uvloop.run(main(parser.parse_args()))
