@@ -40,7 +40,8 @@ class Load:
     def __init__(self, workers: list[Process], gap_s: float) -> None:
         self._run = run = workers[0].view.run
         self._ledgers = [Ledger(each, Incarnation(each.name, run.roster[each.name])) for each in workers]
-        for ledger in self._ledgers:
+        for worker, ledger in zip(workers, self._ledgers, strict=True):
+            worker.view.listeners.append(ledger.observe)
             ledger._slack = SimpleNamespace(gap_s=lambda: gap_s)
         self._random = Random()
         self._idle: list[tuple[str, Mark | None, int]] = []
@@ -100,6 +101,7 @@ async def main(options: argparse.Namespace) -> None:
         ]
         for worker in workers:
             await worker.view.refresh()
+            stack.callback(worker.crew.spawn(worker.view.follow()).cancel)
         offered = Load(workers, options.gap_ms / 1000)
         for rate in options.rates:
             await offered.offer(rate, WARM_UP_S)

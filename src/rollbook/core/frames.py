@@ -9,10 +9,10 @@ which has later frames that vouch for it, from the torn tail of an unfinished wr
 """
 
 import struct
-from typing import NamedTuple
+from contextlib import suppress
 from zlib import crc32
 
-from msgspec import msgpack
+from msgspec import Struct, msgpack
 
 from rollbook.core.facts import Fact
 
@@ -20,7 +20,8 @@ FORMAT = 1
 MAGIC = b"RBL"
 _PREFIX = struct.Struct("<3sI")
 _FIELDS = struct.Struct("<BIQQII")
-HEADER_SIZE = _PREFIX.size + _FIELDS.size
+_HEADER = struct.Struct(_PREFIX.format + _FIELDS.format[1:])
+HEADER_SIZE = _HEADER.size
 
 _encode_facts = msgpack.Encoder().encode
 _decode_facts = msgpack.Decoder(list[Fact]).decode
@@ -40,12 +41,12 @@ class NewerFormat(Exception):
     pass
 
 
-class Frame(NamedTuple):
+class Frame(Struct, gc=False):
     term: int
     start: int
     end: int
     confirmed: int
-    packed_facts: bytes
+    packed_facts: memoryview
     rows: memoryview
 
     @property
@@ -59,32 +60,30 @@ def encode(term: int, position: int, confirmed: int, facts: list[Fact], row: byt
     return _PREFIX.pack(MAGIC, crc32(checked)) + checked
 
 
-def decode(data: bytes, offset: int, position: int) -> Frame:
+def decode(data: memoryview, offset: int, position: int) -> Frame:
     """The frame at `data[offset:]`, which should be the one at `position` in the log."""
-    if len(data) - offset < HEADER_SIZE:
+    rows = offset + HEADER_SIZE
+    if len(data) < rows:
         raise ShortFrame(HEADER_SIZE)
-    magic, crc = _PREFIX.unpack_from(data, offset)
-    version, term, start, confirmed, row_size, facts_size = _FIELDS.unpack_from(data, offset + _PREFIX.size)
+    magic, crc, version, term, start, confirmed, row_size, facts_size = _HEADER.unpack_from(data, offset)
     if magic != MAGIC or start != position:
         raise BadFrame
-    size = HEADER_SIZE + row_size + facts_size
-    if len(data) - offset < size:
-        raise ShortFrame(size)
-    if crc32(memoryview(data)[offset + _PREFIX.size : offset + size]) != crc:
+    packed = rows + row_size
+    end = packed + facts_size
+    if len(data) < end:
+        raise ShortFrame(end - offset)
+    if crc32(data[offset + _PREFIX.size : end]) != crc:
         raise BadFrame
     if version != FORMAT:
         raise NewerFormat(f"The ledger has format {version}, and this release reads format {FORMAT}.")
-    rows_end = offset + size - facts_size
-    rows = memoryview(data)[offset + HEADER_SIZE : rows_end]
-    return Frame(term, start, start + size, confirmed, data[rows_end : offset + size], rows)
+    return Frame(term, start, start + end - offset, confirmed, data[packed:end], data[rows:packed])
 
 
 def split(data: bytes, position: int) -> list[Frame]:
     """The whole, sound frames that `data` starts with. Raises `BadFrame` if there is none."""
-    found = [decode(data, 0, position)]
-    while (offset := found[-1].end - position) < len(data):
-        try:
-            found.append(decode(data, offset, position + offset))
-        except BadFrame:
-            break
+    view, end = memoryview(data), position + len(data)
+    found = [frame := decode(view, 0, position)]
+    with suppress(BadFrame):
+        while frame.end < end:
+            found.append(frame := decode(view, frame.end - position, frame.end))
     return found

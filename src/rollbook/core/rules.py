@@ -190,7 +190,7 @@ class Decision:
         elif len(equal := branch.candidates(chain)) > limits.EQUAL_CALLS:
             return Link("unresolved", reason="ambiguous")
         else:
-            candidates = [call for call in equal if call.maybe_received]
+            candidates = [c for c in equal if c.mark and c.mark.chain == chain and c.maybe_received]
             candidates += self.book.discarded(rollout, chain)
         matches = best_matches(fingerprint.quote, candidates)
         if not matches:

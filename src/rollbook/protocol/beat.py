@@ -27,6 +27,11 @@ class Beat:
     def outstanding(self) -> bool:
         return bool(self._waiters) and self._waiters[0][0] <= self.pushed
 
+    def push_within(self, longest_s: float) -> None:
+        """Nobody may ask for a longer wait than this, so a push that is planned is soon enough."""
+        if not self._timer:
+            self.push_by(now() + longest_s)
+
     def push_by(self, due: float) -> None:
         if due >= self._due:
             return

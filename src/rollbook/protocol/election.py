@@ -38,7 +38,10 @@ class Candidate:
     async def run(self) -> None:
         replica, process = self._replica, self._process
         while True:
-            await asyncio.sleep(timing.HEARTBEAT * (0.5 + process.random.random() / 2))
+            calm_s = timing.LEADER_SILENCE - (0 if replica.leading else replica.silence)
+            await asyncio.sleep(
+                max(calm_s, timing.HEARTBEAT / 2) + timing.HEARTBEAT * process.random.random() / 2
+            )
             placement = process.view.placements[replica.shard]
             if replica.leading or replica.log.backlogged or process.host not in placement.voters:
                 continue

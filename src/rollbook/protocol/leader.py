@@ -97,7 +97,7 @@ class Leader(Quorum):
 
     def _gap_s(self, asked: Ask) -> float:
         patient = isinstance(asked.command, _PATIENT) and not self._process.view.run.pause
-        return asked.gap_s if patient else 0
+        return min(asked.gap_s, timing.WIDEST_GAP) if patient else 0
 
     async def _complete(self, command: commands.Command, decision: Decision, held: Awaitable[Reply]) -> Reply:
         if isinstance(answer := await held, NotLeader):
@@ -157,7 +157,7 @@ class Leader(Quorum):
             raise Deposed
         log, start = self._log, self._log.end
         log.append_own(self.term, self.confirmed, decision.facts, b"".join(decision.rows))
-        self.confirm_by(now() + timing.HEARTBEAT)
+        self._synced.push_within(timing.HEARTBEAT)
         if self._lost_sends != log.book.summary.lost_sends:
             self._lost_sends = log.book.summary.lost_sends
             self._straggling_until = now() + timing.FRESH_PERMISSION * timing.CLOCK_RATIO

@@ -35,6 +35,12 @@ class _Follower:
     due: Signal = field(default_factory=Signal)
 
 
+def _until_heartbeat() -> float:
+    """All of a keeper's heartbeats leave together, so that each peer wakes once for them."""
+    least = timing.HEARTBEAT / 4
+    return least + -(now() + least) % timing.HEARTBEAT
+
+
 class Quorum:
     def __init__(self, process: Process, shard: int, term: int, log: Log) -> None:
         self._process = process
@@ -216,7 +222,7 @@ class Quorum:
             follower.durable, follower.heard = reply.durable, now()
             self._count(host)
             if start >= end and not self._is_due(host, follower):
-                await follower.due.wait(timing.HEARTBEAT)
+                await follower.due.wait(_until_heartbeat())
 
     def _feeds(self, host: str, follower: _Follower) -> bool:
         return not self.deposed and self._followers.get(host) is follower
