@@ -1,7 +1,7 @@
 # How long a failover takes
 
 The targets, for a host lost at 500 calls/s: no error on other hosts, under 1 s of added wait if its connections reset
-and under 3 s if it goes silent, and a checkpoint within 10 s. `docs/failures.md` has the current figures.
+and under 3 s if it goes silent, and a checkpoint within 10 s. `docs/operations/failures.md` has the current figures.
 
 ## Where the time goes
 

@@ -78,8 +78,8 @@ It was not repeated on SQLite at this commit.
 | `probe_archives.py` | Owed replies, keyed retries, endings, weights and links in a new cluster; flipped, cut and missing files; `name_taken`; saves and loads at once; prune and export; the `archive` setting through a crash |
 
 By hand, from a fresh clone of `b059c8f`, and not repeated since: `scripts/demo` passed, and so did the README's example once `openai` was installed, also over
-HTTPS. The commands in `docs/trainer.md` and the `curl` lines in `docs/api.md` worked as written, as did those of
-`docs/archives.md` with a directory for the bucket.
+HTTPS. The commands in `docs/trainer.md` and the `curl` lines in `docs/reference/api.md` worked as written, as did those of
+`docs/reference/archives.md` with a directory for the bucket.
 
 ## What it found
 
@@ -88,14 +88,14 @@ The runs at `9d81ac4` found nothing new. The findings and figures in this sectio
 | Finding | Effect | To see it |
 | --- | --- | --- |
 | `drain_s` above `pause_limit_s` is sometimes refused with "commit sooner", which does not name the cause (1 of 8 tries) | A misleading message. The refusal and its `reason` are right | `--probes 'two trainers'`, now and then |
-| Two general sentences omit the second limit below: "a late copy cannot act a second time" in `docs/api.md`, and "they cannot act twice" in `docs/trainer.md` | Wording. The entry for `request_id` is exact. At `9d81ac4` the first adds "within the limits below"; the second reads "they do not act twice" | |
+| Two general sentences omit the second limit below: "a late copy cannot act a second time" in `docs/reference/api.md`, and "they cannot act twice" in `docs/trainer.md` | Wording. The entry for `request_id` is exact. At `9d81ac4` the first adds "within the limits below"; the second reads "they do not act twice" | |
 
 ### Known limits
 
 Both contradicted the manual at `b059c8f`. The behaviour is unchanged, and the manual now states it.
 
 **A worker that leaves within some 100 ms of a `prepare` can refuse that checkpoint**
-([Stopping](../docs/deployment.md#stopping)). That is safe: the trainer prepares again. With a `prepare` up to 50 ms after
+([Stopping](../docs/operations/deployment.md#stopping)). That is safe: the trainer prepares again. With a `prepare` up to 50 ms after
 SIGTERM to an idle host, on etcd, 26 of 52 attempts were refused as `worker_unreachable`, 4 of them only at `commit`. The next
 attempt committed in all 26. In one other trial it was refused too, probably for the host's second worker: the two exited up
 to 0.36 s apart. So the 100 ms count from the leaving, not from the signal.
@@ -104,7 +104,7 @@ The checks allow such a refusal only if it names the signalled worker, and that 
 the `prepare` and 100 ms after its answer. The leaving cannot be seen from outside, so they place it after the signal and the
 worker's last reply, and before its exit. A signal well inside a pause must still refuse nothing. See `--probes 'idle workers'`.
 
-**A `request_id` is remembered only until its name is tried again** ([the API](../docs/api.md#checkpoints)). After that, a
+**A `request_id` is remembered only until its name is tried again** ([the API](../docs/reference/api.md#checkpoints)). After that, a
 late copy of the `prepare` starts a new pause, which nobody ends before its limit. A new name for each attempt avoids it. The
 probe requires that the id outlasts its attempt and checkpoints of other names, that a late copy leaves the next attempt
 alone, and that the latest id is remembered. See `--probes 'two trainers'`.

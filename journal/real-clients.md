@@ -1,7 +1,7 @@
 # What real clients send
 
 The dialects were written from the SDKs' types and from reports about harnesses. To learn what that missed, we ran the
-clients themselves: four SDKs, LiteLLM and four coding agents, at the versions in [the recipes](../docs/clients.md).
+clients themselves: four SDKs, LiteLLM and four coding agents, at the versions in [the recipes](../docs/reference/clients.md).
 Everything below was seen in the requests that reached the stub, unless it says that it was argued.
 
 ## How to drive them

@@ -103,4 +103,4 @@ without help from the client.
 
 ## Behind a proxy
 
-Each of these facts then describes the proxy. [docs/proxies.md](../docs/proxies.md) has the outcomes.
+Each of these facts then describes the proxy. [docs/operations/proxies.md](../docs/operations/proxies.md) has the outcomes.

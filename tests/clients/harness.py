@@ -21,7 +21,7 @@ from rollbook.stub.script import Script
 from tests.support.waiting import PATIENCE_S, until
 
 HERE = Path(__file__).parent
-RECIPES = HERE.parent.parent / "docs" / "clients.md"
+RECIPES = HERE.parent.parent / "docs" / "reference" / "clients.md"
 AGENTS, VENV = HERE / "agents/node_modules/.bin", HERE / "python/.venv/bin"
 NODE = shutil.which("node")
 

@@ -6,9 +6,7 @@ from itertools import pairwise
 
 CHECKS = {}
 TOKENS = ("prompt_token_ids", "token_ids", "logprobs")
-LEAVING_S = (
-    0.1  # A worker that leaves this near to a `prepare` may refuse it: docs/deployment.md, "Stopping".
-)
+LEAVING_S = 0.1  # A worker that leaves this near to a `prepare` may refuse it.
 
 
 def check(name):

@@ -133,7 +133,7 @@ def silent(b):
         exchange.go_silent()
         time.sleep(seconds)
         outcome = b.step(r, "commit")[1], *b.fates(r)
-        # docs/proxies.md: a client that vanished within the last second may be in doubt, which refuses.
+        # A client that vanished within the last second may be in doubt, which refuses.
         allowed = [("committed", "abandoned")] + [("in_doubt", "in_doubt")] * (seconds < 1)
         b.equal(outcome in allowed, True, f"silent for {seconds} s: {outcome}")
         exchange.close(reset=True)

@@ -76,9 +76,11 @@ def test_a_sum_over_the_workers_counts_everything_once(own_scene):
 
     names = set(re.findall(r"^# TYPE (rollbook_\w+)", "".join(pages), re.MULTILINE))
     documented = set(
-        re.findall(r"^\| `(rollbook_\w+)", (ROOT / "docs/operations.md").read_text(), re.MULTILINE)
+        re.findall(r"^\| `(rollbook_\w+)", (ROOT / "docs/operations/monitoring.md").read_text(), re.MULTILINE)
     )
-    assert names == documented, "Correct docs/operations.md. A rename also needs a line in CHANGELOG.md."
+    assert names == documented, (
+        "Correct docs/operations/monitoring.md. A rename also needs a line in CHANGELOG.md."
+    )
     used = re.findall(r"\b(?:rollbook|process)_\w+", " ".join([*QUERIES, *(rule["expr"] for rule in RULES)]))
     assert set(used) <= set(re.findall(r"^\w+", "".join(pages), re.MULTILINE))
 

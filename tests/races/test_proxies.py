@@ -103,7 +103,7 @@ def test_word_from_elsewhere_keeps_out_a_call_whose_disconnect_is_hidden(scene, 
 
 @pytest.mark.parametrize("hides", [True])
 def test_with_no_word_the_proxy_takes_the_reply_and_a_late_retry_gets_that_one(scene, proxy):
-    """The limit that docs/proxies.md states. It also shows that these configurations do hide."""
+    """The limit that docs/operations/proxies.md states. It also shows that these configurations do hide."""
     agent = scene.agent()
     checkpoint, held = hold(scene, proxy, agent)
     held.close()

@@ -1,4 +1,4 @@
-"""Every limit on what a client or an engine may bring. docs/limits.md gives the answer past each."""
+"""Every limit on what a client or an engine may bring. docs/reference/limits.md has the answer past each."""
 
 MIB = 2**20
 

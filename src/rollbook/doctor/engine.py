@@ -41,7 +41,7 @@ async def tokens(url: str, settings: Engine, model: str | None) -> Finding:
         return check.fail(found, "Check that the URL ends in /v1, and that it serves the --model.")
     except ApiError as error:
         return check.fail(
-            error.message, _ADVICE.get(error.code, "See docs/engines.md for what it must send.")
+            error.message, _ADVICE.get(error.code, "See docs/reference/engines.md for what it must send.")
         )
     except ConfigError as error:
         return check.fail(str(error), "Correct `tokenizer` or `renderer` under [engine].")
