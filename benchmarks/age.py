@@ -1,7 +1,7 @@
 """Builds a large ledger, and compares it with a new one that has the same live rollouts.
 
     python benchmarks/age.py --dir DIR                    every step, with 10 million calls: 35 GB of disk
-    python benchmarks/age.py --dir DIR --calls 1000000 --steps build move
+    python benchmarks/age.py --dir DIR --calls 1000000 --steps build move --whole
 
 A later run goes on with the ledger in DIR. Each figure is a line of JSON, and a wrong answer stops the run.
 """
@@ -245,10 +245,10 @@ async def check(directory: Path, waves: int) -> None:
         fed = {id for rollout in old_rollouts(0, 1) for id in feeder.call_ids(rollout)}
         require(listed == fed, "The first checkpoint has changed")
         listing_s = round(time.perf_counter() - began, 1)
-        say("check", rollouts=len(chosen), each_ms=statistics.median(times), first_checkpoint_s=listing_s)
+        say("check", rollouts=len(chosen), each_ms=statistics.median_low(times), first_checkpoint_s=listing_s)
 
 
-async def move(folder: Path, waves: int) -> None:
+async def move(folder: Path, waves: int, *, whole: bool) -> None:
     """Into an empty cluster of half the size, as far as a reply to every live rollout."""
     live, name, archive = live_rollouts(), f"move-{secrets.token_hex(4)}", folder / "archive"
     async with running(folder / "old") as run:
@@ -264,10 +264,13 @@ async def move(folder: Path, waves: int) -> None:
         list_ms = await timed_ms(run.resume(name, live))
         calls_ms = await timed_ms(each_of(live, lambda rollout: run.call(rollout, live[rollout]), 256))
         say("load", load_ms=load_ms, restore_ms=restore_ms, list_live_ms=list_ms, a_call_each_ms=calls_ms)
-        while (await run.book.get_checkpoint(name)).loading:
-            await asyncio.sleep(1)
-        say("loaded", whole_s=round(time.perf_counter() - began), **run.footprint())
-        await each_of(Random(1).sample(old_rollouts(0, waves), 500), lambda id: check_rollout(run, id))
+        ended = Random(1).sample(old_rollouts(0, waves), 500)
+        await each_of(ended, lambda rollout: run.call(rollout, TURNS, status=410))
+        if whole:
+            while (await run.book.get_checkpoint(name)).loading:
+                await asyncio.sleep(1)
+            say("loaded", whole_s=round(time.perf_counter() - began), **run.footprint())
+            await each_of(ended, lambda rollout: check_rollout(run, rollout))
     shutil.rmtree(folder / "moved")
     shutil.rmtree(archive)
 
@@ -298,7 +301,7 @@ async def main(args: argparse.Namespace) -> None:
         "build": lambda: build(folder / "old", waves),
         "compare": lambda: compare(folder, args.rounds),
         "check": lambda: check(folder / "old", waves),
-        "move": lambda: move(folder, waves),
+        "move": lambda: move(folder, waves, whole=args.whole),
         "shrink": lambda: shrink(folder / "old", waves),
     }
     for step in args.steps:
@@ -311,5 +314,6 @@ if __name__ == "__main__":
     parser.add_argument("--dir", type=Path, required=True)
     parser.add_argument("--calls", type=int, default=10_000_000)
     parser.add_argument("--rounds", type=int, default=5)
+    parser.add_argument("--whole", action="store_true", help="Let the move finish. It doubles the disk.")
     parser.add_argument("--steps", nargs="+", choices=STEPS, default=STEPS)
     uvloop.run(main(parser.parse_args()))

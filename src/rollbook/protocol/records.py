@@ -10,6 +10,7 @@ from rollbook.core.run import Checkpoint
 from rollbook.core.tally import Tally
 from rollbook.protocol.ledger import TimelineEnded
 from rollbook.protocol.session import Session
+from rollbook.protocol.waiting import every
 
 
 class Records:
@@ -52,10 +53,17 @@ class Records:
             raise ApiError(500, "checkpoint_lost", f"The rows of shard {shard} do not match its digest.")
 
     async def checkpoint_rollouts(self, checkpoint: Checkpoint) -> AsyncIterator[list[commands.Resumable]]:
-        for shard in self._ledger.shards:
-            async for page in self._pages(shard, commands.ListRollouts(checkpoint.scope), 0):
+        """A page of every shard at a time, since a restored run waits for this."""
+        queries = dict.fromkeys(self._ledger.shards, commands.ListRollouts(checkpoint.scope))
+        while queries:
+            pages = await every(self._ask(shard, query, 0) for shard, query in queries.items())
+            for shard, page in zip(list(queries), pages, strict=True):
                 assert isinstance(page, commands.RolloutPage)
                 yield page.items
+                if page.cursor:
+                    queries[shard] = commands.ListRollouts(checkpoint.scope, page.cursor)
+                else:
+                    del queries[shard]
 
     async def _pages(
         self, shard: int, query: commands.PagedQuery, timeline: int
