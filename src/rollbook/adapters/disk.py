@@ -6,14 +6,12 @@ import weakref
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from functools import cached_property
 from itertools import groupby
 from operator import itemgetter
 from pathlib import Path
 from typing import TypeVar
 
 from rollbook.adapters.index import Database, remove_index, uncache
-from rollbook.adapters.shared_log import SharedLog, Write, put
 from rollbook.adapters.threads import Threads
 from rollbook.core.shelf import Changes
 from rollbook.protocol.waiting import fail
@@ -53,16 +51,19 @@ def sync_directory(path: Path) -> None:
 
 
 def _put(fd: int, offset: int, data: bytes) -> None:
-    put(fd, offset, data)
-    os.fdatasync(fd)
+    written = 0
+    while written < len(data):
+        written += os.pwrite(fd, memoryview(data)[written:], offset + written)
 
 
 class _Open:
-    """A segment that is open for writing, until nothing refers to it."""
+    """A segment that is open for writing, until nothing refers to it.
+
+    Its writes sync themselves, since a thread must win the interpreter's lock back after each system call.
+    """
 
     def __init__(self, path: Path) -> None:
-        self.path = path
-        self.fd = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+        self.fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_DSYNC, 0o600)
         weakref.finalize(self, os.close, self.fd)
         os.fdatasync(self.fd)
         # After a failed sync, the cache can hold pages that the disk never got.
@@ -73,9 +74,8 @@ class _Open:
 class Segments:
     """`shard-0007.log` starts at position 0, and `shard-0007.16777300.log` at 16,777,300."""
 
-    def __init__(self, stem: Path, shared: SharedLog) -> None:
+    def __init__(self, stem: Path) -> None:
         self._stem = stem
-        self._shared = shared
         self._starts = sorted(
             int(p.stem.partition(".")[2] or 0) for p in stem.parent.glob(f"{stem.name}.*log")
         )
@@ -117,7 +117,7 @@ class Segments:
             self._last = await _unless_stalled(_Open, self._path(start))
             self._starts.append(start)
         assert self._last
-        await self._shared.write(Write(self._last.path, self._last.fd, start - self._starts[-1], data))
+        await _unless_stalled(_put, self._last.fd, start - self._starts[-1], data)
 
     async def mend(self, start: int, data: bytes) -> None:
         holder = self._holder(start)
@@ -130,7 +130,6 @@ class Segments:
         self._last = await _unless_stalled(self._cut, self._starts[-1], size) if self._starts else None
 
     def _cut(self, start: int, size: int) -> _Open:
-        self._shared.empty()
         segment = _Open(self._path(start))
         os.ftruncate(segment.fd, size - start)
         os.fdatasync(segment.fd)
@@ -141,7 +140,6 @@ class Segments:
             await _unless_stalled(self._remove, self._starts.pop(0))
 
     def _remove(self, start: int) -> None:
-        self._shared.empty()
         self._path(start).unlink(missing_ok=True)
         sync_directory(self._stem.parent)
 
@@ -166,12 +164,6 @@ class Directory:
     def __init__(self, path: Path) -> None:
         self._path = path
 
-    @cached_property
-    def _shared(self) -> SharedLog:
-        shared = SharedLog(self._path / "shared.log", _unless_stalled)
-        sync_directory(self._path)
-        return shared
-
     def _stem(self, shard: int) -> Path:
         return self._path / f"shard-{shard:04}"
 
@@ -184,8 +176,8 @@ class Directory:
     def _open(self, stem: Path) -> tuple[Segments, IndexFile]:
         self._path.mkdir(mode=0o700, parents=True, exist_ok=True)
         sync_directory(self._path.parent)
-        return Segments(stem, self._shared), IndexFile(stem.with_suffix(".index"))
+        return Segments(stem), IndexFile(stem.with_suffix(".index"))
 
     async def remove(self, shard: int) -> None:
         await _in_thread(remove_index, self._stem(shard).with_suffix(".index"))
-        await (await _in_thread(Segments, self._stem(shard), self._shared)).truncate(0)
+        await (await _in_thread(Segments, self._stem(shard))).truncate(0)
