@@ -88,7 +88,7 @@ class Leader(Quorum):
         """If an arrival is lost, its row is refused and nothing is sent. So it need not be on disk yet."""
         gap_s, kind = self._gap_s(asked), type(asked.command)
         if type(answer) is commands.Generate:
-            return self._once_seen(answer, max(gap_s, timing.SEND_GAP))
+            return self._once_seen(answer, gap_s)
         if self._process.view.run.pause:
             return self._once_confirmed(answer)
         if kind is commands.Settle:

@@ -11,12 +11,10 @@ RETURN_HOME = 5.0
 """How long a shard's home follows steadily before it takes the lead back."""
 SYNC_REPLY = 0.5
 """A follower answers within this long even if its disk has not, so that slow is not taken for dead."""
-SEND_GAP = 0.002
-"""The least time between a shard's rounds of arrivals. A busy shard then shares each among several calls."""
-SYNC_GAP = 0.005
-"""The same for its syncs."""
+SYNC_GAP = 0.002
+"""The least time between a shard's syncs of rows. A busy shard then shares each among several calls."""
 WIDEST_GAP = 0.05
-"""The most that a busy worker can stretch those two to."""
+"""How far apart a busy worker may let a shard's rounds be. It must stay below `HEARTBEAT`."""
 GAP_PER_LAG = 4
 """A command waits half a gap on average, which is then twice as long as its worker's loop is late."""
 LAG_SAMPLE = 0.02
