@@ -17,6 +17,7 @@ def outcome(value_at, quantity="memory_mib", pid_at=lambda _: 1, until=1):
         ("memory_mib", lambda t: 100 + 40 * t, "grows"),
         ("disk_mib", lambda t: 200 + 200 * (40 * t % 1), "flat"),
         ("disk_mib", lambda t: 200 + 200 * (40 * t % 1) + 200 * t, "grows"),
+        ("disk_mib", lambda t: 1000 + 200 * t, "grows"),
         ("descriptors", lambda t: 40 + 30 * t, "grows"),
     ],
 )

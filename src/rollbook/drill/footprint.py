@@ -15,7 +15,8 @@ Quantity = Literal["memory_mib", "descriptors", "disk_mib"]
 
 GROWTH = 1.1
 NOISE: dict[Quantity, float] = {"memory_mib": 4, "descriptors": 8, "disk_mib": 4}
-"""The last quarter's mean may be `GROWTH` times the second quarter's, plus this. The first is warm-up."""
+"""The last quarter's mean may be `GROWTH` times the second quarter's, plus this. The first is warm-up.
+A series that rises by more than this in both of the last two quarters grows, however large it is."""
 
 
 class Gauge(NamedTuple):
@@ -90,6 +91,8 @@ class Series:
         trend = Trend(self._first.of, self._first.quantity, means, self._peak, "unmeasured")
         if self._restarted:
             trend.outcome = "restarted"
-        elif means[1] is not None and means[3] is not None:
-            trend.outcome = "flat" if means[3] <= GROWTH * means[1] + NOISE[trend.quantity] else "grows"
+        elif means[1] is not None and means[2] is not None and means[3] is not None:
+            noise = NOISE[trend.quantity]
+            steady = min(means[2] - means[1], means[3] - means[2]) > noise
+            trend.outcome = "grows" if steady or means[3] > GROWTH * means[1] + noise else "flat"
         return trend
