@@ -1,7 +1,7 @@
 """How far apart a worker can afford a shard's rounds to be.
 
-A worker whose event loop runs late would leave a quick answer unread. Its commands may wait about that long
-for a round, which many then share. A worker that keeps up has no slack.
+A worker whose event loop runs late would leave a quick answer unread. Its commands may wait a few times that
+long for a round, which many then share. A worker that keeps up has no slack.
 """
 
 import asyncio
@@ -27,4 +27,5 @@ class Slack:
 
     def _sample(self, due: float) -> None:
         self._sampling = False
-        self._gap_s += _WEIGHT * (min(timing.GAP_PER_LAG * (now() - due), timing.WIDEST_GAP) - self._gap_s)
+        lag_s = max(0.0, now() - due - 0.001)  # Loops round timers to the millisecond.
+        self._gap_s += _WEIGHT * (min(timing.GAP_PER_LAG * lag_s, timing.WIDEST_GAP) - self._gap_s)

@@ -15,8 +15,8 @@ SYNC_GAP = 0.002
 """The least time between a shard's syncs of rows. A busy shard then shares each among several calls."""
 WIDEST_GAP = 0.05
 """How far apart a busy worker may let a shard's rounds be. It must stay below `HEARTBEAT`."""
-GAP_PER_LAG = 4
-"""A command waits half a gap on average, which is then twice as long as its worker's loop is late."""
+GAP_PER_LAG = 6
+"""A command waits half a gap on average, which is then three times as long as its worker's loop is late."""
 LAG_SAMPLE = 0.02
 """How often a worker that has calls measures that."""
 SETTLE_DELAY = 0.02

@@ -1,0 +1,67 @@
+"""Only a worker that runs late waits for shared rounds."""
+
+import asyncio
+
+import pytest
+
+from rollbook.core import commands
+from rollbook.protocol import timing
+from rollbook.protocol.waiting import now
+from tests.sim.stage import perform
+
+
+async def stream_calls(stage):
+    calls = []
+    for _ in range(200):
+        calls.append(stage.world.spawn(stage.call(stage.workers[0])))
+        await asyncio.sleep(0.005)
+    for call in calls:
+        await call
+
+
+def gap_s(stage):
+    return stage.program(stage.workers[0]).session.ledger._slack.gap_s()
+
+
+async def a_worker_runs_late_and_recovers(stage):
+    async def hold_up():
+        while True:
+            thaw = stage.faults.freeze(stage.workers[0])
+            await asyncio.sleep(0.025)
+            thaw()
+            await asyncio.sleep(0.001)
+            if calm:
+                return
+
+    calm = False
+    holding = stage.world.spawn(hold_up())
+    await stream_calls(stage)
+    assert timing.WIDEST_GAP / 3 < gap_s(stage) <= timing.WIDEST_GAP
+    calm = True
+    await holding
+    await stream_calls(stage)
+    assert gap_s(stage) < timing.WIDEST_GAP / 5
+
+
+async def a_gap_spaces_rounds_but_not_in_a_pause(stage):
+    worker = stage.workers[0]
+    ledger = stage.program(worker).session.ledger
+
+    async def round_s():
+        began = now()
+        for _ in range(20):
+            await ledger.ask(0, commands.Declare("r", 1), 1)
+        return (now() - began) / 20
+
+    eager_s = await stage.start(worker, round_s())
+    ledger._slack.gap_s = lambda: timing.WIDEST_GAP
+    spaced_s = await stage.start(worker, round_s())
+    await stage.prepare(worker, "c")
+    paused_s = await stage.start(worker, round_s())
+    assert max(eager_s, paused_s) < timing.WIDEST_GAP * 2 / 3 < spaced_s
+
+
+@pytest.mark.parametrize("seed", range(1, 4))
+@pytest.mark.parametrize("script", [a_worker_runs_late_and_recovers, a_gap_spaces_rounds_but_not_in_a_pause])
+def test_script(script, seed):
+    assert not perform(script, seed, latency_s=0.0002, sync_s=0.001)
