@@ -79,7 +79,8 @@ def _card(decision: Decision, rollout: Rollout, unchanged: Card | None) -> Card 
         if not pin and not present.deleted_in and not present.other_attempts:
             return None
         if not pin:
-            branches = {shard.timeline: present.tombstone() if present.deleted_in else present}
+            branches = {timeline: b.tombstone() for timeline, b in rollout.branches.items() if b.deleted_in}
+            branches[shard.timeline] = present.tombstone() if present.deleted_in else present
             buried = shard.numbered if present.deleted_in else 0
             rollout = Rollout(rollout.id, rollout.number, branches, changed_in=rollout.changed_in)
             rollout.buried, unchanged = buried, None
