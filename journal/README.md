@@ -11,6 +11,7 @@ One file for each key decision: the problem, the options and their numbers, the 
 | Running it | [Security](security.md), [limits](limits.md), [full disks](full-disks.md), [metrics, logs and the doctor](operations.md), [the baseline](baseline.md) |
 | Running it | [Security](security.md), [limits](limits.md), [full disks](full-disks.md), [changing hosts](changing-hosts.md), [the baseline](baseline.md) |
 | Running it | [Security](security.md), [limits](limits.md), [full disks](full-disks.md), [the status page](status-page.md), [the baseline](baseline.md) |
+| A worker's speed | [The cost of a call](cost-of-a-call.md), [aiohttp against httptools](http-server.md) |
 | Testing | [The simulator](simulator.md), [the drill](drill.md), [separate machines](separate-machines.md), [the check from outside](independent-check.md) |
 | Running it | [Security](security.md), [limits](limits.md), [full disks](full-disks.md), [the baseline](baseline.md) |
 | Testing | [The simulator](simulator.md), [the drill](drill.md), [timed runs](timed-runs.md), [separate machines](separate-machines.md), [the check from outside](independent-check.md) |
