@@ -46,7 +46,7 @@ the script, with 9 KB/s of load and a limit of 1.5 KB/s, the gap then stayed nea
 for time closes it at 1.5 KB/s.
 
 With 600 MiB in six shards, adding a host took 19.0 s at 16 MiB/s, 8.8 s at 64 and 8.0 s with no limit, and p99 latency
-rose by 5 to 13 ms at every rate ([the table](../docs/operations/hosts.md#measured)). So one machine with its logs in the page cache
+rose by 5 to 13 ms at every rate ([the table](../docs/performance.md)). So one machine with its logs in the page cache
 shows no harm from an unlimited move. The default of 64 is not tuned by that: it keeps two moves near a tenth of a 10 Gbit
 link. It has not been measured between separate machines.
 

@@ -95,7 +95,7 @@ The runs at `9d81ac4` found nothing new. The findings and figures in this sectio
 Both contradicted the manual at `b059c8f`. The behaviour is unchanged, and the manual now states it.
 
 **A worker that leaves within some 100 ms of a `prepare` can refuse that checkpoint**
-([Stopping](../docs/operations/deployment.md#stopping)). That is safe: the trainer prepares again. With a `prepare` up to 50 ms after
+([Stopping](../docs/operations.md#stopping)). That is safe: the trainer prepares again. With a `prepare` up to 50 ms after
 SIGTERM to an idle host, on etcd, 26 of 52 attempts were refused as `worker_unreachable`, 4 of them only at `commit`. The next
 attempt committed in all 26. In one other trial it was refused too, probably for the host's second worker: the two exited up
 to 0.36 s apart. So the 100 ms count from the leaving, not from the signal.
