@@ -3,7 +3,7 @@ import os
 import random
 import socket
 import tempfile
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 # `rollbook up` may use 1,000 ports, but a small cluster uses only the first few, and the last for its stub.
@@ -29,3 +29,9 @@ def port_block():
             yield first
             return
     raise RuntimeError(f"All {len(FIRST_PORTS)} blocks of test ports are taken. Run fewer tests at once.")
+
+
+def listening(port):
+    with suppress(OSError), socket.create_connection(("127.0.0.1", port)):
+        return True
+    return False
