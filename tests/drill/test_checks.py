@@ -227,6 +227,25 @@ def records_another_reply(run):
     run.row(run.after_the_pause()).reply = records.digest("something else")
 
 
+def audited_without_replies(run):
+    """Returns the sample of rollouts that is read with them."""
+    audit = run.listing("audit", 1)
+    run.record.listings.append(sample := replace(audit, of="replies"))
+    audit.bare, audit.rows = True, [replace(row, reply="") for row in audit.rows]
+    return sample
+
+
+@lie("Durable", "unreadable")
+def lists_no_reply_beside_a_bare_audit(run):
+    audited_without_replies(run).rows.clear()
+
+
+@lie("Durable", "lost")
+def omits_a_reply_beside_a_bare_audit(run):
+    sample, call = audited_without_replies(run), run.attempt(lambda each: each.parent).call
+    sample.rows = [row for row in sample.rows if row.id != call]
+
+
 @lie("Durable", "altered tokens")
 def records_other_tokens(run):
     for row in run.listing("tokens", 1).rows:
@@ -283,6 +302,11 @@ def finds_candidates_for_a_lost_clusters_client(run):
 def replays_a_lost_clusters_call_to_a_restored_client(run):
     stale = stale_in_a_new_cluster(run, Link("unresolved", reason="no_match"))
     run.record.attempts.append(replace(stale, role=run.taken[0].role))
+
+
+@lie("Continuous", "stale client's call replayed")
+def replays_a_stale_call_that_the_checkpoint_holds(run):
+    run.history.first_receipt[run.of_kind("held").call].role = "stale"
 
 
 @lie("Never wrong", "wrong parent")

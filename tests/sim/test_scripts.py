@@ -298,7 +298,6 @@ async def restore_without(stage, worker):
     view.refresh = stage.cluster.lives[worker].endpoint.handle = lambda *_: asyncio.sleep(LONGEST_S)
     await asyncio.sleep(1)
     stage.cluster.network.cuts.update(product(stage.cluster.processes, [worker]))
-    stage.cluster.lives[worker].endpoint.handle = lambda _: asyncio.sleep(LONGEST_S)  # A cut may leak.
     stage.cluster.pick_worker = lambda: witness
     restore = stage.world.spawn(stage.requests.restore("c"))
     await stage.until(lambda: stage.cluster.store.run.timeline == 2)

@@ -87,7 +87,8 @@ def _check_nothing_returns(history: History, restore: Restore, verdict: Verdict)
     )
     discarded = earlier - base.keys()
     verdict.count("discarded calls", len(discarded))
-    stale = {each.call for each in history.attempts[restore.timeline] if each.role == "stale" and each.call}
+    # Those of earlier timelines too, since a checkpoint may hold them.
+    stale = {each.call for each in history.record.attempts if each.role == "stale" and each.call}
     for attempt in history.attempts[restore.timeline]:
         if attempt.call in discarded:
             verdict.violate("reappeared", history.describe(attempt))

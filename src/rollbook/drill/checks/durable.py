@@ -12,6 +12,7 @@ def check(history: History) -> Verdict:
     verdict = Verdict("Durable", needs="replies found")
     for timeline in list(history.attempts):
         _check_timeline(history, timeline, verdict)
+        _check_sample_of_replies(history, timeline, verdict)
     _check_contents(history, verdict)
     samples.check(history, verdict)
     return verdict
@@ -41,6 +42,20 @@ def _check_timeline(history: History, timeline: int, verdict: Verdict) -> None:
         else:
             verdict.count("replies found")
             verdict.count("found after a later fault", attempt.arrived < last_fault < audited)
+
+
+def _check_sample_of_replies(history: History, timeline: int, verdict: Verdict) -> None:
+    """An audit without replies counts only beside some whole rollouts that were read with theirs."""
+    if not any(each.bare and each.timeline == timeline for each in history.listings("audit")):
+        return
+    sample = [row for each in history.listings("replies") if each.timeline == timeline for row in each.rows]
+    calls, rollouts = {row.id for row in sample}, {row.rollout for row in sample}
+    taken = [attempt for attempt in history.attempts[timeline] if attempt.taken]
+    if taken and not any(attempt.call in calls for attempt in taken):
+        verdict.violate("unreadable", f"no reply of timeline {timeline} was read back")
+    for attempt in taken:
+        if attempt.rollout in rollouts and attempt.call not in calls:
+            verdict.violate("lost", f"its rollout's listing lacks {history.describe(attempt)}")
 
 
 def _restore_after(history: History, timeline: int) -> tuple[float, float]:
