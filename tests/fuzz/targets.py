@@ -29,7 +29,7 @@ from rollbook.core.tally import Tally
 from rollbook.protocol.log import Log
 from rollbook.protocol.messages import Alive, Ask, KeeperRequest, Ping, Relay
 from rollbook.protocol.waiting import Crew
-from rollbook.server import control_forms as forms
+from rollbook.server.control_api import forms
 from rollbook.wire import rows
 from rollbook.wire.chat import history_in
 from rollbook.wire.chat_dialect import Chat

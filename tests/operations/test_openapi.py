@@ -9,16 +9,16 @@ from aiohttp import web
 from jsonschema import Draft202012Validator
 from openapi_spec_validator import validate
 
-from rollbook.server import control_api, openapi
+from rollbook.server.control_api import openapi, routes
 from tests.support.http import bearer, fetch
 from tests.support.ports import port_block
 
-WHERE = "OPERATIONS in src/rollbook/server/openapi.py"
+WHERE = "OPERATIONS in src/rollbook/server/control_api/openapi.py"
 
 
 def test_every_route_is_documented_and_nothing_else():
     app = web.Application()
-    control_api.add_routes(app, Mock(), Mock())
+    routes.add_routes(app, Mock(), Mock())
     served = {f"{route.method} {route.resource.canonical}" for route in app.router.routes()}
     served = served - {"* /v1/{rest}"} | {"GET /healthz"}
     missing = [

@@ -7,7 +7,7 @@ import pytest
 from aiohttp import web
 
 from rollbook import Rollbook
-from rollbook.server import control_api
+from rollbook.server.control_api.routes import add_routes
 from tests.support.http import bearer, fetch
 from tests.support.scene import RETRY
 
@@ -28,7 +28,7 @@ def pair(scene):
 def control_routes():
     """From the router, so that a new route cannot be forgotten here."""
     app = web.Application()
-    control_api.add_routes(app, SimpleNamespace(), SimpleNamespace())
+    add_routes(app, SimpleNamespace(), SimpleNamespace())
     return [(route.method.replace("*", "POST"), route.resource.canonical) for route in app.router.routes()]
 
 

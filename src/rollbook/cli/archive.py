@@ -105,7 +105,7 @@ def list_saved(location: Location, as_json: Json = False) -> None:
 
     from msgspec import json
 
-    from rollbook.server.control_forms import checkpoint_json
+    from rollbook.server.control_api.forms import checkpoint_json
 
     with opened(location) as archive:
         manifests = asyncio.run(archive.manifests())

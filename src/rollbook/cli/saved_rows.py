@@ -11,8 +11,8 @@ from rollbook.archive.files import Archive
 from rollbook.archive.offline import Offline
 from rollbook.client import Call, Sample
 from rollbook.core.errors import ApiError
-from rollbook.server.control_forms import rows_json
-from rollbook.server.sample_forms import SamplesQuery, sample_lines
+from rollbook.server.control_api.forms import rows_json
+from rollbook.server.control_api.sample_forms import SamplesQuery, sample_lines
 
 
 def saved_calls(archive: Archive, name: str | None) -> Iterator[Call]:

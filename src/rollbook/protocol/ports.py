@@ -9,6 +9,7 @@ from enum import Enum, auto
 from typing import Any, NamedTuple, Protocol
 
 from rollbook.core.commands import Draft as Draft
+from rollbook.core.errors import ApiError
 from rollbook.core.shelf import Changes, Index
 
 
@@ -88,6 +89,9 @@ class Disk(Protocol):
 
 class ControlUnavailable(Exception):
     """The control store did not answer. A `swap` that raised this may still take effect."""
+
+    def for_client(self) -> ApiError:
+        return ApiError(503, "control_unavailable", f"The control store did not answer: {self}")
 
 
 class Versioned(NamedTuple):

@@ -9,7 +9,6 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from rollbook.core.census import Finding, Outcome, Sealed
-from rollbook.core.errors import ApiError
 from rollbook.core.placement import keeper_name
 from rollbook.core.run import Checkpoint
 from rollbook.protocol import timing
@@ -157,9 +156,7 @@ class Verification:
             try:
                 kept = {(each.name, each.scope) for each in await self._kept()}
             except ControlUnavailable as error:
-                raise ApiError(
-                    503, "control_unavailable", f"The control store did not answer: {error}"
-                ) from error
+                raise error.for_client() from error
             still = {each.name for each in self._checkpoints if (each.name, each.scope) in kept}
             for each in copies.values():
                 each.mismatched = [name for name in each.mismatched if name in still]

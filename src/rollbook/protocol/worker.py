@@ -130,7 +130,7 @@ class Worker:
         """A worker that was cut off has not heard of it, and must not refuse the new timeline."""
         self._next_look = self._next_look or self.process.crew.spawn(self._look())
         if error := await asyncio.shield(self._next_look):
-            raise ApiError(503, "control_unavailable", f"The control store did not answer: {error}")
+            raise error.for_client()
 
     async def _look(self) -> ControlUnavailable | None:
         self._next_look = None  # A read that has begun is too old for whoever asks later.

@@ -15,8 +15,8 @@ from rollbook.protocol import catalogue
 from rollbook.protocol.status import cluster_status
 from rollbook.protocol.waiting import now
 from rollbook.protocol.worker import Worker
-from rollbook.server.control_api import guarded
-from rollbook.server.control_forms import checkpoint_json
+from rollbook.server.control_api.forms import checkpoint_json
+from rollbook.server.control_api.routes import guarded
 
 FRESH_S = 0.9
 """However many watch through one worker, it asks the cluster no more often than this."""

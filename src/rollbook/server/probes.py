@@ -13,7 +13,7 @@ from rollbook.core.errors import ApiError
 from rollbook.core.request import checked_name
 from rollbook.protocol.ports import Presence
 from rollbook.server.auth import require_rollout_key
-from rollbook.server.control_forms import error_json
+from rollbook.server.control_api.forms import error_json
 
 LIMIT_S = 30.0
 MOST_AT_ONCE = 64

@@ -21,7 +21,8 @@ from rollbook.core import limits
 from rollbook.core.placement import worker_name
 from rollbook.protocol.status import health_problem
 from rollbook.protocol.worker import Worker
-from rollbook.server import control_api, intake, model_api, page_api, probes
+from rollbook.server import intake, model_api, page_api, probes
+from rollbook.server.control_api import routes as control_api
 from rollbook.server.launch import arguments, launch, open_process, run_until_stopped
 from rollbook.server.port import open_port
 

@@ -11,8 +11,7 @@ from typing import Annotated, Any, Literal, NamedTuple
 from msgspec import Meta, Struct, json, structs
 
 from rollbook.client import hosts, inquiries, records, samples, verification
-from rollbook.server import control_forms as forms
-from rollbook.server import host_api, sample_forms
+from rollbook.server.control_api import forms, sample_forms
 
 JSON, NDJSON = "application/json", "application/x-ndjson"
 _SCHEMAS = "#/components/schemas/{name}"
@@ -129,7 +128,7 @@ OPERATIONS = {
     "GET /v1/weights": Operation("getWeights", "The weight version of new calls", records.WeightVersion),
     "GET /v1/hosts": Operation("listHosts", "The hosts, and the copies that are moving", hosts.Hosts),
     "POST /v1/hosts/{host}/add": Operation(
-        "addHost", "Add a host, or end its drain", hosts.Hosts, host_api.Add),
+        "addHost", "Add a host, or end its drain", hosts.Hosts, forms.AddHost),
     "POST /v1/hosts/{host}/drain": Operation(
         "drainHost", "Move a host's copies away", hosts.Hosts, forms.Body),
     "POST /v1/hosts/{host}/remove": Operation("removeHost", "Forget a host", hosts.Hosts, forms.Body),

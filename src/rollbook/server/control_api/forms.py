@@ -1,11 +1,12 @@
 """The JSON of the trainer's requests and of their answers."""
 
 from base64 import b64encode
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Mapping
 from typing import Annotated, Any, Literal, TypeVar
 
-from msgspec import Meta, MsgspecError, Raw, Struct, field, json
+from msgspec import Meta, MsgspecError, Raw, Struct, convert, field, json
 
+from rollbook.config import Port
 from rollbook.core.commands import Row
 from rollbook.core.errors import ApiError
 from rollbook.core.limits import DELETIONS
@@ -47,6 +48,11 @@ class Save(Body):
 class Load(Body):
     source: str | None = field(default=None, name="from")
     whole: bool | None = None
+
+
+class AddHost(Body):
+    address: str | None = None
+    port: Port | None = None
 
 
 class Verify(Body):
@@ -105,6 +111,7 @@ class ExplainQuery(Struct, forbid_unknown_fields=True):
 
 
 B = TypeVar("B", bound=Body)
+Q = TypeVar("Q", bound=Struct)
 
 
 def parse(body: bytes, kind: type[B]) -> B:
@@ -112,6 +119,13 @@ def parse(body: bytes, kind: type[B]) -> B:
         return json.decode(body.decode().strip() or "{}", type=kind)
     except (MsgspecError, UnicodeError, RecursionError) as error:
         raise ApiError(400, "invalid_request", f"The request's body is not valid: {error}.") from None
+
+
+def parse_query(query: Mapping[str, str], kind: type[Q]) -> Q:
+    try:
+        return convert(dict(query), kind, strict=False)
+    except MsgspecError as error:
+        raise ApiError(400, "invalid_request", f"The request's query is not valid: {error}.") from None
 
 
 def one_line(metadata: Raw) -> bytes:

@@ -3,10 +3,10 @@
 import asyncio
 import struct
 from collections import Counter
-from collections.abc import AsyncIterator, Mapping, Sequence
-from typing import Annotated, Any, Literal, Protocol, TypeVar
+from collections.abc import AsyncIterator, Sequence
+from typing import Annotated, Any, Literal, Protocol
 
-from msgspec import Meta, MsgspecError, Raw, Struct, convert
+from msgspec import Meta, Raw, Struct
 
 from rollbook.core.commands import Outline, Scope, Step
 from rollbook.core.errors import ApiError
@@ -14,7 +14,7 @@ from rollbook.core.facts import Ended
 from rollbook.core.run import Run
 from rollbook.core.samples import TOKEN_BYTES, Builder, Sample, Span, sift
 from rollbook.protocol.harvest import Harvest, Places
-from rollbook.server.control_forms import experts_json
+from rollbook.server.control_api.forms import experts_json
 from rollbook.wire import rows
 from rollbook.wire.engine_extras import Experts
 from rollbook.wire.jsontext import dumps
@@ -35,16 +35,6 @@ class SamplesQuery(Query):
 class FeedQuery(Query):
     cursor: str = ""
     wait_s: Annotated[float, Meta(ge=0, le=MAX_WAIT_S)] = 0
-
-
-Q = TypeVar("Q", bound=Struct)
-
-
-def parse(query: Mapping[str, str], kind: type[Q]) -> Q:
-    try:
-        return convert(dict(query), kind, strict=False)
-    except MsgspecError as error:
-        raise ApiError(400, "invalid_request", f"The request's query is not valid: {error}.") from None
 
 
 class RowSource(Protocol):

@@ -1,0 +1,1 @@
+"""The routes that the trainer and the operator call. Start at `routes.py`."""

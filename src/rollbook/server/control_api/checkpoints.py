@@ -1,0 +1,54 @@
+"""Taking, restoring, saving and loading a checkpoint."""
+
+from typing import Any
+
+from rollbook.archive.archivist import Archivist
+from rollbook.archive.loader import Loader
+from rollbook.core.errors import ApiError
+from rollbook.core.run import Checkpoint
+from rollbook.protocol.coordinator import whole
+from rollbook.server.control_api import forms
+from rollbook.server.control_api.request import Request
+
+
+async def prepare(request: Request) -> Checkpoint:
+    body, coordinator = await request.body(forms.Prepare), await request.coordinator()
+    return await coordinator.prepare(
+        request.checkpoint, body.drain_s, body.pause_limit_s, body.on_doubt, body.request_id
+    )
+
+
+async def commit(request: Request) -> Checkpoint:
+    body, coordinator = await request.body(forms.Commit), await request.coordinator()
+    return await coordinator.commit(request.checkpoint, body.epoch, forms.one_line(body.metadata))
+
+
+async def abort(request: Request) -> Checkpoint:
+    body, coordinator = await request.body(forms.Abort), await request.coordinator()
+    return await coordinator.abort(request.checkpoint, body.epoch)
+
+
+async def restore(request: Request) -> dict[str, int]:
+    body, coordinator = await request.body(forms.Restore), await request.coordinator()
+    return {"timeline": await coordinator.restore(request.checkpoint, body.from_timeline)}
+
+
+async def save(request: Request) -> dict[str, Any]:
+    location = _archive(request, "to", (await request.body(forms.Save)).to)
+    checkpoint = whole(await request.find_checkpoint())
+    saved = await Archivist(request.worker).save(checkpoint, location)
+    sizes = {"archive": location, "bytes": saved.total, "new_bytes": saved.written}
+    return forms.checkpoint_json(checkpoint) | sizes
+
+
+async def load(request: Request) -> Checkpoint:
+    body = await request.body(forms.Load)
+    location = _archive(request, "from", body.source)
+    return await Loader(request.worker).load(request.checkpoint, location, body.whole)
+
+
+def _archive(request: Request, field: str, given: str | None) -> str:
+    if (location := request.config.archive if given is None else given) is None:
+        message = f"Give `{field}`, a shared directory or s3://BUCKET/PREFIX: the cluster has no `archive`."
+        raise ApiError(400, "invalid_request", message)
+    return location

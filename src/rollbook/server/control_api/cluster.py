@@ -1,0 +1,34 @@
+"""The requests about the run as a whole: its weights, its state and its disks."""
+
+from contextlib import aclosing, suppress
+from typing import Any
+
+from aiohttp import web
+
+from rollbook.core.limits import MIB
+from rollbook.protocol.status import cluster_status
+from rollbook.protocol.verification import Verification
+from rollbook.server.control_api import forms
+from rollbook.server.control_api.request import Request
+
+
+async def set_weights(request: Request) -> dict[str, str | None]:
+    body, coordinator = await request.body(forms.Weights), await request.coordinator()
+    return {"version": await coordinator.set_weights(str(body.version), body.request_id)}
+
+
+async def weights(request: Request) -> dict[str, str | None]:
+    return {"version": (await request.view.read()).run.weight_version}
+
+
+async def status(request: Request) -> dict[str, Any]:
+    return await cluster_status(request.worker.process, request.config.workers)
+
+
+async def verify(request: Request) -> web.StreamResponse:
+    rate = (await request.body_alone(forms.Verify)).mib_s * MIB
+    await request.worker.enrolled()
+    async with aclosing(Verification(request.worker.process, rate).run()) as steps:
+        with suppress(ConnectionError):  # Hanging up is how it is stopped.
+            return await request.stream([step] async for step in steps)
+    return web.Response()

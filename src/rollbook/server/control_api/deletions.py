@@ -1,0 +1,61 @@
+"""Deleting checkpoints and rollouts, one at a time or in batches."""
+
+from typing import Any
+
+from rollbook.core.errors import ApiError
+from rollbook.core.request import checked_name
+from rollbook.core.retention import Outcome, Target
+from rollbook.protocol.retention import CheckpointDeleter, RolloutDeleter
+from rollbook.server.control_api import forms
+from rollbook.server.control_api.request import Request
+
+
+async def checkpoint(request: Request) -> dict[str, Any]:
+    body = await request.body_or_query(forms.DeleteCheckpoint)
+    deleter = _checkpoint_deleter(request, force=body.force, dry_run=body.dry_run)
+    outcome = _unless_kept(await deleter.delete(Target(request.checkpoint, body.epoch)))
+    return {"name": outcome.name, "state": outcome.state, "dry_run": body.dry_run}
+
+
+async def checkpoints(request: Request) -> dict[str, Any]:
+    body = await request.body_alone(forms.DeleteCheckpoints)
+    deleter = _checkpoint_deleter(request, force=body.force, dry_run=body.dry_run)
+    if body.keep_last:
+        outcomes = await deleter.keep_last(body.keep_last, body.prefix)
+    else:
+        names = _distinct("checkpoint", body.names or [])
+        outcomes = [await deleter.delete(Target(name, body.epochs.get(name))) for name in names]
+    return {"results": outcomes, "dry_run": body.dry_run}
+
+
+async def rollout(request: Request) -> dict[str, Any]:
+    body = await request.body_or_query(forms.DeleteRollout)
+    outcome = _unless_kept(*await _delete_rollouts(request, [request.rollout], body))
+    return {"rollout": outcome.name, "state": outcome.state, "dry_run": body.dry_run}
+
+
+async def rollouts(request: Request) -> dict[str, Any]:
+    body = await request.body_alone(forms.DeleteRollouts)
+    outcomes = await _delete_rollouts(request, _distinct("rollout", body.rollouts), body)
+    return {"results": outcomes, "dry_run": body.dry_run}
+
+
+def _checkpoint_deleter(request: Request, *, force: bool, dry_run: bool) -> CheckpointDeleter:
+    must_be_saved = bool(request.config.archive) and not force
+    return CheckpointDeleter(request.view, must_be_saved=must_be_saved, dry_run=dry_run)
+
+
+async def _delete_rollouts(request: Request, ids: list[str], body: forms.DeleteRollout) -> list[Outcome]:
+    deleter = RolloutDeleter(await request.worker.enrolled(), request.view)
+    await deleter.require_timeline(body.timeline or deleter.timeline)
+    return await deleter.delete(ids, dry_run=body.dry_run)
+
+
+def _distinct(kind: str, names: list[str]) -> list[str]:
+    return [checked_name(kind, name) for name in dict.fromkeys(names)]
+
+
+def _unless_kept(outcome: Outcome) -> Outcome:
+    if outcome.reason:
+        raise ApiError(503 if outcome.reason == "sending" else 409, outcome.reason, outcome.detail or "")
+    return outcome

@@ -1,0 +1,55 @@
+"""The requests that answer with a list, one line for each item."""
+
+from collections.abc import AsyncIterator
+from typing import Any
+
+from aiohttp import web
+
+from rollbook.protocol.coordinator import committed, whole
+from rollbook.protocol.harvest import Harvest
+from rollbook.protocol.records import Records
+from rollbook.server.control_api import forms, sample_forms
+from rollbook.server.control_api.request import Request
+
+
+async def checkpoints(request: Request) -> web.StreamResponse:
+    async def pages() -> AsyncIterator[list[dict[str, Any]]]:
+        yield [forms.checkpoint_json(each) for each in await request.view.checkpoints()]
+
+    return await request.stream(pages())
+
+
+async def checkpoint_calls(request: Request) -> web.StreamResponse:
+    include = forms.included(request.http.query.getall("include", []))
+    checkpoint = whole(await request.find_checkpoint())
+    pages = Records(await request.worker.enrolled()).checkpoint_calls(checkpoint, with_data=bool(include))
+    return await request.stream(forms.rows_json(pages, include, with_kind=True))
+
+
+async def checkpoint_rollouts(request: Request) -> web.StreamResponse:
+    checkpoint = committed(await request.find_checkpoint())
+    return await request.stream(Records(await request.worker.enrolled()).checkpoint_rollouts(checkpoint))
+
+
+async def calls(request: Request) -> web.StreamResponse:
+    include = forms.included(request.http.query.getall("include", []))
+    pages = Records(await request.worker.enrolled()).calls(request.rollout or None, with_data=bool(include))
+    return await request.stream(forms.rows_json(pages, include, with_kind=False))
+
+
+async def samples(request: Request) -> web.StreamResponse:
+    query, rollout = request.query(sample_forms.SamplesQuery), request.rollout
+    checkpoint = whole(await request.find_checkpoint()) if request.checkpoint else None
+    harvest = Harvest(await request.worker.enrolled(), request.view)
+    await harvest.require_timeline(query.timeline or harvest.timeline)
+    outlines = harvest.outline(rollout) if rollout else harvest.outlines(checkpoint)
+    scope = checkpoint.scope if checkpoint else None
+    end: dict[str, Any] = {"rollout": rollout} if rollout else {}
+    return await request.stream(sample_forms.sample_lines(harvest, outlines, scope, query, end), end)
+
+
+async def endings(request: Request) -> web.StreamResponse:
+    query = request.query(sample_forms.FeedQuery)
+    harvest = Harvest(await request.worker.enrolled(), request.view)
+    end: dict[str, Any] = {}
+    return await request.stream(sample_forms.ending_lines(harvest, query, end), end)

@@ -1,0 +1,65 @@
+"""The trainer's word on a rollout, and questions about what happened to one."""
+
+import asyncio
+from contextlib import suppress
+from typing import Any
+
+from rollbook.core.commands import Declare
+from rollbook.core.request import checked_name
+from rollbook.protocol import timing
+from rollbook.protocol.inquiry import Inquiry
+from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.records import Records
+from rollbook.server.control_api import forms
+from rollbook.server.control_api.request import Request
+
+
+async def abandon(request: Request) -> dict[str, str]:
+    return await _declare(request, await request.body(forms.Body), abandon=True)
+
+
+async def cancel(request: Request) -> dict[str, str]:
+    return await _declare(request, await request.body(forms.Body), ending="cancelled")
+
+
+async def finish(request: Request) -> dict[str, str]:
+    body = await request.body(forms.Finish)
+    metadata = forms.one_line(body.metadata)
+    return await _declare(request, body, ending="finished", ack=body.last_call, metadata=metadata)
+
+
+async def ack(request: Request) -> dict[str, str]:
+    body = await request.body(forms.Ack)
+    return await _declare(request, body, ack=body.call)
+
+
+async def _declare(request: Request, body: forms.Body, **word: Any) -> dict[str, str]:
+    # The same id on another kind of request is another request.
+    request_id = body.request_id and f"{request.http.path.rpartition('/')[2]} {body.request_id}"
+    records = Records(await request.worker.enrolled())
+    state = await records.declare(Declare(request.rollout, 0, request_id=request_id, **word))
+    return {"rollout": request.rollout, "state": state}
+
+
+async def tree(request: Request) -> dict[str, Any]:
+    return await (await _inquiry(request)).tree(request.rollout)
+
+
+async def explain(request: Request) -> dict[str, Any]:
+    query = request.query(forms.ExplainQuery)
+    rollout = query.rollout and checked_name("rollout", query.rollout)
+    name = query.checkpoint and checked_name("checkpoint", query.checkpoint)
+    checkpoint = await (await request.coordinator()).find(name) if name else None
+    inquiry = await _inquiry(request)
+    found = await inquiry.explain(request.http.match_info["call"], rollout, checkpoint)
+    if query.include:
+        found |= forms.messages_json(await inquiry.row(found["rollout"], found["id"]))
+    return found
+
+
+async def _inquiry(request: Request) -> Inquiry:
+    session = await request.worker.enrolled()
+    with suppress(ControlUnavailable, TimeoutError):  # It may lag behind a commit on another worker.
+        await asyncio.wait_for(request.view.read(), timing.PING_REPLY)
+    checkpoints = await request.worker.catalogue.checkpoints()
+    return Inquiry(session, request.view.run, checkpoints)

@@ -1,0 +1,117 @@
+"""Which function serves each route, and what all of them share: the token, errors and JSON."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+from msgspec import json
+
+from rollbook.config import Config
+from rollbook.core.errors import ApiError
+from rollbook.core.run import Checkpoint
+from rollbook.protocol.coordinator import NotReached
+from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.worker import Worker
+from rollbook.server import audit, metrics
+from rollbook.server.auth import require_token
+from rollbook.server.control_api import checkpoints, cluster, deletions, forms, hosts, listings, rollouts
+from rollbook.server.control_api.request import Request
+
+Route = Callable[[Request], Awaitable[Any]]
+
+
+def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
+    checkpoint, rollout = "/v1/checkpoints/{checkpoint}", "/v1/rollouts/{rollout}"
+    exporter = metrics.Exporter(worker, config)
+    routes: list[tuple[str, str, Route]] = [
+        ("POST", f"{checkpoint}/prepare", checkpoints.prepare),
+        ("POST", f"{checkpoint}/commit", checkpoints.commit),
+        ("POST", f"{checkpoint}/abort", checkpoints.abort),
+        ("POST", f"{checkpoint}/restore", checkpoints.restore),
+        ("POST", f"{checkpoint}/save", checkpoints.save),
+        ("POST", f"{checkpoint}/load", checkpoints.load),
+        ("DELETE", checkpoint, deletions.checkpoint),
+        ("POST", "/v1/checkpoints/delete", deletions.checkpoints),
+        ("DELETE", rollout, deletions.rollout),
+        ("POST", "/v1/rollouts/delete", deletions.rollouts),
+        ("GET", "/v1/checkpoints", listings.checkpoints),
+        ("GET", checkpoint, Request.find_checkpoint),
+        ("GET", f"{checkpoint}/calls", listings.checkpoint_calls),
+        ("GET", f"{checkpoint}/rollouts", listings.checkpoint_rollouts),
+        ("GET", f"{checkpoint}/samples", listings.samples),
+        ("GET", "/v1/samples", listings.samples),
+        ("GET", f"{rollout}/samples", listings.samples),
+        ("GET", "/v1/endings", listings.endings),
+        ("GET", "/v1/calls", listings.calls),
+        ("GET", f"{rollout}/calls", listings.calls),
+        ("GET", f"{rollout}/tree", rollouts.tree),
+        ("GET", "/v1/calls/{call}", rollouts.explain),
+        ("POST", f"{rollout}/abandon", rollouts.abandon),
+        ("POST", f"{rollout}/cancel", rollouts.cancel),
+        ("POST", f"{rollout}/finish", rollouts.finish),
+        ("POST", f"{rollout}/ack", rollouts.ack),
+        ("GET", "/v1/hosts", hosts.describe),
+        ("POST", "/v1/hosts/{host}/add", hosts.add),
+        ("POST", "/v1/hosts/{host}/drain", hosts.drain),
+        ("POST", "/v1/hosts/{host}/remove", hosts.remove),
+        ("POST", "/v1/weights", cluster.set_weights),
+        ("GET", "/v1/weights", cluster.weights),
+        ("POST", "/v1/verify", cluster.verify),
+        ("GET", "/v1/status", cluster.status),
+        ("GET", "/metrics", lambda _: exporter.response()),
+        ("GET", "/v1/openapi.json", _openapi),
+        ("*", "/v1/{rest:.*}", _unknown),
+    ]
+    for method, path, route in routes:
+        app.router.add_route(method, path, _handler(route, worker, config))
+
+
+async def _openapi(_: Request) -> dict[str, Any]:
+    from rollbook.server.control_api import openapi  # It loads the client's types, which calls never need.
+
+    return await asyncio.to_thread(openapi.document)
+
+
+async def _unknown(request: Request) -> None:
+    hint = "An agent's base URL ends in /r/ROLLOUT/v1."
+    raise ApiError(404, "unknown_url", f"There is no {request.http.method} request at this path. {hint}")
+
+
+def _handler(route: Route, worker: Worker, config: Config) -> Handler:
+    return guarded(lambda http: route(Request(http, worker, config)), config)
+
+
+def guarded(route: Callable[[web.Request], Awaitable[Any]], config: Config) -> Handler:
+    """Requires the token, and turns the route's result or error into JSON."""
+
+    async def respond(http: web.Request) -> web.StreamResponse:
+        try:
+            require_token(http, config.token)
+            answer = await audit.logged(http, route(http))
+            return answer if isinstance(answer, web.StreamResponse) else _json(200, answer)
+        except NotReached as missed:
+            return _json(409, missed.checkpoint)
+        except ControlUnavailable as error:
+            return _error(error.for_client())
+        except ApiError as error:
+            return _error(error)
+
+    async def handle(http: web.Request) -> web.StreamResponse:
+        # A change runs to its end even if the trainer hangs up, so that no commit is left half done.
+        return await (asyncio.shield(respond(http)) if http.method in ("POST", "DELETE") else respond(http))
+
+    return handle
+
+
+def _json(status: int, answer: object) -> web.Response:
+    body = json.encode(forms.checkpoint_json(answer) if isinstance(answer, Checkpoint) else answer)
+    return web.Response(status=status, body=body, content_type="application/json")
+
+
+def _error(error: ApiError) -> web.Response:
+    headers = {"Retry-After": "1"} if error.status == 503 else {}
+    return web.Response(
+        status=error.status, body=forms.error_json(error), content_type="application/json", headers=headers
+    )
