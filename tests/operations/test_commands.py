@@ -75,7 +75,7 @@ def test_a_silent_cluster_brings_signs_of_life_and_then_exit_code_4(name, monkey
         result = CliRunner().invoke(
             app, [*name.split(), *shlex.split(arguments), *where], env={"ROLLBOOK_TOKEN": "x" * 16}
         )
-    assert (result.exit_code, result.stdout) == (4, ""), f"Reach the cluster with `connect`. {result.stderr}"
+    assert (result.exit_code, result.stdout) == (4, ""), f"Reach the cluster with `Target`. {result.stderr}"
     assert name in OWN_PROGRESS or "s so far)" in result.stderr
 
 

@@ -3,6 +3,7 @@
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from datetime import UTC, datetime
 from typing import TYPE_CHECKING, Annotated
 
@@ -10,7 +11,14 @@ import typer
 from typer import Argument, Option
 
 from rollbook.cli.checkpoint import Name, print_checkpoint
-from rollbook.cli.connect import DEFAULT_TIMEOUT_S, Config, Dir, Exit, Json, Timeout, Urls, connect, fail
+from rollbook.cli.connect import (
+    DEFAULT_TIMEOUT_S,
+    Exit,
+    Json,
+    Target,
+    fail,
+    with_target,
+)
 from rollbook.cli.output import plain, print_json, print_table, working
 
 if TYPE_CHECKING:
@@ -41,13 +49,11 @@ def opened(location: str, doing: str | None = "Reading the archive") -> Iterator
         fail(error, Exit.USAGE if error.status == 400 else Exit.FAILED)
 
 
+@with_target(TRANSFER_TIMEOUT_S)
 def save(
+    target: Target,
     name: Name,
     to: Annotated[str | None, Option(metavar="ARCHIVE", help=_WHERE, show_default="the cluster's")] = None,
-    directory: Dir = None,
-    config: Config = None,
-    urls: Urls = None,
-    timeout: Timeout = TRANSFER_TIMEOUT_S,
     as_json: Json = False,
 ) -> None:
     """Write a committed checkpoint to an archive that outlives the cluster.
@@ -56,8 +62,8 @@ def save(
     Example:
       rollbook checkpoint save step-120 --dir run --to s3://runs/larkspur
     """
-    with connect(directory, config, urls, DEFAULT_TIMEOUT_S, as_json, doing=f"Saving {name}") as book:
-        saved = book.save(name, to, timeout_s=timeout)
+    with _to_reach(target).connect(as_json, doing=f"Saving {name}") as book:
+        saved = book.save(name, to, timeout_s=target.timeout_s)
     if as_json:
         print_json(saved.as_json())
     else:
@@ -65,7 +71,9 @@ def save(
         print(f"Saved {plain(name)} to {plain(saved.archive)}: {sizes}.")
 
 
+@with_target(TRANSFER_TIMEOUT_S)
 def load(
+    target: Target,
     name: Name,
     source: Annotated[
         str | None, Option("--from", metavar="ARCHIVE", help=_WHERE, show_default="the cluster's")
@@ -76,10 +84,6 @@ def load(
             "--whole/--live-first", help="Wait for the ended rollouts too.", show_default="if they are few"
         ),
     ] = None,
-    directory: Dir = None,
-    config: Config = None,
-    urls: Urls = None,
-    timeout: Timeout = TRANSFER_TIMEOUT_S,
     as_json: Json = False,
 ) -> None:
     """Bring a checkpoint from an archive into this cluster, ready for restore.
@@ -89,8 +93,8 @@ def load(
       rollbook checkpoint load step-120 --dir run2 --from s3://runs/larkspur
       rollbook checkpoint restore step-120 --dir run2
     """
-    with connect(directory, config, urls, DEFAULT_TIMEOUT_S, as_json, doing=f"Loading {name}") as book:
-        print_checkpoint(book.load(name, source, whole=whole, timeout_s=timeout), as_json)
+    with _to_reach(target).connect(as_json, doing=f"Loading {name}") as book:
+        print_checkpoint(book.load(name, source, whole=whole, timeout_s=target.timeout_s), as_json)
 
 
 @app.command("list")
@@ -199,6 +203,11 @@ def prune(
         print(f"  {plain(name)}")
     if pruned.put_off:
         print("A save is under way, or has just died, so the spare files are left to the next prune.")
+
+
+def _to_reach(target: Target) -> Target:
+    """--timeout is for the transfer. A cluster that is not there is reported in the usual time."""
+    return replace(target, timeout_s=DEFAULT_TIMEOUT_S)
 
 
 def _megabytes(size: int) -> str:

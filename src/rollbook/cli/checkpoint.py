@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 import typer
 from typer import Argument, Option
 
-from rollbook.cli.connect import DEFAULT_TIMEOUT_S, Config, Dir, Json, Timeout, Urls, connect
+from rollbook.cli.connect import Json, Target, with_target
 from rollbook.cli.output import plain, print_json, print_table
 
 if TYPE_CHECKING:
@@ -42,7 +42,9 @@ Epoch = Annotated[
 
 
 @app.command()
+@with_target(STEP_TIMEOUT_S)
 def prepare(
+    target: Target,
     name: Name,
     drain: Annotated[float, Option(metavar="SECONDS", help="Wait this long for generating calls.")] = 0,
     pause_limit: Annotated[
@@ -51,10 +53,6 @@ def prepare(
     on_doubt: Annotated[
         Literal["refuse", "cancel"], Option(help="If a call is in doubt: refuse, or cancel its rollout.")
     ] = "refuse",
-    directory: Dir = None,
-    config: Config = None,
-    urls: Urls = None,
-    timeout: Timeout = STEP_TIMEOUT_S,
     as_json: Json = False,
 ) -> None:
     """Close admission and hold replies. Then take the sandbox snapshots, and commit.
@@ -63,21 +61,19 @@ def prepare(
     Example:
       rollbook checkpoint prepare step-120 --dir run --drain 2
     """
-    with connect(directory, config, urls, timeout, as_json) as book:
+    with target.connect(as_json) as book:
         print_checkpoint(
             book.prepare(name, drain_s=drain, pause_limit_s=pause_limit, on_doubt=on_doubt), as_json
         )
 
 
 @app.command()
+@with_target(STEP_TIMEOUT_S)
 def commit(
+    target: Target,
     name: Name,
     epoch: Epoch = None,
     metadata: Annotated[str, Option(metavar="JSON", help="Stored with the checkpoint.")] = "{}",
-    directory: Dir = None,
-    config: Config = None,
-    urls: Urls = None,
-    timeout: Timeout = STEP_TIMEOUT_S,
     as_json: Json = False,
 ) -> None:
     """Reopen, and make a prepared checkpoint durable.
@@ -90,32 +86,27 @@ def commit(
         value = json.loads(metadata)
     except ValueError as error:
         raise typer.BadParameter(f"it is not JSON: {error}", param_hint="--metadata") from error
-    with connect(directory, config, urls, timeout, as_json) as book:
+    with target.connect(as_json) as book:
         print_checkpoint(book.commit(name, epoch=epoch, metadata=value), as_json)
 
 
 @app.command()
-def abort(
-    name: Name,
-    epoch: Epoch = None,
-    directory: Dir = None,
-    config: Config = None,
-    urls: Urls = None,
-    timeout: Timeout = STEP_TIMEOUT_S,
-    as_json: Json = False,
-) -> None:
+@with_target(STEP_TIMEOUT_S)
+def abort(target: Target, name: Name, epoch: Epoch = None, as_json: Json = False) -> None:
     """Reopen with no checkpoint.
 
     \b
     Example:
       rollbook checkpoint abort step-120 --dir run
     """
-    with connect(directory, config, urls, timeout, as_json) as book:
+    with target.connect(as_json) as book:
         print_checkpoint(book.abort(name, epoch=epoch), as_json)
 
 
 @app.command()
+@with_target(STEP_TIMEOUT_S)
 def restore(
+    target: Target,
     name: Name,
     from_timeline: Annotated[
         int | None,
@@ -123,10 +114,6 @@ def restore(
             help="The timeline to leave. With it, running this twice restores once.", show_default="present"
         ),
     ] = None,
-    directory: Dir = None,
-    config: Config = None,
-    urls: Urls = None,
-    timeout: Timeout = STEP_TIMEOUT_S,
     as_json: Json = False,
 ) -> None:
     """Start a new timeline from a committed checkpoint. Stop the agents first.
@@ -135,7 +122,7 @@ def restore(
     Example:
       rollbook checkpoint restore step-120 --dir run
     """
-    with connect(directory, config, urls, timeout, as_json) as book:
+    with target.connect(as_json) as book:
         timeline = book.restore(name, from_timeline=from_timeline)
     if as_json:
         print_json({"timeline": timeline})
@@ -144,20 +131,15 @@ def restore(
 
 
 @app.command("list")
-def list_checkpoints(
-    directory: Dir = None,
-    config: Config = None,
-    urls: Urls = None,
-    timeout: Timeout = DEFAULT_TIMEOUT_S,
-    as_json: Json = False,
-) -> None:
+@with_target()
+def list_checkpoints(target: Target, as_json: Json = False) -> None:
     """List the checkpoints.
 
     \b
     Example:
       rollbook checkpoint list --config cluster.toml
     """
-    with connect(directory, config, urls, timeout, as_json) as book:
+    with target.connect(as_json) as book:
         found = list(book.checkpoints())
     if as_json:
         for checkpoint in found:
@@ -183,33 +165,25 @@ def list_checkpoints(
 
 
 @app.command()
-def show(
-    name: Name,
-    directory: Dir = None,
-    config: Config = None,
-    urls: Urls = None,
-    timeout: Timeout = DEFAULT_TIMEOUT_S,
-    as_json: Json = False,
-) -> None:
+@with_target()
+def show(target: Target, name: Name, as_json: Json = False) -> None:
     """Show one checkpoint.
 
     \b
     Example:
       rollbook checkpoint show step-120 --dir run --json | jq .metadata
     """
-    with connect(directory, config, urls, timeout, as_json) as book:
+    with target.connect(as_json) as book:
         print_checkpoint(book.get_checkpoint(name), as_json)
 
 
 @app.command()
+@with_target(STEP_TIMEOUT_S)
 def calls(
+    target: Target,
     name: Name,
     reply: Annotated[bool, Option("--reply", help="Add each reply. Implies --json.")] = False,
     tokens: Annotated[bool, Option("--tokens", help="Add token ids and logprobs. Implies --json.")] = False,
-    directory: Dir = None,
-    config: Config = None,
-    urls: Urls = None,
-    timeout: Timeout = STEP_TIMEOUT_S,
     as_json: Json = False,
 ) -> None:
     """Stream a checkpoint's calls: rollout, id, kind, link and parent, separated by tabs.
@@ -218,7 +192,7 @@ def calls(
     Example:
       rollbook checkpoint calls step-120 --dir run --tokens > step-120.ndjson
     """
-    with connect(directory, config, urls, timeout, as_json) as book:
+    with target.connect(as_json) as book:
         for call in book.checkpoint_calls(name, reply=reply, tokens=tokens):
             if as_json or reply or tokens:
                 print_json(call.as_json())
@@ -227,21 +201,15 @@ def calls(
 
 
 @app.command()
-def rollouts(
-    name: Name,
-    directory: Dir = None,
-    config: Config = None,
-    urls: Urls = None,
-    timeout: Timeout = STEP_TIMEOUT_S,
-    as_json: Json = False,
-) -> None:
+@with_target(STEP_TIMEOUT_S)
+def rollouts(target: Target, name: Name, as_json: Json = False) -> None:
     """Stream a checkpoint's unended rollouts: id, last call and held calls, separated by tabs.
 
     \b
     Example:
       rollbook checkpoint rollouts step-120 --dir run | cut -f1
     """
-    with connect(directory, config, urls, timeout, as_json) as book:
+    with target.connect(as_json) as book:
         for rollout in book.checkpoint_rollouts(name):
             if as_json:
                 print_json(rollout.as_json())

@@ -1,11 +1,14 @@
 """What the commands that talk to a running cluster share: finding it, printing, and exit codes."""
 
+import inspect
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass, replace
 from enum import IntEnum
+from functools import wraps
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, NoReturn
+from typing import TYPE_CHECKING, Annotated, Any, NoReturn
 
 import typer
 from typer import Option
@@ -16,6 +19,8 @@ if TYPE_CHECKING:
     from rollbook.client import Rollbook
 
 DEFAULT_TIMEOUT_S = 10.0
+
+Command = Callable[..., None]
 
 Dir = Annotated[Path | None, Option("--dir", metavar="DIR", help="The directory given to `rollbook up`.")]
 Config = Annotated[Path | None, Option("--config", metavar="FILE", help="The cluster's TOML file.")]
@@ -44,53 +49,91 @@ def fail(message: object, code: Exit) -> NoReturn:
     raise typer.Exit(code)
 
 
-@contextmanager
-def connect(
-    directory: Path | None,
-    config: Path | None,
-    urls: list[str] | None,
-    timeout_s: float,
-    as_json: bool,
-    *,
-    doing: str | None = "Waiting for the cluster",
-) -> Iterator["Rollbook"]:
-    """A client for the cluster that the options name. Its errors become messages and exit codes.
+@dataclass(frozen=True)
+class Target:
+    """The cluster that a command's options name, or else the environment. Each field is one option."""
 
-    While the block lasts, stderr says what it is `doing`. A command with progress of its own passes None.
+    directory: Dir
+    config: Config
+    urls: Urls
+    timeout_s: Timeout
+
+    @contextmanager
+    def connect(
+        self, as_json: bool, *, doing: str | None = "Waiting for the cluster"
+    ) -> Iterator["Rollbook"]:
+        """A client whose errors become messages and exit codes.
+
+        While the block lasts, stderr says what it is `doing`. None is for a command that shows progress.
+        """
+        from rollbook.client import CheckpointRefused, IncompleteListing, RollbookError, Unavailable
+
+        try:
+            with working(doing):
+                yield self._client()
+        except CheckpointRefused as refusal:
+            if as_json:
+                print_json(refusal.checkpoint.as_json())
+            fail(refusal, Exit.REFUSED)
+        except (Unavailable, IncompleteListing) as error:
+            fail(error, Exit.UNKNOWN)
+        except RollbookError as error:
+            fail(error, Exit.FAILED)
+        except ValueError as error:
+            fail(error, Exit.USAGE)
+
+    @property
+    def named(self) -> bool:
+        return bool(self.directory or self.config or any(self.urls or ()))
+
+    def or_environment(self) -> "Target":
+        if self.named:
+            return self
+        directory, config = path_in("ROLLBOOK_DIR"), path_in("ROLLBOOK_CONFIG")
+        return replace(self, directory=directory, config=config, urls=[os.environ.get("ROLLBOOK_URL", "")])
+
+    def _client(self) -> "Rollbook":
+        from rollbook.client import Rollbook
+
+        where = self.or_environment()
+        urls = ",".join(where.urls or ())
+        if sum(map(bool, (where.directory, where.config, urls))) != 1:
+            raise ValueError(
+                "Name the cluster with exactly one of --dir DIR, --config FILE and --url URL, "
+                "or of ROLLBOOK_DIR, ROLLBOOK_CONFIG and ROLLBOOK_URL."
+            )
+        if where.directory:
+            return Rollbook.from_dir(where.directory, timeout_s=self.timeout_s)
+        if where.config:
+            return Rollbook.from_config(where.config, timeout_s=self.timeout_s)
+        if not (token := os.environ.get("ROLLBOOK_TOKEN")):
+            raise ValueError("With a URL, set ROLLBOOK_TOKEN to the cluster's token.")
+        return Rollbook(urls, token, timeout_s=self.timeout_s, ca=os.environ.get("ROLLBOOK_CA"))
+
+
+def path_in(variable: str) -> Path | None:
+    return Path(value) if (value := os.environ.get(variable)) else None
+
+
+def with_target(timeout_s: float = DEFAULT_TIMEOUT_S) -> Callable[[Command], Command]:
+    """Gives a command the options of `Target`, which it takes first. Its last is `as_json`.
+
+    Typer has no groups of options. It reads them from a signature, so this shows it one with all of them.
     """
-    from rollbook.client import CheckpointRefused, IncompleteListing, RollbookError, Unavailable
+    shared = inspect.signature(Target).parameters
+    options = [
+        each.replace(default=timeout_s if name == "timeout_s" else None) for name, each in shared.items()
+    ]
 
-    try:
-        with working(doing):
-            yield _find(directory, config, urls, timeout_s)
-    except CheckpointRefused as refusal:
-        if as_json:
-            print_json(refusal.checkpoint.as_json())
-        fail(refusal, Exit.REFUSED)
-    except (Unavailable, IncompleteListing) as error:
-        fail(error, Exit.UNKNOWN)
-    except RollbookError as error:
-        fail(error, Exit.FAILED)
-    except ValueError as error:
-        fail(error, Exit.USAGE)
+    def decorate(command: Command) -> Command:
+        @wraps(command)
+        def run(**given: Any) -> None:
+            command(Target(*(given.pop(name) for name in shared)), **given)
 
+        _, *own, as_json = inspect.signature(command).parameters.values()
+        parameters = [*own, *options, as_json]
+        run.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
+        run.__annotations__ = {each.name: each.annotation for each in parameters}
+        return run
 
-def _find(directory: object, config: object, urls: list[str] | None, timeout_s: float) -> "Rollbook":
-    from rollbook.client import Rollbook
-
-    places = [directory, config, ",".join(urls or ())]
-    if not any(places):
-        places = [os.environ.get(f"ROLLBOOK_{name}") for name in ("DIR", "CONFIG", "URL")]
-    if sum(map(bool, places)) != 1:
-        raise ValueError(
-            "Name the cluster with exactly one of --dir DIR, --config FILE and --url URL, "
-            "or of ROLLBOOK_DIR, ROLLBOOK_CONFIG and ROLLBOOK_URL."
-        )
-    directory, config, joined_urls = places
-    if directory:
-        return Rollbook.from_dir(str(directory), timeout_s=timeout_s)
-    if config:
-        return Rollbook.from_config(str(config), timeout_s=timeout_s)
-    if not (token := os.environ.get("ROLLBOOK_TOKEN")):
-        raise ValueError("With a URL, set ROLLBOOK_TOKEN to the cluster's token.")
-    return Rollbook(str(joined_urls), token, timeout_s=timeout_s, ca=os.environ.get("ROLLBOOK_CA"))
+    return decorate

@@ -9,18 +9,18 @@ import typer
 from typer import Argument, Option
 
 from rollbook.cli.checkpoint import STEP_TIMEOUT_S
-from rollbook.cli.connect import Config, Dir, Exit, Json, Timeout, Urls, connect, fail
+from rollbook.cli.connect import Exit, Json, Target, fail, with_target
 from rollbook.cli.output import plain, print_json
 
 if TYPE_CHECKING:
     from rollbook.client import Deletion
 
-rollout_app = typer.Typer(no_args_is_help=True, help="Look into a rollout, or delete ended ones.")
-
 DryRun = Annotated[bool, Option("--dry-run", help="Say what would be deleted, and change nothing.")]
 
 
+@with_target(STEP_TIMEOUT_S)
 def checkpoints(
+    target: Target,
     names: Annotated[
         list[str] | None, Argument(metavar="[NAME]...", help="Checkpoints, or - to read them from stdin.")
     ] = None,
@@ -34,10 +34,6 @@ def checkpoints(
         bool, Option("--force", help="Even if the cluster's archive has not got it yet.")
     ] = False,
     dry_run: DryRun = False,
-    directory: Dir = None,
-    config: Config = None,
-    urls: Urls = None,
-    timeout: Timeout = STEP_TIMEOUT_S,
     as_json: Json = False,
 ) -> None:
     """Delete checkpoints from the cluster. Archives keep theirs.
@@ -51,7 +47,7 @@ def checkpoints(
     """
     if bool(names) == (keep_last is not None) or (names and prefix):
         fail("Give either the checkpoints' names, or --keep-last N with an optional --prefix.", Exit.USAGE)
-    with connect(directory, config, urls, timeout, as_json) as book:
+    with target.connect(as_json) as book:
         if keep_last:
             outcomes = book.keep_last(keep_last, prefix=prefix, force=force, dry_run=dry_run)
         else:
@@ -59,8 +55,9 @@ def checkpoints(
     _report("checkpoint", outcomes, dry_run, as_json, named=bool(names))
 
 
-@rollout_app.command("delete")
+@with_target(STEP_TIMEOUT_S)
 def rollouts(
+    target: Target,
     ids: Annotated[
         list[str] | None, Argument(metavar="[ID]...", help="Rollouts, or - to read them from stdin.")
     ] = None,
@@ -68,10 +65,6 @@ def rollouts(
         bool, Option("--ended", help="Every ended rollout, whether or not the trainer has read it.")
     ] = False,
     dry_run: DryRun = False,
-    directory: Dir = None,
-    config: Config = None,
-    urls: Urls = None,
-    timeout: Timeout = STEP_TIMEOUT_S,
     as_json: Json = False,
 ) -> None:
     """Delete finished or cancelled rollouts. Earlier checkpoints keep them, and later ones omit them.
@@ -86,7 +79,7 @@ def rollouts(
     """
     if bool(ids) == ended:
         fail("Give either the rollouts' ids, or --ended.", Exit.USAGE)
-    with connect(directory, config, urls, timeout, as_json) as book:
+    with target.connect(as_json) as book:
         endings = book.endings() if ended else []
         outcomes = book.delete_rollouts(
             _expanded(ids) + [each.rollout for each in endings],

@@ -2,13 +2,12 @@
 
 import os
 from collections import Counter
-from pathlib import Path
 from typing import Annotated
 
 import typer
 from typer import Option
 
-from rollbook.cli.connect import Config, Dir, Exit, Json, fail
+from rollbook.cli.connect import Config, Dir, Exit, Json, fail, path_in
 from rollbook.cli.output import plain, print_json, working
 
 
@@ -50,7 +49,7 @@ def doctor(
     from rollbook.host.local_config import CONFIG_NAME
 
     if not (config or directory or upstream):
-        config, directory = (_path_in(f"ROLLBOOK_{name}") for name in ("CONFIG", "DIR"))
+        config, directory = (path_in(f"ROLLBOOK_{name}") for name in ("CONFIG", "DIR"))
     if (config and directory) or not (config or directory or (upstream and not proxy and not host)):
         fail("Name the cluster with one of --config FILE and --dir DIR, or give only --upstream.", Exit.USAGE)
     patient = Patient(
@@ -81,10 +80,6 @@ def doctor(
     if not as_json:
         print(f"\nFailures: {levels['fail']}. Warnings: {levels['warn']}. Skipped: {levels['skip']}.")
     raise typer.Exit(Exit.FAILED if levels["fail"] else 0)
-
-
-def _path_in(variable: str) -> Path | None:
-    return Path(value) if (value := os.environ.get(variable)) else None
 
 
 def _url(text: str, option: str) -> str:

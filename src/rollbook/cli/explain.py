@@ -6,7 +6,12 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from typer import Argument, Option
 
-from rollbook.cli.connect import DEFAULT_TIMEOUT_S, Config, Dir, Exit, Json, Timeout, Urls, connect
+from rollbook.cli.connect import (
+    Exit,
+    Json,
+    Target,
+    with_target,
+)
 from rollbook.cli.output import plain, print_json, print_table
 
 if TYPE_CHECKING:
@@ -14,7 +19,9 @@ if TYPE_CHECKING:
     from rollbook.client.inquiries import TreeCall
 
 
+@with_target()
 def explain(
+    target: Target,
     call: Annotated[str, Argument(metavar="CALL", help="The `id` in a reply.")],
     checkpoint: Annotated[
         str | None, Option(metavar="NAME", help="By default, the present timeline's latest.")
@@ -22,10 +29,6 @@ def explain(
     rollout: Annotated[
         str | None, Option(metavar="ID", help="Needed only for a call that release 0.1.0 made.")
     ] = None,
-    directory: Dir = None,
-    config: Config = None,
-    urls: Urls = None,
-    timeout: Timeout = DEFAULT_TIMEOUT_S,
     as_json: Json = False,
 ) -> None:
     """Say why a call is or is not in a checkpoint, and which worker saw what.
@@ -37,7 +40,7 @@ def explain(
       rollbook explain chatcmpl-5d1e0c7a9b3f2e48-7-1c-9f86d081884c7d65 --dir run
       rollbook explain chatcmpl-5d1e0c7a9b3f2e48-7-1c-9f86d081884c7d65 --checkpoint step-120 --dir run
     """
-    with connect(directory, config, urls, timeout, as_json) as book:
+    with target.connect(as_json) as book:
         found = book.explain(call, checkpoint=checkpoint, rollout=rollout)
     if as_json:
         print_json(found.as_json())
@@ -59,12 +62,10 @@ def _print_explanation(found: "Explanation") -> None:
     print_table(["WORKER", "WHAT IT SAW"], ([each.worker, each.text] for each in found.sightings))
 
 
+@with_target()
 def show(
+    target: Target,
     rollout: Annotated[str, Argument(metavar="ID", help="The rollout.")],
-    directory: Dir = None,
-    config: Config = None,
-    urls: Urls = None,
-    timeout: Timeout = DEFAULT_TIMEOUT_S,
     as_json: Json = False,
 ) -> None:
     """List a rollout's calls with their parents and fates, and the checkpoints that cut across it.
@@ -75,7 +76,7 @@ def show(
     Example:
       rollbook rollout show task-7 --dir run
     """
-    with connect(directory, config, urls, timeout, as_json) as book:
+    with target.connect(as_json) as book:
         tree = book.tree(rollout)
     if as_json:
         print_json(tree.as_json())

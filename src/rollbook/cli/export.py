@@ -13,14 +13,16 @@ import typer
 from typer import Argument, Option
 
 from rollbook.cli.archive import opened
-from rollbook.cli.connect import Config, Dir, Exit, Json, Timeout, Urls, connect, fail
+from rollbook.cli.connect import Exit, Json, Target, fail, with_target
 from rollbook.cli.output import print_json
 
 SUFFIXES = (".parquet", ".jsonl", ".ndjson")
 TIMEOUT_S = 30.0
 
 
+@with_target(TIMEOUT_S)
 def export(
+    target: Target,
     file: Annotated[
         Path, Argument(metavar="FILE", help="Ends in .parquet or .jsonl, which sets the format.")
     ],
@@ -37,10 +39,6 @@ def export(
     finished: Annotated[bool, Option("--finished", help="Only the samples of finished rollouts.")] = False,
     calls: Annotated[bool, Option("--calls", help="A row for each call, in place of the samples.")] = False,
     force: Annotated[bool, Option("--force", help="Replace FILE if it exists.")] = False,
-    directory: Dir = None,
-    config: Config = None,
-    urls: Urls = None,
-    timeout: Timeout = TIMEOUT_S,
     as_json: Json = False,
 ) -> None:
     """Write training samples as Parquet or JSON Lines. FILE appears only once it is complete.
@@ -55,7 +53,7 @@ def export(
         fail(f"The name {file} must end in .parquet or .jsonl, which sets the format.", Exit.USAGE)
     if finished and calls:
         fail("--finished chooses among samples, so it does not go with --calls.", Exit.USAGE)
-    if archive is not None and (directory or config or urls):
+    if archive is not None and target.named:
         fail("--archive reads with no cluster, so it does not go with --dir, --config or --url.", Exit.USAGE)
     if file.is_dir() or (file.exists() and not force):
         fail(f"{file} exists. Choose another name, or add --force to replace a file.", Exit.USAGE)
@@ -74,7 +72,7 @@ def export(
                 partial(saved_samples, saved, checkpoint),
             )
         else:
-            book = source.enter_context(connect(directory, config, urls, timeout, as_json, doing=None))
+            book = source.enter_context(target.connect(as_json, doing=None))
             every = book.calls if checkpoint is None else partial(book.checkpoint_calls, checkpoint)
             listed = partial(every, reply=True, tokens=True)
             samples = partial(book.all_samples, checkpoint=checkpoint)

@@ -1,6 +1,5 @@
 """`rollbook host`."""
 
-import os
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -10,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from typer import Argument, Option
 
-from rollbook.cli.connect import DEFAULT_TIMEOUT_S, Config, Dir, Exit, Json, Timeout, Urls, connect, fail
+from rollbook.cli.connect import Exit, Json, Target, fail, with_target
 from rollbook.cli.output import plain, print_json, print_table
 
 if TYPE_CHECKING:
@@ -87,16 +86,13 @@ def _until_stopped(hosts: "Hosts", name: str) -> str | None:
 
 
 @contextmanager
-def _operating(
-    directory: Path | None, config: Path | None, urls: list[str] | None, timeout_s: float, as_json: bool
-) -> Iterator[_Operator]:
+def _operating(target: Target, as_json: bool) -> Iterator[_Operator]:
     """Ends by printing the hosts."""
     from rollbook.config import ConfigError
 
-    with connect(directory, config, urls, timeout_s, as_json) as book:
-        if not (directory or config or urls):
-            given = (os.environ.get(f"ROLLBOOK_{name}") for name in ("DIR", "CONFIG"))
-            directory, config = (Path(each) if each else None for each in given)
+    with target.connect(as_json) as book:
+        where = target.or_environment()
+        directory, config = where.directory, where.config
         if directory:
             directory = directory.expanduser().resolve()
             directory = directory.parent if directory.is_file() else directory
@@ -126,33 +122,26 @@ def _yes(true: bool) -> str:
 
 
 @app.command("list")
-def list_hosts(
-    directory: Dir = None,
-    config: Config = None,
-    url: Urls = None,
-    timeout: Timeout = DEFAULT_TIMEOUT_S,
-    as_json: Json = False,
-) -> None:
+@with_target()
+def list_hosts(target: Target, as_json: Json = False) -> None:
     """Show each host's state, copies and leads, and the moves under way.
 
     \b
     Example:
       rollbook host list --config rollbook.toml
     """
-    with _operating(directory, config, url, timeout, as_json):
+    with _operating(target, as_json):
         pass
 
 
 @app.command()
+@with_target()
 def add(
+    target: Target,
     name: Name,
     address: Address = None,
     port: Port = None,
     wait: Wait = True,
-    directory: Dir = None,
-    config: Config = None,
-    url: Urls = None,
-    timeout: Timeout = DEFAULT_TIMEOUT_S,
     as_json: Json = False,
 ) -> None:
     """Add a host, which gets its share of the copies once its node runs. For a member, end its drain.
@@ -164,22 +153,15 @@ def add(
       # `rollbook up` starts the new host:
       rollbook host add h3 --dir run1
     """
-    with _operating(directory, config, url, timeout, as_json) as operator:
+    with _operating(target, as_json) as operator:
         operator.add(name, address, port)
         if wait:
             operator.wait(lambda hosts: hosts.until_added(name))
 
 
 @app.command()
-def drain(
-    name: Name,
-    wait: Wait = True,
-    directory: Dir = None,
-    config: Config = None,
-    url: Urls = None,
-    timeout: Timeout = DEFAULT_TIMEOUT_S,
-    as_json: Json = False,
-) -> None:
+@with_target()
+def drain(target: Target, name: Name, wait: Wait = True, as_json: Json = False) -> None:
     """Move a host's copies and etcd member to the others. It may be dead.
 
     Its workers go on serving calls, and their /healthz answers 503. `rollbook host add NAME` undoes this.
@@ -188,22 +170,20 @@ def drain(
     Example:
       rollbook host drain policy3 --config /etc/rollbook.toml
     """
-    with _operating(directory, config, url, timeout, as_json) as operator:
+    with _operating(target, as_json) as operator:
         operator.book.drain_host(name)
         if wait:
             operator.wait(lambda hosts: hosts.until_drained(name))
 
 
 @app.command()
+@with_target()
 def replace(
+    target: Target,
     old: Annotated[str, Argument(metavar="OLD", help="The host to drain. It may be dead.")],
     new: Annotated[str, Argument(metavar="NEW", help="The host to add.")],
     address: Address = None,
     port: Port = None,
-    directory: Dir = None,
-    config: Config = None,
-    url: Urls = None,
-    timeout: Timeout = DEFAULT_TIMEOUT_S,
     as_json: Json = False,
 ) -> None:
     """Add NEW, and drain OLD as soon as NEW runs, so that the copies go straight there.
@@ -212,7 +192,7 @@ def replace(
     Example:
       rollbook host replace policy3 policy16 --config /etc/rollbook.toml
     """
-    with _operating(directory, config, url, timeout, as_json) as operator:
+    with _operating(target, as_json) as operator:
         known = operator.book.hosts()
         if old == new or not (known.find(old) or known.find(new)):
             names = ", ".join(host.name for host in known.hosts)
@@ -224,19 +204,13 @@ def replace(
 
 
 @app.command()
-def remove(
-    name: Name,
-    directory: Dir = None,
-    config: Config = None,
-    url: Urls = None,
-    timeout: Timeout = DEFAULT_TIMEOUT_S,
-    as_json: Json = False,
-) -> None:
+@with_target()
+def remove(target: Target, name: Name, as_json: Json = False) -> None:
     """Forget a host that is drained and whose node has stopped. With --dir, `rollbook up` stops it.
 
     \b
     Example:
       rollbook host remove policy3 --config /etc/rollbook.toml
     """
-    with _operating(directory, config, url, timeout, as_json) as operator:
+    with _operating(target, as_json) as operator:
         operator.remove(name)

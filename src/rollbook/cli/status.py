@@ -8,7 +8,12 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from typer import Option
 
-from rollbook.cli.connect import DEFAULT_TIMEOUT_S, Config, Dir, Exit, Json, Timeout, Urls, connect
+from rollbook.cli.connect import (
+    Exit,
+    Json,
+    Target,
+    with_target,
+)
 from rollbook.cli.output import plain, print_json, print_table
 
 if TYPE_CHECKING:
@@ -18,13 +23,11 @@ MAX_PROBLEMS_SHOWN = 20
 WATCH_S = 1.0
 
 
+@with_target()
 def status(
+    target: Target,
     verbose: Annotated[bool, Option("--verbose", "-v", help="List every worker and shard.")] = False,
     watch: Annotated[bool, Option("--watch", "-w", help="Ask again every second, until Ctrl-C.")] = False,
-    directory: Dir = None,
-    config: Config = None,
-    urls: Urls = None,
-    timeout: Timeout = DEFAULT_TIMEOUT_S,
     as_json: Json = False,
 ) -> None:
     """Show the gate, the workers, the ledger and anything that is wrong.
@@ -40,10 +43,10 @@ def status(
       rollbook status --url http://host01:8400 --json
     """
     if watch:
-        with connect(directory, config, urls, timeout, as_json, doing=None) as book:
+        with target.connect(as_json, doing=None) as book:
             code = _watch(book, verbose, as_json)
     else:
-        with connect(directory, config, urls, timeout, as_json) as book:
+        with target.connect(as_json) as book:
             found = book.status()
         code = _show(found, verbose, as_json)
     raise typer.Exit(code)

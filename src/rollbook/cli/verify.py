@@ -6,7 +6,12 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from typer import Option
 
-from rollbook.cli.connect import DEFAULT_TIMEOUT_S, Config, Dir, Exit, Json, Timeout, Urls, connect
+from rollbook.cli.connect import (
+    Exit,
+    Json,
+    Target,
+    with_target,
+)
 from rollbook.cli.output import FIRST_SIGN_S, NEXT_SIGN_S, plain, print_json
 
 if TYPE_CHECKING:
@@ -15,15 +20,13 @@ if TYPE_CHECKING:
 NAMES_SHOWN = 8
 
 
+@with_target()
 def verify(
-    directory: Dir = None,
-    config: Config = None,
-    urls: Urls = None,
+    target: Target,
     rate: Annotated[
         float,
         Option("--mib-s", min=1, metavar="RATE", help="The most that each host reads, in MiB a second."),
     ] = 32,
-    timeout_s: Timeout = DEFAULT_TIMEOUT_S,
     as_json: Json = False,
 ) -> None:
     """Read every copy back from its disk, check it and every checkpoint, and repair damage from peers.
@@ -46,7 +49,7 @@ def verify(
             typer.echo(f"Verifying: {so_far.done:.0%}, {so_far.copies} copies done", err=True)
             due = time.monotonic() + NEXT_SIGN_S
 
-    with connect(directory, config, urls, timeout_s, as_json, doing=None) as book:
+    with target.connect(as_json, doing=None) as book:
         report = book.verify(mib_s=rate, progress=show)
     if as_json:
         print_json(report.as_json() | {"sound": report.sound})

@@ -1,9 +1,10 @@
 """Reading what a trainer learns from: rollouts as they end, and the calls that make their samples."""
 
 import asyncio
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Sequence
 
 from rollbook.core import commands
+from rollbook.core.batches import batches
 from rollbook.core.commands import Outline, Scope, Step
 from rollbook.core.errors import ApiError
 from rollbook.core.facts import Ended
@@ -71,8 +72,9 @@ class Harvest(Records):
 
     async def rows(self, scope: Scope | None, wanted: Sequence[tuple[str, Step]]) -> AsyncIterator[bytes]:
         """The stored rows of these (rollout, call) pairs of one shard, in order."""
-        for batch in _batches(wanted):
-            shard, query = self._ledger.shard_of(batch[0][0]), commands.ReadCalls(scope, batch)
+        for batch in batches(list(wanted), lambda pair: pair[1].size, PAGE_BYTES, PAGE_CALLS):
+            shard = self._ledger.shard_of(batch[0][0])
+            query = commands.ReadCalls(scope, [(rollout, step.id) for rollout, step in batch])
             page = await self._ask(shard, query, 0 if scope else self.timeline)
             assert isinstance(page, commands.CallPage)
             if len(page.items) < len(batch):
@@ -98,16 +100,3 @@ class Harvest(Records):
                 return found, tuple(reached), more
             await asyncio.sleep(timing.FOLLOW)
             lazy = True
-
-
-def _batches(wanted: Sequence[tuple[str, Step]]) -> Iterator[list[tuple[str, str]]]:
-    batch: list[tuple[str, str]] = []
-    size = 0
-    for rollout, step in wanted:
-        batch.append((rollout, step.id))
-        size += step.size
-        if size >= PAGE_BYTES or len(batch) >= PAGE_CALLS:
-            yield batch
-            batch, size = [], 0
-    if batch:
-        yield batch
