@@ -12,6 +12,7 @@ import tempfile
 from pathlib import Path
 
 from tests.independent.checks import judge
+from tests.independent.churn import Churn
 from tests.independent.cluster import Cluster
 from tests.independent.forgeries import try_forgeries
 from tests.independent.model import Model
@@ -27,6 +28,7 @@ def running(options, folder, tls=False):
         cluster = Cluster(
             options.rollbook, folder, port, options.control, model.url, options.hosts, options.workers, tls
         )
+        cluster.command += ["--move-mib-s", 16] * (options.only == "churn")  # So that faults meet moves.
         try:
             cluster.start()
             yield cluster, model
@@ -37,7 +39,8 @@ def running(options, folder, tls=False):
 
 def under_faults(options, folder):
     with running(options, folder / "faults", options.tls) as (cluster, model):
-        run = Run(cluster, options.seed, options.agents, options.chat_only, options.pace)
+        kind = Churn if options.only == "churn" else Run
+        run = kind(cluster, options.seed, options.agents, options.chat_only, options.pace)
         run.play(options.duration, options.faults)
         record = json.dumps(run.record | {"generations": dict(model.generations)})
     (folder / "record.json").write_text(record)
@@ -45,7 +48,17 @@ def under_faults(options, folder):
 
 
 def line_by_line(options, folder):
-    for module in ("calls", "control", "edges", "limits", "operation", "draining", "archives"):
+    for module in (
+        "calls",
+        "control",
+        "edges",
+        "limits",
+        "operation",
+        "draining",
+        "archives",
+        "retention",
+        "disks",
+    ):
         importlib.import_module(f"tests.independent.probe_{module}")
     with running(options, folder / "probes") as (cluster, model):
         return Bench(cluster, model).run(options.chat_only, options.probes)
@@ -57,9 +70,19 @@ def describe(record):
     )
     print(", ".join(f"{len(record[key])} {key}" for key in ("attempts", "faults", "timelines", "moves")))
     print(f"checkpoints: {dict(outcomes)}")
+    faults = [f for f in record["faults"] if f["phase"] != "copying its disk"]
     transfers = [move[verb] for move in record["moves"] for verb in ("save", "load")]
     struck = sum(t["began"] < f["struck"] < t["ended"] for t in transfers for f in record["faults"])
     print(f"faults that struck during a save or a load: {struck}")
+    if record["deletions"]:
+        amid = sum(
+            any(c["began"] < f["struck"] < c.get("ended", 0) for c in record["changes"]) for f in faults
+        )
+        near = sum(any(abs(d["at"] - f["struck"]) < 3 for d in record["drops"]) for f in faults)
+        print(f"{sum(len(d.get('gone', ())) for d in record['deletions'])} rollouts deleted, ", end="")
+        print(f"{len(record['changes'])} changes of hosts, {len(record['drops'])} segments dropped")
+        print(f"of {len(faults)} faults, {amid} struck in a change of hosts and {near} within 3 s of a drop")
+        print(f"MiB on each host, at most and once all was deleted: {record.get('disk')}")
     print(f"the checker's longest stall: {max((b - a for a, b in record['stalls']), default=0):.1f} s")
 
 
@@ -91,7 +114,9 @@ def main(arguments=None):
     parser.add_argument("--faults", default="", metavar="REGEX", help="as in 'freeze worker / before'")
     parser.add_argument("--probes", default="", metavar="REGEX", help="by name")
     parser.add_argument("--pace", type=float, default=1, help="scales the agents' and the model's delays")
-    parser.add_argument("--only", choices=["faults", "api"], help="one half of the check")
+    parser.add_argument(
+        "--only", choices=["faults", "api", "churn"], help="churn: faults amid deletions and changes of hosts"
+    )
     parser.add_argument("--recheck", type=Path, metavar="RECORD", help="judge a saved record.json again")
     options = parser.parse_args(arguments)
     folder, verdicts = None, {}
@@ -99,7 +124,7 @@ def main(arguments=None):
         record = json.loads(options.recheck.read_text())
     else:
         folder = Path(tempfile.mkdtemp(prefix=f"rollbook-check-{options.seed}-"))
-        verdicts = line_by_line(options, folder) if options.only != "faults" else {}
+        verdicts = line_by_line(options, folder) if options.only in (None, "api") else {}
         record = under_faults(options, folder) if options.only != "api" else None
     if record:
         describe(record)

@@ -69,7 +69,8 @@ class Agent(threading.Thread):
             headers["x-stainless-retry-count"] = self.tries
         self.tries += 1
         url, prefix = self.random.choice(self.cluster.urls), f"/t/{self.world.timeline}"
-        body = request_body(request["dialect"], request["turns"], stream=self.random.random() < 0.3)
+        turns = self.world.padded(request["turns"])
+        body = request_body(request["dialect"], turns, stream=self.random.random() < 0.3)
         exchange = self.cluster.call(request["rollout"], body, request["dialect"], headers, url, prefix)
         exchange.note = {
             "tag": request["tag"],

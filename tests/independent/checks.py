@@ -50,6 +50,15 @@ class History:
         source = self.timelines[timeline - 1]["from"]
         return {row["id"]: row for row in self.named[source]["rows"]} if source else {}
 
+    def deleted(self, timeline, moment, by="ended"):
+        """The rollouts whose deletion had been answered by then, or with `by="began"` asked for."""
+        own = (d for d in self.deletions if d["timeline"] == timeline and d.get(by, moment) < moment)
+        return {rollout for d in own for rollout in d["rollouts"] if by == "began" or rollout in d["gone"]}
+
+    def omitted(self, c):
+        """The rollouts that a checkpoint may lack. One deleted around its close is whole or absent."""
+        return self.deleted(c["timeline"], c["p1"], "began") - {row["rollout"] for row in c["rows"]}
+
     def paused(self, start, end):
         return any(c["p1"] < start and end < c["c0"] for c in self.pauses)
 
@@ -91,12 +100,13 @@ class History:
 @check("1 exact: holds every call delivered before the close")
 def nothing_missing(h):
     for c in h.committed:
-        kinds = {row["id"]: row["kind"] for row in c["rows"]}
+        kinds, gone = {row["id"]: row["kind"] for row in c["rows"]}, h.omitted(c)
         for call, receipt in h.got[c["timeline"]].items():
-            if receipt["at"] < c["p1"] and not h.disowned(receipt):
+            deleted = h.requests[receipt["tag"]]["rollout"] in gone
+            if receipt["at"] < c["p1"] and not deleted and not h.disowned(receipt):
                 yield kinds.get(call) == "delivered", (c["name"], kinds.get(call), receipt)
         for call, row in h.inherited(c["timeline"]).items():
-            if row["kind"] == "delivered":
+            if row["kind"] == "delivered" and row["rollout"] not in gone:
                 yield kinds.get(call) == "delivered", (c["name"], "lacks inherited", call)
 
 

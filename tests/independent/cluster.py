@@ -50,6 +50,7 @@ class Cluster:
         self.command = [program, "up", "--dir", self.dir, "--port", port, "--control", control]
         self.command += ["--upstream", upstream] + ["--tls"] * tls
         self.size, self.hosts, self.up = (hosts, workers), [], None
+        self.draining, self.wrapper = [], []
 
     def spawn(self, command):
         env = {k: v for k, v in os.environ.items() if k != "PYTHONDONTWRITEBYTECODE"}
@@ -61,7 +62,9 @@ class Cluster:
     def start(self):
         described = self.dir / "cluster.json"
         described.unlink(missing_ok=True)
-        self.up = self.spawn([*self.command, "--hosts", self.size[0], "--workers", self.size[1]])
+        self.up = self.spawn(
+            [*self.wrapper, *self.command, "--hosts", self.size[0], "--workers", self.size[1]]
+        )
         until(lambda: described.exists() or self.up.poll() is not None, "cluster.json")
         if not described.exists():
             raise Stuck("`up` exited: " + (self.folder / "output.log").read_text()[-600:])
@@ -133,7 +136,32 @@ class Cluster:
         return exits
 
     def await_health(self):
-        until(lambda: all(self.health(url).status == 200 for url in self.urls), "every worker healthy")
+        def well(url):
+            return self.health(url).status == (503 if url in self.draining else 200)
+
+        until(lambda: all(map(well, self.urls)), "every worker healthy")
+
+    def adopt(self, name):
+        """Take in a host that `up` has been told to start."""
+
+        def described():
+            return [
+                h for h in json.loads((self.dir / "cluster.json").read_text())["hosts"] if h["name"] == name
+            ]
+
+        (host,) = until(described, f"{name} in cluster.json")
+        self.hosts = [*self.hosts, host]
+        for url in host["workers"]:
+            self.names[url] = until(lambda u=url: self.health(u).json, "healthz")["worker"]
+        self.urls = self.urls + host["workers"]
+        return host
+
+    def ledger_bytes(self, host):
+        total = 0
+        for file in Path(host["dir"]).glob("ledger/*"):
+            with contextlib.suppress(FileNotFoundError):
+                total += file.stat().st_size
+        return total
 
     def key(self, rollout):
         return hmac.new(self.token.encode(), rollout.encode(), "sha256").hexdigest()

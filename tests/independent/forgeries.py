@@ -1,5 +1,8 @@
 """Shows that each check can fail, by planting one violation at a time in a copy of a real record."""
 
+from collections import Counter
+
+from tests.independent import checks_churn  # noqa: F401
 from tests.independent.checks import CHECKS, History
 
 FORGERIES = []
@@ -162,6 +165,148 @@ def train_on_a_prompt(h):
 @forges("weights")
 def mislabel_the_weights(h):
     pick(h.closed, lambda t, r: r["reply"] and any(w[2] for w in h.weights))[1]["weight_version"] = "other"
+
+
+@forges("1 exact: holds every call")
+def delete_what_nobody_asked_to(h):
+    h.deletions.remove(
+        next(d for c, d in deleted_before(h) if any(received(h, c["timeline"], r) for r in d["rows"]))
+    )
+
+
+@forges("1 exact: holds every call")
+def keep_half_of_a_deleted_rollout(h):
+    def twice(c, d):
+        got = Counter(r["rollout"] for r in d["rows"] if received(h, c["timeline"], r))
+        return [r for r in d["rows"] if got[r["rollout"]] > 1 and received(h, c["timeline"], r)]
+
+    c, rows = next((c, twice(c, d)) for c, d in deleted_before(h) if twice(c, d))
+    c["rows"].append(rows[0] | {"kind": "delivered"})
+
+
+def deleted_before(h):
+    pairs = ((c, d) for c in h.committed for d in h.deletions if d["timeline"] == c["timeline"])
+    return ((c, d) for c, d in pairs if d.get("ended", c["p0"]) < c["p0"] and d["rows"])
+
+
+@forges("2 durable: every")
+def lose_a_reply_before_its_deletion(h):
+    t, row = pick(
+        h.closed, lambda t, r: received(h, t["number"], r) and r["rollout"] in h.deleted(t["number"], 1e18)
+    )
+    t["rows"].remove(row)
+
+
+@forges("retention: an ended")
+def keep_an_ended_rollout(h):
+    h.deletions[0]["answers"] = [
+        (200, {"results": [{"name": h.deletions[0]["rollouts"][0], "state": "kept"}]})
+    ]
+
+
+@forges("retention: an ended")
+def serve_a_deleted_rollout(h):
+    h.late_calls[0][1] = 200
+
+
+@forges("retention: an ended")
+def obey_a_deletion_for_an_ended_timeline(h):
+    h.late_deletions[0] = 200
+
+
+@forges("retention: a deleted")
+def checkpoint_a_deleted_rollout(h):
+    c, d = next(deleted_before(h))
+    c["rows"].append(d["rows"][0])
+
+
+@forges("retention: a deleted")
+def feed_a_deleted_rollout(h):
+    feed = next(f for f in h.feeds if h.deleted(f["timeline"], f["began"]))
+    feed["rollouts"] = list(h.deleted(feed["timeline"], feed["began"]))[:1]
+
+
+@forges("retention: a deleted")
+def forget_a_deletion_in_a_restart(h):
+    h.record["relisted"] = [list(h.deleted(len(h.timelines), 1e18))[0]]
+
+
+@forges("retention: a rollout deleted in a pause")
+def delete_from_the_paused_checkpoint(h):
+    for c in h.committed:
+        c["rows"] = [r for r in c["rows"] if r["rollout"] not in h.deleted(c["timeline"], c["c1"], "began")]
+
+
+@forges("retention: a restore")
+def leave_them_deleted(h):
+    for t in h.timelines[1:]:
+        t["first_rows"] = [r for r in t["first_rows"] if r["rollout"] not in h.deleted(t["number"] - 1, 1e18)]
+
+
+@forges("retention: the checkpoints")
+def delete_one_too_many(h):
+    listed = h.catalogues[-1]["listed"]
+    del listed[next(name for name in listed if listed[name] == "committed")]
+
+
+@forges("retention: the checkpoints")
+def list_a_deleted_checkpoint(h):
+    h.catalogues[-1]["listed"][next(c["name"] for c in h.committed if "left_behind" in c)] = "committed"
+
+
+@forges("retention: the checkpoints")
+def restore_a_deleted_checkpoint(h):
+    next(note for note in h.catalogues if note.get("statuses"))["statuses"][-1] = 200
+
+
+@forges("compaction")
+def never_drop_a_segment(h):
+    h.drops.clear()
+
+
+@forges("compaction")
+def keep_the_disk(h):
+    h.record["disk"] = [500, 500]
+
+
+def explanation(h, wanted):
+    return next(e for e in h.explanations if e["status"] == 200 and wanted(e["told"]))
+
+
+@forges("explain")
+def explain_a_row_away(h):
+    e = explanation(h, lambda told: told["checkpoint"]["holds"])
+    e["told"]["checkpoint"] = {"holds": False, "reason": "carried"}
+
+
+@forges("explain")
+def forget_a_call_that_a_checkpoint_holds(h):
+    explanation(h, lambda told: told["checkpoint"]["holds"])["status"] = 404
+
+
+@forges("explain")
+def garble_the_requests(h):
+    for e in h.explanations:
+        e["told"]["padding_intact"] = False
+
+
+@forges("hosts: each")
+def lose_a_copy_in_a_move(h):
+    change = h.changes[0]
+    first, *others = change["hosts"]["hosts"]
+    change["hosts"] = {"hosts": [first | {"copies": first["copies"] - 1}, *others]}
+
+
+@forges("hosts: with no fault")
+def fail_a_call_in_a_move(h):
+    began, ended = h.calm[0]
+    calm = (a for a in h.attempts if began < a["began"] and a["ended"] < ended and a["conduct"] == "stay")
+    next(a for a in calm if a["id"]).update(id=None, status=503)
+
+
+@forges("verify")
+def find_damage(h):
+    h.verifications.append(("forged", 1, ""))
 
 
 def copy_of(value, depth=4):

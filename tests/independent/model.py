@@ -4,8 +4,10 @@ The last user turn steers it: its first word tags the request, and `wait=S`, `ho
 `abort-once`, `tool`, `big` and `status=N` do what they say. The first logprob numbers the generation.
 """
 
+import base64
 import collections
 import contextlib
+import hashlib
 import itertools
 import json
 import threading
@@ -21,6 +23,11 @@ def text_of(message):
 
 def tokens_of(text):
     return [zlib.crc32(word.encode(errors="replace")) for word in text.split()]
+
+
+def noise(seed, size):
+    """One word that hardly compresses."""
+    return base64.b64encode(hashlib.shake_128(seed.encode()).digest(size * 3 // 4)).decode()
 
 
 class Model(ThreadingHTTPServer):
@@ -45,7 +52,7 @@ class Model(ThreadingHTTPServer):
         words = text_of([m for m in request["messages"] if m["role"] == "user"][-1]).split() or ["empty"]
         tag, options = words[0], dict(word.partition("=")[::2] for word in words[1:])
         aborted = "abort-once" in options and tag not in self.requests
-        self.requests[tag] = request, headers
+        self.requests[tag] = None if "padded" in options else (request, headers)
         text = f"re {tag} é☃ " + ("same" if "twin" in options else f"g{number}")
         text += " " + "x" * 8_000_000 if "big" in options else ""
         prompt = [t for m in request["messages"] for t in tokens_of(f"<{m['role']}> {text_of(m)}")]

@@ -15,6 +15,7 @@ PHASES = ["before prepare", "in prepare", "pause", "in commit", "after commit", 
 PHASES += ["in restore", "after restore", "in save", "in load"]
 FULL = "?include=reply,tokens"
 LISTS = "attempts checkpoints timelines faults endings acks weights stalls stuck recoveries moves"
+LISTS += " deletions feeds late_calls late_deletions catalogues explanations changes calm drops verifications"
 SIZES = [(3, 1), (3, 2), (4, 1), (4, 2), (5, 1)]
 
 
@@ -33,11 +34,10 @@ class Run:
             self.cluster.keep_disk(host)
             send_signal(-host["pid"], SIGCONT)
 
-    def play(self, seconds, wanted):
-        self.keep_disks()
-        for thread in [*self.agents, threading.Thread(target=self.watch_clock, daemon=True)]:
-            thread.start()
-        deadline = time.time() + seconds
+    def padded(self, turns):
+        return turns
+
+    def plan(self, seconds, wanted):
         plan = [(kind, phase) for kind in KINDS for phase in PHASES if re.search(wanted, f"{kind} / {phase}")]
         self.random.shuffle(plan)
         plan.insert(0, ("kill worker", "pause"))
@@ -46,6 +46,20 @@ class Run:
                 3, (self.random.choice(["freeze control", "kill host", "kill keeper"]), "trainer dies")
             )
             plan.insert(5, ("kill host", "stays dead"))
+        return plan
+
+    def after_faults(self):
+        self.insist()
+
+    def after_restart(self):
+        self.record["reopened"] = self.cluster.rows("calls" + FULL)
+        self.list_again(self.committed())
+
+    def play(self, seconds, wanted):
+        self.keep_disks()
+        for thread in [*self.agents, threading.Thread(target=self.watch_clock, daemon=True)]:
+            thread.start()
+        deadline, plan = time.time() + seconds, self.plan(seconds, wanted)
         try:
             self.progress()
             self.insist()
@@ -53,7 +67,7 @@ class Run:
                 self.round(kind, phase)
                 if time.time() > deadline:
                     break
-            self.insist()
+            self.after_faults()
             self.restore()
             self.progress()
             self.insist()
@@ -61,8 +75,7 @@ class Run:
                 self.close_timeline()
                 self.cluster.stop()
                 self.cluster.start()
-                self.record["reopened"] = self.cluster.rows("calls" + FULL)
-                self.list_again()
+                self.after_restart()
                 self.over = True
         except Stuck as error:
             self.record["stuck"].append(f"{error}, after {self.record['faults'][-1:]}")
@@ -72,8 +85,8 @@ class Run:
                 self.fault.mend.set()
                 self.fault.join()
 
-    def list_again(self):
-        for checkpoint in self.committed():
+    def list_again(self, checkpoints):
+        for checkpoint in checkpoints:
             checkpoint["later"] = self.cluster.rows(f"checkpoints/{checkpoint['name']}/calls{FULL}")
             checkpoint["later_state"] = self.cluster.get(f"checkpoints/{checkpoint['name']}").json
 
@@ -243,7 +256,7 @@ class Run:
             cluster.await_health()
         with self.halted(self.agents):
             self.close_timeline()
-            self.list_again()
+            self.list_again(self.committed())
             for checkpoint in self.committed():
                 if checkpoint not in kept:
                     checkpoint["left_behind"] = True
