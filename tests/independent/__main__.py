@@ -82,7 +82,7 @@ def describe(record):
         print(f"{sum(len(d.get('gone', ())) for d in record['deletions'])} rollouts deleted, ", end="")
         print(f"{len(record['changes'])} changes of hosts, {len(record['drops'])} segments dropped")
         print(f"of {len(faults)} faults, {amid} struck in a change of hosts and {near} within 3 s of a drop")
-        print(f"MiB on each host, at most and once all was deleted: {record.get('disk')}")
+        print(f"MiB on a host at most, and in a copy once all was deleted: {record.get('disk')}")
     print(f"the checker's longest stall: {max((b - a for a, b in record['stalls']), default=0):.1f} s")
 
 

@@ -1,5 +1,6 @@
 """Judges a record against each promise. A check yields (did it hold, what to say if not) for each case."""
 
+import functools
 import json
 from collections import Counter, defaultdict
 from itertools import pairwise
@@ -26,7 +27,7 @@ class History:
 
     def __init__(self, record):
         self.__dict__ |= record
-        self.record = record
+        self.record, self.deleted = record, functools.cache(self.deleted)
         self.committed = [c for c in self.checkpoints if "rows" in c]
         self.named = {c["name"]: c for c in self.committed}
         self.closed = [t for t in self.timelines if "rows" in t]

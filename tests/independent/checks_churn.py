@@ -76,7 +76,7 @@ def compacted(h):
     if "disk" in h.record:
         shards = {drop["shard"] for drop in h.drops}
         yield len(shards) > 3, ("only these shards dropped a segment", shards)
-        yield h.disk[1] <= EMPTY_MIB, ("MiB on a host, at most and 30 s after all was deleted", h.disk)
+        yield h.disk[1] <= EMPTY_MIB, ("MiB on a host at most, and in a copy once all was deleted", h.disk)
         yield not h.leftovers, h.leftovers[:2]
 
 

@@ -1,5 +1,6 @@
 """The same faults, while rollouts and checkpoints are deleted, logs are compacted and hosts come and go."""
 
+import contextlib
 import random
 import re
 import threading
@@ -17,7 +18,7 @@ from tests.independent.wire import Exchange, request_body
 PAD_BYTES = 160_000
 KEEP = 3
 FIRST = ["kill host, old disk", "kill host, empty disk", "kill keeper", "kill all, old disk", "freeze host"]
-EMPTY_MIB = 6 * 16 + 24  # A segment for each shard, and the indexes.
+EMPTY_MIB = 18  # For each copy of a shard: one segment, and the index.
 
 
 class Deleter(threading.Thread):
@@ -281,10 +282,12 @@ class Churn(Run):
             cluster.post(f"checkpoints/tidy/{verb}")
         cluster.post("checkpoints/delete", keep_last=1)
         self.record["leftovers"] = cluster.rows("calls") + cluster.rows("checkpoints/tidy/calls")
-        deadline = time.time() + 30
-        while (size := max(map(cluster.ledger_bytes, cluster.hosts)) >> 20) > EMPTY_MIB:
-            if time.time() > deadline:
-                break
-            time.sleep(0.5)
-        self.record["disk"] = self.most >> 20, size
+
+        def per_copy():
+            copies = {host["name"]: host["copies"] for host in cluster.get("hosts").json["hosts"]}
+            return max(cluster.ledger_bytes(host) // copies[host["name"]] for host in cluster.hosts) >> 20
+
+        with contextlib.suppress(Stuck):  # The record shows it.
+            until(lambda: per_copy() <= EMPTY_MIB, "the disk coming back", 30)
+        self.record["disk"] = self.most >> 20, per_copy()
         self.verify("once all was deleted")

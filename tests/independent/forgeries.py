@@ -228,7 +228,8 @@ def feed_a_deleted_rollout(h):
 
 @forges("retention: a deleted")
 def forget_a_deletion_in_a_restart(h):
-    h.record["relisted"] = [list(h.deleted(len(h.timelines), 1e18))[0]]
+    next(d for d in h.deletions if d["timeline"] == len(h.timelines))
+    h.record["relisted"] = list(h.deleted(len(h.timelines), 1e18))
 
 
 @forges("retention: a rollout deleted in a pause")

@@ -7,10 +7,12 @@ writes them with that program and opens them with this one. `--keep` stores them
 
 import argparse
 import json
+import re
 import sys
 import tarfile
 import tempfile
 from pathlib import Path
+from string import Template
 
 from tests.independent.cluster import Cluster, until
 from tests.independent.model import Model
@@ -19,7 +21,7 @@ from tests.independent.probe_archives import stage
 from tests.independent.trainer import FULL
 from tests.support.ports import port_block
 
-KEPT = Path(__file__).with_name("written-by-0.1.0.tar.gz")
+KEPT = Path(__file__).with_name("written-by-09acfcb.tar.gz")
 PROGRAM = Path(sys.executable).with_name("rollbook")
 NAMES = ("first", "move", "last")
 
@@ -134,14 +136,24 @@ def drive(program, folder, port, control, script):
     return bench
 
 
-def keep(folder):
-    """With no log, key, token or path of this machine."""
+def keep(folder, port):
+    """With no log, and with blanks for the path and the ports."""
+    settings = (folder / "cluster/rollbook.toml").read_text().replace(str(folder), "$folder")
+    for offset in (0, 5, 10, 999):
+        settings = re.sub(rf"\b{port + offset}\b", f"$port{offset}", settings)
+    (folder / "settings").write_text(re.sub(r'token = ".*"', 'token = "only-for-this-test"', settings))
     with tarfile.open(KEPT, "w:gz") as tar:
-        for pattern in ("facts.json", "archive", "cluster/control*", "cluster/h*/ledger"):
+        for pattern in ("facts.json", "settings", "archive", "cluster/control.db*", "cluster/h*/ledger"):
             for path in folder.glob(pattern):
-                tar.add(
-                    path, path.relative_to(folder), filter=lambda e: e if e.isfile() or e.isdir() else None
-                )
+                tar.add(path, path.relative_to(folder))
+
+
+def unpack(folder, port):
+    with tarfile.open(KEPT) as tar:
+        tar.extractall(folder, filter="data")
+    ports = {f"port{offset}": port + offset for offset in (0, 5, 10, 999)}
+    settings = Template((folder / "settings").read_text()).substitute(ports, folder=folder)
+    (folder / "cluster/rollbook.toml").write_text(settings)
 
 
 def open_again(folder, port, control="sqlite"):
@@ -162,7 +174,7 @@ def main():
             options.old, folder, port, options.control, lambda b: facts.write_text(json.dumps(write(b)))
         )
         if options.keep:
-            keep(folder)
+            keep(folder, port)
         new = open_again(folder, port, options.control)
     print(*old.failures, *new.failures, f"{len(new.failures)} of {new.cases} broken", sep="\n")
     return bool(old.failures or new.failures)

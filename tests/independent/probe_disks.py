@@ -1,6 +1,8 @@
-"""Disks that fill, by quota and for real, and disks that rot. These replace the cluster."""
+"""Disks that fill, by quota and for real, and `rollbook verify`. These replace the cluster."""
 
 import contextlib
+import json
+import os
 import subprocess
 import time
 from pathlib import Path
@@ -10,6 +12,7 @@ from tests.independent.model import noise
 from tests.independent.probe import probe
 from tests.independent.probe_retention import commit, restart
 from tests.independent.trainer import FULL
+from tests.independent.wire import Exchange
 
 SIZE_MIB = 320
 UNSHARE = ["unshare", "--map-root-user", "--mount"]
@@ -86,9 +89,10 @@ def small_disk(b):
     cluster = b.cluster
     if subprocess.run([*UNSHARE, "true"], check=False).returncode:
         return
-    mount = f'mkdir -p "$0" && mount -t tmpfs -o size={SIZE_MIB}m none "$0" && exec "$@"'
-    cluster.wrapper = [*UNSHARE, "sh", "-c", mount, cluster.dir / "h0" / "ledger"]
+    mount = f'mount -t tmpfs -o size={SIZE_MIB}m none "$0" && exec "$@"'
     cluster.replace((3, 1))
+    cluster.wrapper = [*UNSHARE, "sh", "-c", mount, cluster.dir / "h0" / "ledger"]
+    restart(b)
     cluster.wrapper = []
     spared = fill_and_empty(b)
     filler = Path(f"/proc/{cluster.up.pid}/root{cluster.dir}/h0/ledger/filler")
@@ -108,4 +112,66 @@ def small_disk(b):
     spared["later"] = b.say("later", ["later"])
     cluster.kill(cluster.hosts[1])
     b.equal(replies(b, "calls") == spared, True, "with the disk that had been full as one of two")
+    cluster.replace((3, 1))
+
+
+def flip(file, share=0.5):
+    with file.open("r+b") as opened:
+        at = int(file.stat().st_size * share)
+        os.pwrite(opened.fileno(), bytes([os.pread(opened.fileno(), 1, at)[0] ^ 4]), at)
+
+
+@probe("verify: finds and mends each kind of damage, and admits what it cannot")
+def verify(b):
+    cluster, got = b.cluster, {}
+    cluster.replace((3, 1))
+    ledgers = [Path(host["dir"], "ledger") for host in cluster.hosts]
+    while len(list(ledgers[0].glob("shard-0000.*log"))) < 3:
+        r = b.fresh()
+        got[r] = b.say(r, [f"{r} padded {noise(r, 2 << 20)}"])
+    commit(b, "verified")
+
+    def run():
+        result = cluster.tool("verify", "--dir", cluster.dir, "--mib-s", 1000, "--json")
+        return result.returncode, json.loads(result.stdout or "{}").get("findings", result.stderr)
+
+    def intact(what):
+        b.equal(replies(b, "checkpoints/verified/calls") == got, True, f"the rows {what}")
+
+    b.equal(run(), (0, []), "a sound cluster")
+    sound = (ledgers[0] / "shard-0000.log").read_bytes()
+    harms = {"flipped": flip, "cut": lambda file: os.truncate(file, len(sound) // 2), "missing": Path.unlink}
+    for ledger, (how, harm) in zip(ledgers, harms.items(), strict=True):
+        harm(file := ledger / "shard-0000.log")
+        status, findings = run()
+        b.equal(status, 0, f"a {how} segment: {findings}")
+        b.equal(file.exists() and file.read_bytes() == sound, True, f"a {how} segment, mended: {findings}")
+        cluster.await_health()
+    latest = max(ledgers[1].glob("shard-0000.*.log"), key=lambda file: int(file.name.split(".")[1]))
+    flip(latest, 0.3)
+    b.equal((run()[0], run()), (0, (0, [])), "the latest segment")
+    cluster.await_health()
+    intact("after repairs")
+    cluster.kill(cluster.hosts[2])
+    b.equal(run()[0], 5, "a dead host")
+    intact("with a host dead")
+    cluster.revive(cluster.hosts[2])
+    cluster.await_health()
+    for ledger, share in zip(ledgers, (0.2, 0.5, 0.8), strict=True):
+        flip(ledger / "shard-0000.log", share)
+    b.equal(run()[0], 0, "all three copies, in different rows")
+    b.equal(
+        [(x / "shard-0000.log").read_bytes() == sound for x in ledgers], [True] * 3, "mended from each other"
+    )
+    for ledger in ledgers:
+        flip(ledger / "shard-0000.log")
+    status, findings = run()
+    named = {r for finding in findings for r in finding["rollouts"]}
+    b.equal((status, bool(named), named <= got.keys()), (1, True, True), f"all three, in one row: {findings}")
+    for r, (call, _) in got.items():
+        answer = Exchange(cluster.urls[0], "GET", f"/v1/calls/{call}?include=messages", cluster.token).done()
+        whole = answer.status == 200 and noise(r, 2 << 20).encode() in answer.body
+        b.equal(
+            whole or (answer.status != 200 and r in named), True, f"{r}: {answer.status} {answer.body[:200]}"
+        )
     cluster.replace((3, 1))

@@ -172,7 +172,7 @@ def unsaved(b):
     b.equal(b.fates("one"), ["delivered"], "its rows")
 
 
-@probe("archives: live rollouts first, through a missing file and a crash", chat_only=False)
+@probe("archives: live rollouts first, through a damaged file and a crash", chat_only=False)
 def live_first(b):
     cluster, archive = b.cluster, b.cluster.folder / "live-first"
     cluster.command += ["--archive", ""]
@@ -197,19 +197,20 @@ def live_first(b):
         return answer.status, answer.json.get("reason") or answer.code
 
     before = contents()
-    for hidden in earlier:  # One that only ended rollouts need.
-        hidden.rename(aside := hidden.with_suffix(".aside"))
-        cluster.replace((4, 1)) if hidden is earlier[0] else None
+    cluster.replace((4, 1))
+    for damaged in earlier:  # Find one that only ended rollouts need.
+        sound = damaged.read_bytes()
+        damaged.write_bytes(bytes(len(sound)))
         answer = b.post("checkpoints/big/load", whole=False, **{"from": str(archive)})
         if answer.status == 200:
             break
-        aside.rename(hidden)
+        damaged.write_bytes(sound)
     b.equal(bool(answer.json.get("loading")), True, f"a load that is not whole: {answer.json}")
     b.equal(b.step("big", "restore")[0], 200, "its restore")
     b.equal(rollouts(b, "checkpoints/big/rollouts"), {"live"}, "its live rollouts")
     child, _ = b.say("live", ["live", text, "on"])
     b.equal(b.row("live", child)["parent"]["id"], call, "a continuation")
-    until(lambda: hidden.name in str(b.get("checkpoints/big").json["loading"]), "the missing file named", 30)
+    until(lambda: damaged.name in str(b.get("checkpoints/big").json["loading"]), "the damaged file named", 30)
     restart(b)
     b.equal({b.send(r, ["more"]).done().status for r in ended[::5]}, {410}, "calls of ended rollouts")
     for path in ("calls", "samples", *paths[:2]):
@@ -218,7 +219,7 @@ def live_first(b):
     b.equal(once("POST", "checkpoints/next/prepare")[1], "still_loading", "a checkpoint")
     b.equal(once("DELETE", "checkpoints/big")[1], "still_loading", "deleting it")
     gone = {r for r in ended[::20] if once("DELETE", f"rollouts/{r}")[0] == 200}
-    aside.rename(hidden)
+    damaged.write_bytes(sound)
     until(lambda: not b.get("checkpoints/big").json["loading"], "the rest", 60)
     b.equal(contents() == before, True, "the checkpoint, once whole")
     b.equal(rollouts(b, "calls") ^ {"live", *ended}, gone, "the ledger, less what was deleted meanwhile")

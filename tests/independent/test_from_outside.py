@@ -1,4 +1,6 @@
 from tests.independent.__main__ import main
+from tests.independent.older import open_again, unpack
+from tests.support.ports import port_block
 
 
 def test_the_promises_hold_through_a_killed_worker_a_restore_and_a_full_restart(capsys):
@@ -9,3 +11,11 @@ def test_the_promises_hold_through_a_killed_worker_a_restore_and_a_full_restart(
     kept = [line for line in output.splitlines() if line.startswith("kept")]
     for promise in ("1 exact", "2 durable", "3 continuous", "4 never wrong", "5 refused", "the checker"):
         assert any(promise in line for line in kept), output
+
+
+def test_a_directory_and_an_archive_from_before_segments_open_whole(tmp_path):
+    with port_block() as port:
+        unpack(tmp_path, port)
+        bench = open_again(tmp_path, port)
+    assert bench.cases > 100
+    assert bench.failures == []

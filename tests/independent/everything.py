@@ -1,0 +1,37 @@
+"""python -m tests.independent.everything [SEED]: the whole check, in parts side by side. It needs etcd."""
+
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+CHURN = ["--only", "churn", "--duration", "150", "--workers", "1"]
+PARTS = [
+    [*CHURN, "--control", "sqlite"],
+    [*CHURN, "--control", "etcd"],
+    ["--only", "faults", "--duration", "150", "--control", "etcd", "--tls"],
+    ["--only", "api", "--control", "etcd", "--probes", "^(?!(retention|disks|hosts|verify|archives):)"],
+    ["--only", "api", "--control", "etcd", "--probes", "^(retention|hosts|verify|archives):"],
+    ["--only", "api", "--control", "sqlite", "--probes", "^(retention|hosts|disks):"],
+]
+
+
+def run(arguments):
+    began = time.monotonic()
+    done = subprocess.run([sys.executable, "-m", *arguments], capture_output=True, text=True, check=False)
+    took = f"exit {done.returncode} after {time.monotonic() - began:.0f} s"
+    print(f"\n== {' '.join(arguments)}: {took}\n{done.stdout}{done.stderr}", flush=True)
+    return done.returncode
+
+
+def main(seed=1):
+    parts = [["tests.independent", "--seed", str(int(seed) + n), *part] for n, part in enumerate(PARTS)]
+    parts.append(["pytest", "-q", "tests/independent", "-k", "before_segments"])
+    with ThreadPoolExecutor(len(parts)) as pool:
+        failed = sum(map(bool, pool.map(run, parts)))
+    print(f"{failed} of {len(parts)} parts failed")
+    return bool(failed)
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]))
