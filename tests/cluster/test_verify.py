@@ -12,6 +12,7 @@ import pytest
 
 from rollbook.adapters.index import Database
 from rollbook.client import Rollbook
+from rollbook.core import frames
 from rollbook.core.placement import shard_of
 from tests.support.cluster import ROLLBOOK
 from tests.support.waiting import until
@@ -99,6 +100,18 @@ def test_the_newest_segment_is_fetched_again(ledger):
 
     ledger.segments(2)[-1].unlink()
     assert brief(ledger.findings(0)) == [("h2", "log", "repaired")]
+    ledger.assert_sound()
+
+
+def test_a_copy_that_differs_under_sound_checksums_is_outvoted(ledger):
+    file = ledger.segments(2)[0]
+    sound = file.read_bytes()
+    frame = next(each for each in frames.split(sound, 0) if len(each.rows) > 1000)
+    forged = frames.encode(frame.term, frame.start, frame.confirmed, frame.facts, bytes(len(frame.rows)))
+    with file.open("r+b") as opened:
+        os.pwrite(opened.fileno(), forged, frame.start)
+    assert brief(ledger.findings(0)) == [("h2", "copies", "repaired")]
+    assert file.read_bytes() == sound
     ledger.assert_sound()
 
 

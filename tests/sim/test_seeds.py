@@ -43,6 +43,8 @@ def test_a_few_seeds_reach_every_kind_of_trouble():
         *("trainer.ending_followed", "trainer.purge", "gone.checkpoint_deleted", "book.relocated"),
         *("disk.mended", "disk.began_in_the_middle", "disk.segment_dropped"),
         *("book.compared_after_snapshot", "book.compared_from_the_middle"),
+        *("archive.loaded_whole", "archive.loaded_live_first", "archive.compared", "archive.inherited"),
+        *("archive.restored", "archive.saved_a_loaded_one", "verify.ended"),
     ]
     assert not summary.failures
     assert [name for name in expected if not summary.counts[name]] == []

@@ -80,6 +80,8 @@ class Loader:
                 await self._import(loaded, rest.location, parts, width)
                 further = replace(rest, loaded=rest.loaded + len(parts), problem=None)
                 loaded = await self._note(manifest, replace(loaded, rest=further))
+                if loaded.rest and loaded.rest.location != rest.location:
+                    return await self._load_rest(loaded)  # It was deleted, and loaded from another archive.
             else:
                 loaded = await self._seal(manifest, loaded, rest.location)
         return loaded

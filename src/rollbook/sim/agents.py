@@ -30,11 +30,10 @@ class Fleet:
         self.timeline = 1
         self.agents: list[Agent] = []
         self._connections: list[Connection] = []
-        self._names = 0
 
     def _name(self, prefix: str) -> str:
-        self._names += 1
-        return f"{prefix}{self._names}"
+        self._world.history.names += 1
+        return f"{prefix}{self._world.history.names}"
 
     def _key(self) -> bytes | None:
         return self._name("k").encode() if self._world.tends("keys", 0.5) else None

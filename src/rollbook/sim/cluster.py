@@ -6,6 +6,8 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import Any
 
+from rollbook.archive.errands import Errands
+from rollbook.archive.loader import Loader
 from rollbook.core.placement import COPIES, host_of, keeper_name, worker_name
 from rollbook.protocol.keeper import Keeper
 from rollbook.protocol.pace import Pace
@@ -70,7 +72,10 @@ class Cluster:
         pace = Pace(world.shape.moves_at_once, world.shape.move_bytes_per_s)
         process = Process(name, endpoint, view, random, endpoint.crew, pace)
         if name in self.workers:
-            life = Life(endpoint, Worker(process))
+            life = Life(endpoint, worker := Worker(process))
+            if "archives" in world.shape.habits:
+                worker.run_errand = Errands(worker).run
+                loop.call_soon(lambda: process.crew.spawn(Loader(worker).finish_loads()))
         else:
             mount, shape = Mount(self.drives[host], loop), world.shape
             keeper = Keeper(process, mount, self._founders, shape.rebuild_after_s, shape.shards)

@@ -71,7 +71,9 @@ class Store:
         elif key.startswith("checkpoint/"):
             checkpoint = msgpack.decode(value, type=Checkpoint)
             self.world.history.doubted.update(checkpoint.doubted)
-            self._commits += [checkpoint.epoch] * (checkpoint.state == "committed")
+            self._commits += [checkpoint.epoch] * (
+                checkpoint.state == "committed" and not checkpoint.loaded_from
+            )
         elif key.startswith("live/shard/"):
             shard, new = int(key.rpartition("/")[2]), msgpack.decode(value, type=Placement)
             self.world.note("control", "shard %d: %s", shard, new)

@@ -91,6 +91,9 @@ class Pause:
     doomed: bool = False
     """A trainer has asked for it to be deleted, by name."""
     deleted_at: float = NEVER
+    saved_to: list[str] = field(default_factory=list)
+    archived: bool = False
+    """The original has gone, and the cluster may have a copy from an archive."""
     rows: dict[str, Row] | None = None
     rollouts: dict[str, Resumable] | None = None
 
@@ -100,6 +103,8 @@ class Start(NamedTuple):
 
     base: Pause
     answered_at: float
+    loaded: bool = False
+    """It may have been from an archive, which keeps no tombstones."""
 
 
 class Listing(NamedTuple):
@@ -120,6 +125,12 @@ class History:
     """The fewest checkpoints that a trainer has asked to keep."""
     deleted_names: set[str] = field(default_factory=set)
     pauses: dict[int, Pause] = field(default_factory=dict)
+    snapshots: dict[int, list[Prompt]] = field(default_factory=dict)
+    """The agents, in each pause of the trainer's."""
+    founded_at: float = 0.0
+    """What is earlier happened in another cluster, whose checkpoint this one loaded."""
+    names: int = 0
+    """Counts the names that agents have taken."""
     starts: dict[int, Start] = field(default_factory=dict)
     listings: list[Listing] = field(default_factory=list)
     final: Listing | None = None

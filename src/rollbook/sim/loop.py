@@ -7,6 +7,7 @@ between any two callbacks.
 import asyncio
 from collections import deque
 from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from heapq import heappop, heappush
 from typing import Any, TypeVar
 
@@ -132,6 +133,15 @@ class Loop:
         self._tasks.append(task)
         return task
 
+    def run_in_executor(self, executor: None, work: Callable[[], T]) -> asyncio.Future[T]:
+        """There are no threads, so the work runs on this loop."""
+
+        async def run() -> T:
+            await asyncio.sleep(0)
+            return work()
+
+        return self.create_task(run())
+
     get_debug = staticmethod(bool)
 
     def call_exception_handler(self, context: dict[str, Any]) -> None:
@@ -180,6 +190,8 @@ class Loop:
         """Unwind what is left now, so that no `finally` block runs in the middle of another simulation."""
         asyncio._set_running_loop(self._self)
         for task in self._tasks:
-            if not task.done() and (work := task.get_coro()):
-                work.close()
+            work: Any = task.get_coro()
+            while not task.done() and work and work.cr_frame:
+                with suppress(RuntimeError):  # It has a `finally` block that waits.
+                    work.close()
         self._tasks.clear()

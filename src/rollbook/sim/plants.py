@@ -12,7 +12,8 @@ from functools import cache
 from types import CodeType
 from typing import Any, NamedTuple
 
-from rollbook.core import queries, repeats, retention, run, takeover, upkeep
+from rollbook.archive.archivist import Archivist
+from rollbook.core import queries, repeats, retention, run, takeover, transfer, upkeep
 from rollbook.core.book import Book
 from rollbook.core.gate import Gate
 from rollbook.core.rollout import Branch
@@ -124,6 +125,11 @@ PLANTS = {
     "lagging_copy_not_emptied": Plant(Replica.agree, "common if common >= first else 0", "common"),
     "damaged_row_served": Plant(Log.rows, "crc32(row) == each.crc", "True"),
     "no_scrub": Plant(Log.scrub, "if start < self.durable else 0", "if False else 0"),
+    # Archives
+    "changed_block_not_saved": Plant(Archivist._plan, "and not changed ", ""),
+    "import_repeated": Plant(transfer.unimported, "if not branch or call.id not in branch.calls", ""),
+    "endings_not_loaded": Plant(transfer.unimported, "else saved.ended", "else None"),
+    "late_import_uncounted": Plant(Book._import, "if base and not", "if False and not"),
 }
 
 

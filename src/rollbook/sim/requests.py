@@ -40,7 +40,7 @@ class Requests:
         """0 while a restore is under way."""
         self._places: dict[int, Places] = {}
 
-    async def _ask(
+    async def ask(
         self, what: str, work: Callable[[Worker, Session], Awaitable[T]], gone: Callable[[], bool] = bool
     ) -> T:
         """Raises `ApiError` for any status but 200, 503 and a checkpoint's 409.
@@ -96,7 +96,7 @@ class Requests:
     async def _coordinate(
         self, what: str, name: str, work: Callable[[Coordinator], Awaitable[Checkpoint]]
     ) -> Checkpoint:
-        checkpoint = await self._ask(
+        checkpoint = await self.ask(
             what,
             lambda worker, session: work(Coordinator(worker.process, session)),
             lambda: name in self._history.deleted_names,
@@ -126,29 +126,37 @@ class Requests:
     async def abort(self, name: str, epoch: int) -> Checkpoint:
         return await self._coordinate(f"abort {name} {epoch}", name, lambda c: c.abort(name, epoch))
 
-    async def restore(self, name: str) -> int:
+    async def restore(self, name: str, reload: Callable[[], Awaitable[None]] | None = None) -> int:
+        """With `reload` it never gives up, since a late try could land once the checkpoint is back."""
         start, self.timeline = self.timeline, 0
+        while reload:
+            with suppress(Gone):
+                return await self._restore(name, start)
+            await reload()
         try:
-            self.timeline = await self._ask(
-                f"restore {name}",
-                lambda worker, session: Coordinator(worker.process, session).restore(name, start),
-                lambda: name in self._history.deleted_names and self._cluster.store.run.timeline == start,
-            )
+            return await self._restore(name, start)
         except Gone:
             self.timeline = start
             raise
+
+    async def _restore(self, name: str, start: int) -> int:
+        self.timeline = await self.ask(
+            f"restore {name}",
+            lambda worker, session: Coordinator(worker.process, session).restore(name, start),
+            lambda: name in self._history.deleted_names and self._cluster.store.run.timeline == start,
+        )
         return self.timeline
 
     async def delete_checkpoint(self, pause: Pause) -> None:
         assert pause.committed
         pause.doomed, target = True, Target(pause.name, pause.committed.epoch)
-        await self._ask(f"delete {pause.name}", lambda worker, _: _deleter(worker).delete(target))
+        await self.ask(f"delete {pause.name}", lambda worker, _: _deleter(worker).delete(target))
         if pause.deleted_at == NEVER:
             self._world.fail("deleted", f"{pause.name} is still there after its deletion was answered.")
 
     async def keep_last(self, count: int) -> None:
         self._history.keeping_last = min(self._history.keeping_last, count)
-        await self._ask(f"keep the last {count}", lambda worker, _: _deleter(worker).keep_last(count, ""))
+        await self.ask(f"keep the last {count}", lambda worker, _: _deleter(worker).keep_last(count, ""))
 
     async def delete_rollout(self, rollout: str) -> bool:
         word = Word("delete", rollout, None, self.timeline, self._world.now)
@@ -158,7 +166,7 @@ class Requests:
             deleter = RolloutDeleter(session, worker.process.view)
             return await deleter.delete([rollout], dry_run=False) if self.timeline == word.timeline else []
 
-        for outcome in await self._ask(f"delete {rollout}", tell):
+        for outcome in await self.ask(f"delete {rollout}", tell):
             self._world.counts[f"trainer.delete.{outcome.reason or outcome.state}"] += 1
             if outcome.state == "deleted":
                 word.answered_at = self._world.now
@@ -177,14 +185,14 @@ class Requests:
 
         while timeline and more:
             try:
-                found, self._places[timeline], more = await self._ask("follow endings", read)
+                found, self._places[timeline], more = await self.ask("follow endings", read)
             except ApiError:
                 return  # A restore has ended the timeline. Any other error has failed the run.
             self._history.endings.setdefault(timeline, []).extend(ended.rollout for ended, _ in found)
             self._world.counts["trainer.ending_followed"] += len(found)
 
     async def pad_logs(self, entries: int) -> None:
-        await self._ask(
+        await self.ask(
             "pad the logs",
             lambda _, s: every(
                 s.ledger.ask(shard, ListDoubts(), 0) for shard in [*s.ledger.shards] * entries
@@ -192,7 +200,7 @@ class Requests:
         )
 
     async def checkpoints(self) -> list[Checkpoint]:
-        found = await self._ask("list checkpoints", lambda worker, _: worker.process.view.checkpoints())
+        found = await self.ask("list checkpoints", lambda worker, _: worker.process.view.checkpoints())
         for checkpoint in found:
             live.check_answer(self._world, checkpoint)
         return found
@@ -200,23 +208,25 @@ class Requests:
     async def read_checkpoint(self, pause: Pause) -> None:
         checkpoint = pause.committed
         assert checkpoint
+        if pause.archived:
+            return
         with suppress(Gone):
-            rows = await self._ask(
+            rows = await self.ask(
                 f"rows of {pause.name}",
-                lambda _, s: _collect(Records(s).checkpoint_calls(checkpoint, with_data=True)),
+                lambda _, s: collect(Records(s).checkpoint_calls(checkpoint, with_data=True)),
                 lambda: pause.deleted_at < NEVER,
             )
-            rollouts = await self._ask(
+            rollouts = await self.ask(
                 f"rollouts of {pause.name}",
-                lambda _, s: _collect(Records(s).checkpoint_rollouts(checkpoint)),
+                lambda _, s: collect(Records(s).checkpoint_rollouts(checkpoint)),
                 lambda: pause.deleted_at < NEVER,
             )
             live.check_reading(self._world, pause, rows, rollouts)
 
     async def calls(self, rollout: str | None) -> list[Row]:
         timeline = self.timeline
-        rows = await self._ask(
-            f"calls of {rollout}", lambda _, s: _collect(Records(s).calls(rollout, with_data=not rollout))
+        rows = await self.ask(
+            f"calls of {rollout}", lambda _, s: collect(Records(s).calls(rollout, with_data=not rollout))
         )
         if timeline and timeline == self.timeline:
             self._history.listings.append(Listing(timeline, rows))
@@ -239,7 +249,7 @@ class Requests:
             return any(each.rollout == rollout for each in self._history.deletions)
 
         try:
-            if await self._ask(f"{kind} {rollout} {ack or ''}", tell, gone):
+            if await self.ask(f"{kind} {rollout} {ack or ''}", tell, gone):
                 word.answered_at = self._world.now
                 self._world.counts[f"trainer.{kind}"] += 1
         except Gone:
@@ -253,7 +263,7 @@ def _deleter(worker: Worker) -> CheckpointDeleter:
     return CheckpointDeleter(worker.process.view, must_be_saved=False, dry_run=False)
 
 
-async def _collect(pages: AsyncIterator[list[T]]) -> list[T]:
+async def collect(pages: AsyncIterator[list[T]]) -> list[T]:
     return [item async for page in pages for item in page]
 
 

@@ -2,14 +2,19 @@
 
 import gc
 import logging
+import sys
 from collections import Counter
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
+from rollbook.archive import errands, files, loader, parts
 from rollbook.core import book, queries, summary, upkeep
 from rollbook.protocol import election, janitor, log, reading, timing
+from rollbook.sim.bucket import Bucket
+from rollbook.sim.heir import heir_of
 from rollbook.sim.plants import PLANTS, Plant, planted
 from rollbook.sim.story import Story
 from rollbook.sim.world import Failure, World
@@ -34,6 +39,13 @@ _CHURNING = (
     (timing, "SHELVE_ENDED", 0.05),
     (timing, "SHELVE_IDLE", 0.2),
 )
+_ARCHIVING = (
+    (errands, "_PART_S", 5),  # Only here is a message lost without its connection breaking.
+    (loader, "_RETRY_S", 0.5),
+    (loader, "_ROUNDS_NOTED", 1),
+    (parts, "PACK_BYTES", 150),
+    (parts, "COMMAND_CALLS", 2),
+)
 _HASTENED = (
     *("DROP_VOTER", "RETURN_HOME", "YIELD_TO_BETTER", "PEER", "SYNC_REPLY", "WORKER_SILENCE", "PING_REPLY"),
     *("FRESH_PERMISSION", "CLIENT_SILENCE", "REPORT", "REPORT_REPLY", "EVIDENCE", "DECISION"),
@@ -53,6 +65,9 @@ def simulate(seed: int, *, plant: str | None = None, tracing: bool = False) -> O
     world.note("seed", "%d: %s", seed, world.shape)
     play(world, lambda: Story(world).run(), PLANTS[plant] if plant else None)
     world.counts[f"run.{world.shape.weather}"] += 1
+    if not world.failure and (heir := heir_of(world)):
+        heir.counts["run.callbacks"] += world.scheduler.steps
+        play(world := heir, lambda: Story(heir).run(), PLANTS[plant] if plant else None)
     world.counts["run.virtual_s"] += round(world.now)
     world.counts["run.callbacks"] += world.scheduler.steps
     world.counts["call.requests"] += len(world.history.exchanges)
@@ -64,12 +79,16 @@ def play(world: World, story: Callable[[], Coroutine[Any, Any, None]], plant: Pl
     with ExitStack() as stack:
         stack.enter_context(_logs_traced(world))
         stack.enter_context(_no_collection())
+        stack.callback(sys.set_asyncgen_hooks, *sys.get_asyncgen_hooks())
+        sys.set_asyncgen_hooks(None, lambda _: None)  # A dead process runs no `finally` block.
         if plant:
             stack.enter_context(planted(plant))
         for module, name, size in _SMALL_BUFFERS if world.shape.small_buffers else ():
             stack.enter_context(patch.object(module, name, size))
         for module, name, value in _CHURNING if world.shape.churns else ():
             stack.enter_context(patch.object(module, name, value))
+        for module, name, stand_in in (*_ARCHIVING, (files, "open_store", partial(Bucket, world))):
+            stack.enter_context(patch.object(module, name, stand_in))
         for name in _HASTENED if world.shape.hasty else ():
             stack.enter_context(patch.object(timing, name, getattr(timing, name) / 4))
         world.spawn(story())
@@ -97,7 +116,7 @@ def _logs_traced(world: World) -> Iterator[None]:
         def emit(self, record: logging.LogRecord) -> None:
             world.note("log", "%s", record.getMessage())
 
-    logger = logging.getLogger("rollbook.protocol")
+    logger = logging.getLogger("rollbook")
     level = logger.level
     logger.setLevel(logging.INFO if world.tracing else logging.CRITICAL)
     try:

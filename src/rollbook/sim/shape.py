@@ -65,6 +65,8 @@ class Shape:
     move_bytes_per_s: float = 1e9
     purges: bool = False
     """If it churns, the trainer deletes everything at the end."""
+    archive_s: float = 0.0
+    """How long a request to an archive's storage takes."""
 
     @staticmethod
     def draw(random: Random) -> "Shape":
@@ -104,7 +106,17 @@ class Shape:
             loses_host=weather == "faulty" and hosts >= 3 and random.random() < 0.06,
             purges=random.random() < 0.4,
         )
-        return shape._with_changing_hosts(Random(duration_s))
+        return shape._with_changing_hosts(Random(duration_s))._with_upkeep(Random(duration_s + 1))
+
+    def _with_upkeep(self, random: Random) -> "Shape":
+        if not self.churns or self.weather == "disaster":
+            return self
+        shape = replace(self, habits=self.habits + ("verifies",) * (random.random() < 0.2))
+        return shape.archiving(random.choice([0.002, 0.01, 0.03])) if random.random() < 0.3 else shape
+
+    def archiving(self, archive_s: float) -> "Shape":
+        habits = ("archives",) if self.weather == "calm" else ("archives", "archive_errors")
+        return replace(self, habits=tuple(dict.fromkeys(self.habits + habits)), archive_s=archive_s)
 
     def _with_changing_hosts(self, random: Random) -> "Shape":
         if self.hosts < 3 or self.loses_host or random.random() > (0.5 if self.hosts > 3 else 0.08):

@@ -4,10 +4,12 @@ import asyncio
 
 from rollbook.core.placement import host_of
 from rollbook.sim.agents import Fleet
+from rollbook.sim.archives import Archives
 from rollbook.sim.books import Fold, check_books, copies
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.faults import Faults
 from rollbook.sim.history import NEVER, Listing
+from rollbook.sim.inspector import Inspector
 from rollbook.sim.operator import Operator
 from rollbook.sim.oracle.moves import imbalance
 from rollbook.sim.oracle.verdict import judge
@@ -28,7 +30,9 @@ class Story:
         self._faults = Faults(world, self._cluster)
         self._fleet = Fleet(world, self._cluster)
         self._requests = Requests(world, self._cluster)
-        self._trainer = Trainer(world, self._requests, self._fleet)
+        self._archives = Archives(world, self._cluster, self._requests, self._fleet)
+        self._inspector = Inspector(world, self._cluster, self._requests)
+        self._trainer = Trainer(world, self._requests, self._fleet, self._archives)
         self._goal = ""
 
     async def run(self) -> None:
@@ -42,11 +46,12 @@ class Story:
 
         trouble = world.spawn(self._faults.run())
         operating = world.spawn(Operator(world, self._cluster).run()) if shape.changes_hosts else trouble
-        self._fleet.fill()
+        inspecting = world.spawn(self._inspector.run())
         self._trainer.start()
         await asyncio.sleep(shape.duration_s)
         trouble.cancel()
         operating.cancel()
+        inspecting.cancel()
         check_books(world, self._cluster)
         world.habits.clear()
         self._faults.heal()
@@ -142,6 +147,8 @@ class Story:
 
     async def _audit(self) -> None:
         world, requests = self._world, self._requests
+        self._goal = "a load does not end"
+        await self._archives.audit()
         self._goal = "the ledger cannot be read"
         listed = {each.epoch for each in await requests.checkpoints() if each.state == "committed"}
         for epoch, pause in list(world.history.pauses.items()):
@@ -163,6 +170,11 @@ class Story:
             world.counts[f"parent.{row.parent.reason or row.parent.link}"] += 1
         while lagging := self._lagging_copy():
             self._goal = lagging
+            await asyncio.sleep(0.1)
+        self._goal = "verifying does not find every copy sound"
+        while (
+            "verifies" in world.shape.habits and not world.shape.loses_host and await self._inspector.verify()
+        ):
             await asyncio.sleep(0.1)
 
     def _lagging_copy(self) -> str | None:

@@ -2,35 +2,54 @@
 
 import asyncio
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from rollbook.core.run import Checkpoint, OnDoubt
 from rollbook.sim.agents import Fleet
-from rollbook.sim.history import Prompt, Start
+from rollbook.sim.archives import Archives
+from rollbook.sim.history import Start
 from rollbook.sim.requests import Gone, Requests
 from rollbook.sim.retention import Housekeeper
 from rollbook.sim.world import World
 
 
 class Trainer:
-    def __init__(self, world: World, requests: Requests, fleet: Fleet) -> None:
+    def __init__(self, world: World, requests: Requests, fleet: Fleet, archives: Archives) -> None:
         self._world = world
         self._requests = requests
         self._fleet = fleet
-        self._snapshots: dict[int, list[Prompt]] = {}
-        self._round = 0
+        self._archives = archives
+        self._snapshots = world.history.snapshots
+        self._round = 1000 if world.heirloom else 0
         self._busy = True
         self._main: asyncio.Task[Any] | None = None
         self._others: list[asyncio.Task[Any]] = []
 
     def start(self) -> None:
         world = self._world
-        self._main = world.spawn(self._train())
+        if world.heirloom:
+            self._main = world.spawn(self._inherit(*self._snapshots))
+        else:
+            self._fleet.fill()
+            self._main = world.spawn(self._train())
+            self._start_chores()
+
+    async def _inherit(self, epoch: int) -> None:
+        await self._load_and_restore(epoch)
+        self._world.counts["archive.inherited"] += 1
+        if self._busy:
+            self._start_chores()
+            await self._train()
+
+    def _start_chores(self) -> None:
+        world = self._world
         if "words" in world.habits:
             self._others.append(world.spawn(self._manage_rollouts()))
         if "rival" in world.habits:
             self._others.append(world.spawn(self._meddle()))
         self._others += map(world.spawn, Housekeeper(world, self._requests, self._fleet).chores())
+        self._others += map(world.spawn, self._archives.chores())
 
     async def stop(self) -> None:
         """Returns once the checkpoint or restore under way has been seen through."""
@@ -52,6 +71,18 @@ class Trainer:
                 await self._requests.read_checkpoint(world.history.pauses[world.random.choice(restorable)])
             if restorable and world.tends("restore", 0.3):
                 await self._restore(restorable[-1] if world.chance(0.7) else world.random.choice(restorable))
+            if restorable and world.tends("archives", 0.5):
+                await self._archives.save(world.history.pauses[restorable[-1]])
+            saved = [epoch for epoch in self._snapshots if world.history.pauses[epoch].saved_to]
+            if saved and world.tends("archives", 0.5):
+                await self._load_and_restore(world.random.choice(saved[-3:]))
+
+    async def _load_and_restore(self, epoch: int) -> None:
+        world = self._world
+        await self._archives.load(world.history.pauses[epoch])
+        if (self._requests.timeline == 1 and world.heirloom) or world.chance(0.75):
+            await self._restore(epoch)
+            world.counts["archive.restored"] += 1
 
     async def checkpoint(self) -> Checkpoint:
         while True:
@@ -115,17 +146,19 @@ class Trainer:
         world, fleet, base = self._world, self._fleet, self._world.history.pauses[epoch]
         if base.rows is None and "prunes" in world.shape.habits:
             await self._requests.read_checkpoint(base)
+        reload = partial(self._archives.load, base) if base.archived else None
         stale, agents = fleet.snapshot(), fleet.agents
         fleet.stop(spare_pinned=world.chance(0.5))
         await asyncio.sleep(0.05)
         try:
-            fleet.timeline = await self._requests.restore(base.name)
+            fleet.timeline = await self._requests.restore(base.name, reload)
         except Gone:
+            del self._snapshots[epoch]  # A late try could land if it were loaded again.
             fleet.agents += [agent for agent in agents if agent.task and not agent.task.done()]
             if self._busy:
                 fleet.fill()
             return
-        world.history.starts[fleet.timeline] = Start(base, world.now)
+        world.history.starts[fleet.timeline] = Start(base, world.now, base.archived)
         world.counts["trainer.restore"] += 1
         if not self._busy:
             return
@@ -138,6 +171,9 @@ class Trainer:
                 fleet.launch(prompt)
         for word in world.history.deletions[-3:]:
             if world.chance(0.5):
+                fleet.reuse(word.rollout)
+        for word in world.history.words if base.archived else ():
+            if world.chance(0.3):  # Its rollout may be among those that are still to be loaded.
                 fleet.reuse(word.rollout)
         fleet.fill()
 

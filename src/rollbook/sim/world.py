@@ -6,7 +6,7 @@ from collections.abc import Callable, Coroutine
 from random import Random
 from typing import Any, NamedTuple
 
-from rollbook.sim.history import History
+from rollbook.sim.history import History, Pause
 from rollbook.sim.loop import Loop, Scheduler
 from rollbook.sim.shape import Shape
 
@@ -26,6 +26,10 @@ class World:
         self.history = History()
         self.counts: Counter[str] = Counter()
         self.habits = set(self.shape.habits)
+        self.archives: dict[str, dict[str, tuple[bytes, float]]] = {}
+        """Each location's files, with when they were written."""
+        self.heirloom: Pause | None = None
+        """Another cluster's checkpoint, from which this run starts."""
         self.tracing = tracing
         self.trace: list[str] = []
         self.failure: Failure | None = None

@@ -97,7 +97,8 @@ class Evidence:
         """A discarded call is remembered while any checkpoint from before the restore is kept."""
         made, start = self.history.calls[call].exchange, self.history.starts.get(timeline)
         deleted = any(word.rollout == made.prompt.rollout for word in self.history.deletions)
-        return not self.belongs(call, timeline) and (deleted or not start or start.base.deleted_at < NEVER)
+        gone = deleted or made.sent_at < self.history.founded_at
+        return not self.belongs(call, timeline) and (gone or not start or start.base.deleted_at < NEVER)
 
     def unsure(self, exchange: Exchange, by: float) -> bool:
         """The ledger may never have learnt how this send ended."""

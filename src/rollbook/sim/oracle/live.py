@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from rollbook.core.commands import Resumable, Row
 from rollbook.core.errors import ApiError
 from rollbook.core.run import Checkpoint
@@ -63,7 +65,13 @@ def _was_overtaken(world: World, exchange: Exchange) -> bool:
     return bool(exchange.prompt.key) and not exchange.marked and later
 
 
+def _may_be_loading(world: World, code: str | None) -> bool:
+    return code == "still_loading" and any(pause.archived for pause in world.history.pauses.values())
+
+
 def check_control_error(world: World, what: str, error: ApiError) -> None:
+    if _may_be_loading(world, error.code):
+        return
     if error.code not in ("rollout_ended", "timeline_ended") and (
         world.shape.weather == "calm" or error.status != 503
     ):
@@ -71,6 +79,10 @@ def check_control_error(world: World, what: str, error: ApiError) -> None:
 
 
 def check_answer(world: World, checkpoint: Checkpoint) -> None:
+    if checkpoint.loaded_from:
+        check_loaded(world, world.history.pauses[checkpoint.epoch], checkpoint, whole=False)
+    if checkpoint.loaded_from or _may_be_loading(world, checkpoint.reason):
+        return
     if checkpoint.state == "refused" and world.shape.weather == "calm":
         world.fail("refusal", f"{checkpoint.name} was refused with no fault: {checkpoint.detail}")
     if checkpoint.state != "committed":
@@ -91,3 +103,27 @@ def check_reading(world: World, pause: Pause, rows: list[Row], rollouts: list[Re
         changed = [row for row in rows if pause.rows.get(row.id) != row] or rollouts
         world.fail("immutable", f"{pause.name} reads differently the second time: {changed}.")
     pause.rows, pause.rollouts = by_id, by_rollout
+
+
+def check_loaded(world: World, pause: Pause, loaded: Checkpoint, *, whole: bool) -> None:
+    saved = pause.committed
+    assert saved
+    same = replace(loaded, cuts=saved.cuts, loaded_from=None, loaded_after=0, rest=None) == saved
+    if not same or (whole and loaded.rest):
+        world.fail("archive", f"{saved} was saved, and {loaded} is loaded.")
+
+
+def check_loaded_rollouts(world: World, pause: Pause, rollouts: list[Resumable]) -> None:
+    if {each.rollout: each for each in rollouts} != pause.rollouts or len(rollouts) != len(pause.rollouts):
+        world.fail("archive", f"{pause.name} resumed {pause.rollouts}, and once loaded resumes {rollouts}.")
+
+
+def check_loaded_rows(world: World, pause: Pause, rows: list[Row]) -> None:
+    """Why a call was delivered is not saved."""
+    saved, loaded = (
+        sorted((replace(row, cause="") for row in each), key=lambda row: row.rollout)
+        for each in ((pause.rows or {}).values(), rows)
+    )
+    if saved != loaded:
+        odd = [row for row in saved + loaded if row not in saved or row not in loaded]
+        world.fail("archive", f"The rows of {pause.name} differ once it is loaded: {odd[:2] or 'in order'}.")

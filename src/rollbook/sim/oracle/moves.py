@@ -41,7 +41,7 @@ class Moves:
         sent = [
             each
             for each in world.history.exchanges
-            if each.written_at < before
+            if world.history.founded_at < each.written_at < before
             and not each.replay
             and not world.history.given_up(each)
             and shard_of(each.prompt.rollout, world.shape.shards) == shard

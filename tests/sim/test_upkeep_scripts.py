@@ -1,0 +1,180 @@
+"""Scripts for loading and verifying. Each passes in every seed, and fails as named once its guard is gone."""
+
+import asyncio
+from functools import partial
+
+import pytest
+from msgspec import msgpack, structs
+
+from rollbook.archive.files import Archive
+from rollbook.archive.loader import Loader
+from rollbook.core import retention, run, transfer
+from rollbook.core.census import Recount, Roll
+from rollbook.core.facts import Card
+from rollbook.core.lineage import Link
+from rollbook.core.placement import keeper_name
+from rollbook.core.retention import Target
+from rollbook.core.tally import Tally
+from rollbook.protocol import examination
+from rollbook.protocol.examination import Examiner
+from rollbook.protocol.retention import CheckpointDeleter
+from rollbook.protocol.verification import Verification
+from rollbook.sim.archives import Archives
+from rollbook.sim.history import Start
+from rollbook.sim.plants import Plant
+from tests.sim.stage import perform
+from tests.sim.test_scripts import SEEDS, SEEDS_WITHOUT_FIX
+from tests.sim.test_storage_scripts import checkpoint, followers, log_on, some_calls
+
+SCRIPTS = []
+ARCHIVING = {"churns": True, "habits": ("archives",), "archive_s": 0.05}
+
+
+def script(undone, symptom, **shape):
+    def register(function):
+        SCRIPTS.append(pytest.param(function, undone, symptom, shape, id=function.__name__))
+        return function
+
+    return register
+
+
+async def restore_half_loaded(stage):
+    """Returns an ended rollout that is still to come, and how to let it come and check the result."""
+    requests, world = stage.requests, stage.world
+    made = await some_calls(stage, 4)
+    for each in made[:2]:
+        await requests.declare("finish", each.prompt.rollout)
+    archives, pause = Archives(world, stage.cluster, requests, stage.fleet), await checkpoint(stage, "c")
+    await archives.save(pause)
+    await requests.delete_checkpoint(pause)
+    pause.archived = True
+    read, held = Archive.rollouts, world.loop.create_future()
+
+    async def slowly(archive, part):
+        while part.ended and not held.done():
+            await asyncio.sleep(0.1)
+        return await read(archive, part)
+
+    stage.patch(Archive, "rollouts", slowly)
+    await requests.ask("load", lambda worker, _: Loader(worker).load("c", pause.saved_to[0], False))
+    stage.fleet.timeline = await requests.restore("c")
+    world.history.starts[2] = Start(pause, world.now, loaded=True)
+
+    async def finish():
+        held.set_result(None)
+        await stage.until(lambda: not stage.cluster.store.run.loading)
+        await requests.read_checkpoint(later := await checkpoint(stage, "d"))
+        assert later.rows.keys() == pause.rows.keys(), "Rows are missing."
+
+    return made[0].prompt, finish
+
+
+@script(Plant(transfer.too_early, "if of_a_checkpoint or", "if True or"), "was admitted", **ARCHIVING)
+async def a_call_comes_for_an_ended_rollout_that_is_not_loaded_yet(stage):
+    prompt, finish = await restore_half_loaded(stage)
+    late = stage.fleet.send(prompt, 2, stage.workers[0], marked=False, pinned=False)
+    await late.over
+    assert late.exchange.error == "rollout_ended", "It was admitted."
+    await finish()
+
+
+@script(Plant(retention.judge, "if run.base_is_loading and", "if False and"), "Rows are missing", **ARCHIVING)
+async def the_restored_checkpoint_is_deleted_while_it_is_loaded(stage):
+    _, finish = await restore_half_loaded(stage)
+    deleter = partial(CheckpointDeleter, must_be_saved=False, dry_run=False)
+    await stage.requests.ask("delete", lambda worker, _: deleter(worker.process.view).delete(Target("c")))
+    await asyncio.sleep(1)
+    await finish()
+
+
+@script(Plant(run.begin, "if run.base_is_loading:", "if False:"), "began", **ARCHIVING)
+async def a_prepare_comes_while_the_restored_checkpoint_is_loaded(stage):
+    _, finish = await restore_half_loaded(stage)
+    assert (await stage.prepare(stage.workers[0], "early")).reason == "still_loading", "A pause began."
+    await finish()
+
+
+def verify(stage, bytes_per_s=1e9, at=0):
+    async def findings(verification):
+        found = [each async for step in verification.run() for each in step.findings]
+        return [(each.host, each.kind, each.outcome, each.checkpoints) for each in found]
+
+    worker = stage.workers[at]
+    return stage.start(worker, findings(Verification(stage.program(worker).process, bytes_per_s)))
+
+
+@script(Plant(Recount.matches, "== checkpoint.tally", "is not None"), "AssertionError", churns=False)
+async def one_copy_has_a_wrong_parent_in_memory(stage):
+    first, *_ = await some_calls(stage, 3)
+    await checkpoint(stage, "c")
+    await asyncio.sleep(1)
+    host = followers(stage)[0]
+    stage.cluster.drives[host].ever_faulty = True
+    call = log_on(stage, host).book.branch(first.prompt.rollout).calls[first.call]
+    call.parent = Link("verified", "another")
+    assert await verify(stage) == [(host, "index", "repaired", ("c",))]
+    await stage.health()
+    assert await verify(stage) == []
+
+
+@script(Plant(Recount.matches, "== checkpoint.tally", "is not None"), "AssertionError", churns=True)
+async def every_copy_lacks_a_call_of_one_checkpoint(stage):
+    for name in "abc":
+        await some_calls(stage, 2)
+        await checkpoint(stage, name)
+    store = stage.cluster.store
+    [(key, stored)] = store.read(("checkpoint/b",)).items.items()
+    record = msgpack.decode(stored.value, type=run.Checkpoint)
+    record.cuts[0].tally += Tally(1, 0, 1)
+    store.swap({}, {key: msgpack.encode(record)})
+    assert await verify(stage) == [(None, "checkpoint", "unrepaired", ("b",))]
+
+
+@script(Plant(Roll.next_block, "!= shard.live_bytes", "< 0"), "AssertionError", churns=True)
+async def an_index_has_an_old_card_whose_checksum_is_sound(stage):
+    await some_calls(stage, 6)
+    host = followers(stage)[0]
+    await asyncio.sleep(1)
+    await stage.requests.pad_logs(200)
+    await asyncio.sleep(3)
+    drive = stage.cluster.drives[host]
+    drive.ever_faulty, index = True, drive.files[0].index
+    key = next(key for key in index if key[:1] == b"r" and key not in log_on(stage, host).book.shelf._recent)
+    card = msgpack.decode(index[key], type=Card)
+    index[key] = msgpack.encode(structs.replace(card, size=card.size - 1))
+    assert await verify(stage) == [(host, "index", "repaired", ())]
+
+
+@script(
+    Plant(Examiner.spend, "max(self._busy_until, now())", "now()"),
+    "too fast",
+    churns=False,
+    shards=3,
+    clock_skew=0,
+)
+async def two_verifications_share_a_hosts_rate(stage):
+    await stage.requests.pad_logs(300)
+    await asyncio.sleep(1)
+    size = sum(each.log.end for each in stage.program(keeper_name(stage.leader)).replicas.values())
+    began = stage.world.now
+    stage.patch(examination, "CALL_BYTES", 0)
+    for running in [verify(stage, size / 4, at) for at in (0, 1)]:
+        assert await running == []
+    assert stage.world.now - began > 7.5, "It was too fast."
+    assert stage.world.now - began < 10
+
+
+@pytest.mark.parametrize(("function", "undone", "symptom", "shape"), SCRIPTS)
+def test_a_script_passes_only_with_its_guard(function, undone, symptom, shape, monkeypatch):
+    def perform_afresh(seed, plant=None):
+        async def patched(stage):
+            stage.patch = patches.setattr
+            await function(stage)
+
+        with monkeypatch.context() as patches:
+            return perform(patched, seed, plant, **shape)
+
+    for seed in SEEDS:
+        assert perform_afresh(seed) is None, seed
+    failures = filter(None, (perform_afresh(seed, undone) for seed in SEEDS_WITHOUT_FIX))
+    assert any(symptom in failure.message for failure in failures)
