@@ -19,6 +19,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [The control store](control-store.md)
 - [How long a failover takes](failover-times.md)
 - [Full disks and deletion](full-disks.md)
+- [Verifying](verifying.md)
 - [Archives](archives.md)
 
 ## Lineage

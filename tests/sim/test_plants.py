@@ -64,10 +64,10 @@ CAUGHT = {
     "lagging_copy_not_emptied": ("progress", 46),
     "damaged_row_served": ("book", 8),
     "no_scrub": ("progress", 5),
-    "changed_block_not_saved": ("error", 67),
+    "changed_block_not_saved": ("error", 6),
     "import_repeated": ("error", 6),
-    "endings_not_loaded": ("archive", 55),
-    "late_import_uncounted": ("error", 55),
+    "endings_not_loaded": ("archive", 50),
+    "late_import_uncounted": ("error", 50),
 }
 SEARCHED = range(1, 10_001)
 

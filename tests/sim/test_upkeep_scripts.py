@@ -17,6 +17,7 @@ from rollbook.core.retention import Target
 from rollbook.core.tally import Tally
 from rollbook.protocol import examination
 from rollbook.protocol.examination import Examiner
+from rollbook.protocol.log import Log
 from rollbook.protocol.retention import CheckpointDeleter
 from rollbook.protocol.verification import Verification
 from rollbook.sim.archives import Archives
@@ -162,6 +163,27 @@ async def two_verifications_share_a_hosts_rate(stage):
         assert await running == []
     assert stage.world.now - began > 7.5, "It was too fast."
     assert stage.world.now - began < 10
+
+
+@script(
+    Plant(Log.scrub, "< self._lap_end:", "< self.durable:"),
+    "never found",
+    churns=False,
+    small_buffers=False,
+    generate_s=0.005,
+)
+async def a_bit_flips_behind_the_scrubber_of_a_log_that_keeps_growing(stage):
+    async def keep_busy():
+        while True:
+            await stage.call(f"{stage.leader}/w0")
+
+    stage.world.spawn(keep_busy())
+    await asyncio.sleep(1)
+    drive, began = stage.cluster.drives[followers(stage)[0]], stage.world.now
+    drive.ever_faulty, drive.files[0].flips[10] = True, 1
+    while drive.files[0].flips:
+        assert stage.world.now < began + 4, "It is never found."
+        await asyncio.sleep(0.1)
 
 
 @pytest.mark.parametrize(("function", "undone", "symptom", "shape"), SCRIPTS)

@@ -101,7 +101,7 @@ class Log:
         """The same, of the frames on this disk."""
         self._steps: deque[_Step] = deque()
         self._start = 0
-        self._scrubbed = 0
+        self._scrubbed = self._lap_end = 0
         self.unmended: Unmended | None = None
         """The latest damage for which no peer had the bytes."""
 
@@ -316,12 +316,14 @@ class Log:
             if self.unmended is unmended:
                 self.unmended = None
         truncations = self._truncations
-        start = self._scrubbed if self.first <= self._scrubbed < self.durable else self.first
+        if not self.first <= self._scrubbed < self._lap_end:  # A busy log's end would never be reached.
+            self._scrubbed, self._lap_end = self.first, self.durable
+        start = self._scrubbed
         try:
             end = start + len(await self.check(start)) if start < self.durable else 0
         except Unreadable as error:
             logger.warning("%s", error)
-            end = next((later for later in self.segments if later > start), 0)
+            end = next((later for later in self.segments if later > start), self._lap_end)
         if truncations == self._truncations and not truncations % 2:
             self._scrubbed = end
 
