@@ -5,7 +5,7 @@ import json
 import os
 import sqlite3
 import subprocess
-from contextlib import closing
+from contextlib import closing, suppress
 from random import Random
 
 import pytest
@@ -13,6 +13,7 @@ import pytest
 from rollbook.adapters.index import Database
 from rollbook.client import Rollbook
 from rollbook.core import frames
+from rollbook.core.facts import Shelved
 from rollbook.core.placement import shard_of
 from tests.support.cluster import ROLLBOOK
 from tests.support.waiting import until
@@ -32,8 +33,18 @@ class Ledger:
                 agent.turn()
                 agent.tell("finish").ok()
                 self.agents.append(agent)
+                if len(self.agents) == 1:  # It is indexed only if it is shelved before the second segment.
+                    self._await_shelving(agent.rollout)
         self.checkpoint = scene.checkpoint().take()
         self.rows = self.checkpoint.kinds()
+
+    def _await_shelving(self, rollout):
+        def shelved():
+            with suppress(frames.BadFrame):  # The log is being written.
+                found = frames.split(self.segments(0)[0].read_bytes(), 0)
+                return any(type(f) is Shelved and f.rollout == rollout for each in found for f in each.facts)
+
+        until(shelved, "a rollout's record")
 
     def segments(self, host):
         files = (self.cluster.hosts[host].dir / "ledger").glob(f"shard-{SHARD:04}*.log")

@@ -143,7 +143,8 @@ class History:
 
     def given_up(self, exchange: Exchange) -> bool:
         """Its rollout may be deleted, or the checkpoint whose restore discarded it is."""
-        if any(word.rollout == exchange.prompt.rollout for word in self.deletions):
+        deletions = (word for word in self.deletions if word.timeline >= exchange.timeline)
+        if any(word.rollout == exchange.prompt.rollout for word in deletions):
             return True
         successor = self.starts.get(exchange.timeline + 1)
         return bool(successor and successor.base.deleted_at < NEVER)
