@@ -6,7 +6,7 @@ asked then reads the record and asks again. So "not in memory" is never taken fo
 
 import math
 import sys
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from heapq import nsmallest
 from typing import Literal, NamedTuple
 
@@ -163,11 +163,13 @@ class Book:
         in_memory = [id for id in self.rollouts if rollout_digest(id).startswith(digest)]
         return in_memory + self.shelf.starting_with(digest, PAGE_ROLLOUTS)
 
-    def by_number(self, first: int, calls: int, end: float = math.inf) -> Page:
+    def by_number(
+        self, first: int, calls: int, end: float = math.inf, skip: Callable[[Card], bool] | None = None
+    ) -> Page:
         """The rollouts from number `first` on that have about this many calls between them."""
         in_memory = [(rollout.number, id) for id, rollout in self.rollouts.items()]
         found = in_memory + self.shelf.by_number(first, PAGE_ROLLOUTS + 1)
-        return self._page((each for each in found if first <= each[0] < end), calls)
+        return self._page((each for each in found if first <= each[0] < end), calls, skip)
 
     def by_ending(self, first: int, calls: int) -> Page:
         in_memory = [
@@ -176,14 +178,17 @@ class Book:
         found = in_memory + self.shelf.by_ending(first, PAGE_ROLLOUTS + 1)
         return self._page({each for each in found if first <= each[0]}, calls)
 
-    def _page(self, candidates: Iterable[tuple[int, str]], calls: int) -> Page:
-        found = nsmallest(PAGE_ROLLOUTS + 1, candidates)
-        page = Page(found, None)
-        for at, (place, id) in enumerate(found):
+    def _page(
+        self, candidates: Iterable[tuple[int, str]], calls: int, skip: Callable[[Card], bool] | None = None
+    ) -> Page:
+        page = Page([], None)
+        for at, (place, id) in enumerate(nsmallest(PAGE_ROLLOUTS + 1, candidates)):
             if calls <= 0 or at == PAGE_ROLLOUTS:
-                page = Page(found[:at], place)
+                page = page._replace(next=place)
                 break
-            calls -= 1 + self.weight(id)
+            if not (skip and (card := self.card(id)) and skip(card)):
+                page.rollouts.append((place, id))
+                calls -= 1 + self.weight(id)
         self.require(id for _, id in page.rollouts)
         return page
 

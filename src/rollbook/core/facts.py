@@ -150,7 +150,7 @@ class Card(Struct, frozen=True, array_like=True, gc=False):
     pin: tuple[int, int] | None
     """If `timeline` has no use for it, the (timeline, epoch) of a checkpoint that has."""
     ended: tuple[int, int] | None = None
-    """If every branch with calls has ended, the first and last epochs of those endings."""
+    """The first and last epochs of its endings, if it has ended in any checkpoint that sees them all."""
 
 
 class Shelved(_Fact, frozen=True, tag=16):

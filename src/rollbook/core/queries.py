@@ -156,7 +156,8 @@ def _rollouts(book: Book, query: commands.ListRollouts) -> commands.RolloutPage:
     starts = [at * size for at in blocks if (at + 1) * size > query.cursor[0]]
     if not starts:
         return commands.RolloutPage([], None)
-    page = book.by_number(max(starts[0], query.cursor[0]), PAGE_CALLS, starts[0] + size)
+    first, seen = max(starts[0], query.cursor[0]), book.summary.sees(query.scope.timeline, epoch)
+    page = book.by_number(first, PAGE_CALLS, starts[0] + size, skip=lambda card: seen(card.ended))
     page = page._replace(next=page.next or next(iter(starts[1:]), None))
     found: list[commands.Resumable] = []
     for _, rollout in page.rollouts:

@@ -1,6 +1,7 @@
 """What a shard knows beside its rollouts. It is small at any age. Field order is a stored format."""
 
 import math
+from collections.abc import Callable
 
 from msgspec import Struct
 
@@ -53,7 +54,7 @@ class Block(Struct, array_like=True, gc=False):
     rollouts: int = 0
     changed_in: int = 0
     ended: int = 0
-    """How many of them are on the shelf and have ended in every branch."""
+    """How many of them are on the shelf with a card that says `ended`."""
     endings: tuple[int, int] | None = None
     """Those endings are in these epochs or between them."""
 
@@ -87,16 +88,21 @@ class Summary(Struct, array_like=True):
     live_bytes: int = 0
     """How much of the log from there on is needed."""
 
-    def blocks_with_unended(self, timeline: int, epoch: int) -> list[int]:
-        """The blocks that may have a rollout which is in that checkpoint and has not ended there."""
+    def root(self, timeline: int) -> int:
+        """Epochs can be compared only among timelines that descend from the same one."""
+        while base := self.timelines[timeline].base:
+            timeline = base.base_timeline
+        return timeline
+
+    def sees(self, timeline: int, epoch: int) -> Callable[[tuple[int, int] | None], bool]:
+        """Tells whether that checkpoint surely has whatever happened in a span of epochs."""
         undone: list[tuple[int, float]] = [(epoch + 1, math.inf)]
         while base := self.timelines[timeline].base:
             undone.append((base.base_epoch + 1, base.first_epoch))
             timeline = base.base_timeline
-        return sorted(
-            at
-            for at, block in self.blocks.items()
-            if block.ended < block.rollouts
-            or not (span := block.endings)
-            or any(span[0] <= last and first <= span[1] for first, last in undone)
-        )
+        return lambda span: span is not None and all(end < span[0] or span[1] < at for at, end in undone)
+
+    def blocks_with_unended(self, timeline: int, epoch: int) -> list[int]:
+        """The blocks that may have a rollout which is in that checkpoint and has not ended there."""
+        seen = self.sees(timeline, epoch)
+        return sorted(at for at, b in self.blocks.items() if b.ended < b.rollouts or not seen(b.endings))

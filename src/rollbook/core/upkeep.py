@@ -14,7 +14,7 @@ from rollbook.core.call import DELIVERED, Stored
 from rollbook.core.facts import Card
 from rollbook.core.rollout import Rollout, record_of
 from rollbook.core.rules import Decision
-from rollbook.core.summary import LOADING
+from rollbook.core.summary import LOADING, Summary
 
 TOMBSTONE_ROLLOUTS = 10_000
 """A deleted rollout's id is remembered until the shard has seen this many more."""
@@ -98,14 +98,16 @@ def _card(decision: Decision, rollout: Rollout, unchanged: Card | None) -> Card 
         timeline=shard.timeline,
         changed_in=rollout.changed_in,
         pin=pin,
-        ended=_ended(rollout),
+        ended=_ended(shard, rollout),
     )
 
 
-def _ended(rollout: Rollout) -> tuple[int, int] | None:
-    branches = rollout.branches.values()
-    epochs = [branch.ended.epoch for branch in branches if branch.ended]
-    return (min(epochs), max(epochs)) if epochs and all(b.ended or not b.calls for b in branches) else None
+def _ended(shard: Summary, rollout: Rollout) -> tuple[int, int] | None:
+    """A branch that a restore left behind never ends. It is enough that a related one has."""
+    endings = {timeline: b.ended.epoch for timeline, b in rollout.branches.items() if b.ended}
+    roots = {shard.root(timeline) for timeline, branch in rollout.branches.items() if branch.calls}
+    epochs = endings.values()
+    return (min(epochs), max(epochs)) if endings and roots <= set(map(shard.root, endings)) else None
 
 
 def _has_content(rollout: Rollout) -> bool:
