@@ -41,6 +41,9 @@ DELETED = Refused(404, "rollout_deleted", "The rollout was deleted.")
 LOADING = Refused(503, "still_loading", "The checkpoint's ended rollouts are still being loaded. Ask again.")
 
 
+# A call's life
+
+
 class Arrive(Message):
     """Answered by `Generate`, `Replay` or `Wait`. If it makes a call, `attempt` is the call's id."""
 
@@ -97,6 +100,9 @@ class Settle(Message):
     cause: str
 
 
+# The trainer's word on a rollout
+
+
 class Declare(Message):
     """The trainer's word on a rollout, applied in this order. Answered by `Declared`."""
 
@@ -121,6 +127,9 @@ class Delete(Message):
 
     rollout: str
     epoch: int
+
+
+# Taking a checkpoint
 
 
 class ListDoubts(Message):
@@ -161,6 +170,8 @@ class FindCut(Message):
 
     scope: Scope
 
+
+# Listing calls, rollouts and endings
 
 Cursor = tuple[int, int]
 
@@ -280,6 +291,9 @@ class EndingPage(Message):
     more: bool
 
 
+# Saving and loading
+
+
 class ListBlocks(Message):
     """Answered by `Blocks`."""
 
@@ -325,6 +339,9 @@ class Freeze(Message):
     """Seal a frozen timeline. Answered by `Cut`."""
 
     scope: Scope
+
+
+# Explaining
 
 
 class TraceCall(Message):
