@@ -22,12 +22,12 @@ SHARD, SHARDS = 0, 6
 
 
 class Ledger:
-    """One shard has three segments, of which the first is settled, and rollouts in its index."""
+    """One shard has three segments or more, of which the first is settled, and rollouts in its index."""
 
     def __init__(self, scene):
         self.cluster, self.book = scene.cluster, Rollbook.from_dir(scene.cluster.dir)
         self.scene, self.agents, random = scene, [], Random(0)
-        while len(self.segments(0)) < 3:
+        while len(self.segments(0)) < 3 or not all(map(self.has_cards, range(3))):
             if shard_of((agent := scene.agent()).rollout, SHARDS) == SHARD:
                 agent.messages[0]["content"] = base64.b64encode(random.randbytes(600_000)).decode()
                 agent.turn()
@@ -52,6 +52,10 @@ class Ledger:
 
     def index(self, host):
         return self.cluster.hosts[host].dir / f"ledger/shard-{SHARD:04}.index"
+
+    def has_cards(self, host):
+        with closing(sqlite3.connect(self.index(host))) as database:
+            return database.execute("SELECT 1 FROM items_2 WHERE key >= x'72'").fetchone()
 
     def verify(self, *options):
         command = [ROLLBOOK, "verify", "--dir", self.cluster.dir, "--mib-s", "1000", *options]

@@ -195,7 +195,7 @@ class Trainer:
 
     async def _meddle(self) -> None:
         """A second trainer, which uses the first one's checkpoint name as often as its own."""
-        world, requests, rounds = self._world, self._requests, 0
+        world, requests, rounds = self._world, self._requests, self._round
         while True:
             await asyncio.sleep(world.about(world.shape.duration_s / 8))
             rounds += 1

@@ -26,6 +26,12 @@ def _start(log: Path) -> int:
     return int(log.stem.partition(".")[2] or 0)
 
 
+def dropped(log: Path) -> bool:
+    """Whether compaction has moved its shard's start past this segment."""
+    shard = log.name.partition(".")[0]
+    return min(map(_start, log.parent.glob(f"{shard}.*log")), default=0) > _start(log)
+
+
 class Flip(NamedTuple):
     log: Path
     at: int
@@ -38,8 +44,7 @@ class Flip(NamedTuple):
             with self.log.open("rb") as file:
                 return os.pread(file.fileno(), 1, self.at) not in (b"", bytes([self.wrong]))
         except FileNotFoundError:
-            shard = self.log.name.partition(".")[0]
-            return min(map(_start, self.log.parent.glob(f"{shard}.*log")), default=0) > _start(self.log)
+            return dropped(self.log)
 
 
 class Disk:
