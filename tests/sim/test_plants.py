@@ -62,7 +62,7 @@ CAUGHT = {
     "unconfirmed_trim": ("book", 1),
     "old_index_kept": ("book", 7),
     "lagging_copy_not_emptied": ("progress", 46),
-    "damaged_row_served": ("book", 8),
+    "damaged_row_served": ("book", 484),
     "no_scrub": ("progress", 87),
     "changed_block_not_saved": ("error", 6),
     "import_repeated": ("error", 6),
