@@ -16,7 +16,9 @@ import sys
 import termios
 import time
 from contextlib import suppress
-from typing import NamedTuple
+
+from msgspec import Struct
+from msgspec.structs import replace
 
 from rollbook.adapters.client_tls import ClientTls
 from rollbook.core.errors import ensure
@@ -61,13 +63,13 @@ def keep_alive(sock: socket.socket, *, every_s: int, count: int) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, count)
 
 
-def ignore_peer(sock: socket.socket) -> None:
+def ignore_peer(sock: socket.SocketType) -> None:
     """The kernel drops every packet for this socket from now on."""
     program = struct.pack("HP", 1, ctypes.addressof(_DROP_EVERYTHING))
     sock.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, program)
 
 
-class _TcpInfo(NamedTuple):
+class _TcpInfo(Struct, gc=False):
     state: int
     probes: int
     in_flight: int
@@ -80,14 +82,14 @@ def _tcp_info(descriptor: int) -> _TcpInfo:
     """Through libc, since wrapping a transport's descriptor in a `socket` takes several times as long."""
     if _libc.getsockopt(descriptor, socket.IPPROTO_TCP, socket.TCP_INFO, _info, _info_size):
         raise OSError(ctypes.get_errno(), "Could not read a connection's state")
-    return _TcpInfo._make(_TCP_INFO.unpack(_info))
+    return _TcpInfo(*_TCP_INFO.unpack(_info))
 
 
-def _bytes_in(sock: socket.socket, queue: int) -> int:
+def _bytes_in(sock: socket.SocketType, queue: int) -> int:
     return int.from_bytes(fcntl.ioctl(sock, queue, b"\0\0\0\0"), sys.byteorder)
 
 
-def _send_for_prompt_ack(sock: socket.socket, data: bytes) -> int:
+def _send_for_prompt_ack(sock: socket.SocketType, data: bytes) -> int:
     """Like `send`, with the last three bytes in segments of their own.
 
     A Linux client delays its acknowledgement by 40 ms, in which a reset or our crash would hide that it
@@ -113,9 +115,12 @@ class _Connection:
     def __init__(self, transport: asyncio.Transport) -> None:
         self.transport = transport
         theirs = transport.get_extra_info("socket")
-        self.sock = socket.socket(theirs.family, _STREAM, socket.IPPROTO_TCP, os.dup(theirs.fileno()))
+        self.sock = socket.SocketType(theirs.family, _STREAM, socket.IPPROTO_TCP, os.dup(theirs.fileno()))
         self.replies = 0
         self._final: _TcpInfo | None = None
+
+    def info(self) -> _TcpInfo:
+        return self._final or _tcp_info(self.sock.fileno())
 
     def measure(self) -> tuple[_TcpInfo, int]:
         """The kernel's view, and how many bytes will have been acknowledged once all buffers are empty."""
@@ -150,7 +155,7 @@ class _Connection:
         """
         if self._final:
             return
-        self._final = _tcp_info(self.sock.fileno())._replace(state=_CLOSE)  # The kernel will zero its counts.
+        self._final = replace(self.info(), state=_CLOSE)  # The kernel will zero its counts.
         nowhere = bytes(16)
         if _libc.connect(self.sock.fileno(), nowhere, len(nowhere)):
             log.error("Could not reset a client's connection: %s", os.strerror(ctypes.get_errno()))
@@ -174,6 +179,8 @@ class ClientSocket:
         self._size = 0
         self._end = 0
         """The connection's count of acknowledged bytes at which this reply is complete."""
+        self._buffered = False
+        """The transport got some of the reply, and may drop it. The kernel drops none while connected."""
         self._trailer = b""
         self._probed_at = -math.inf
         self.begun = False
@@ -186,18 +193,22 @@ class ClientSocket:
     def _sealed(self, data: bytes) -> bytes:
         return self._tls.seal(data) if self._tls else data
 
-    def presence(self) -> Presence:
+    def _open_transport(self) -> asyncio.Transport | None:
         if self._tls:
             self._tls.catch_up()
-        if self._transport is None or self._transport.is_closing():
+        return None if self._transport is None or self._transport.is_closing() else self._transport
+
+    def presence(self) -> Presence:
+        if not (transport := self._open_transport()):
             return Presence.GONE
-        info = _tcp_info(self._transport.get_extra_info("socket").fileno())
+        sock = transport.get_extra_info("socket")
+        info = _tcp_info(sock.fileno())
         if info.state != _ESTABLISHED:
             return Presence.GONE
         if info.probes and time.monotonic() > self._probed_at + 1:
             # A sandbox that was frozen for its snapshot may be back. Setting this sends the next probe now.
             self._probed_at = time.monotonic()
-            self._transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
         # The kernel sends no probes while data is unacknowledged, so then the data is the probe.
         return Presence.SILENT if info.probes or (self.begun and info.in_flight) else Presence.THERE
 
@@ -218,8 +229,7 @@ class ClientSocket:
         A client that closed with the trailer unread would send a reset in place of its acknowledgement.
         """
         ensure(not self.written, "A reply was written twice")
-        transport = self._transport
-        if transport is None or self.presence() is Presence.GONE:
+        if not (transport := self._open_transport()):
             return False
         try:
             connection = _unsettled.get(transport) or _Connection(transport)
@@ -228,8 +238,11 @@ class ClientSocket:
             return False
         _unsettled[transport] = self._connection = connection
         connection.replies += 1
+        info, start = connection.measure()
+        if info.state != _ESTABLISHED:
+            self.release(reset=False)
+            return False
         response = self._sealed(response)
-        _, start = connection.measure()
         try:
             # Directly, because a transport does not tell us when a send fails and no byte has left.
             sent = 0 if transport.get_write_buffer_size() else _send_for_prompt_ack(connection.sock, response)
@@ -238,7 +251,8 @@ class ClientSocket:
         except OSError:
             self.release(reset=False)
             return False
-        if sent < len(response):
+        self._buffered = sent < len(response)
+        if self._buffered:
             transport.write(memoryview(response)[sent:])
         self._size, self._end = len(response), start + len(response)
         self._trailer = trailer
@@ -246,8 +260,9 @@ class ClientSocket:
 
     def progress(self) -> Progress:
         """A FIN does not count as closed: its sender may still read, and resets the connection if not."""
-        assert self._connection is not None
-        info, reachable = self._connection.measure()
+        connection = self._connection
+        assert connection is not None
+        info, reachable = connection.measure() if self._buffered else (connection.info(), self._end)
         missing = min(self._size, max(0, self._end - info.acknowledged))
         return Progress(missing, closed=info.state == _CLOSE or reachable < self._end)
 
