@@ -60,7 +60,7 @@ def answer(message=None, prompt=(1, 2, 3), tokens=(4, 5), logprobs=None, **choic
 def understood(kind, body, earlier=(), place=None):
     """The dialect and the chat request for a body, which may be bytes."""
     with bad_input():
-        body = kind.read(body if isinstance(body, bytes) else json.dumps(body).encode())
+        body = kind.read(body if isinstance(body, bytes) else json.dumps(body).encode(), place)
         dialect = kind(body)
         return dialect, dialect.request(body, earlier, place)
 

@@ -116,3 +116,25 @@ def test_odd_json_behind_a_bookmark_fares_as_it_does_without(place, text):
     assert outcome(lambda: understood(Chat, body, place=place)[1]) == outcome(
         lambda: understood(Chat, body)[1]
     )
+
+
+@pytest.mark.parametrize(
+    "shape",
+    [
+        b'{"metadata":{"messages":KNOWN},"messages":OTHER}',
+        b'{"messages":KNOWN,"messages":OTHER}',
+        b'{"messages":OTHER,"messages":KNOWN}',
+        b'{"x\\"messages":KNOWN,"messages":OTHER}',
+        b'{"metadata":{"messages":KNOWN}}',
+        b'{"seed":1, "messages" : KNOWN ,"stop":["]"]}',
+        b'{"messages":KNOWN',
+        b'[{"messages":KNOWN}]',
+    ],
+)
+def test_bookmarked_bytes_count_only_as_the_bodys_own_messages(place, shape):
+    understood(Chat, dumps({"messages": [user("Hi")]}), place=place)
+    body = shape.replace(b"KNOWN", dumps([user("Hi"), assistant("Yes?"), user("More")]))
+    body = body.replace(b"OTHER", dumps([user("Ho"), assistant("No"), user("Less")]))
+    assert outcome(lambda: understood(Chat, body, place=place)[1]) == outcome(
+        lambda: understood(Chat, body)[1]
+    )

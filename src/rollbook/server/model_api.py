@@ -158,7 +158,7 @@ def _parse(
 ) -> tuple[Dialect, ChatRequest | None]:
     """There is no request yet if it needs the `earlier` rows and lacks them."""
     with bad_input():
-        body = kind.read(text) | overrides
+        body = kind.read(text, place) | overrides
         dialect = kind(body)
         return dialect, None if dialect.follows and not earlier else dialect.request(body, earlier, place)
 

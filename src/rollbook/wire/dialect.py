@@ -19,9 +19,12 @@ class Dialect(ABC):
     """One request's dialect. It keeps only what shapes the reply: thousands wait on the engine at once."""
 
     id_prefix: ClassVar[str]
-    read = staticmethod(read_body)
     follows: str | None = None
     """The call whose history the request names instead of repeating it."""
+
+    @staticmethod
+    def read(text: bytes, place: Place | None = None) -> Json:
+        return read_body(text)
 
     def __init__(self, body: Json) -> None:
         self.stream = flag(body, "stream")

@@ -5,6 +5,8 @@ last messages, and goes on from there if the new ones start with the very same b
 either way, so nothing here bears on which call is the parent.
 """
 
+import re
+import secrets
 from functools import lru_cache
 from typing import Any, NamedTuple
 
@@ -22,6 +24,9 @@ from rollbook.wire.jsontext import dumps_for_tokenizer
 
 _REMEMBERED_BYTES = 16 * limits.MIB
 _COMMA = ord(",")
+_MESSAGES = re.compile(rb'"messages"\s*:\s*(?=\[)')
+_STAND_IN = b'["%b"' % secrets.token_hex(16).encode()
+"""For the bookmarked messages. No client can know it, so where it turns up is where we put it."""
 
 _decode = msgspec.json.Decoder().decode
 _decode_fields = msgspec.json.Decoder(dict[str, Raw]).decode
@@ -33,13 +38,15 @@ class Unread(NamedTuple):
     text: Raw
     values: int
     """How many JSON values the rest of the body has."""
+    hashed: blake3 | None
+    """The text's hash as far as the rollout's bookmark, if that has been worked out."""
 
 
-def read_chat_body(text: bytes) -> Json:
+def read_chat_body(text: bytes, place: "Place | None" = None) -> Json:
     """Like `read_body`, but `messages` may be `Unread`, and `tools` may be `Raw`."""
     check_text(text)
     try:
-        fields = _decode_fields(text)
+        fields, hashed = _past_bookmark(text, place) or (_decode_fields(text), None)
         messages = fields.pop("messages")
         as_written = len(fields.get("tools", b"")) < limits.MIB and "functions" not in fields
         tools = fields.pop("tools", None) if as_written else None
@@ -47,8 +54,27 @@ def read_chat_body(text: bytes) -> Json:
         body = {key: _decode(value) for key, value in fields.items()}
     except (ValueError, KeyError):
         return read_body(text)
-    body["messages"] = Unread(messages, check_shape(body, values))
+    body["messages"] = Unread(messages, check_shape(body, values), hashed)
     return body | {"tools": tools} if tools else body
+
+
+def _past_bookmark(text: bytes, place: "Place | None") -> tuple[dict[str, Raw], blake3] | None:
+    """The body's fields, without scanning the bookmarked messages, which are known to be JSON.
+
+    Where they start is a guess, which decoding the rest proves.
+    """
+    known = place.bookmarks.get((place.rollout, True)) if place else None
+    if not known or not (found := _MESSAGES.search(text)):
+        return None
+    view, start, end = memoryview(text), found.end(), found.end() + known.size
+    if text[end : end + 1] != b"," or (hashed := blake3(view[start:end])).digest() != known.digest:
+        return None
+    fields = _decode_fields(b"".join((view[:start], _STAND_IN, view[end:])))
+    rest = memoryview(fields["messages"])
+    if rest[: len(_STAND_IN)] != _STAND_IN:
+        return None
+    fields["messages"] = Raw(view[start : end + len(rest) - len(_STAND_IN)])
+    return fields, hashed
 
 
 @lru_cache(maxsize=32)
@@ -112,12 +138,12 @@ def read(messages: Any, tools: Tools, place: Place | None) -> Transcript:
 
 
 def _read(text: bytes | Raw, messages: Unread | list[Any], tools: Tools, place: Place | None) -> Transcript:
-    view, running = memoryview(text), blake3()
+    view = memoryview(text)
     key = (place.rollout if place else "", isinstance(messages, Unread))
     known = place.bookmarks.get(key) if place else None
     size = len(view) - 1
     start = known.size if known and known.size < size else 0
-    running.update(view[:start])
+    running = (isinstance(messages, Unread) and messages.hashed) or blake3(view[:start])
     if known and (running.digest() != known.digest or view[start] != _COMMA or tools.digest != known.tools):
         known = None
     new, values = _after(known, messages)
