@@ -4,6 +4,7 @@ import asyncio
 import logging
 import random
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from functools import lru_cache
 from hashlib import sha256
 from typing import Self, TypeVar
 
@@ -21,6 +22,7 @@ _LONGEST_BACK_OFF_S = 1.0
 _RETRIES = 3
 """Servers that refuse a connection do not use these up, so a call gets past any number of dead ones. Nor do
 aborts and 503s, which last as long as a weight update does."""
+_RANKINGS = 4096
 _DEFAULTS = Engine()
 
 
@@ -59,6 +61,7 @@ class Upstreams:
         self._urls = list(dict.fromkeys(url.rstrip("/") for url in urls))
         self._avoid_until = dict.fromkeys(self._urls, float("-inf"))
         self._servers = {url: Server(url, settings.api_key) for url in self._urls}
+        self.ranking = lru_cache(_RANKINGS)(self._ranking)
 
     async def __aenter__(self) -> Self:
         return self
@@ -67,7 +70,7 @@ class Upstreams:
         for server in self._servers.values():
             server.close()
 
-    def ranking(self, rollout: str) -> list[str]:
+    def _ranking(self, rollout: str) -> list[str]:
         """Rendezvous hashing: the same in every process, and a lost server moves only its own rollouts."""
         return sorted(self._urls, key=lambda url: sha256(f"{rollout} {url}".encode()).digest())
 

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+from collections.abc import Awaitable
 from contextlib import suppress
 
 from rollbook.core import commands
@@ -108,8 +109,7 @@ class Attempt:
         """Arrive in the ledger at once, in a pause too, and then wait for the gate."""
         if self._caller.presence() is Presence.GONE:
             raise ClientLeft  # It waited in a stalled worker's socket, and must not displace its own retry.
-        late = ApiError(503, "not_admitted", "The call could not be admitted within 30 s. Try again.")
-        timer = asyncio.get_running_loop().call_at(arrived + timing.ADMISSION, self.stop, late)
+        timer = asyncio.get_running_loop().call_at(arrived + timing.ADMISSION, self._too_late)
         try:
             arrive = commands.Arrive(self.id, self._request, self._gate.open_epoch)
             while isinstance(step := await self._ask(arrive), commands.Wait):
@@ -122,6 +122,9 @@ class Attempt:
             return step
         finally:
             timer.cancel()
+
+    def _too_late(self) -> None:
+        self.stop(ApiError(503, "not_admitted", "The call could not be admitted within 30 s. Try again."))
 
     async def _reply(self, step: commands.Answer) -> commands.Draft | None:
         """Have the caller's reply ready. Returns its row, unless the ledger has that already."""
@@ -159,9 +162,9 @@ class Attempt:
                 raise ApiError(503, "ledger_unavailable", "The ledger is too slow to answer. Try again.")
             draft = None
 
-    async def _record(self, draft: commands.Draft | None, stamp: Stamp | None) -> None:
+    def _record(self, draft: commands.Draft | None, stamp: Stamp | None) -> Awaitable[commands.Answer]:
         told = self._told if draft else None
-        await self._ask(commands.Record(self._request.rollout, self.id, draft, stamp, told))
+        return self._ask(commands.Record(self._request.rollout, self.id, draft, stamp, told))
 
     async def _outcome(self) -> Event:
         """Watch the socket until the client's end has taken the whole reply, or never will."""
@@ -181,5 +184,5 @@ class Attempt:
         withheld = self._caller.release(reset=bool(progress.unacknowledged))
         return TAKEN if not progress.unacknowledged else CUT if progress.closed or withheld else UNKNOWN
 
-    async def _ask(self, command: commands.Command) -> commands.Answer:
-        return await self._ledger.ask(self._shard, command, self.timeline)
+    def _ask(self, command: commands.Command) -> Awaitable[commands.Answer]:
+        return self._ledger.ask(self._shard, command, self.timeline)

@@ -68,6 +68,8 @@ class Generation(NamedTuple):
 
     def labelled(self, version: str | None) -> "Generation":
         """With the trainer's `version` wherever the engine named none."""
+        if not version and all(span.version for span in self.spans):
+            return self
         spans = self.spans or (Span(None, 0, len(self.token_ids)),)
         spans = tuple(Span(span.version or version, span.start, span.end) for span in spans)
         return self._replace(spans=spans if any(span.version for span in spans) else ())
@@ -207,8 +209,11 @@ def _without_parsing_logprobs(text: bytes) -> tuple[Any, list[float]] | None:
 
 
 def _take(key: str, *holders: dict[str, Any]) -> Any:
-    values = [holder.pop(key, None) for holder in holders]
-    return next((value for value in values if value is not None), None)
+    first = None
+    for holder in holders:
+        value = holder.pop(key, None)
+        first = value if first is None else first
+    return first
 
 
 def _logprobs(choice: dict[str, Any]) -> list[float]:

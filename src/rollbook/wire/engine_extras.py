@@ -30,6 +30,10 @@ class Span(Struct, frozen=True, gc=False):
     end: int
 
 
+class _Spans(Struct, gc=False):
+    weight_versions: list[Span]
+
+
 class Experts(NamedTuple):
     """`numpy.frombuffer(data, dtype).reshape(shape)` has a row for each token but the last."""
 
@@ -58,7 +62,7 @@ def take_spans(completion: dict[str, Any], choice: dict[str, Any], tokens: int) 
             return ()
         listed = [{"version": str(last), "start": 0, "end": tokens}]
     try:
-        spans = msgspec.convert(listed, list[Span])
+        spans = msgspec.convert({"weight_versions": listed}, _Spans).weight_versions
         msgspec.msgpack.encode(spans)  # JSON has numbers and strings that a row cannot hold.
     except (msgspec.ValidationError, UnicodeError, OverflowError) as error:
         raise ValueError(f"its weight versions are malformed ({error})") from None
