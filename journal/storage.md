@@ -36,8 +36,8 @@ These were argued, not built. The figures for the one that was are in [Performan
 - **Shards find deleted checkpoints for themselves.** A message to release a seal can be lost with its sender. A leader
   compares its seals with the control store whenever a counter in the run's record moves.
 - **A deletion is a negative tally** in the epoch that it belongs to, so a checkpoint still costs the same at any size.
-- **Tombstones end.** Kept for ever, they would grow without bound. A deleted id is forgotten once its shard has seen 10,000
-  more rollouts, which is about six hours of today's run.
+- **Tombstones end.** Kept for ever, they would grow without bound. A deleted id is forgotten once its shard has seen 1,000
+  more rollouts, which is about 35 minutes of today's run.
 - **Calls that a restore discarded** are what gives a stale client its 410. Nobody can name them to delete them, so they go when
   the trainer has deleted every checkpoint from before that restore.
 
@@ -52,3 +52,8 @@ most a twelfth of the log, which keeps a ledger with no deletions below that mar
   books, with another clock's reading. A test that compares the leader's book with a follower's caught it.
 - Listing a checkpoint's unended rollouts read every record: 650 ms for 86 among 5,000, up from 190 ms. Each block of 128
   rollouts now counts those that have ended, and the epochs in which they did, so whole blocks are passed over.
+- Tombstones were first kept for 10,000 rollouts, on the guess that 200 bytes each could not matter. In the first hour's soak a
+  keeper's memory rose steadily, from 94 MiB at 5 minutes to 136 at 35. Compaction moves every tombstone each time that it goes
+  round the log, which there was once a minute, and each move waits in memory for the next snapshot. SQLite's caches grew with
+  the index too. The growth would have ended after about 100 minutes. We cut the count to 1,000 and the caches to 256 KiB. The
+  price is that a very late call to a deleted rollout starts a new one sooner.

@@ -16,7 +16,7 @@ from tests.security.support import new_certificates
 
 OK = b"HTTP/1.1 200 OK\r\n"
 PLAIN = OK + b"Content-Length: 5\r\n\r\nreply"
-ZIPPED = gzip.compress(b"reply")
+ZIPPED = gzip.compress(b"reply", mtime=0)
 
 
 @contextlib.asynccontextmanager

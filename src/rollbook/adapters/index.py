@@ -17,6 +17,7 @@ from zlib import crc32
 
 from msgspec import msgpack
 
+_CACHE = "PRAGMA cache_size = -256;"  # In KiB. The kernel caches the file anyway.
 _SCHEMA = """
     PRAGMA auto_vacuum = FULL;
     PRAGMA journal_mode = WAL;
@@ -68,8 +69,9 @@ class Database:
             weakref.finalize(self, connection.close)
         try:
             with self._writer:
-                self._writer.executescript(_SCHEMA)
+                self._writer.executescript(_CACHE + _SCHEMA)
                 self._writer.execute("INSERT OR IGNORE INTO items_2 VALUES (?, ?, ?, ?)", (*_HEAD, _HEAD.crc))
+            self._reader.executescript(_CACHE)
         except (sqlite3.Error, UnicodeError) as error:
             raise self._damaged(error) from error
 

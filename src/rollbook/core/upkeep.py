@@ -16,7 +16,7 @@ from rollbook.core.rollout import Rollout, record_of
 from rollbook.core.rules import Decision
 from rollbook.core.summary import LOADING, Summary
 
-TOMBSTONE_ROLLOUTS = 10_000
+TOMBSTONE_ROLLOUTS = 1000
 """A deleted rollout's id is remembered until the shard has seen this many more."""
 _CARD_BYTES = 160
 """With the id three times, what moving a record adds. If that were waste, moving might never end."""
