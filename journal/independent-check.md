@@ -81,7 +81,52 @@ By hand, from a fresh clone of `b059c8f`, and not repeated since: `scripts/demo`
 HTTPS. The commands in `docs/trainer.md` and the `curl` lines in `docs/reference/api.md` worked as written, as did those of
 `docs/reference/archives.md` with a directory for the bucket.
 
-## What it found
+## Deleting, compacting and changing hosts
+
+The storage engine and replication were rewritten after `9d81ac4`, so the promises were listed afresh from the manual.
+`python -m tests.independent.everything [SEED]` runs the old and the new parts side by side.
+
+`--only churn` plays the same faults while a thread reads and deletes rollouts as they end, the trainer keeps its last three
+checkpoints, and a host is always being added or drained. Each turn carries 160 KB of noise, so that segments roll. One rollout in ten is
+spared, so that compaction has to move rows. Disks come back from copies taken during the run, or empty.
+
+Two designs were possible. Excusing deleted rollouts from the five promises would have left nine calls in ten unchecked. So the
+deleter records each rollout's rows and samples just before it goes, and the old checks judge those. Only one check gained an
+excuse: a checkpoint may lack a rollout, whole, if its deletion was asked for before `prepare` answered.
+
+| Promise | Check |
+| --- | --- |
+| A deletion is obeyed, also twice; later calls and a late copy get 410 | Every answer. Deletions also race each restore |
+| A deleted rollout is in no listing, ending or later checkpoint | Also after a full restart |
+| It stays in the checkpoint of its pause, and a restore brings it back | Against receipts, and that checkpoint's rows |
+| `keep_last` keeps the last N; the rest get 404 | Against the trainer's own list. The restored checkpoint is often deleted |
+| Segments are dropped, and the disk comes back | From the files: 18 MiB for each copy at most, once all is deleted |
+| `explain` agrees with the rows, and returns the noise intact | Ten calls after each commit |
+| A change of hosts ends even, and with no fault fails no call | `/v1/hosts`, and every call in one addition and one drain |
+| `rollbook verify` finds nothing | After the faults, and after deleting everything |
+
+| File | Staged promises |
+| --- | --- |
+| `probe_retention.py` | Each reason for keeping; dry runs; deletions in a pause and in two timelines; names used again; a restore that races a deletion; `not_saved`; live-first loading through a damaged file and a crash; a dead host replaced |
+| `probe_disks.py` | A quota, and a real 320 MiB tmpfs in a user namespace, filled by calls and then by another program; `verify` on flipped, cut and missing segments, on one copy and on all |
+| `older.py` | A directory and an archive written by `09acfcb`: read, refilled from, restored, continued and loaded. The test suite keeps a copy of those files |
+
+Six churn runs from `b6f334c` to `1497a5f`, three on each store and one with TLS, broke no case: 45,133 requests, 76 faults,
+3,339 deleted rollouts, 52 changes of hosts and 925 dropped segment files. Each run plants 42 to 45 violations. At `1497a5f` the
+whole command took 5 min 42 s on a busy 32-core machine, and the probes met all 1,321 expectations.
+
+| Finding | Now |
+| --- | --- |
+| A rollout deleted in two timelines took calls again once the first was restored | Fixed in `3f0e92b`, and a test |
+| A cluster loaded from an archive serves calls to a rollout that the first had deleted | Documented |
+| The soak passed any steady growth of up to 20% in a run, such as its own documented disk | It fails two rising quarters in a row |
+
+The checker was wrong twice. It expected `explain` to give a call's whole history, and it gives the turns after the parent, as
+the manual now says. And one planted violation went unnoticed: a reply of a rollout cancelled for doubt was excused if its worker
+failed at any later time. Now the failure must come within 5 s of the reply, and the plant avoids excused rows.
+Compaction is brief, so only 35 of the 76 faults struck within 3 s of a dropped segment, and it is not known how many struck inside the act.
+
+## What it found earlier
 
 The runs at `9d81ac4` found nothing new. The findings and figures in this section are from earlier commits.
 

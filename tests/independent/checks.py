@@ -87,7 +87,8 @@ class History:
     def disowned(self, receipt):
         """The trainer's word that a call in doubt reached nobody outranks what the client saw."""
         rollout, timeline = self.requests[receipt["tag"]]["rollout"], receipt["timeline"]
-        if not any(receipt["url"] in f["urls"] and f["mended"] > receipt["began"] for f in self.faults):
+        near = (f for f in self.faults if f["mended"] > receipt["began"] and f["began"] < receipt["at"] + 5)
+        if not any(receipt["url"] in f["urls"] for f in near):
             return False
         return (receipt["conduct"] == "cancel") or any(
             c["timeline"] == timeline

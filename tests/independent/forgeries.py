@@ -89,7 +89,8 @@ def generate_an_owed_reply_anew(h):
 
 @forges("3 continuous: a faithful")
 def lose_a_link(h):
-    row = pick(h.closed, lambda t, r: r["reply"] and r["parent"]["id"])[1]
+    excused = {None} | {receipt["id"] for receipt in h.receipts if h.disowned(receipt)}
+    row = pick(h.closed, lambda t, r: r["reply"] and r["parent"]["id"] not in excused)[1]
     row["parent"] = {"link": "unresolved", "id": None, "reason": "no_match"}
 
 

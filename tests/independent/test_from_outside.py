@@ -19,3 +19,10 @@ def test_a_directory_and_an_archive_from_before_segments_open_whole(tmp_path):
         bench = open_again(tmp_path, port)
     assert bench.cases > 100
     assert bench.failures == []
+
+
+def test_deleted_rollouts_stay_deleted_across_restores(capsys):
+    status = main(["--only", "api", "--workers", "1", "--probes", "retention: rollouts"])
+    output = capsys.readouterr().out
+    assert status == 0, output
+    assert "kept" in output
