@@ -194,7 +194,11 @@ async def one_round(directory: Path) -> dict[str, float]:
             await run.book.restore(f"{name}-0")
             await run.call_every_shard(live)
 
-        figures["restore_ms"] = statistics.median([await timed_ms(restore()) for _ in range(5)])
+        restores = []
+        for _ in range(5):
+            restores.append(await timed_ms(restore()))
+            await asyncio.sleep(timing.DELAYED_ACK)  # A restore resets a connection that has not acked yet.
+        figures["restore_ms"] = statistics.median(restores)
         listings = [await timed_ms(run.resume(f"{name}-0", live)) for _ in range(3)]
         figures["list_live_ms"] = statistics.median(listings)
         # A first call has to find its rollout absent from the index.
