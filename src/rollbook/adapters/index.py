@@ -29,7 +29,7 @@ _SCHEMA = """
 _PUT = "REPLACE INTO items_2 VALUES (?, ?, ?, ?)"
 _AROUND = """
     SELECT * FROM (SELECT * FROM items_2 WHERE key < ?1 ORDER BY key DESC LIMIT 1)
-    UNION ALL SELECT * FROM (SELECT * FROM items_2 WHERE key >= ?1 ORDER BY key LIMIT ?2)
+    UNION ALL SELECT * FROM (SELECT * FROM items_2 WHERE key >= ?1 AND key < ?2 ORDER BY key LIMIT ?3)
 """
 
 
@@ -98,12 +98,12 @@ class Database:
         return found[0][1] if found else None
 
     def scan(self, start: bytes, end: bytes, most: int) -> list[tuple[bytes, bytes]]:
-        return [item[:2] for item in self._around(self._reader, start, most)[1:] if item.key < end]
+        return [item[:2] for item in self._around(self._reader, start, end, most)[1:] if item.key < end]
 
-    def _around(self, connection: sqlite3.Connection, start: bytes, most: int) -> list[_Item]:
-        """The item before `start`, and the first `most` from there on."""
+    def _around(self, connection: sqlite3.Connection, start: bytes, end: bytes, most: int) -> list[_Item]:
+        """The item before `start`, and the first `most` from there to `end`."""
         try:
-            rows = connection.execute(_AROUND, (start, most)).fetchall()
+            rows = connection.execute(_AROUND, (start, end, most)).fetchall()
         except (sqlite3.Error, UnicodeError) as error:
             raise self._damaged(error) from error
         items = [_Item._make(row[:3]) for row in rows]
@@ -111,7 +111,8 @@ class Database:
             raise self._damaged("an item does not match its checksum")
         first, last = items[0], items[-1]
         linked = all(item.next == following.key for item, following in pairwise(items))
-        if not linked or first.key >= start or b"" < first.next < start or (len(items) <= most and last.next):
+        stops_short = len(items) <= most and b"" < last.next < end
+        if not linked or first.key >= start or b"" < first.next < start or stops_short:
             raise self._damaged("an item is missing")
         return items
 
@@ -125,11 +126,11 @@ class Database:
     def _linked(self, changes: Mapping[bytes, bytes | None]) -> dict[bytes, _Item | None]:
         """The changes as items, with those before them whose links change."""
         items: dict[bytes, _Item | None] = {}
-        before, done = self._around(self._writer, b"\0", 1)[0], b""
+        before, done = self._around(self._writer, b"\0", b"\1", 1)[0], b""
         for key, value in sorted(changes.items()):
             old = None
             if b"" < before.next <= key:  # Otherwise no stored item lies between it and the last change.
-                found = self._around(self._writer, key, 1)
+                found = self._around(self._writer, key, key + b"\0", 1)
                 before = found[0] if found[0].key > done else before
                 old = found[1] if before.next == key else None
             following, done = (old or before).next, key
