@@ -126,7 +126,7 @@ async def test_it_reads_the_same_once_shelved_and_compacted(tmp_path, index):
 
 
 async def test_a_damaged_index_is_refused_once_and_then_made_again(tmp_path):
-    await shelved(tmp_path / "a")
+    _open = await shelved(tmp_path / "a")  # Once it is collected, SQLite removes files under the copy.
     shutil.copytree(tmp_path / "a", tmp_path / "b")
     (tmp_path / "b/shard-0000.index-wal").unlink(missing_ok=True)
     (tmp_path / "b/shard-0000.index").write_bytes(b"not a database" * 999)
