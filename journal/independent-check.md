@@ -121,7 +121,11 @@ whole command took 5 min 42 s on a busy 32-core machine, and the probes met all 
 | A cluster loaded from an archive serves calls to a rollout that the first had deleted | Documented |
 | The soak passed any steady growth of up to 20% in a run, such as its own documented disk | It fails two rising quarters in a row |
 
-The checker was wrong twice. It expected `explain` to give a call's whole history, and it gives the turns after the parent, as
+A run of the older faults (seed 42) reported three superseded calls as trained on. Each had been quoted, before its checkpoint
+closed, by a call that the checkpoint lacked, and the agent had been put back further than that checkpoint. The check now counts
+such quotes, which is a new excuse. Such a call is not replayed either, although it has no child among the checkpoint's rows.
+
+The checker was wrong twice more. It expected `explain` to give a call's whole history, and it gives the turns after the parent, as
 the manual now says. And one planted violation went unnoticed: a reply of a rollout cancelled for doubt was excused if its worker
 failed at any later time. Now the failure must come within 5 s of the reply, and the plant avoids excused rows.
 Compaction is brief, so only 35 of the 76 faults struck within 3 s of a dropped segment, and it is not known how many struck inside the act.

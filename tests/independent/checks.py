@@ -51,6 +51,15 @@ class History:
         source = self.timelines[timeline - 1]["from"]
         return {row["id"]: row for row in self.named[source]["rows"]} if source else {}
 
+    def quoted_before(self, name):
+        """The replies quoted before that checkpoint closed. A restore keeps the quote, if not its call."""
+        if not name:
+            return set()
+        c = self.named[name]
+        sent = (a for a in self.attempts if a["timeline"] == c["timeline"] and a["began"] < c["p1"])
+        earlier = self.quoted_before(self.timelines[c["timeline"] - 1]["from"])
+        return earlier | {self.requests[a["tag"]]["parent"] for a in sent}
+
     def deleted(self, timeline, moment, by="ended"):
         """The rollouts whose deletion had been answered by then, or with `by="began"` asked for."""
         own = (d for d in self.deletions if d["timeline"] == timeline and d.get(by, moment) < moment)
@@ -380,6 +389,7 @@ def samples(h):
         above = {call: row["parent"]["id"] for call, row in rows.items() if row["parent"]["id"] in rows}
         extends = {c: p for c, p in above.items() if rows[c]["prompt_token_ids"][: len(whole[p])] == whole[p]}
         trained, equal, quoted = defaultdict(int), defaultdict(list), {r["parent"]["id"] for r in t["rows"]}
+        quoted |= h.quoted_before(t["from"])
         for sample in t["samples"]:
             calls = sample["calls"]
             if not set(calls) <= rows.keys() or sample["token_ids"] != whole[calls[-1]]:
