@@ -1,7 +1,8 @@
 # A worker's cost of a call
 
-**The aim was 1.0 ms of a worker's CPU for a 128 KB call. It takes 2.2 ms, down from 3.9.** In the same runs a bare aiohttp
-pass-through, which parses nothing and records nothing, takes 0.8 to 0.9 ms. The aim had been set where one took 0.3 ms.
+**The aim was 1.0 ms of a worker's CPU for a 128 KB call. It takes 2.2 ms, down from 3.9, and a second round took off 7% more.**
+In the same runs a bare aiohttp pass-through, which parses nothing and records nothing, takes 0.8 to 0.9 ms.
+The aim had been set where one took 0.3 ms.
 
 ## Before and after
 
@@ -87,24 +88,60 @@ In ms, in a tight loop.
 
 Reading a request stays on the loop. It is a few long calls that hold the GIL, so a thread would not free the loop.
 
-## The floor
+## A second round, on the fixed cost
 
-A 4 KB call costs 1.1 to 1.4 ms with next to no bytes to handle. A call is about 1,150 function calls, and in that
-profile no function of ours has more than 2% apart from those that make system calls. It is spread over aiohttp's server,
-three requests to the shard, the four sends and seven probes that judge delivery, and the row. Each runs two to three
-times slower in a worker than in a tight loop (zstd: 107 µs against 37), which we put down to cold caches. An idle worker is
-slower still: 4 ms a call at 30 calls/s, on an overloaded machine.
+A 4 KB call costs over half as much as a 128 KB one, so we counted what every call does, whatever its size.
+**That gained 3% at 4 KB and 7% at 128 KB. The fixed cost has no large part to remove.**
 
-What is left, and why we left it:
+In ms a call, from three rounds of `benchmarks/worker.py --cpu 27 --stubs 1 --seconds 8`. The columns ran at once on one
+CPU of an overloaded machine, so compare the same round only.
 
-| Idea | Would save | Why not |
+| | `787a4e2` | `6666b1b` | `6666b1b` on the peers' optimised Python 3.13 |
+| --- | --- | --- | --- |
+| 4 KB | 0.81, 0.96, 0.83 | 0.82, 0.92, 0.80 | 0.75, 0.84, 0.76 |
+| Chat | 1.48, 1.37, 1.92 | 1.37, 1.29, 1.77 | 1.28, 1.23, 1.74 |
+| Chat, with no bookmark that fits | 2.06, 1.95, 2.74 | 2.04, 1.94, 2.64 | 1.97, 1.86, 2.61 |
+
+Each step, measured the same way. The method cannot tell 2% from nothing.
+
+| Step | Before | After | Kept |
+| --- | --- | --- | --- |
+| Fewer readings of the client's socket: 5.9 a call in place of 10.7 (4 KB) | 0.87 | 0.84 | Yes |
+| Bookmarked messages are not scanned (chat) | 1.43 | 1.33 | Yes |
+| Rankings of model servers cached, no type worked out for each answer (4 KB) | 0.84 | 0.82 | Yes: the code is no harder |
+| One timer for all of a process's requests to shards (4 KB) | 0.69, 0.74 | 0.67, 0.73 | No: 30 lines |
+| No callback to forget each request to a peer (4 KB) | 0.70, 0.74 | 0.69, 0.74 | No |
+| A class in place of the generator around parsing (4 KB) | 0.78 | 0.78 | No |
+
+Delivery is judged as before. The check just before the write now shares the reading that finds where the reply starts.
+A reply that went to the kernel whole needs no count of the send queue, since the kernel drops none of it while connected.
+
+To skip the bookmarked messages, a worker guesses where they start, checks their digest, and decodes the body with a secret
+stand-in in their place. If the stand-in opens the body's own `messages`, the guess was right.
+
+The shared timer dealt the simulator's seeds afresh, and one of them then found a compaction that never ended.
+
+## Added latency
+
+One caller with 25 ms between calls, 3 hosts on one machine with a load of about 20, and a time stamp at each step in the
+worker and the leader. Medians in ms. The model server's exchange is left out.
+
+| | 4 KB | 128 KB |
 | --- | --- | --- |
-| A lean server | 4 to 8%, measured | [http-server.md](http-server.md) |
-| Not scanning the bookmarked bytes for the end of `messages` | 4 to 6%, by the profile | It needs offsets that msgspec does not give, and guesses about keys that repeat |
-| zstd level -1 | 15 µs of 37 in a tight loop | Rows 12% larger, on three disks |
-| Debian's optimised build of Python 3.11 | 5%, measured | That is the operator's choice |
-| Bookmarks before translation, for Responses and Messages | Up to 0.7 ms of theirs | A worker would have to keep each rollout's translated text |
-| Compiling the path of a call | Not measured | Installs must work without a compiler |
+| From the client's send to our handler | 0.47 | 0.54 |
+| Reading the request | 0.46 | 0.62 |
+| The arrival: to the leader, a follower and back | 0.85 | 0.99 |
+| Reading the answer, and packing the row | 0.43 | 0.73 |
+| The row: to the leader and back | 0.33 | 0.45 |
+| The row: on two disks | 0.96 | 1.28 |
+| From the write to the client | 0.31 | 0.35 |
+| **In all, p50 and p99** | **3.9, 5.5** | **5.1, 14.6** |
+
+A second run gave 4.8 and 9.7, and 5.1 and 12.3. No step waits for a timer or a pacing gap, and polling for the
+acknowledgement comes after the reply has left. What is there is two rounds, one sync, and code that runs cold.
+
+The drill at 120 calls/s of 128 KB gave 10.1 and 24.5. Of its median, 5.5 is inside the worker and its two rounds, and 1.8 is
+what the stub reports as its own lateness. The rest is before our handler, after our write, or in the exchange with the stub.
 
 ## Wrong guesses
 
@@ -113,3 +150,35 @@ What is left, and why we left it:
 - We took `asyncio.get_running_loop`, which calls `getpid` 25 times a call and topped `strace -c`, for a cost. It is 5 µs in all.
 - Leaving logprobs unparsed at first made answers with routed experts slower (52 ms against 35), by searching and copying
   their 16 MB again. Cutting the experts out first fixed both.
+- We expected many polls for each acknowledgement. On loopback there are one or two, and none delays a client.
+- We expected system calls to be much of the fixed cost. The kernel has about a seventh of it, loopback's receiving side included.
+
+## The floor
+
+By `perf`, in `benchmarks/cost.py`:
+
+| Share of a worker's CPU | 4 KB | 128 KB |
+| --- | --- | --- |
+| The interpreter | 61% | 52% |
+| The kernel | 16% | 14% |
+| libc: copying, searching and allocating | 5% | 10% |
+| msgspec | 5% | 7% |
+| BLAKE3 and SHA-256 | 3% | 7% |
+| zstd | 3% | 4% |
+| uvloop and asyncio | 5% | 3% |
+
+The interpreter's share is about 1,150 function calls, spread over aiohttp's server, three requests to the shard, judging
+delivery, the canonical form and the row. No function of ours has more than 2% of it. Each runs two to three times slower in a
+worker than in a tight loop (zstd: 107 µs against 37), which we put down to cold caches. In line with that, a 4 KB call costs
+1.12 ms with 8 callers, 0.86 with 48 and 0.74 with 240, where more calls take each step together.
+
+What is left, and why we left it:
+
+| Idea | Would save | Why not |
+| --- | --- | --- |
+| A lean server | 4 to 8%, measured | [http-server.md](http-server.md) |
+| An optimised or newer Python | 2 to 9%, measured | That is the operator's choice |
+| With no bookmark, decoding the messages without first scanning for their end | 5% of such a call, by the profile | It needs offsets that msgspec does not give |
+| zstd level -1 | 15 µs of 37 in a tight loop | Rows 12% larger, on three disks |
+| Bookmarks before translation, for Responses and Messages | Up to 0.7 ms of theirs | A worker would have to keep each rollout's translated text |
+| Compiling the path of a call | Not measured. Only this could take much from the interpreter's half | Installs must work without a compiler |
