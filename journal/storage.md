@@ -57,3 +57,5 @@ most a twelfth of the log, which keeps a ledger with no deletions below that mar
   round the log, which there was once a minute, and each move waits in memory for the next snapshot. SQLite's caches grew with
   the index too. The growth would have ended after about 100 minutes. We cut the count to 1,000 and the caches to 256 KiB. The
   price is that a very late call to a deleted rollout starts a new one sooner.
+- Compaction could go round for ever with no calls at all, because its own snapshots and framing are waste too. The simulator
+  found it once in thousands of seeds, with its tiny segments. A lap that gains nothing now raises the mark by what it left.

@@ -8,7 +8,7 @@ import logging
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from rollbook.core import facts, upkeep
 from rollbook.core.batches import batches
@@ -39,6 +39,14 @@ STEP_CALLS = 400
 STEP_ROLLOUTS = 64
 
 
+class _Lap(NamedTuple):
+    """One pass of compaction over the log, as that was when it began."""
+
+    end: int
+    live_bytes: int
+    arrivals: int
+
+
 class Janitor:
     def __init__(self, process: Process, leader: Leader, log: Log) -> None:
         self._process = process
@@ -48,6 +56,9 @@ class Janitor:
         """Each rollout's last change, and when that was first seen."""
         self._deletions = 0
         self._swept = 0
+        self._lap: _Lap | None = None
+        self._residue = 0
+        """The waste that a whole lap left, with no call or deletion meanwhile. Moving rows makes some."""
 
     @property
     def _crowded(self) -> bool:
@@ -178,8 +189,12 @@ class Janitor:
             size = log.end - shard.start
             allowed = max(self._segment_bytes, size * (WASTE_WHEN_CROWDED if self._crowded else WASTE))
             ids = [id for position, id in oldest if later and position < later[0]]
-            if not ids or size - shard.live_bytes <= allowed:
+            if self._lap and shard.start >= self._lap.end:
+                in_vain = shard.arrivals == self._lap.arrivals and shard.live_bytes >= self._lap.live_bytes
+                self._lap, self._residue = None, size - shard.live_bytes if in_vain else 0
+            if not ids or size - shard.live_bytes <= allowed + min(self._residue, shard.live_bytes):
                 return
+            self._lap = self._lap or _Lap(log.segments[-1], shard.live_bytes, shard.arrivals)
             await self._relocate(self._batches(ids)[0])
 
     async def _relocate(self, ids: list[str]) -> None:
