@@ -75,7 +75,16 @@ class Evidence:
         base = Moment.of(start.base)
         before = self.ended(base, rollout)
         # No checkpoint holds a rollout that was deleted before it, so a restore may free its id.
-        return Bounds(must or (before.must and not self.deleted(base, rollout).may), may or before.may)
+        freed = self.deleted(base, rollout).may or (start.loaded and self._only_tombstone(base, rollout))
+        return Bounds(must or (before.must and not freed), may or before.may)
+
+    def _only_tombstone(self, moment: Moment, rollout: str) -> bool:
+        """It may have been deleted in an earlier timeline, and has had no call since."""
+        start = self.history.starts.get(moment.timeline)
+        if not start or any(each.call for each in self.by_rollout[moment.timeline, rollout]):
+            return False
+        base = Moment.of(start.base)
+        return self.deleted(base, rollout).may or self._only_tombstone(base, rollout)
 
     def deleted(self, moment: Moment, rollout: str) -> Bounds:
         """In this timeline. Deleting a rollout that has not ended does nothing."""
