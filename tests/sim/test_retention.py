@@ -9,7 +9,7 @@ from rollbook.core.errors import ApiError
 from rollbook.core.placement import keeper_name
 from rollbook.core.retention import Target
 from rollbook.core.space import Marks, Room
-from rollbook.protocol.coordinator import Coordinator
+from rollbook.protocol.restoring import _start_timeline, restore
 from rollbook.protocol.retention import CheckpointDeleter
 from rollbook.protocol.space import watch_space
 from rollbook.sim.plants import Plant
@@ -25,7 +25,7 @@ def restore_against_delete(winners):
         await stage.requests.commit("c", prepared.epoch)
         world.history.pauses[prepared.epoch].doomed = True
         first, second = map(stage.program, stage.workers[:2])
-        restoring = stage.start(stage.workers[0], Coordinator(first.process, first.session).restore("c", 1))
+        restoring = stage.start(stage.workers[0], restore(first.process, first.session.ledger, "c", 1))
         await asyncio.sleep(world.about(8 * world.shape.latency_s))
         deleter = CheckpointDeleter(second.process.view, must_be_saved=False, dry_run=False)
         timelines = []
@@ -52,7 +52,7 @@ def test_a_restore_that_races_a_deletion_comes_first_or_not_at_all():
     winners = Counter()
     assert [failure for seed in SEEDS if (failure := perform(restore_against_delete(winners), seed))] == []
     assert winners["restore"] and winners["checkpoint_deleted"]
-    unchecked = Plant(Coordinator._start_timeline, "not kept", "False")
+    unchecked = Plant(_start_timeline, "not kept", "False")
     failures = (perform(restore_against_delete(Counter()), seed, unchecked) for seed in SEEDS)
     assert any("restored after it was deleted" in str(failure) for failure in failures)
 

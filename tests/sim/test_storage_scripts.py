@@ -8,8 +8,7 @@ from rollbook.core import retention, run, upkeep
 from rollbook.core.commands import Seal
 from rollbook.core.placement import host_of, keeper_name
 from rollbook.core.rules import Decision
-from rollbook.protocol import recovery
-from rollbook.protocol.coordinator import Coordinator
+from rollbook.protocol import recovery, restoring
 from rollbook.protocol.election import Candidate
 from rollbook.protocol.janitor import Janitor
 from rollbook.protocol.keeper import Keeper
@@ -154,12 +153,12 @@ async def recovery_prefers_an_old_whole_copy_to_half_a_new_one(stage):
     assert [row.id for row in await stage.requests.calls(None)] == [stage.world.history.exchanges[0].call]
 
 
-@script(Plant(Coordinator.restore, "if deleted else ()", "if False else ()"), "No checkpoint is named")
+@script(Plant(restoring.restore, "if deleted else ()", "if False else ()"), "No checkpoint is named")
 async def a_restore_is_repeated_after_its_checkpoint_is_deleted(stage):
     pause, worker = await checkpoint(stage, "c"), stage.program(stage.workers[0])
     await stage.requests.restore("c")
     await stage.requests.delete_checkpoint(pause)
-    repeat = Coordinator(worker.process, worker.session).restore("c", 1)
+    repeat = restoring.restore(worker.process, worker.session.ledger, "c", 1)
     assert await stage.start(stage.workers[0], repeat) == 2
 
 

@@ -11,7 +11,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from rollbook.core.call import Incarnation
-from rollbook.core.commands import Cut, Scope
+from rollbook.core.commands import LOADING, Cut, Scope
+from rollbook.core.errors import ApiError
 
 OnDoubt = Literal["refuse", "cancel"]
 Reason = Literal[
@@ -184,6 +185,18 @@ class Change(NamedTuple):
 
 def latest_attempt(run: Run, stored: Checkpoint | None, name: str) -> Checkpoint | None:
     return run.pause.checkpoint if run.pause and run.pause.checkpoint.name == name else stored
+
+
+def committed(checkpoint: Checkpoint) -> Checkpoint:
+    if checkpoint.state != "committed":
+        raise ApiError(409, "not_committed", f"Checkpoint {checkpoint.name} is {checkpoint.state}.")
+    return checkpoint
+
+
+def whole(checkpoint: Checkpoint) -> Checkpoint:
+    if committed(checkpoint).rest:
+        raise LOADING.error()
+    return checkpoint
 
 
 def begin(run: Run, stored: Checkpoint | None, pause: Pause) -> Change | None:

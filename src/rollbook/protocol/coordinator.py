@@ -1,4 +1,4 @@
-"""Checkpoints and restores, run by whichever worker got the trainer's request.
+"""The two phases of a checkpoint, run by whichever worker got the trainer's request.
 
 It keeps no state between requests, so any of them may be repeated on any worker, even at the same time.
 """
@@ -16,15 +16,14 @@ from rollbook.core.gate import Report
 from rollbook.core.run import Change, Checkpoint, Counts, OnDoubt, Pause, Reason, Run, Stall
 from rollbook.core.tally import Tally
 from rollbook.protocol import timing
+from rollbook.protocol.announcements import announce, some_of
 from rollbook.protocol.fanout import Fanout
 from rollbook.protocol.ledger import LedgerUnavailable, TimelineEnded
-from rollbook.protocol.messages import Alive, Observe, Ping, Poll, Polled, WorkerState
+from rollbook.protocol.messages import Alive, Ping, Poll, Polled
 from rollbook.protocol.process import Process
 from rollbook.protocol.session import Session
 from rollbook.protocol.view import Reading
 from rollbook.protocol.waiting import every, now
-
-_NAMES_SHOWN = 8
 
 
 class NotReached(Exception):
@@ -49,7 +48,7 @@ class Coordinator:
         self._view = process.view
 
     async def find(self, name: str) -> Checkpoint:
-        return _latest(await self._view.read(name), name)
+        return (await self._view.read(name)).latest(name)
 
     async def prepare(
         self, name: str, drain_s: float, limit_s: float, on_doubt: OnDoubt, request_id: str | None = None
@@ -71,7 +70,7 @@ class Coordinator:
         reading = await self._view.update(
             lambda run, stored: barrier.begin(run, stored, pause), name, reading
         )
-        attempt = _latest(reading, name)
+        attempt = reading.latest(name)
         if attempt.state not in ("preparing", "prepared"):
             raise NotReached(attempt)
         if request_id and attempt.request_id not in (None, request_id):
@@ -93,8 +92,8 @@ class Coordinator:
         if attempt.state in ("preparing", "prepared"):
             aborted = replace(attempt, state="aborted")
             reading = await self._view.update(lambda run, _: barrier.advance(run, aborted), name, reading)
-            await self._announce()
-            attempt = _latest(reading, name)
+            await announce(self._process)
+            attempt = reading.latest(name)
             if attempt.epoch != aborted.epoch:
                 raise NotReached(attempt)
         if attempt.state == "committed":
@@ -121,11 +120,11 @@ class Coordinator:
                 return barrier.advance(run, outcome) if complete else None
 
             reading = await self._view.update(write, attempt.name, reading)
-            latest = _latest(reading, attempt.name)
+            latest = reading.latest(attempt.name)
             if (latest.state, latest.epoch) == (goal, attempt.epoch):
                 return latest
             if not reading.run.pause_in(attempt.epoch):
-                await self._announce()
+                await announce(self._process)
                 raise NotReached(latest)
 
     async def _roll_call(self, run: Run) -> None:
@@ -142,7 +141,7 @@ class Coordinator:
             return self._view.run.roster.get(worker) == number or self._view.run.last_loss > run.serial
 
         if missing := list(compress(run.roster, await every(map(absent, run.roster)))):
-            raise _Refusal("worker_unreachable", f"No answer came from {_names(missing)}.")
+            raise _Refusal("worker_unreachable", f"No answer came from {some_of(missing)}.")
 
     async def _close(self, run: Run, drained: float) -> Checkpoint:
         assert run.pause
@@ -201,11 +200,11 @@ class Coordinator:
 
         reports = dict(zip(run.roster, await every(map(poll, run.roster)), strict=True))
         if late := [w for w, report in reports.items() if report and report.reopened in ("timer", "decided")]:
-            raise _Refusal("pause_limit", f"The pause outlasted its limit, and {_names(late)} reopened.")
+            raise _Refusal("pause_limit", f"The pause outlasted its limit, and {some_of(late)} reopened.")
         if silent := [worker for worker, report in reports.items() if not report]:
-            raise _Refusal("worker_unreachable", f"No report came from {_names(silent)}.")
+            raise _Refusal("worker_unreachable", f"No report came from {some_of(silent)}.")
         if stuck := [worker for worker, report in reports.items() if report and report.unsettled]:
-            raise _Refusal("ledger_unavailable", f"The ledger has not answered {_names(stuck)}.")
+            raise _Refusal("ledger_unavailable", f"The ledger has not answered {some_of(stuck)}.")
         return [report for report in reports.values() if report]
 
     async def _ask_shards(
@@ -242,7 +241,7 @@ class Coordinator:
         unsealed = [answer for answer in answers if isinstance(answer, commands.Doubts)]
         await asyncio.sleep(max((answer.straggling_s for answer in unsealed), default=0))
         if doubts := {call: rollout for answer in unsealed for call, rollout in answer.calls.items()}:
-            calls = _names([f"{call} of rollout {rollout}" for call, rollout in doubts.items()])
+            calls = some_of([f"{call} of rollout {rollout}" for call, rollout in doubts.items()])
             raise _Refusal("in_doubt", f"These calls are in doubt: {calls}.", doubts.values())
         return answers
 
@@ -253,95 +252,9 @@ class Coordinator:
             cancel = commands.Declare(rollout, attempt.epoch, ending="cancelled")
             await self._session.ledger.ask(shard, cancel, attempt.timeline, timing.REPORT)
 
-    async def restore(self, name: str, from_timeline: int | None) -> int:
-        """Returns the new timeline, once no worker can take a call into the old one."""
-        try:
-            timeline = await self._start_timeline(name, from_timeline)
-        except ApiError as error:
-            # An earlier try may have restored it before it was deleted.
-            deleted = error.code in ("unknown_checkpoint", "checkpoint_deleted", "not_committed")
-            origins = (await self._view.read()).run.origins if deleted else ()
-            started = [each.timeline for each in origins if (each.left, each.name) == (from_timeline, name)]
-            if not started:
-                raise
-            timeline = started[0]
-        await self._tell_everyone("Restored")
-        # A worker that was dropped without hearing of it gets no further than the shards.
-        ledger = self._session.ledger
-        await every(ledger.ask(shard, commands.ListDoubts(), 0) for shard in ledger.shards)
-        return timeline
-
-    async def _start_timeline(self, name: str, from_timeline: int | None) -> int:
-        reading = await self._view.read(name)
-        checkpoint = committed(_latest(reading, name))
-        start = reading.run.timeline if from_timeline is None else from_timeline
-        ledger = self._session.ledger
-        shards = () if checkpoint.rest else ledger.shards
-        cuts = await every(ledger.ask(shard, commands.FindCut(checkpoint.scope), 0) for shard in shards)
-        if tuple(cuts) != checkpoint.cuts:
-            raise ApiError(500, "checkpoint_lost", f"The ledger no longer matches the digests of {name}.")
-
-        def write(run: Run, stored: Checkpoint | None) -> Change | None:
-            kept = stored and (stored.state, stored.scope) == ("committed", checkpoint.scope)
-            if run.timeline == start and not kept:  # The shards may be freeing its calls.
-                raise ApiError(404, "checkpoint_deleted", f"Checkpoint {name} was deleted meanwhile.")
-            return barrier.restore(run, checkpoint) if run.timeline == start else None
-
-        run = (await self._view.update(write, name)).run
-        started = [
-            each.timeline for each in run.origins if (each.left, each.base) == (start, checkpoint.scope)
-        ]
-        if not started:
-            raise ApiError(409, "timeline_changed", f"The run is in timeline {run.timeline}, not {start}.")
-        return started[0]
-
-    async def set_weights(self, version: str, request_id: str | None) -> str | None:
-        """Returns the run's version, once every worker in the roster labels new calls with it."""
-        reading = await self._view.update(lambda run, _: barrier.set_weights(run, version, request_id))
-        await self._tell_everyone("The version is set")
-        return reading.run.weight_version
-
-    async def _tell_everyone(self, done: str) -> None:
-        deadline = now() + timing.REPORT
-        while unaware := await self._announce():
-            if now() > deadline:
-                raise ApiError(503, "worker_unreachable", f"{done}, but {_names(unaware)} may not know it.")
-            await self._view.changed.wait(timing.HEARTBEAT)
-
-    async def _announce(self) -> list[str]:
-        """Pass the run's record to every worker. Returns those that did not answer."""
-        run = self._view.run
-        replies = await every(
-            map(Fanout(self._process, run.roster, Observe(run), timing.SURVEY).ask, run.roster)
-        )
-        return [w for w, reply in zip(run.roster, replies, strict=True) if not isinstance(reply, WorkerState)]
-
-
-def committed(checkpoint: Checkpoint) -> Checkpoint:
-    if checkpoint.state != "committed":
-        raise ApiError(409, "not_committed", f"Checkpoint {checkpoint.name} is {checkpoint.state}.")
-    return checkpoint
-
-
-def whole(checkpoint: Checkpoint) -> Checkpoint:
-    if committed(checkpoint).rest:
-        raise commands.LOADING.error()
-    return checkpoint
-
-
-def _latest(reading: Reading, name: str) -> Checkpoint:
-    if latest := barrier.latest_attempt(reading.run, reading.stored, name):
-        return latest
-    raise ApiError(404, "unknown_checkpoint", f"No checkpoint is named {name}.")
-
 
 def _attempt(reading: Reading, name: str, epoch: int | None) -> Checkpoint:
-    attempt = _latest(reading, name)
+    attempt = reading.latest(name)
     if epoch not in (None, attempt.epoch):
         raise NotReached(attempt)
     return attempt
-
-
-def _names(names: list[str]) -> str:
-    more = len(names) - _NAMES_SHOWN
-    return ", ".join(names[:_NAMES_SHOWN]) + (f" and {more} more" if more > 0 else "")

@@ -12,33 +12,21 @@ from rollbook.core.queries import PAGE_BYTES, PAGE_CALLS
 from rollbook.core.run import Checkpoint
 from rollbook.core.tally import Tally
 from rollbook.protocol import timing
-from rollbook.protocol.records import Records
-from rollbook.protocol.session import Session
-from rollbook.protocol.view import View
+from rollbook.protocol.records import require_sealed
+from rollbook.protocol.shards import Shards
 from rollbook.protocol.waiting import every, now
 
 Places = tuple[int, ...]
 """How far a follower has read in each shard's list of endings."""
 
 
-class Harvest(Records):
-    def __init__(self, session: Session, view: View) -> None:
-        super().__init__(session)
-        self.view = view
+class Harvest:
+    def __init__(self, shards: Shards) -> None:
+        self._shards = shards
 
-    async def require_timeline(self, timeline: int) -> None:
-        if timeline > self.timeline:  # This worker may be the last to hear of a restore.
-            self.timeline = (await self.view.read()).run.timeline
-        if timeline < self.timeline:
-            raise ApiError(
-                410,
-                "timeline_ended",
-                f"A restore ended timeline {timeline}, and may have undone rollouts that were read from it. "
-                "Go back to the trainer's state at the restored checkpoint, and ask for "
-                f"timeline {self.timeline}.",
-            )
-        if timeline > self.timeline:
-            raise ApiError(400, "unknown_timeline", f"The run is in timeline {self.timeline}.")
+    @property
+    def timeline(self) -> int:
+        return self._shards.timeline
 
     async def outline(self, rollout: str) -> AsyncIterator[list[Outline]]:
         """An agent can have its last reply before the ledger knows, so this waits for sends under way."""
@@ -46,7 +34,7 @@ class Harvest(Records):
         deadline, backoff = now() + timing.CLIENT_SILENCE + timing.PEER, 0.005
         awaited: set[str] | None = None
         while True:
-            page = await self._ask(self._ledger.shard_of(rollout), query, self.timeline)
+            page = await self._shards.ask_about(rollout, query)
             assert isinstance(page, commands.OutlinePage)
             sending = {step.id for step in page.items[0].steps if step.sending}
             awaited = sending if awaited is None else awaited & sending
@@ -59,23 +47,23 @@ class Harvest(Records):
     async def outlines(self, checkpoint: Checkpoint | None) -> AsyncIterator[list[Outline]]:
         """Every rollout of a checkpoint, or of the present timeline."""
         query = commands.ListOutlines(checkpoint.scope if checkpoint else None, None)
-        for shard in self._ledger.shards:
+        for shard in self._shards.numbers:
             seen = Tally()
-            async for page in self._pages(shard, query, 0 if checkpoint else self.timeline):
+            async for page in self._shards.pages(shard, query):
                 assert isinstance(page, commands.OutlinePage)
                 if checkpoint:
                     steps = (step for outline in page.items for step in outline.steps)
                     seen = sum((Tally.of(step.id, step.parent, held=step.held) for step in steps), seen)
                 yield page.items
             if checkpoint:
-                self._require_sealed(checkpoint, shard, seen)
+                require_sealed(checkpoint, shard, seen)
 
     async def rows(self, scope: Scope | None, wanted: Sequence[tuple[str, Step]]) -> AsyncIterator[bytes]:
         """The stored rows of these (rollout, call) pairs of one shard, in order."""
         for batch in batches(list(wanted), lambda pair: pair[1].size, PAGE_BYTES, PAGE_CALLS):
-            shard = self._ledger.shard_of(batch[0][0])
+            shard = self._shards.shard_of(batch[0][0])
             query = commands.ReadCalls(scope, [(rollout, step.id) for rollout, step in batch])
-            page = await self._ask(shard, query, 0 if scope else self.timeline)
+            page = await self._shards.ask(shard, query, self._shards.timeline_for(scope))
             assert isinstance(page, commands.CallPage)
             if len(page.items) < len(batch):
                 raise ApiError(500, "calls_lost", f"Shard {shard} has lost calls that it had listed.")
@@ -86,11 +74,11 @@ class Harvest(Records):
     async def endings(self, places: Places, wait_s: float) -> tuple[list[tuple[Ended, Places]], Places, bool]:
         """Rollouts that ended after `places`, each with the places after it; the last places; and whether
         more are ready. It waits up to `wait_s` for the first."""
-        deadline, lazy = now() + wait_s, False
+        shards, deadline, lazy = self._shards, now() + wait_s, False
         reached, found, more = list(places), list[tuple[Ended, Places]](), False
         while True:
             queries = [commands.ListEndings(place, lazy) for place in reached]
-            pages = await every(self._ask(shard, query, self.timeline) for shard, query in enumerate(queries))
+            pages = await every(shards.ask(at, query, shards.timeline) for at, query in enumerate(queries))
             for shard, page in enumerate(pages):
                 if isinstance(page, commands.EndingPage):
                     for reached[shard], ended in page.items:

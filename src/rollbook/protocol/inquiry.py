@@ -10,15 +10,14 @@ from rollbook.core.commands import Life, Seen
 from rollbook.core.errors import ApiError
 from rollbook.core.placement import rollout_digest, shard_with
 from rollbook.core.run import Checkpoint, Run
-from rollbook.protocol.records import Records
-from rollbook.protocol.session import Session
+from rollbook.protocol.shards import Shards
 
 _ID_WITH_DIGEST = re.compile(r".+-[0-9a-f]+-[0-9a-f]+-([0-9a-f]{16})")
 
 
-class Inquiry(Records):
-    def __init__(self, session: Session, run: Run, checkpoints: list[Checkpoint]) -> None:
-        super().__init__(session)
+class Inquiry:
+    def __init__(self, shards: Shards, run: Run, checkpoints: list[Checkpoint]) -> None:
+        self._shards = shards
         self._past = _past(run, checkpoints)
         self._epochs = [checkpoint.epoch for checkpoint in self._past]
 
@@ -26,7 +25,7 @@ class Inquiry(Records):
         calls: list[Seen] = []
         while True:
             query = commands.TraceRollout(rollout, len(calls))
-            page = await self._ask(self._ledger.shard_of(rollout), query, self.timeline)
+            page = await self._shards.ask_about(rollout, query)
             assert isinstance(page, commands.RolloutTrace)
             calls += page.life.calls
             if not page.more:
@@ -34,7 +33,7 @@ class Inquiry(Records):
         return {
             "rollout": rollout,
             "state": page.life.ending or "live",
-            "timeline": self.timeline,
+            "timeline": self._shards.timeline,
             "calls": [self._line(call) for call in calls],
             "cuts": self._cuts(calls),
         }
@@ -72,12 +71,13 @@ class Inquiry(Records):
         scope = checkpoint.scope if checkpoint and checkpoint.state == "committed" else None
         digest = rollout_digest(rollout) if rollout else _digest_in(id)
         query = commands.TraceCall(scope, id, rollout, digest)
-        trace = await self._ask(shard_with(digest, len(self._ledger.shards)), query, self.timeline)
+        shard = shard_with(digest, len(self._shards.numbers))
+        trace = await self._shards.ask(shard, query, self._shards.timeline)
         assert isinstance(trace, commands.CallTrace)
         timeline = max(timeline for timeline, life in trace.lives.items() if life.calls)
         call = trace.lives[timeline].calls[0]
         line, summary = self._line(call), explanation.summary(call)
-        if gone := _gone(trace.lives[self.timeline], timeline):
+        if gone := _gone(trace.lives[self._shards.timeline], timeline):
             line |= {"fate": gone[0], "first_checkpoint": None, "kind": None}
             summary = gone[1]
         life = trace.lives[scope.timeline] if scope else None
@@ -91,7 +91,7 @@ class Inquiry(Records):
 
     async def row(self, rollout: str, call: str) -> bytes | None:
         query = commands.ReadCalls(None, [(rollout, call)])
-        page = await self._ask(self._ledger.shard_of(rollout), query, self.timeline)
+        page = await self._shards.ask_about(rollout, query)
         assert isinstance(page, commands.CallPage)
         return page.items[0].data if page.items else None
 

@@ -12,7 +12,7 @@ from rollbook.core.errors import ApiError
 from rollbook.core.retention import Outcome, Target
 from rollbook.core.run import Change, Checkpoint, Run
 from rollbook.protocol import timing
-from rollbook.protocol.harvest import Harvest
+from rollbook.protocol.shards import Shards
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import every, now
 
@@ -62,7 +62,10 @@ class CheckpointDeleter:
         return outcomes
 
 
-class RolloutDeleter(Harvest):
+class RolloutDeleter:
+    def __init__(self, shards: Shards) -> None:
+        self._shards = shards
+
     async def delete(self, rollouts: Sequence[str], *, dry_run: bool) -> list[Outcome]:
         act, outcomes = self._foresee if dry_run else self._delete, []
         for start in range(0, len(rollouts), _AT_ONCE):
@@ -73,9 +76,9 @@ class RolloutDeleter(Harvest):
         """In a pause it acts at once, but belongs to the next epoch."""
         deadline = now() + timing.CLIENT_SILENCE + timing.PEER
         while now() < deadline:
-            command = commands.Delete(rollout, self._session.gate.open_epoch)
+            command = commands.Delete(rollout, self._shards.session.gate.open_epoch)
             try:
-                answer = await self._ask(self._ledger.shard_of(rollout), command, self.timeline)
+                answer = await self._shards.ask_about(rollout, command)
             except ApiError as error:
                 if error.code != "rollout_live":
                     raise
@@ -87,7 +90,7 @@ class RolloutDeleter(Harvest):
 
     async def _foresee(self, rollout: str) -> Outcome:
         query = commands.ListOutlines(None, rollout)
-        page = await self._ask(self._ledger.shard_of(rollout), query, self.timeline)
+        page = await self._shards.ask_about(rollout, query)
         assert isinstance(page, commands.OutlinePage)
         live = any(outline.steps and not outline.ended for outline in page.items)
         return _live(rollout) if live else Outcome(rollout, "deleted")

@@ -27,6 +27,7 @@ _STARTS_PER_TURN = 4
 class Session:
     def __init__(self, process: Process, incarnation: Incarnation) -> None:
         self._process = process
+        self.view = process.view
         self.incarnation = incarnation
         self.gate = Gate(process.view.run.epoch)
         self.ledger = Ledger(process, incarnation)
@@ -47,11 +48,11 @@ class Session:
 
     @property
     def fenced(self) -> bool:
-        return not self._process.view.run.enrols(self.incarnation)
+        return not self.view.run.enrols(self.incarnation)
 
     def observe(self) -> None:
         """Act on the run's record. It does not matter how it came, or how often."""
-        run = self._process.view.run
+        run = self.view.run
         self.ledger.observe()
         if self.fenced or run.timeline > self.timeline:
             self.timeline = run.timeline
@@ -73,8 +74,8 @@ class Session:
                 raise TimelineEnded
             raise ApiError(400, "unknown_timeline", f"The run is in timeline {self.timeline}.")
         self.ledger.require_room(request.rollout)
-        if (view := self._process.view).run.crowded:
-            require_space(view.run, view.placements[self.ledger.shard_of(request.rollout)])
+        if self.view.run.crowded:
+            require_space(self.view.run, self.view.placements[self.ledger.shard_of(request.rollout)])
         self._count += 1
         unique = f"{self.incarnation.number:x}-{self._count:x}-{rollout_digest(request.rollout).hex()}"
         # The random part keeps ids apart across clusters. With the digest, an id alone finds its call.
@@ -152,7 +153,7 @@ class Session:
         self._process.crew.spawn(self._refuse(epoch))
 
     async def _refuse(self, epoch: int) -> None:
-        view = self._process.view
+        view = self.view
         # Every worker's timer fires at about the same time, and one write is enough.
         await asyncio.sleep(timing.HEARTBEAT * self._process.random.random())
         while view.run.pause_in(epoch):

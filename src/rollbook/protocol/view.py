@@ -9,8 +9,9 @@ from typing import NamedTuple, TypeVar
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from rollbook.core.errors import ApiError
 from rollbook.core.placement import Placement, first_placement
-from rollbook.core.run import Change, Checkpoint, Run
+from rollbook.core.run import Change, Checkpoint, Run, latest_attempt
 from rollbook.protocol import timing
 from rollbook.protocol.ports import ControlStore, ControlUnavailable, Snapshot
 from rollbook.protocol.waiting import Signal, now
@@ -35,6 +36,11 @@ class Reading(NamedTuple):
     """The last decided attempt of the checkpoint that was asked about."""
     versions: dict[str, int]
     """Of the keys that were read."""
+
+    def latest(self, name: str) -> Checkpoint:
+        if latest := latest_attempt(self.run, self.stored, name):
+            return latest
+        raise ApiError(404, "unknown_checkpoint", f"No checkpoint is named {name}.")
 
 
 def _shard_key(shard: int) -> str:

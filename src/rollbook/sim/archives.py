@@ -9,11 +9,12 @@ from rollbook.archive.archivist import Archivist
 from rollbook.archive.loader import Loader
 from rollbook.core.errors import ApiError
 from rollbook.core.retention import Target
-from rollbook.core.run import Checkpoint
-from rollbook.protocol.coordinator import Coordinator, whole
-from rollbook.protocol.records import Records
+from rollbook.core.run import Checkpoint, whole
+from rollbook.protocol import records
+from rollbook.protocol.coordinator import Coordinator
 from rollbook.protocol.retention import CheckpointDeleter
 from rollbook.protocol.session import Session
+from rollbook.protocol.shards import Shards
 from rollbook.protocol.worker import Worker
 from rollbook.sim.agents import Fleet
 from rollbook.sim.cluster import Cluster
@@ -142,22 +143,24 @@ class Archives:
         world = self._world
 
         def reader(
-            read: Callable[[Records, Checkpoint], Awaitable[T]],
+            read: Callable[[Shards, Checkpoint], Awaitable[T]],
         ) -> Callable[[Worker, Session], Awaitable[T]]:
             async def work(worker: Worker, session: Session) -> T:
                 found = await Coordinator(worker.process, session).find(pause.name)
                 if not found.loaded_from:
                     raise ApiError(409, "not_committed", "Its name has been used again.")
-                return await read(Records(session), found)
+                return await read(Shards(session), found)
 
             return work
 
         with suppress(Gone):
-            listing = reader(lambda records, found: collect(records.checkpoint_rollouts(found)))
+            listing = reader(lambda shards, found: collect(records.checkpoint_rollouts(shards, found)))
             live.check_loaded_rollouts(
                 world, pause, await self._ask("rollouts of the loaded", pause, listing)
             )
-            listing_rows = reader(lambda r, found: collect(r.checkpoint_calls(whole(found), with_data=True)))
+            listing_rows = reader(
+                lambda shards, found: collect(records.checkpoint_calls(shards, whole(found), with_data=True))
+            )
             live.check_loaded_rows(world, pause, await self._ask("rows of the loaded", pause, listing_rows))
             world.counts["archive.compared"] += 1
 

@@ -9,12 +9,13 @@ from rollbook.core.commands import Declare, ListDoubts, Row
 from rollbook.core.errors import ApiError
 from rollbook.core.retention import Outcome, Target
 from rollbook.core.run import Checkpoint, OnDoubt
+from rollbook.protocol import records, restoring
 from rollbook.protocol.coordinator import Coordinator, NotReached
 from rollbook.protocol.harvest import Harvest, Places
 from rollbook.protocol.ports import ControlUnavailable
-from rollbook.protocol.records import Records
 from rollbook.protocol.retention import CheckpointDeleter, RolloutDeleter
 from rollbook.protocol.session import Session
+from rollbook.protocol.shards import Shards
 from rollbook.protocol.waiting import every
 from rollbook.protocol.worker import Worker
 from rollbook.sim.cluster import Cluster
@@ -142,7 +143,7 @@ class Requests:
     async def _restore(self, name: str, start: int) -> int:
         self.timeline = await self.ask(
             f"restore {name}",
-            lambda worker, session: Coordinator(worker.process, session).restore(name, start),
+            lambda worker, session: restoring.restore(worker.process, session.ledger, name, start),
             lambda: name in self._history.deleted_names and self._cluster.store.run.timeline == start,
         )
         return self.timeline
@@ -163,7 +164,7 @@ class Requests:
         self._history.deletions.append(word)
 
         async def tell(worker: Worker, session: Session) -> list[Outcome]:
-            deleter = RolloutDeleter(session, worker.process.view)
+            deleter = RolloutDeleter(Shards(session))
             return await deleter.delete([rollout], dry_run=False) if self.timeline == word.timeline else []
 
         for outcome in await self.ask(f"delete {rollout}", tell):
@@ -178,10 +179,10 @@ class Requests:
         timeline, more = self.timeline, True
 
         async def read(worker: Worker, session: Session) -> Any:
-            harvest = Harvest(session, worker.process.view)
-            await harvest.require_timeline(timeline)
+            shards = Shards(session)
+            await shards.require_timeline(timeline)
             places = self._places.get(timeline) or (0,) * self._world.shape.shards
-            return await harvest.endings(places, wait_s)
+            return await Harvest(shards).endings(places, wait_s)
 
         while timeline and more:
             try:
@@ -213,12 +214,12 @@ class Requests:
         with suppress(Gone):
             rows = await self.ask(
                 f"rows of {pause.name}",
-                lambda _, s: collect(Records(s).checkpoint_calls(checkpoint, with_data=True)),
+                lambda _, s: collect(records.checkpoint_calls(Shards(s), checkpoint, with_data=True)),
                 lambda: pause.deleted_at < NEVER,
             )
             rollouts = await self.ask(
                 f"rollouts of {pause.name}",
-                lambda _, s: collect(Records(s).checkpoint_rollouts(checkpoint)),
+                lambda _, s: collect(records.checkpoint_rollouts(Shards(s), checkpoint)),
                 lambda: pause.deleted_at < NEVER,
             )
             live.check_reading(self._world, pause, rows, rollouts)
@@ -226,7 +227,8 @@ class Requests:
     async def calls(self, rollout: str | None) -> list[Row]:
         timeline = self.timeline
         rows = await self.ask(
-            f"calls of {rollout}", lambda _, s: collect(Records(s).calls(rollout, with_data=not rollout))
+            f"calls of {rollout}",
+            lambda _, s: collect(records.calls(Shards(s), rollout, with_data=not rollout)),
         )
         if timeline and timeline == self.timeline:
             self._history.listings.append(Listing(timeline, rows))
@@ -243,7 +245,7 @@ class Requests:
 
         async def tell(_: Worker, session: Session) -> str | None:
             # Nothing in these requests names a timeline, so a trainer must let none straddle its restore.
-            return await Records(session).declare(command) if self.timeline == word.timeline else None
+            return await records.declare(Shards(session), command) if self.timeline == word.timeline else None
 
         def gone() -> bool:
             return any(each.rollout == rollout for each in self._history.deletions)

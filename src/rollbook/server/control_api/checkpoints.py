@@ -5,8 +5,8 @@ from typing import Any
 from rollbook.archive.archivist import Archivist
 from rollbook.archive.loader import Loader
 from rollbook.core.errors import ApiError
-from rollbook.core.run import Checkpoint
-from rollbook.protocol.coordinator import whole
+from rollbook.core.run import Checkpoint, whole
+from rollbook.protocol import restoring
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.request import Request
 
@@ -29,8 +29,10 @@ async def abort(request: Request) -> Checkpoint:
 
 
 async def restore(request: Request) -> dict[str, int]:
-    body, coordinator = await request.body(forms.Restore), await request.coordinator()
-    return {"timeline": await coordinator.restore(request.checkpoint, body.from_timeline)}
+    body, worker = await request.body(forms.Restore), request.worker
+    ledger = (await worker.enrolled()).ledger
+    timeline = await restoring.restore(worker.process, ledger, request.checkpoint, body.from_timeline)
+    return {"timeline": timeline}
 
 
 async def save(request: Request) -> dict[str, Any]:

@@ -6,6 +6,7 @@ from typing import Any
 from aiohttp import web
 
 from rollbook.core.limits import MIB
+from rollbook.protocol import announcements
 from rollbook.protocol.status import cluster_status
 from rollbook.protocol.verification import Verification
 from rollbook.server.control_api import forms
@@ -13,8 +14,9 @@ from rollbook.server.control_api.request import Request
 
 
 async def set_weights(request: Request) -> dict[str, str | None]:
-    body, coordinator = await request.body(forms.Weights), await request.coordinator()
-    return {"version": await coordinator.set_weights(str(body.version), body.request_id)}
+    body, worker = await request.body(forms.Weights), request.worker
+    await worker.enrolled()
+    return {"version": await announcements.set_weights(worker.process, str(body.version), body.request_id)}
 
 
 async def weights(request: Request) -> dict[str, str | None]:

@@ -5,9 +5,9 @@ from typing import Any
 
 from aiohttp import web
 
-from rollbook.protocol.coordinator import committed, whole
+from rollbook.core.run import committed, whole
+from rollbook.protocol import records
 from rollbook.protocol.harvest import Harvest
-from rollbook.protocol.records import Records
 from rollbook.server.control_api import forms, sample_forms
 from rollbook.server.control_api.request import Request
 
@@ -22,26 +22,25 @@ async def checkpoints(request: Request) -> web.StreamResponse:
 async def checkpoint_calls(request: Request) -> web.StreamResponse:
     include = forms.included(request.http.query.getall("include", []))
     checkpoint = whole(await request.find_checkpoint())
-    pages = Records(await request.worker.enrolled()).checkpoint_calls(checkpoint, with_data=bool(include))
+    pages = records.checkpoint_calls(await request.shards(), checkpoint, with_data=bool(include))
     return await request.stream(forms.rows_json(pages, include, with_kind=True))
 
 
 async def checkpoint_rollouts(request: Request) -> web.StreamResponse:
     checkpoint = committed(await request.find_checkpoint())
-    return await request.stream(Records(await request.worker.enrolled()).checkpoint_rollouts(checkpoint))
+    return await request.stream(records.checkpoint_rollouts(await request.shards(), checkpoint))
 
 
 async def calls(request: Request) -> web.StreamResponse:
     include = forms.included(request.http.query.getall("include", []))
-    pages = Records(await request.worker.enrolled()).calls(request.rollout or None, with_data=bool(include))
+    pages = records.calls(await request.shards(), request.rollout or None, with_data=bool(include))
     return await request.stream(forms.rows_json(pages, include, with_kind=False))
 
 
 async def samples(request: Request) -> web.StreamResponse:
     query, rollout = request.query(sample_forms.SamplesQuery), request.rollout
     checkpoint = whole(await request.find_checkpoint()) if request.checkpoint else None
-    harvest = Harvest(await request.worker.enrolled(), request.view)
-    await harvest.require_timeline(query.timeline or harvest.timeline)
+    harvest = Harvest(await request.shards(query.timeline))
     outlines = harvest.outline(rollout) if rollout else harvest.outlines(checkpoint)
     scope = checkpoint.scope if checkpoint else None
     end: dict[str, Any] = {"rollout": rollout} if rollout else {}
@@ -50,6 +49,5 @@ async def samples(request: Request) -> web.StreamResponse:
 
 async def endings(request: Request) -> web.StreamResponse:
     query = request.query(sample_forms.FeedQuery)
-    harvest = Harvest(await request.worker.enrolled(), request.view)
     end: dict[str, Any] = {}
-    return await request.stream(sample_forms.ending_lines(harvest, query, end), end)
+    return await request.stream(sample_forms.ending_lines(await request.shards(), query, end), end)

@@ -13,6 +13,7 @@ from rollbook.core.errors import ApiError
 from rollbook.core.request import checked_name
 from rollbook.core.run import Checkpoint
 from rollbook.protocol.coordinator import Coordinator
+from rollbook.protocol.shards import Shards
 from rollbook.protocol.worker import Worker
 from rollbook.server import intake
 from rollbook.server.control_api import forms
@@ -50,6 +51,11 @@ class Request:
 
     async def coordinator(self) -> Coordinator:
         return Coordinator(self.worker.process, await self.worker.enrolled())
+
+    async def shards(self, timeline: int | None = None) -> Shards:
+        shards = Shards(await self.worker.enrolled())
+        await shards.require_timeline(timeline)
+        return shards
 
     async def find_checkpoint(self) -> Checkpoint:
         return await (await self.coordinator()).find(self.checkpoint)

@@ -6,10 +6,10 @@ from typing import Any
 
 from rollbook.core.commands import Declare
 from rollbook.core.request import checked_name
-from rollbook.protocol import timing
+from rollbook.protocol import records, timing
 from rollbook.protocol.inquiry import Inquiry
 from rollbook.protocol.ports import ControlUnavailable
-from rollbook.protocol.records import Records
+from rollbook.protocol.shards import Shards
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.request import Request
 
@@ -36,9 +36,8 @@ async def ack(request: Request) -> dict[str, str]:
 async def _declare(request: Request, body: forms.Body, **word: Any) -> dict[str, str]:
     # The same id on another kind of request is another request.
     request_id = body.request_id and f"{request.http.path.rpartition('/')[2]} {body.request_id}"
-    records = Records(await request.worker.enrolled())
-    state = await records.declare(Declare(request.rollout, 0, request_id=request_id, **word))
-    return {"rollout": request.rollout, "state": state}
+    declared = Declare(request.rollout, 0, request_id=request_id, **word)
+    return {"rollout": request.rollout, "state": await records.declare(await request.shards(), declared)}
 
 
 async def tree(request: Request) -> dict[str, Any]:
@@ -62,4 +61,4 @@ async def _inquiry(request: Request) -> Inquiry:
     with suppress(ControlUnavailable, TimeoutError):  # It may lag behind a commit on another worker.
         await asyncio.wait_for(request.view.read(), timing.PING_REPLY)
     checkpoints = await request.worker.catalogue.checkpoints()
-    return Inquiry(session, request.view.run, checkpoints)
+    return Inquiry(Shards(session), request.view.run, checkpoints)

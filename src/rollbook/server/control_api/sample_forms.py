@@ -14,6 +14,7 @@ from rollbook.core.facts import Ended
 from rollbook.core.run import Run
 from rollbook.core.samples import TOKEN_BYTES, Builder, Sample, Span, sift
 from rollbook.protocol.harvest import Harvest, Places
+from rollbook.protocol.shards import Shards
 from rollbook.server.control_api.forms import experts_json
 from rollbook.wire import rows
 from rollbook.wire.engine_extras import Experts
@@ -40,7 +41,8 @@ class FeedQuery(Query):
 class RowSource(Protocol):
     """The ledger, or an archive."""
 
-    timeline: int
+    @property
+    def timeline(self) -> int: ...
 
     def rows(self, scope: Scope | None, wanted: Sequence[tuple[str, Step]]) -> AsyncIterator[bytes]: ...
 
@@ -124,15 +126,15 @@ def _span_json(span: Span) -> dict[str, Any]:
     return shown | {"weight_version": span.delta.weights[0][0] if span.delta.weights else None}
 
 
-async def ending_lines(harvest: Harvest, query: FeedQuery, end: dict[str, Any]) -> Lines:
-    run = harvest.view.run
+async def ending_lines(shards: Shards, query: FeedQuery, end: dict[str, Any]) -> Lines:
+    run = shards.session.view.run
     timeline, places = _read_cursor(query.cursor, run) if query.cursor else (None, (0,) * run.shards)
-    await harvest.require_timeline(query.timeline or timeline or harvest.timeline)
-    found, places, more = await harvest.endings(places, query.wait_s)
+    await shards.require_timeline(query.timeline or timeline)
+    found, places, more = await Harvest(shards).endings(places, query.wait_s)
 
     def position(places: Places) -> dict[str, Any]:
-        cursor = ".".join(["1", run.cluster, *map(str, (harvest.timeline, *places))])
-        return {"timeline": harvest.timeline, "cursor": cursor}
+        cursor = ".".join(["1", run.cluster, *map(str, (shards.timeline, *places))])
+        return {"timeline": shards.timeline, "cursor": cursor}
 
     end |= position(places) | {"more": more}
     yield [_rollout_json(ended.rollout, ended) | position(after) for ended, after in found]
