@@ -23,7 +23,7 @@ async def save_every_checkpoint(process: Process, archivist: Archivist, location
     view, seen = process.view, 0
 
     def due() -> bool:
-        return view.run.epoch > seen and min(view.run.roster, default=None) == process.name
+        return view.run.epoch > seen and view.run.first_worker == process.name
 
     while True:
         await view.changed.until(due)

@@ -117,7 +117,7 @@ class Loader:
         """Every worker runs this, and the first in the roster acts."""
         view, name = self._view, self._worker.process.name
         while True:
-            await view.changed.until(lambda: view.run.loading and min(view.run.roster, default=None) == name)
+            await view.changed.until(lambda: view.run.loading and view.run.first_worker == name)
             for each in list(view.run.loading):
                 with suppress(ApiError, ControlUnavailable):
                     await self._finish(each)

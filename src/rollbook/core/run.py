@@ -167,6 +167,11 @@ class Run(Struct, frozen=True):
         return self.roster.get(incarnation.worker) == incarnation.number
 
     @property
+    def first_worker(self) -> str | None:
+        """It does the chores that one worker is enough for."""
+        return min(self.roster, default=None)
+
+    @property
     def base_is_loading(self) -> bool:
         return bool(self.origins) and self.origins[-1].base in self.loading.values()
 

@@ -48,7 +48,7 @@ class Exporter:
     async def response(self) -> web.Response:
         process = self._worker.process
         families = [*self._own(), *meters.REGISTRY.collect(), *self._process.collect()]
-        if min(process.view.run.roster, default=None) == process.name:
+        if process.view.run.first_worker == process.name:
             status = await cluster_status(process, self._config.workers)
             families += _cluster(status, process.view.run)
             if status["control"] == "ok":

@@ -202,11 +202,6 @@ def weight_versions_of(row: bytes) -> tuple[Span, ...]:
     return _open(row).spans
 
 
-def weight_version_of(row: bytes) -> str | None:
-    """That of the reply's first token, which is the stalest."""
-    return next((span.version for span in weight_versions_of(row)), None)
-
-
 def routed_experts_of(row: bytes, parent: Experts | None) -> Experts | None:
     """`parent` is this function's result for the call's verified parent, if it has one."""
     stored = _open(row)
