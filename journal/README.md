@@ -15,6 +15,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 
 - [The ledger's store](ledger-store.md)
 - [A ledger that does not age](storage.md)
+- [What age costs](age.md)
 - [What the keepers spend on a call](keeper-cost.md)
 - [The control store](control-store.md)
 - [How long a failover takes](failover-times.md)

@@ -10,7 +10,7 @@ ledger, by 43 million calls a day, and nothing could be deleted, because a row's
 
 ## Options
 
-These were argued, not built. The figures for the one that was are in [Performance](../docs/performance.md).
+These were argued, not built. The figures for the one that was are in [What age costs](age.md).
 
 | Option | For | Against |
 | --- | --- | --- |
