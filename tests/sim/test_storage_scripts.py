@@ -1,6 +1,7 @@
 """Scripts for trimmed logs, deletions and lost arrivals. Each must fail once its fix is undone."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
@@ -8,7 +9,7 @@ from rollbook.core import retention, run, upkeep
 from rollbook.core.commands import Seal
 from rollbook.core.placement import host_of, keeper_name
 from rollbook.core.rules import Decision
-from rollbook.protocol import recovery, restoring
+from rollbook.protocol import recovery, restoring, timing
 from rollbook.protocol.election import Candidate
 from rollbook.protocol.janitor import Janitor
 from rollbook.protocol.keeper import Keeper
@@ -56,6 +57,37 @@ async def checkpoint(stage, name):
 
 async def some_calls(stage, count):
     return [await stage.call(stage.workers[0]) for _ in range(count)]
+
+
+@script(
+    Plant(Quorum.hindmost.fget, "placement.voters]", "placement.voters if self.silence(host) < timing.PEER]"),
+    "never ended",
+)
+async def a_disk_is_lost_while_a_voter_that_was_away_catches_up(stage):
+    await some_calls(stage, 3)
+    leader, away = stage.leader, followers(stage)[0]
+    await stage.until(lambda: log_on(stage, away).durable == log_on(stage, leader).end)
+    stage.cluster.kill(keeper_name(away))
+    back_at = stage.world.now + 0.7 * timing.DROP_VOTER
+    while stage.world.now < back_at:
+        await stage.requests.pad_logs(20)
+        await asyncio.sleep(0.1)
+    handle = Replica.handle
+
+    async def lose_the_leader(replica, request):
+        reply = await handle(replica, request)
+        if isinstance(request, Follow) and not lost:
+            lost.append(stage.faults.crash(keeper_name(leader)))
+            stage.faults.vandal.empty(leader)
+        return reply
+
+    lost = []
+    with patch.object(Replica, "handle", lose_the_leader):
+        stage.cluster.start(keeper_name(away))
+        await stage.until(lambda: lost)
+    stage.cluster.start(keeper_name(leader))
+    await stage.health()
+    await some_calls(stage, 1)
 
 
 @script(Plant(Replica._append, " or self._truncating.locked()", ""), "other bytes")

@@ -180,7 +180,6 @@ class Janitor:
         while not leader.deposed:
             shard, oldest = log.book.summary, upkeep.oldest(log.book, STEP_ROLLOUTS)
             later = [start for start in log.segments if start > shard.start]
-            # A copy that is catching up would have to start again.
             needed = min(oldest[0][0] if oldest else log.end, leader.hindmost)
             if free := [start for start in later if start <= needed]:
                 leader.append(_only(log, facts.Trimmed(free[-1])))

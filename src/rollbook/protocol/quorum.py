@@ -89,9 +89,14 @@ class Quorum:
 
     @property
     def hindmost(self) -> int:
-        """The least that any copy has, among those that answer and have begun."""
-        ends = [self.durable(host) for host in self.placement.members if self.silence(host) < timing.PEER]
-        return min(filter(None, ends), default=0)
+        """The least that any voter has, or the learner if it answers and has begun.
+
+        A copy that is trimmed past must be emptied, and a takeover cannot tell an empty voter from a bad disk.
+        """
+        learner, ends = self.placement.learner, [self.durable(host) for host in self.placement.voters]
+        if learner and self.silence(learner) < timing.PEER and self.durable(learner):
+            ends.append(self.durable(learner))
+        return min(ends)
 
     def depose(self) -> None:
         """Entries that were not confirmed may still be, by the next leader. Their senders ask again."""

@@ -154,5 +154,6 @@ def _faulty_code(function: Any, right: str, wrong: str) -> CodeType:
     made: dict[str, Any] = {}
     faulty = "class Planted:\n" + textwrap.indent(source.replace(right, wrong), " ")  # For `super()`.
     exec(compile(faulty, "<planted>", "exec"), dict(function.__globals__), made)
-    code: CodeType = vars(made["Planted"])[function.__name__].__code__
+    member = vars(made["Planted"])[function.__name__]
+    code: CodeType = getattr(member, "fget", member).__code__
     return code

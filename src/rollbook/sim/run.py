@@ -59,9 +59,9 @@ class Outcome(NamedTuple):
     trace: list[str]
 
 
-def simulate(seed: int, *, plant: str | None = None, tracing: bool = False) -> Outcome:
-    """The same seed gives the same run, with or without tracing."""
-    world = World(seed, tracing=tracing)
+def simulate(seed: int, *, plant: str | None = None, tracing: bool = False, **fixed: Any) -> Outcome:
+    """The same seed gives the same run, with or without tracing. `fixed` overrides parts of its shape."""
+    world = World(seed, tracing=tracing, **fixed)
     world.note("seed", "%d: %s", seed, world.shape)
     play(world, lambda: Story(world).run(), PLANTS[plant] if plant else None)
     world.counts[f"run.{world.shape.weather}"] += 1

@@ -3,6 +3,7 @@
 import traceback
 from collections import Counter
 from collections.abc import Callable, Coroutine
+from dataclasses import replace
 from random import Random
 from typing import Any, NamedTuple
 
@@ -17,9 +18,9 @@ class Failure(NamedTuple):
 
 
 class World:
-    def __init__(self, seed: int, *, tracing: bool) -> None:
+    def __init__(self, seed: int, *, tracing: bool, **fixed: Any) -> None:
         self.random = Random(seed)
-        self.shape = Shape.draw(self.random)
+        self.shape = replace(Shape.draw(self.random), **fixed)
         self.scheduler = Scheduler(self.shape.lag_s)
         self.loop = Loop(self.scheduler)
         """Runs the agents, the trainers and the faults. It keeps true time and never fails."""
