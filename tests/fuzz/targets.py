@@ -87,7 +87,7 @@ def frame_bytes(data):
 
 class _File:
     def __init__(self, data):
-        self.data = data
+        self.data, self.uncache = data, AsyncMock()
 
     def segments(self):
         return [0]

@@ -91,7 +91,7 @@ class Quorum:
     def hindmost(self) -> int:
         """The least that any voter has, or the learner if it answers and has begun.
 
-        A copy that is trimmed past must be emptied, and a takeover cannot tell an empty voter from a bad disk.
+        A copy that is trimmed past must be emptied, and to a takeover an empty voter is a bad disk.
         """
         learner, ends = self.placement.learner, [self.durable(host) for host in self.placement.voters]
         if learner and self.silence(learner) < timing.PEER and self.durable(learner):

@@ -12,7 +12,7 @@ from rollbook.core.placement import Placement, keeper_name
 from rollbook.core.run import Checkpoint, Run
 from rollbook.protocol.ports import ControlUnavailable, Snapshot, Versioned
 from rollbook.protocol.waiting import fail, resolve
-from rollbook.sim.history import Pause
+from rollbook.sim.history import NEVER, Pause
 from rollbook.sim.loop import Loop
 from rollbook.sim.world import World
 
@@ -112,6 +112,8 @@ class Store:
                 world.counts["worker.fenced"] += 1
         if old.pause and run.epoch != old.epoch:
             history.pauses[old.epoch].ended_at = world.now
+        if run.loading or old.loading:
+            history.loading_until = NEVER if run.loading else world.now
         history.doubted.update(pause.checkpoint.doubted if pause else ())
         if pause and run.epoch not in history.pauses:
             name = pause.checkpoint.name

@@ -46,6 +46,7 @@ def _history_until(base: Pause, old: History) -> History:
         pauses={epoch: base},
         snapshots={epoch: old.snapshots[epoch]},
         deleted_names={base.name},
+        loading_until=0.0,
         endings={},
         listings=[],
         final=None,

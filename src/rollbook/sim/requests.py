@@ -51,6 +51,7 @@ class Requests:
         world = self._world
         while True:
             name, answer = self._cluster.pick_worker(), world.loop.create_future()
+            asked_at = world.now
             world.note("trainer", "asks %s: %s", name, what)
             patience_s = 40 if world.shape.weather == "calm" else world.random.choice((1.5, 4, 12))
             if world.tends("lost_answers", 0.15):
@@ -64,7 +65,7 @@ class Requests:
                 if result.code in _GONE and gone():
                     world.counts[f"gone.{result.code}"] += 1
                     raise Gone
-                live.check_control_error(world, what, result)
+                live.check_control_error(world, what, result, asked_at)
                 if result.status != 503:
                     raise result
                 await asyncio.sleep(0.2)
@@ -97,12 +98,13 @@ class Requests:
     async def _coordinate(
         self, what: str, name: str, work: Callable[[Coordinator], Awaitable[Checkpoint]]
     ) -> Checkpoint:
+        asked_at = self._world.now
         checkpoint = await self.ask(
             what,
             lambda worker, session: work(Coordinator(worker.process, session)),
             lambda: name in self._history.deleted_names,
         )
-        live.check_answer(self._world, checkpoint)
+        live.check_answer(self._world, checkpoint, asked_at)
         return checkpoint
 
     async def prepare(self, name: str, drain_s: float, limit_s: float, on_doubt: OnDoubt) -> Checkpoint:

@@ -65,12 +65,12 @@ def _was_overtaken(world: World, exchange: Exchange) -> bool:
     return bool(exchange.prompt.key) and not exchange.marked and later
 
 
-def _may_be_loading(world: World, code: str | None) -> bool:
-    return code == "still_loading" and any(pause.archived for pause in world.history.pauses.values())
+def _may_be_loading(world: World, code: str | None, asked_at: float) -> bool:
+    return code == "still_loading" and asked_at < world.history.loading_until
 
 
-def check_control_error(world: World, what: str, error: ApiError) -> None:
-    if _may_be_loading(world, error.code):
+def check_control_error(world: World, what: str, error: ApiError, asked_at: float) -> None:
+    if _may_be_loading(world, error.code, asked_at):
         return
     if error.code not in ("rollout_ended", "timeline_ended") and (
         world.shape.weather == "calm" or error.status != 503
@@ -78,10 +78,10 @@ def check_control_error(world: World, what: str, error: ApiError) -> None:
         world.fail("error", f"{what} got {error.status} {error.code}: {error.message}")
 
 
-def check_answer(world: World, checkpoint: Checkpoint) -> None:
+def check_answer(world: World, checkpoint: Checkpoint, asked_at: float = 0) -> None:
     if checkpoint.loaded_from:
         check_loaded(world, world.history.pauses[checkpoint.epoch], checkpoint, whole=False)
-    if checkpoint.loaded_from or _may_be_loading(world, checkpoint.reason):
+    if checkpoint.loaded_from or _may_be_loading(world, checkpoint.reason, asked_at):
         return
     if checkpoint.state == "refused" and world.shape.weather == "calm":
         world.fail("refusal", f"{checkpoint.name} was refused with no fault: {checkpoint.detail}")

@@ -1,0 +1,223 @@
+"""How each planted bug is caught. `python -m tests.sim.hunts` finds the seeds afresh, and notes them.
+
+Any change to the protocol's timing deals the runs afresh. A bug that few seeds would show therefore has a
+shape that leans toward it, or a script, so that finding another seed takes seconds.
+"""
+
+import asyncio
+import json
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+from rollbook.core.placement import keeper_name
+from rollbook.protocol import timing
+from rollbook.sim.history import NEVER
+from rollbook.sim.plants import PLANTS
+from rollbook.sim.run import simulate
+from tests.sim.stage import QUIET, perform
+
+NOTED = Path(__file__).with_name("plant_seeds.json")
+SEARCHED = range(1, 601)
+BARE = QUIET | {"faults": (), "habits": (), "loses_host": False, "hasty": True}
+BARE |= {"churns": False, "purges": False, "small_buffers": False}
+BARE |= {"duration_s": 6, "fault_gap_s": 0.4, "agents": 5, "think_s": 0.1}
+
+
+class Hunt(NamedTuple):
+    check: str
+    shape: dict | None = None
+    script: Callable | None = None
+
+
+def leaning(check, **shape):
+    return Hunt(check, BARE | shape)
+
+
+def run(name, seed, *, planted):
+    """Returns the failure, if any."""
+    _, shape, script = HUNTS[name]
+    if script:
+        return perform(script, seed, PLANTS[name] if planted else None)
+    return simulate(seed, plant=name if planted else None, **shape or {}).failure
+
+
+def find_seed(name, likely=()):
+    check = HUNTS[name].check
+    for seed in (*likely, *SEARCHED):
+        if (failure := run(name, seed, planted=True)) and failure.check == check:
+            return seed
+    raise AssertionError(f"No seed in {SEARCHED} catches {name} by the check {check}.")
+
+
+async def a_follower_dies_beside_a_slow_one_and_then_a_disk_is_lost(stage):
+    await stage.call(stage.workers[0])
+    leader, drives = stage.leader, stage.cluster.drives
+    quick, slow = (host for host in stage.cluster.hosts if host != leader)
+    drives[slow].slowness_s = 10_000
+    await stage.call(stage.workers[0])
+    stage.faults.crash(keeper_name(quick))
+    await asyncio.sleep(timing.DROP_VOTER + 2)
+    stage.faults.crash(keeper_name(leader), keeper_name(slow))
+    stage.faults.vandal.empty(leader)
+    drives[slow].slowness_s = 0
+    stage.faults.heal()
+    await stage.health()
+    await stage.call(stage.workers[0])
+
+
+async def a_client_vanishes_while_its_reply_is_held(stage):
+    connection = stage.send(stage.workers[0])
+    generate = connection.generate
+
+    async def generate_slowly(*args):
+        await asyncio.sleep(1)
+        return await generate(*args)
+
+    connection.generate = generate_slowly
+    await stage.until(lambda: connection.exchange.admitted_at < NEVER)
+    prepared = await stage.requests.prepare("c", 0, 28, "refuse")
+    await stage.until(lambda: connection.exchange.ready_at < NEVER)
+    connection.leave("silent")
+    await asyncio.sleep(1.5)
+    await stage.requests.commit("c", prepared.epoch)
+
+
+HUNTS = {
+    "send_before_fsync": Hunt("durable"),
+    "ack_before_fsync": Hunt("durable"),
+    "one_copy_commit": Hunt("durable"),
+    "no_term_fence": Hunt("exception"),
+    "trusted_old_disk": leaning("progress", weather="disaster", hosts=1, duration_s=3, think_s=0.3),
+    "trusted_empty_disks": leaning("agreement", weather="disaster", duration_s=3, think_s=0.3),
+    "conflicting_tail_kept": leaning("progress", fault_gap_s=1, faults=("isolate",), think_s=0.3),
+    "unsafe_voter_drop": Hunt("progress", script=a_follower_dies_beside_a_slow_one_and_then_a_disk_is_lost),
+    "swap_before_caught_up": leaning(
+        "moves", hosts=5, shards=3, changes_hosts=True, spares=2, think_s=0.3, move_bytes_per_s=5000.0
+    ),
+    "moves_not_serialized": leaning(
+        "moves",
+        hosts=5,
+        shards=5,
+        changes_hosts=True,
+        spares=2,
+        faults=("control_slow",),
+        agents=2,
+        think_s=0.6,
+        move_bytes_per_s=5000.0,
+        moves_at_once=1,
+        latency_s=0.01,
+    ),
+    "no_worker_fence": Hunt("progress"),
+    "lost_send_guessed": Hunt("exact"),
+    "written_means_delivered": Hunt("exact"),
+    "no_second_probe": Hunt("exact", script=a_client_vanishes_while_its_reply_is_held),
+    "no_second_permission": leaning("abandoned", habits=("words", "hidden"), agents=7, generate_s=0.2),
+    "stale_permission": leaning("silence", fault_gap_s=1, faults=("straggler",)),
+    "straggler_not_awaited": leaning(
+        "silence", workers=2, fault_gap_s=1, faults=("straggler",), habits=("cancel_doubts",), agents=2
+    ),
+    "retry_evicts_nothing": Hunt("abandoned"),
+    "replies_not_held": Hunt("silence"),
+    "admission_not_closed": Hunt("exact"),
+    "start_not_awaited": leaning("admission", faults=("lossy",), agents=7),
+    "vote_after_timer": leaning(
+        "silence", hosts=1, fault_gap_s=1, faults=("host_freeze",), habits=("walk_away",), pause_limit_s=0.3
+    ),
+    "no_pause_timer": leaning("progress", duration_s=3, habits=("walk_away",), think_s=0.3),
+    "pause_too_long": Hunt("wait"),
+    "lost_worker_ignored": leaning("guessed", faults=("crash",), generate_s=0.5),
+    "seal_ignores_doubt": leaning("exact", habits=("lost_ack",)),
+    "late_evidence": leaning("error", habits=("lost_ack", "reset", "words")),
+    "no_owed_replay": Hunt("owed"),
+    "restore_keeps_later_calls": Hunt("error"),
+    "parent_guessed": leaning("parent", habits=("equal_replies", "forks", "unmarked", "reset", "hidden")),
+    "reply_on_a_sighting": Hunt("durable"),
+    "kept_seal_released": Hunt("error"),
+    "undecided_seal_released": leaning(
+        "error",
+        shards=2,
+        churns=True,
+        duration_s=2,
+        habits=("prunes",),
+        agents=3,
+        think_s=0.3,
+        generate_s=0.02,
+        sync_s=0.02,
+        latency_s=0.01,
+    ),
+    "seals_never_released": Hunt("leak"),
+    "no_sweep": Hunt("leak"),
+    "pin_ignored": Hunt("error"),
+    "freed_during_the_pause": leaning(
+        "error", churns=True, habits=("deletes", "words"), think_s=0.3, generate_s=0.8, pause_limit_s=5
+    ),
+    "deletion_ignores_the_pause": leaning("exact", habits=("deletes", "words"), generate_s=0.5),
+    "deletion_does_nothing": Hunt("deleted"),
+    "restore_keeps_a_deletion": leaning("error", habits=("deletes", "words", "restore")),
+    "no_tombstone": Hunt("deleted"),
+    "tombstones_stay": Hunt("leak"),
+    "keep_last_keeps_one": leaning("deleted", habits=("prunes",), think_s=0.5),
+    "shelved_endings_skipped": leaning("endings", churns=True, duration_s=3, habits=("words", "follows")),
+    "shelved_while_open": Hunt("exception"),
+    "trim_ignores_memory": Hunt("book"),
+    "no_relocation": Hunt("leak"),
+    "record_keeps_old_places": leaning(
+        "leak",
+        hosts=1,
+        churns=True,
+        small_buffers=True,
+        duration_s=3,
+        habits=("deletes", "words", "restore"),
+        think_s=0.2,
+        purges=True,
+    ),
+    "snapshot_omits_open_calls": Hunt("book"),
+    "index_keeps_old_keys": Hunt("exception"),
+    "unconfirmed_trim": Hunt("book"),
+    "old_index_kept": leaning(
+        "book", churns=True, fault_gap_s=1, faults=("old_index", "old_disk", "lost_segment"), think_s=0.3
+    ),
+    "lagging_copy_not_emptied": leaning(
+        "progress",
+        churns=True,
+        duration_s=9,
+        fault_gap_s=2.5,
+        faults=("host_off",),
+        habits=("deletes", "words"),
+        think_s=0.3,
+    ),
+    "damaged_row_served": leaning(
+        "book",
+        churns=True,
+        small_buffers=True,
+        faults=("flipped_bit",),
+        habits=("words", "deletes"),
+        agents=3,
+        think_s=0.6,
+    ),
+    "no_scrub": leaning("progress", duration_s=3, fault_gap_s=2.5, faults=("flipped_bit",)),
+    "changed_block_not_saved": leaning(
+        "error", churns=True, habits=("archives",), agents=3, think_s=0.5, archive_s=0.03
+    ),
+    "import_repeated": leaning(
+        "error",
+        churns=True,
+        habits=("archives", "archive_errors", "lost_answers"),
+        agents=3,
+        think_s=0.5,
+        archive_s=0.03,
+    ),
+    "endings_not_loaded": leaning(
+        "archive", churns=True, habits=("archives",), agents=3, think_s=0.5, archive_s=0.03
+    ),
+    "late_import_uncounted": leaning(
+        "error", churns=True, duration_s=12, habits=("archives",), agents=3, think_s=0.5, archive_s=0.03
+    ),
+}
+
+if __name__ == "__main__":
+    with ProcessPoolExecutor() as pool:
+        seeds = dict(zip(PLANTS, pool.map(find_seed, PLANTS), strict=True))
+    NOTED.write_text(json.dumps(seeds, indent=2) + "\n")
