@@ -10,6 +10,7 @@ from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
+from unittest.mock import patch
 
 from rollbook.core.placement import keeper_name
 from rollbook.protocol import timing
@@ -17,6 +18,7 @@ from rollbook.sim.history import NEVER
 from rollbook.sim.plants import PLANTS
 from rollbook.sim.run import simulate
 from tests.sim.stage import QUIET, perform
+from tests.sim.test_storage_scripts import followers, log_on, some_calls
 
 NOTED = Path(__file__).with_name("plant_seeds.json")
 SEARCHED = range(1, 601)
@@ -39,7 +41,7 @@ def run(name, seed, *, planted):
     """Returns the failure, if any."""
     _, shape, script = HUNTS[name]
     if script:
-        return perform(script, seed, PLANTS[name] if planted else None)
+        return perform(script, seed, PLANTS[name] if planted else None, **shape)
     return simulate(seed, plant=name if planted else None, **shape or {}).failure
 
 
@@ -51,20 +53,27 @@ def find_seed(name, likely=()):
     raise AssertionError(f"No seed in {SEARCHED} catches {name} by the check {check}.")
 
 
-async def a_follower_dies_beside_a_slow_one_and_then_a_disk_is_lost(stage):
+async def a_follower_dies_beside_a_stuck_one_and_then_a_disk_is_lost(stage):
     await stage.call(stage.workers[0])
-    leader, drives = stage.leader, stage.cluster.drives
-    quick, slow = (host for host in stage.cluster.hosts if host != leader)
-    drives[slow].slowness_s = 10_000
-    await stage.call(stage.workers[0])
-    stage.faults.crash(keeper_name(quick))
-    await asyncio.sleep(timing.DROP_VOTER + 2)
-    stage.faults.crash(keeper_name(leader), keeper_name(slow))
-    stage.faults.vandal.empty(leader)
-    drives[slow].slowness_s = 0
+    leader, (quick, stuck) = stage.leader, followers(stage)
+    await stage.until(lambda: log_on(stage, stuck).durable == log_on(stage, leader).end)
+    with patch.object(log_on(stage, stuck), "append_copy", lambda *_, **__: None):
+        await stage.call(stage.workers[0])
+        stage.faults.crash(keeper_name(quick))
+        await asyncio.sleep(timing.DROP_VOTER + 2)
+        stage.faults.crash(keeper_name(leader))
+        stage.faults.vandal.empty(leader)
     stage.faults.heal()
     await stage.health()
     await stage.call(stage.workers[0])
+
+
+async def a_row_rots_on_its_leader_and_is_read(stage):
+    first, *_ = await some_calls(stage, 5)
+    file, row = stage.cluster.drives[stage.leader].files[0], stage.world.history.calls[first.call].row
+    file.flips[file.data.index(row) + len(row) - 1] = 1
+    stage.cluster.drives[stage.leader].ever_faulty = True
+    await stage.requests.calls(None)
 
 
 async def a_client_vanishes_while_its_reply_is_held(stage):
@@ -92,7 +101,9 @@ HUNTS = {
     "trusted_old_disk": leaning("progress", weather="disaster", hosts=1, duration_s=3, think_s=0.3),
     "trusted_empty_disks": leaning("agreement", weather="disaster", duration_s=3, think_s=0.3),
     "conflicting_tail_kept": leaning("progress", fault_gap_s=1, faults=("isolate",), think_s=0.3),
-    "unsafe_voter_drop": Hunt("progress", script=a_follower_dies_beside_a_slow_one_and_then_a_disk_is_lost),
+    "unsafe_voter_drop": Hunt(
+        "agreement", {"latency_s": 0.01}, a_follower_dies_beside_a_stuck_one_and_then_a_disk_is_lost
+    ),
     "swap_before_caught_up": leaning(
         "moves", hosts=5, shards=3, changes_hosts=True, spares=2, think_s=0.3, move_bytes_per_s=5000.0
     ),
@@ -112,7 +123,7 @@ HUNTS = {
     "no_worker_fence": Hunt("progress"),
     "lost_send_guessed": Hunt("exact"),
     "written_means_delivered": Hunt("exact"),
-    "no_second_probe": Hunt("exact", script=a_client_vanishes_while_its_reply_is_held),
+    "no_second_probe": Hunt("exact", {}, a_client_vanishes_while_its_reply_is_held),
     "no_second_permission": leaning("abandoned", habits=("words", "hidden"), agents=7, generate_s=0.2),
     "stale_permission": leaning("silence", fault_gap_s=1, faults=("straggler",)),
     "straggler_not_awaited": leaning(
@@ -188,14 +199,8 @@ HUNTS = {
         habits=("deletes", "words"),
         think_s=0.3,
     ),
-    "damaged_row_served": leaning(
-        "book",
-        churns=True,
-        small_buffers=True,
-        faults=("flipped_bit",),
-        habits=("words", "deletes"),
-        agents=3,
-        think_s=0.6,
+    "damaged_row_served": Hunt(
+        "durable", {"small_buffers": True, "churns": False}, a_row_rots_on_its_leader_and_is_read
     ),
     "no_scrub": leaning("progress", duration_s=3, fault_gap_s=2.5, faults=("flipped_bit",)),
     "changed_block_not_saved": leaning(
