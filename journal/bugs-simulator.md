@@ -128,9 +128,6 @@ checkpoint. **Removing a copy while it was read** looked like damage and stopped
 
 Not fixed:
 
-- A copy that was emptied because it lagged counts as lost in a takeover. With one bad disk and a restart of the third copy
-  in that window, the shard stalls until `rollbook recover`, which then loses nothing. These stalls and the torn-write ones
-  were 12 in 8,700 seeds, against 17 in 12,000 before.
 - A discarded rollout that had only abandoned or owed calls is freed when compaction reaches it, and not before. A rollout
   id that only ever had a withdrawn request or an `abandon` stays until it is cancelled and deleted.
 - An archive has no tombstones, so after a load a deleted rollout's id is free.
@@ -138,3 +135,22 @@ Not fixed:
 Our wrong guess: two planted bugs hung the search, because the janitor moved the same rows for ever and virtual time
 hardly advanced. A bound on a log's length now fails such a run. The first bound ignored time, and failed one long,
 churning seed in 5,000 (7031 at `10d03e9`), which ends and frees everything when left to run. The bound now grows with time.
+
+## One bad disk beside a lagging voter stalled a shard
+
+- **Seed** 761 at `995ae46`. We knew of the stall and excused it, and this seed fell just outside the excuse.
+- **Symptom.** `progress`: "the copies on h1, h3 are empty or damaged", though only h1's disk was bad.
+- **Cause.** A leader waited 2 s for a silent copy before trimming past it, but 5 s before dropping it as a voter. A voter
+  that came back in between had to be emptied, and to a takeover an empty voter is a bad disk.
+- **Options.** Widening the excuse would leave a single failure needing `rollbook recover`. A copy could remember why it
+  is empty, but that must outlive a restart, so it needs a new stored mark. Both were only argued.
+- **Fix.** A leader never trims past a voter. Only a learner is emptied for lagging, and a takeover does not count those.
+  Space comes back about 3 s later when a host dies, and not until the control store answers if that is down too.
+
+## Planted bugs whose seeds kept going stale
+
+Every change of timing deals the runs afresh, and the rarest planted bugs showed in one seed of several hundred, so their
+test searched for minutes. We fixed parts of each rare bug's shape: only the faults and habits that it needs. Most then show
+within 30 seeds. For `unsafe_voter_drop`, `no_second_probe` and `damaged_row_served`, none of the shapes that we tried
+did reliably better than about one seed in 50, so those have scripts. The scripts go straight to the harm, so two are now
+caught as lost data (`agreement`, `durable`) and not by a side effect (`progress`, `book`).
