@@ -2,6 +2,7 @@
 
 All get the drill's traffic and the same stub. Rollbook's figure counts every process and all three copies,
 and is printed only if the drill's checks pass. It needs `uv`, which installs each peer apart.
+Every gateway runs on the Python that runs this script, and the peers need 3.13.14 or later.
 """
 
 import argparse
@@ -57,7 +58,9 @@ async def gateway_cost(gateway: PassThrough, load: Profile, callers: int, second
     steering = ("--latency=0", f"--tokens={load.reply_tokens}", f"--tokens-p99={load.reply_tokens}")
     serve = (sys.executable, "-m", "rollbook", "stub", f"--port={port + 2}", f"--processes={LOAD_PROCESSES}")
     profile = replace(load, rollouts=callers, route=gateway.route, token_sample=0, steered=False)
-    setup = Setup(RUN, 0, 0, profile, [url], "none", 1, str(directory), 0, min(callers, 2))
+    setup = Setup(
+        RUN, 0, 0, profile, [url], "none", 1, str(directory), 0, min(callers, max(2, callers // 16))
+    )
     async with AsyncExitStack() as stack:
         log = stack.enter_context((directory / "log").open("wb"))
         output = {"grace_s": 2, "own_group": True, "stdout": log, "stderr": log, "cwd": directory}
@@ -146,12 +149,11 @@ def main() -> None:
     add("--callers", type=int, default=64, help="for each of rollbook's workers")
     add("--peer-callers", type=int, help="for each other gateway; the default is where it does best")
     add("--environments", type=Path, default=Path(".tools/peers"), help="where the peers are installed")
-    add("--python", default=">=3.13.14,<3.14", help="the peers' Python: a version or a path")
     add("--out", type=Path, help="write every measurement to this JSON file")
     options = parser.parse_args()
 
     gateways = [
-        kind(options.environments, options.python) if issubclass(kind, Peer) else kind()
+        kind(options.environments) if issubclass(kind, Peer) else kind()
         for kind in map(kinds.get, options.against)
     ]
     results = []

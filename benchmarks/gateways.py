@@ -10,6 +10,7 @@ import aiohttp
 
 RUN = "peer"
 MOST_ROLLOUTS = 4000
+PEERS_PYTHON = (3, 13, 14)
 
 
 @dataclass
@@ -40,8 +41,10 @@ class Peer(PassThrough):
     packages: tuple[str, ...]
     callers = 4
 
-    def __init__(self, environments: Path, python: str) -> None:
-        folder = environments.absolute() / self.name
+    def __init__(self, environments: Path) -> None:
+        if sys.version_info < PEERS_PYTHON:
+            sys.exit("The peers need Python 3.13.14 or later. Use `uv run --python 3.13 benchmarks/cost.py`.")
+        python, folder = sys.executable, environments.absolute() / self.name
         self.python = str(folder / "bin/python")
         subprocess.run(["uv", "venv", "-q", "--allow-existing", "--python", python, folder], check=True)
         subprocess.run(["uv", "pip", "install", "-q", "--python", self.python, *self.packages], check=True)

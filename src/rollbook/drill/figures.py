@@ -47,7 +47,7 @@ class Figures:
     """The median over the whole seconds in which calls flowed with no pause or restore."""
     mean_request_kb: float
     added_latency_s: Spread
-    """Beyond the stub's own, for calls that met no pause."""
+    """Beyond what the stub was told to take, so with its lateness, for calls that met no pause."""
     longest_wait_s: float
     followed_within_1_ms: int
     """Continuations sent to another worker within a millisecond of their parent's arrival."""

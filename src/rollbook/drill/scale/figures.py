@@ -123,14 +123,14 @@ def _latencies(history: History) -> Figures:
             since_s = attempt.sent - crowds[bisect(crowds, attempt.sent) - 1]
             (crowded if since_s < SETTLING_S else steady).append(attempt)
     for name, calls in (("steady", steady), ("crowded", crowded)):
-        yield from _spread(f"{name}_added", [*map(_added_s, calls)])
+        yield from _spread(f"{name}_added", [*map(added_s, calls)])
         yield from _spread(f"{name}_stub_late", [attempt.stub_late_s for attempt in calls])
-        slowest = sorted(calls, key=_added_s)[int(0.99 * len(calls)) :]
+        slowest = sorted(calls, key=added_s)[int(0.99 * len(calls)) :]
         returns_s = sum(each.arrived - (history.generated(each) or each.arrived) for each in slowest)
-        yield f"{name}_slowest_share_after_model", returns_s / (sum(map(_added_s, slowest)) or 1)
+        yield f"{name}_slowest_share_after_model", returns_s / (sum(map(added_s, slowest)) or 1)
 
 
-def _added_s(attempt: Attempt) -> float:
+def added_s(attempt: Attempt) -> float:
     return attempt.arrived - attempt.sent - attempt.latency_s - attempt.stub_late_s
 
 
