@@ -1,7 +1,7 @@
 """The slowest calls during a reopening, a save, a host's death, a rebuild and a compaction.
 
-A call counts in an event if it was sent, or its generation was due to end, while that lasted. Its figure is
-the added latency of `rollbook drill scale`. Nothing is printed for a drill that broke a promise.
+A call's figure is the added latency of `rollbook drill scale`. Those that met a pause or went to the dead
+host are left out. Nothing is printed for a drill that broke a promise.
 """
 
 import argparse
@@ -34,6 +34,12 @@ WARM_S = 10
 COMPACTION_LIMIT_S = 120
 
 
+def delayed_at(history: History, call: record.Attempt) -> float:
+    """When it was sent or when the model finished, whichever was followed by more of its delay."""
+    generated = history.generated(call)
+    return generated if generated and call.arrived - generated > added_s(call) / 2 else call.sent
+
+
 class Events:
     def __init__(self) -> None:
         self.spans: dict[str, tuple[float, float]] = {}
@@ -52,11 +58,7 @@ class Events:
             if each.worker not in self.dead and not each.left and not history.meets_pause(each)
         ]
         for name, (began, ended) in self.spans.items():
-            met = [
-                each
-                for each in calls
-                if began < each.sent < ended or began < each.sent + each.latency_s < ended
-            ]
+            met = [each for each in calls if began < delayed_at(history, each) < ended]
             timed = [each for each in met if each.taken and not history.may_be_replay(each)]
             spread = Spread.of([1000 * added_s(each) for each in timed])
             errors = sum(bool(each.error) for each in met)
@@ -98,7 +100,7 @@ async def compaction(trainer, events: Events, folder: Path) -> None:
         await trainer.play(20)
     full = [log for log in segments() if len(log.suffixes) == 1 and any(log.parent.glob(f"{log.stem}.*.log"))]
     if not full:
-        raise DrillError("No segment filled. Raise --rollouts.")
+        raise DrillError("No segment filled, so there is nothing to compact.")
     deadline = time.monotonic() + COMPACTION_LIMIT_S
     with events.during("deletion and compaction"):
         while any(log.exists() for log in full):
@@ -126,8 +128,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--parts", nargs="+", choices=("disturbances", "compaction"), default=["disturbances", "compaction"])
-    add("--rollouts", type=int, default=TODAY.profile.rollouts, help="8 for each call a second")
-    add("--hosts", type=int, default=TODAY.hosts, help="compaction has 3, so that segments fill sooner")
+    add("--rollouts", type=int, default=TODAY.profile.rollouts, help="not for compaction, which has 1,500")
+    add("--hosts", type=int, default=TODAY.hosts, help="not for compaction, which has 3")
     add("--workers", type=int, default=TODAY.workers, help="on each host")
     add("--hold", type=float, default=20, help="seconds of the pause before the reopening")
     add("--out", type=Path, help="write every figure to this JSON file")
@@ -139,7 +141,10 @@ def main() -> None:
     )
     parts = {
         "disturbances": (disturbances, replace(settings, rebuild_after_s=5)),
-        "compaction": (compaction, replace(settings, hosts=3, profile=replace(profile, turns=3))),
+        "compaction": (
+            compaction,
+            replace(settings, hosts=3, profile=replace(profile, rollouts=1500, turns=3)),
+        ),
     }
     rows = []
     for part in options.parts:

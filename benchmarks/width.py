@@ -80,6 +80,11 @@ def calls(kb: int, seconds: float, tokenizer: str = "") -> Timings:
 
     async def script(trainer):
         await trainer.play(seconds * (1 + kb / 2000))
+        deadline = time.monotonic() + 60
+        while await trainer.fleet.replies() < 4:
+            if time.monotonic() > deadline:
+                raise DrillError("Fewer than four calls were answered in a minute.")
+            await asyncio.sleep(0.1)
         await trainer.checkpoint()
 
     attempts = [each for each in drill(script, profile, tokenizer=tokenizer).attempts if each.taken]

@@ -25,21 +25,24 @@ _in_thread = Threads("disk").run
 
 async def _unless_stalled(work: Callable[..., T], *args: object) -> T:
     """A keeper that went on answering would count as a copy for ever, and never be rebuilt elsewhere."""
-    done, loop = _in_thread(work, *args), asyncio.get_running_loop()
-    timer: asyncio.TimerHandle
-
-    def look(left: int) -> None:  # Counted, so that a freeze of this process is not blamed on the disk.
-        nonlocal timer
-        if left:
-            timer = loop.call_later(1, look, left - 1)
-        else:
-            fail(done, OSError(f"The disk has not finished a write in {STALL_S} s."))
-
-    timer = loop.call_later(1, look, STALL_S - 1)
+    done = _in_thread(work, *args)
+    timers: list[asyncio.TimerHandle] = []
+    _watch(done, STALL_S, timers)
     try:
         return await done
     finally:
-        timer.cancel()
+        timers[-1].cancel()
+
+
+def _watch(done: asyncio.Future[T], left_s: int, timers: list[asyncio.TimerHandle]) -> None:
+    """Seconds are counted, so that a freeze of this process is not blamed on the disk.
+
+    As a closure this would refer to itself, and every write would leave garbage for the collector's pauses.
+    """
+    if left_s:
+        timers.append(asyncio.get_running_loop().call_later(1, _watch, done, left_s - 1, timers))
+    else:
+        fail(done, OSError(f"The disk has not finished a write in {STALL_S} s."))
 
 
 def sync_directory(path: Path) -> None:
