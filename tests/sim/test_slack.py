@@ -43,6 +43,21 @@ async def a_worker_runs_late_and_recovers(stage):
     assert gap_s(stage) < timing.WIDEST_GAP / 5
 
 
+async def a_long_freeze_leaves_the_gap_within_its_limit(stage):
+    await stage.call(stage.workers[0])
+    await asyncio.sleep(1)
+
+    async def sample():
+        return gap_s(stage)
+
+    await stage.start(stage.workers[0], sample())
+    thaw = stage.faults.freeze(stage.workers[0])
+    await asyncio.sleep(0.5)
+    thaw()
+    await asyncio.sleep(0.1)
+    assert 0 < await stage.start(stage.workers[0], sample()) <= timing.WIDEST_GAP
+
+
 async def a_gap_spaces_rounds_but_not_in_a_pause(stage):
     worker = stage.workers[0]
     ledger = stage.program(worker).session.ledger
@@ -62,6 +77,13 @@ async def a_gap_spaces_rounds_but_not_in_a_pause(stage):
 
 
 @pytest.mark.parametrize("seed", range(1, 4))
-@pytest.mark.parametrize("script", [a_worker_runs_late_and_recovers, a_gap_spaces_rounds_but_not_in_a_pause])
+@pytest.mark.parametrize(
+    "script",
+    [
+        a_worker_runs_late_and_recovers,
+        a_long_freeze_leaves_the_gap_within_its_limit,
+        a_gap_spaces_rounds_but_not_in_a_pause,
+    ],
+)
 def test_script(script, seed):
     assert not perform(script, seed, latency_s=0.0002, sync_s=0.001)
