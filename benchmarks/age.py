@@ -28,7 +28,7 @@ import uvloop
 from feeder import TURNS
 
 from rollbook.client import AsyncRollbook
-from rollbook.core.placement import SHARDS_PER_HOST, shard_of
+from rollbook.core.cluster.placement import SHARDS_PER_HOST, shard_of
 from rollbook.drill import footprint, processes
 from rollbook.drill.cluster import LocalCluster
 from rollbook.drill.errors import DrillError

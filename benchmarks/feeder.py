@@ -14,10 +14,10 @@ import uvloop
 from rollbook.config import load
 from rollbook.core import commands
 from rollbook.core.call import TAKEN, Incarnation, Stamp
+from rollbook.core.cluster.placement import rollout_digest
 from rollbook.core.lineage import Fingerprint
-from rollbook.core.placement import rollout_digest
 from rollbook.core.request import CallRequest
-from rollbook.protocol.ledger import Ledger
+from rollbook.protocol.workers.ledger import Ledger
 from rollbook.server.launch import open_process
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.engine import Generation

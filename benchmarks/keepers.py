@@ -26,8 +26,8 @@ from rollbook.drill.cluster import LocalCluster
 from rollbook.drill.figures import Spread
 from rollbook.drill.settings import Settings
 from rollbook.host.local_config import CONFIG_NAME
-from rollbook.protocol.ledger import Ledger
 from rollbook.protocol.process import Process
+from rollbook.protocol.workers.ledger import Ledger
 from rollbook.server.launch import open_process
 
 TURNS = 33

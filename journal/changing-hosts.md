@@ -31,7 +31,7 @@ that bug planted. It needs a late write and two cut links at once, so it is a sc
 ## Who plans
 
 A planner would need an election, and its plan a place. In the run's record, a plan for 128 shards would travel with every
-message of the barrier. Instead each leader asks `core/balance.py` about its own shard, and starts the move with a
+message of the barrier. Instead each leader asks `core/cluster/balance.py` about its own shard, and starts the move with a
 compare-and-set on every shard's record. That makes the limit on moves exact. With the guard on its own record only, the
 simulator finds too many moves at once in 3 of the first 60 seeds.
 

@@ -5,9 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from rollbook.core import retention
+from rollbook.core.cluster import retention
+from rollbook.core.cluster.run import Checkpoint, Run
 from rollbook.core.errors import ApiError
-from rollbook.core.run import Checkpoint, Run
 from tests.archives.support import load, loaded, moved, save
 
 UPKEEP_S = 2

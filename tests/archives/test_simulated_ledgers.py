@@ -5,11 +5,12 @@ from random import Random
 
 from msgspec import structs
 
-from rollbook.core import commands, facts, frames, summary, transfer
-from rollbook.core.book import Book
+from rollbook.core import commands, facts
 from rollbook.core.call import Incarnation
 from rollbook.core.commands import Scope
-from rollbook.core.rules import Decision
+from rollbook.core.shard import frames, summary, transfer
+from rollbook.core.shard.book import Book
+from rollbook.core.shard.rules import Decision
 from rollbook.sim import cluster
 from rollbook.sim.run import simulate
 

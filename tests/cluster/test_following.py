@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from rollbook import AsyncRollbook, Rollbook, TimelineEnded
-from rollbook.core.book import PAGE_ROLLOUTS
+from rollbook.core.shard.book import PAGE_ROLLOUTS
 
 
 def finished(scene, count):

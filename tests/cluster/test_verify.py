@@ -12,9 +12,9 @@ import pytest
 
 from rollbook.adapters.index import Database
 from rollbook.client import Rollbook
-from rollbook.core import frames
+from rollbook.core.cluster.placement import shard_of
 from rollbook.core.facts import Shelved
-from rollbook.core.placement import shard_of
+from rollbook.core.shard import frames
 from tests.support.cluster import ROLLBOOK
 from tests.support.waiting import until
 

@@ -5,9 +5,9 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from rollbook.core import balance
-from rollbook.core.placement import first_placement
-from rollbook.core.run import Run
+from rollbook.core.cluster import balance
+from rollbook.core.cluster.placement import first_placement
+from rollbook.core.cluster.run import Run
 
 
 def with_hosts(run, hosts, draining=()):

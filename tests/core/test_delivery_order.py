@@ -3,12 +3,12 @@
 import pytest
 
 from rollbook.core import commands
-from rollbook.core.book import Book
 from rollbook.core.call import TAKEN, TAKEN_SLOWLY, Incarnation, Stamp
 from rollbook.core.lineage import Fingerprint, Mark
 from rollbook.core.request import CallRequest
-from rollbook.core.rules import Decision
-from rollbook.core.samples import sift
+from rollbook.core.shard.book import Book
+from rollbook.core.shard.rules import Decision
+from rollbook.core.worker.samples import sift
 
 
 @pytest.mark.parametrize(("cause", "kept"), [("taken", "second"), (TAKEN_SLOWLY, "first")])

@@ -4,9 +4,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from rollbook.core import facts, frames
+from rollbook.core import facts
 from rollbook.core.call import DELIVERED, TAKEN, Incarnation, Stamp
 from rollbook.core.lineage import Link, Mark
+from rollbook.core.shard import frames
 
 FACTS = [
     facts.Elected("c"),

@@ -1,4 +1,4 @@
-from rollbook.core.gate import Gate
+from rollbook.core.worker.gate import Gate
 
 
 def closed_on(attempt):

@@ -3,14 +3,15 @@
 import pytest
 from msgspec.structs import replace
 
-from rollbook.core import commands, frames
-from rollbook.core import run as barrier
-from rollbook.core.book import Book
+from rollbook.core import commands
 from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Incarnation, Stamp
+from rollbook.core.cluster import run as barrier
 from rollbook.core.commands import ABANDONED, Done
 from rollbook.core.lineage import Fingerprint, Mark
 from rollbook.core.request import CallRequest
-from rollbook.core.rules import Decision
+from rollbook.core.shard import frames
+from rollbook.core.shard.book import Book
+from rollbook.core.shard.rules import Decision
 
 A, B = Incarnation("h0/w0", 2), Incarnation("h1/w0", 3)
 HELD = Stamp(1, held=True)

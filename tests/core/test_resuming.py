@@ -4,14 +4,15 @@ from random import Random
 
 import pytest
 
-from rollbook.core import commands, facts, summary, upkeep
-from rollbook.core.book import Book, Wanted
+from rollbook.core import commands, facts
 from rollbook.core.call import TAKEN, Incarnation, Stamp
 from rollbook.core.commands import Scope
 from rollbook.core.lineage import Fingerprint, Mark
 from rollbook.core.request import CallRequest
-from rollbook.core.rules import Decision
 from rollbook.core.saved import SavedCall
+from rollbook.core.shard import summary, upkeep
+from rollbook.core.shard.book import Book, Wanted
+from rollbook.core.shard.rules import Decision
 
 WORKER = Incarnation("h0/w0", 1)
 

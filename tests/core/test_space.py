@@ -1,7 +1,7 @@
 import pytest
 
+from rollbook.core.cluster.space import Marks, Room
 from rollbook.core.limits import MIB
-from rollbook.core.space import Marks, Room
 
 GIB = 1024 * MIB
 

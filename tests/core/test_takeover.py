@@ -2,8 +2,8 @@ import itertools
 
 import pytest
 
-from rollbook.core.placement import Placement
-from rollbook.core.takeover import Stalled, Standing, choose_log, common_prefix
+from rollbook.core.cluster.placement import Placement
+from rollbook.core.shard.takeover import Stalled, Standing, choose_log, common_prefix
 
 THREE = Placement(("a", "b", "c"), term=2, floor=1)
 

@@ -17,16 +17,17 @@ from msgspec import msgpack
 
 from rollbook.adapters import rpc
 from rollbook.archive import files
-from rollbook.core import commands, facts, frames
-from rollbook.core.book import Book
+from rollbook.core import commands, facts
 from rollbook.core.call import Incarnation
 from rollbook.core.errors import ApiError
 from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest
-from rollbook.core.rules import Decision
 from rollbook.core.saved import SavedCall
+from rollbook.core.shard import frames
+from rollbook.core.shard.book import Book
+from rollbook.core.shard.rules import Decision
 from rollbook.core.tally import Tally
-from rollbook.protocol.log import Log
+from rollbook.protocol.keepers.log import Log
 from rollbook.protocol.messages import Alive, Ask, KeeperRequest, Ping, Relay
 from rollbook.protocol.waiting import Crew
 from rollbook.server.control_api import forms

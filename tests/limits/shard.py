@@ -3,11 +3,11 @@
 from hashlib import sha256
 
 from rollbook.core import commands
-from rollbook.core.book import Book
 from rollbook.core.call import TAKEN, Incarnation, Stamp
 from rollbook.core.lineage import Fingerprint, Mark, step
 from rollbook.core.request import CallRequest
-from rollbook.core.rules import Decision
+from rollbook.core.shard.book import Book
+from rollbook.core.shard.rules import Decision
 
 
 def mark(text):

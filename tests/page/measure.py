@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 from timeit import timeit
 
-from rollbook.core.pulse import Pulse
+from rollbook.core.worker.pulse import Pulse
 from rollbook.server.page_api import FRESH_S
 from tests.support.http import bearer, fetch
 

@@ -2,7 +2,7 @@ from random import Random
 
 import pytest
 
-from rollbook.core.pulse import HISTORY_S, Pulse, combined
+from rollbook.core.worker.pulse import HISTORY_S, Pulse, combined
 
 
 def test_workers_with_different_clocks_and_ages_add_up():

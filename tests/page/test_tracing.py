@@ -2,12 +2,13 @@
 
 import pytest
 
-from rollbook.core import commands, upkeep
-from rollbook.core.book import Wanted
+from rollbook.core import commands
 from rollbook.core.call import CUT, Stamp
-from rollbook.core.placement import rollout_digest
-from rollbook.core.queries import PAGE_CALLS
-from rollbook.core.rules import Decision
+from rollbook.core.cluster.placement import rollout_digest
+from rollbook.core.shard import upkeep
+from rollbook.core.shard.book import Wanted
+from rollbook.core.shard.queries import PAGE_CALLS
+from rollbook.core.shard.rules import Decision
 from tests.limits.shard import Shard, mark
 
 BY_DIGEST = commands.TraceCall(None, "a", None, rollout_digest("r"))

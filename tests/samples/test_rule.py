@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 
 from rollbook.core.commands import Step
 from rollbook.core.lineage import Link
-from rollbook.core.samples import Builder, Delta, LeftOut, sift
+from rollbook.core.worker.samples import Builder, Delta, LeftOut, sift
 
 TOKENS = st.lists(st.sampled_from([0, 1, 256, 2**32 - 1]), max_size=4)
 seeded = settings(derandomize=True, max_examples=400, deadline=None)

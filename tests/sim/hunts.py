@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import NamedTuple
 from unittest.mock import patch
 
-from rollbook.core.placement import keeper_name
+from rollbook.core.cluster.placement import keeper_name
 from rollbook.protocol import timing
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import PLANTS

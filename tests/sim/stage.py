@@ -4,7 +4,7 @@ import asyncio
 from dataclasses import replace
 
 from rollbook.core.errors import ApiError
-from rollbook.protocol.coordinator import Coordinator, NotReached
+from rollbook.protocol.control.coordinator import Coordinator, NotReached
 from rollbook.sim.agents import Fleet
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.faults import Faults

@@ -5,13 +5,13 @@ from collections import Counter
 
 import pytest
 
+from rollbook.core.cluster.placement import keeper_name
+from rollbook.core.cluster.retention import Target
+from rollbook.core.cluster.space import Marks, Room
 from rollbook.core.errors import ApiError
-from rollbook.core.placement import keeper_name
-from rollbook.core.retention import Target
-from rollbook.core.space import Marks, Room
-from rollbook.protocol.restoring import _start_timeline, restore
-from rollbook.protocol.retention import CheckpointDeleter
-from rollbook.protocol.space import watch_space
+from rollbook.protocol.control.restoring import _start_timeline, restore
+from rollbook.protocol.control.retention import CheckpointDeleter
+from rollbook.protocol.keepers.space import watch_space
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
 

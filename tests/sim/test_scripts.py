@@ -6,24 +6,27 @@ from itertools import product
 
 import pytest
 
-from rollbook.core import commands, run
-from rollbook.core.book import Book
+from rollbook.core import commands
+from rollbook.core.cluster import run
+from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.errors import ApiError
-from rollbook.core.placement import keeper_name
-from rollbook.core.rules import Decision
-from rollbook.protocol import hosts, membership, news, timing
-from rollbook.protocol.attempt import Attempt
-from rollbook.protocol.coordinator import Coordinator
+from rollbook.core.shard.book import Book
+from rollbook.core.shard.rules import Decision
+from rollbook.protocol import news, timing
+from rollbook.protocol.control import hosts
+from rollbook.protocol.control.coordinator import Coordinator
+from rollbook.protocol.control.recovery import find_stall, recover
 from rollbook.protocol.fanout import Fanout
-from rollbook.protocol.leader import Leader
-from rollbook.protocol.ledger import MAX_OVERDUE, Ledger
+from rollbook.protocol.keepers import membership
+from rollbook.protocol.keepers.leader import Leader
+from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.messages import Ask, Enrol, NotLeader
 from rollbook.protocol.pace import Pacer
-from rollbook.protocol.recovery import find_stall, recover
-from rollbook.protocol.replica import Replica
 from rollbook.protocol.routes import Routes
 from rollbook.protocol.waiting import Signal
-from rollbook.protocol.worker import Worker
+from rollbook.protocol.workers.attempt import Attempt
+from rollbook.protocol.workers.ledger import MAX_OVERDUE, Ledger
+from rollbook.protocol.workers.worker import Worker
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import PLANTS, Plant
 from tests.sim.stage import LONGEST_S, perform

@@ -5,18 +5,20 @@ from unittest.mock import patch
 
 import pytest
 
-from rollbook.core import retention, run, upkeep
+from rollbook.core.cluster import retention, run
+from rollbook.core.cluster.placement import host_of, keeper_name
 from rollbook.core.commands import Seal
-from rollbook.core.placement import host_of, keeper_name
-from rollbook.core.rules import Decision
-from rollbook.protocol import recovery, restoring, timing
-from rollbook.protocol.election import Candidate
-from rollbook.protocol.janitor import Janitor
-from rollbook.protocol.keeper import Keeper
-from rollbook.protocol.log import Log
+from rollbook.core.shard import upkeep
+from rollbook.core.shard.rules import Decision
+from rollbook.protocol import timing
+from rollbook.protocol.control import recovery, restoring
+from rollbook.protocol.keepers.election import Candidate
+from rollbook.protocol.keepers.janitor import Janitor
+from rollbook.protocol.keepers.keeper import Keeper
+from rollbook.protocol.keepers.log import Log
+from rollbook.protocol.keepers.quorum import Quorum
+from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.messages import Append, Follow
-from rollbook.protocol.quorum import Quorum
-from rollbook.protocol.replica import Replica
 from rollbook.protocol.view import View
 from rollbook.sim.books import check_books
 from rollbook.sim.history import Prompt

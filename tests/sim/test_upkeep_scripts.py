@@ -8,18 +8,19 @@ from msgspec import msgpack, structs
 
 from rollbook.archive.files import Archive
 from rollbook.archive.loader import Loader
-from rollbook.core import retention, run, transfer
-from rollbook.core.census import Recount, Roll
+from rollbook.core.cluster import retention, run
+from rollbook.core.cluster.placement import keeper_name
+from rollbook.core.cluster.retention import Target
 from rollbook.core.facts import Card
 from rollbook.core.lineage import Link
-from rollbook.core.placement import keeper_name
-from rollbook.core.retention import Target
+from rollbook.core.shard import transfer
+from rollbook.core.shard.census import Recount, Roll
 from rollbook.core.tally import Tally
-from rollbook.protocol import examination
-from rollbook.protocol.examination import Examiner
-from rollbook.protocol.log import Log
-from rollbook.protocol.retention import CheckpointDeleter
-from rollbook.protocol.verification import Verification
+from rollbook.protocol.control.retention import CheckpointDeleter
+from rollbook.protocol.control.verification import Verification
+from rollbook.protocol.keepers import examination
+from rollbook.protocol.keepers.examination import Examiner
+from rollbook.protocol.keepers.log import Log
 from rollbook.sim.archives import Archives
 from rollbook.sim.history import Start
 from rollbook.sim.plants import Plant

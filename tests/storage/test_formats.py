@@ -7,14 +7,15 @@ from pathlib import Path
 from msgspec import msgpack
 
 from rollbook.adapters.index import Database
-from rollbook.core import facts, frames
-from rollbook.core.book import Book
+from rollbook.core import facts
 from rollbook.core.call import DELIVERED, TAKEN, Call, Claim, Incarnation, Sighting, Stamp, Stored
 from rollbook.core.lineage import Link, Mark
-from rollbook.core.rollout import Branch, Rollout, from_record
 from rollbook.core.saved import Place, SavedCall
-from rollbook.core.shelf import Shelf
-from rollbook.core.summary import Block, Summary, Timeline
+from rollbook.core.shard import frames
+from rollbook.core.shard.book import Book
+from rollbook.core.shard.rollout import Branch, Rollout, from_record
+from rollbook.core.shard.shelf import Shelf
+from rollbook.core.shard.summary import Block, Summary, Timeline
 from rollbook.core.tally import Tally
 
 STORED = json.loads(Path(__file__).with_name("formats.json").read_text())

@@ -8,11 +8,12 @@ from zlib import crc32
 import pytest
 
 from rollbook.adapters.disk import Directory
-from rollbook.core import commands, facts, upkeep
-from rollbook.core.book import Wanted
+from rollbook.core import commands, facts
 from rollbook.core.call import Incarnation
-from rollbook.core.rules import Decision
-from rollbook.protocol.log import Damaged, Log, Unreadable
+from rollbook.core.shard import upkeep
+from rollbook.core.shard.book import Wanted
+from rollbook.core.shard.rules import Decision
+from rollbook.protocol.keepers.log import Damaged, Log, Unreadable
 from rollbook.protocol.waiting import Crew
 
 ONE_FILE = Path(__file__).with_name("one_file")

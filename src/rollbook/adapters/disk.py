@@ -13,7 +13,7 @@ from typing import TypeVar
 
 from rollbook.adapters.index import Database, remove_index, uncache
 from rollbook.adapters.threads import Threads
-from rollbook.core.shelf import Changes
+from rollbook.core.shard.shelf import Changes
 from rollbook.protocol.waiting import fail
 
 T = TypeVar("T")

@@ -22,7 +22,7 @@ from msgspec import DecodeError, msgpack
 from rollbook import tls
 from rollbook.adapters.client_socket import keep_alive
 from rollbook.config import Config, ConfigError, Site
-from rollbook.core.placement import host_of
+from rollbook.core.cluster.placement import host_of
 from rollbook.protocol.messages import KeeperRequest, Reply, WorkerRequest
 from rollbook.protocol.ports import Unreachable
 from rollbook.protocol.waiting import Crew, fail

@@ -6,7 +6,7 @@ import shutil
 from contextlib import suppress
 from pathlib import Path
 
-from rollbook.core.space import Room
+from rollbook.core.cluster.space import Room
 
 
 class LedgerSpace:

@@ -16,10 +16,10 @@ from rollbook.archive.files import Archive, Damaged, Manifest, Part
 from rollbook.archive.parts import SavePart
 from rollbook.archive.turns import turn
 from rollbook.core import commands
+from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.errors import ApiError
-from rollbook.core.run import Checkpoint
 from rollbook.protocol.waiting import every
-from rollbook.protocol.worker import Worker
+from rollbook.protocol.workers.worker import Worker
 
 
 class Saved(NamedTuple):

@@ -6,8 +6,8 @@ import logging
 from msgspec.structs import replace
 
 from rollbook.archive.archivist import Archivist
+from rollbook.core.cluster.run import Change, Checkpoint, Run
 from rollbook.core.errors import ApiError
-from rollbook.core.run import Change, Checkpoint, Run
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
 from rollbook.protocol.view import View

@@ -13,7 +13,7 @@ from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Errand, Ran, Reply
 from rollbook.protocol.waiting import ask, every
-from rollbook.protocol.worker import Worker
+from rollbook.protocol.workers.worker import Worker
 
 logger = logging.getLogger(__name__)
 

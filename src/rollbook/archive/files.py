@@ -19,10 +19,10 @@ import zstandard
 from msgspec import Meta, MsgspecError, Struct, msgpack
 
 from rollbook.archive.stores import open_store
+from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import Cut
 from rollbook.core.errors import ApiError
 from rollbook.core.facts import SavedRollout
-from rollbook.core.run import Checkpoint
 from rollbook.core.saved import SavedCall
 from rollbook.core.tally import Tally
 

@@ -14,13 +14,14 @@ from rollbook.archive import files
 from rollbook.archive.errands import Errands
 from rollbook.archive.files import Archive, Damaged, Manifest, Part
 from rollbook.archive.parts import LoadPart
-from rollbook.core import commands, retention
+from rollbook.core import commands
+from rollbook.core.cluster import retention
+from rollbook.core.cluster.placement import shard_with
+from rollbook.core.cluster.run import Change, Checkpoint, Rest, Run, latest_attempt
 from rollbook.core.errors import ApiError
-from rollbook.core.placement import shard_with
-from rollbook.core.run import Change, Checkpoint, Rest, Run, latest_attempt
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.waiting import every
-from rollbook.protocol.worker import Worker
+from rollbook.protocol.workers.worker import Worker
 
 logger = logging.getLogger(__name__)
 

@@ -8,9 +8,10 @@ from collections.abc import AsyncIterator, Sequence
 from msgspec.structs import replace
 
 from rollbook.archive.files import Archive, Manifest
-from rollbook.core import commands, facts, queries
-from rollbook.core.book import Book
+from rollbook.core import commands, facts
 from rollbook.core.commands import Outline, Row, Scope, Step
+from rollbook.core.shard import queries
+from rollbook.core.shard.book import Book
 
 
 class Offline:

@@ -15,14 +15,14 @@ from rollbook.archive import files
 from rollbook.archive.files import Archive, Damaged, Part
 from rollbook.core import commands
 from rollbook.core.batches import batches
+from rollbook.core.cluster.placement import rollout_digest
 from rollbook.core.commands import Scope
 from rollbook.core.errors import ApiError
 from rollbook.core.facts import Ended, SavedRollout
-from rollbook.core.placement import rollout_digest
 from rollbook.core.saved import Place, SavedCall
 from rollbook.core.tally import Tally
-from rollbook.protocol.ledger import Ledger
 from rollbook.protocol.waiting import every
+from rollbook.protocol.workers.ledger import Ledger
 
 PACK_BYTES = 2**23
 # A keeper handles a command without yielding, so these bound the delay that a transfer causes a call.

@@ -75,7 +75,7 @@ async def _recover_etcd(config: "Config", host: str, accept_loss: bool, as_json:
 
 
 async def _recover(config: "Config", shards: list[int] | None, accept_loss: bool, as_json: bool) -> bool:
-    from rollbook.protocol import recovery
+    from rollbook.protocol.control import recovery
     from rollbook.protocol.waiting import every
     from rollbook.server.launch import open_process
 

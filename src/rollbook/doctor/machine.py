@@ -8,8 +8,8 @@ import time
 from pathlib import Path
 
 from rollbook.config import Config
+from rollbook.core.cluster.space import Marks, Room
 from rollbook.core.limits import MIB
-from rollbook.core.space import Marks, Room
 from rollbook.doctor.finding import Check, Finding
 
 SLOW_SYNC_S = 0.02

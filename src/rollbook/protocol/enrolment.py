@@ -3,10 +3,10 @@
 import asyncio
 from contextlib import suppress
 
-from rollbook.core import run as barrier
 from rollbook.core.call import Incarnation
-from rollbook.core.placement import keeper_name
-from rollbook.core.run import Change, Run
+from rollbook.core.cluster import run as barrier
+from rollbook.core.cluster.placement import keeper_name
+from rollbook.core.cluster.run import Change, Run
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Declined, Enrol, Enrolled, Inspect, KeeperState
 from rollbook.protocol.ports import ControlUnavailable

@@ -6,7 +6,7 @@ A host's keeper is already connected to the asker and to its own workers, so nob
 import asyncio
 from collections.abc import Iterable
 
-from rollbook.core.placement import host_of, keeper_name
+from rollbook.core.cluster.placement import host_of, keeper_name
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Broadcast, Gather, Gathered, Ping, Reply, Unanswered
 from rollbook.protocol.process import Process

@@ -5,14 +5,14 @@ from typing import Literal
 from msgspec import field
 
 from rollbook.core.call import Incarnation
-from rollbook.core.census import Kind, Sealed
+from rollbook.core.cluster.placement import Placement
+from rollbook.core.cluster.run import Run
+from rollbook.core.cluster.space import Room
 from rollbook.core.commands import Answer, Command, Message
-from rollbook.core.gate import Report
-from rollbook.core.placement import Placement
-from rollbook.core.pulse import Traffic
-from rollbook.core.run import Run
-from rollbook.core.space import Room
-from rollbook.core.takeover import Standing, Terms
+from rollbook.core.shard.census import Kind, Sealed
+from rollbook.core.shard.takeover import Standing, Terms
+from rollbook.core.worker.gate import Report
+from rollbook.core.worker.pulse import Traffic
 
 # Worker to keeper
 

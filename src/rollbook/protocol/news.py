@@ -2,7 +2,7 @@
 
 import asyncio
 
-from rollbook.core.placement import keeper_name
+from rollbook.core.cluster.placement import keeper_name
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Listen, News
 from rollbook.protocol.ports import ControlUnavailable

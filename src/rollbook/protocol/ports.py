@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, Protocol
 
 from rollbook.core.commands import Draft as Draft
 from rollbook.core.errors import ApiError
-from rollbook.core.shelf import Changes, Index
+from rollbook.core.shard.shelf import Changes, Index
 
 
 class Unreachable(Exception):

@@ -3,8 +3,8 @@
 from dataclasses import dataclass, field
 from random import Random
 
-from rollbook.core.placement import host_of
-from rollbook.core.space import Room
+from rollbook.core.cluster.placement import host_of
+from rollbook.core.cluster.space import Room
 from rollbook.protocol.pace import Pace
 from rollbook.protocol.ports import Network
 from rollbook.protocol.routes import Routes

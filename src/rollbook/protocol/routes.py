@@ -4,7 +4,7 @@ import asyncio
 from random import Random
 from typing import Any, NamedTuple
 
-from rollbook.core.placement import host_of, keeper_name
+from rollbook.core.cluster.placement import host_of, keeper_name
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Relay, Relayed, Reply, Unanswered
 from rollbook.protocol.ports import Network, Unreachable

@@ -9,9 +9,9 @@ from typing import NamedTuple, TypeVar
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from rollbook.core.cluster.placement import Placement, first_placement
+from rollbook.core.cluster.run import Change, Checkpoint, Run, latest_attempt
 from rollbook.core.errors import ApiError
-from rollbook.core.placement import Placement, first_placement
-from rollbook.core.run import Change, Checkpoint, Run, latest_attempt
 from rollbook.protocol import timing
 from rollbook.protocol.ports import ControlStore, ControlUnavailable, Snapshot
 from rollbook.protocol.waiting import Signal, now

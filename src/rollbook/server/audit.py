@@ -8,9 +8,9 @@ from typing import TypeVar
 from aiohttp import web
 from msgspec.structs import asdict
 
+from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.errors import ApiError
-from rollbook.core.run import Checkpoint
-from rollbook.protocol.coordinator import NotReached
+from rollbook.protocol.control.coordinator import NotReached
 from rollbook.protocol.ports import ControlUnavailable
 
 logger = logging.getLogger(__name__)

@@ -7,14 +7,14 @@ from rollbook.adapters.disk import Directory
 from rollbook.adapters.rpc import serve_peers
 from rollbook.adapters.space import LedgerSpace
 from rollbook.config import Config, Disk
+from rollbook.core.cluster.placement import keeper_name
+from rollbook.core.cluster.space import Marks
 from rollbook.core.limits import MIB
-from rollbook.core.placement import keeper_name
-from rollbook.core.space import Marks
 from rollbook.protocol import timing
-from rollbook.protocol.hosts import register
-from rollbook.protocol.keeper import Keeper
+from rollbook.protocol.control.hosts import register
+from rollbook.protocol.keepers.keeper import Keeper
+from rollbook.protocol.keepers.space import watch_space
 from rollbook.protocol.process import Process
-from rollbook.protocol.space import watch_space
 from rollbook.server.launch import arguments, launch, open_process, run_until_stopped
 
 

@@ -23,9 +23,9 @@ from rollbook.adapters.etcd import EtcdStore
 from rollbook.adapters.rpc import TcpNetwork
 from rollbook.config import Config, load
 from rollbook.core import limits
-from rollbook.core.frames import NewerFormat
 from rollbook.core.limits import MIB
-from rollbook.protocol.keeper import WrongCluster
+from rollbook.core.shard.frames import NewerFormat
+from rollbook.protocol.keepers.keeper import WrongCluster
 from rollbook.protocol.pace import Pace
 from rollbook.protocol.process import Process
 from rollbook.protocol.view import View

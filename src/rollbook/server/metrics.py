@@ -19,12 +19,12 @@ from prometheus_client.registry import Collector
 
 from rollbook.config import Config
 from rollbook.core.call import Event
-from rollbook.core.gate import Phase
-from rollbook.core.run import Checkpoint, Reason, Run
+from rollbook.core.cluster.run import Checkpoint, Reason, Run
+from rollbook.core.worker.gate import Phase
 from rollbook.protocol import timing
+from rollbook.protocol.control.status import cluster_status
 from rollbook.protocol.ports import ControlUnavailable
-from rollbook.protocol.status import cluster_status
-from rollbook.protocol.worker import Worker
+from rollbook.protocol.workers.worker import Worker
 from rollbook.server import meters
 
 

@@ -10,11 +10,11 @@ from aiohttp import web
 
 from rollbook.client.records import Status
 from rollbook.config import Config
-from rollbook.core.pulse import HISTORY_S
-from rollbook.protocol import catalogue
-from rollbook.protocol.status import cluster_status
+from rollbook.core.worker.pulse import HISTORY_S
+from rollbook.protocol.control.status import cluster_status
 from rollbook.protocol.waiting import now
-from rollbook.protocol.worker import Worker
+from rollbook.protocol.workers import catalogue
+from rollbook.protocol.workers.worker import Worker
 from rollbook.server.control_api.forms import checkpoint_json
 from rollbook.server.control_api.routes import guarded
 

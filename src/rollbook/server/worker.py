@@ -18,9 +18,9 @@ from rollbook.archive.errands import Errands
 from rollbook.archive.loader import Loader
 from rollbook.config import Config
 from rollbook.core import limits
-from rollbook.core.placement import worker_name
-from rollbook.protocol.status import health_problem
-from rollbook.protocol.worker import Worker
+from rollbook.core.cluster.placement import worker_name
+from rollbook.protocol.control.status import health_problem
+from rollbook.protocol.workers.worker import Worker
 from rollbook.server import intake, model_api, page_api, probes
 from rollbook.server.control_api import routes as control_api
 from rollbook.server.launch import arguments, launch, open_process, run_until_stopped

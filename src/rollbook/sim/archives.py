@@ -7,15 +7,15 @@ from typing import Any, TypeVar
 
 from rollbook.archive.archivist import Archivist
 from rollbook.archive.loader import Loader
+from rollbook.core.cluster.retention import Target
+from rollbook.core.cluster.run import Checkpoint, whole
 from rollbook.core.errors import ApiError
-from rollbook.core.retention import Target
-from rollbook.core.run import Checkpoint, whole
-from rollbook.protocol import records
-from rollbook.protocol.coordinator import Coordinator
-from rollbook.protocol.retention import CheckpointDeleter
-from rollbook.protocol.session import Session
-from rollbook.protocol.shards import Shards
-from rollbook.protocol.worker import Worker
+from rollbook.protocol.control import records
+from rollbook.protocol.control.coordinator import Coordinator
+from rollbook.protocol.control.retention import CheckpointDeleter
+from rollbook.protocol.control.shards import Shards
+from rollbook.protocol.workers.session import Session
+from rollbook.protocol.workers.worker import Worker
 from rollbook.sim.agents import Fleet
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.history import NEVER, Pause

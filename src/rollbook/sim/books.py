@@ -3,11 +3,12 @@
 from collections.abc import Iterator
 from zlib import crc32
 
-from rollbook.core import facts, frames
-from rollbook.core.book import Book
+from rollbook.core import facts
 from rollbook.core.call import Stored
-from rollbook.core.rollout import Rollout, from_record
-from rollbook.protocol.log import Log
+from rollbook.core.shard import frames
+from rollbook.core.shard.book import Book
+from rollbook.core.shard.rollout import Rollout, from_record
+from rollbook.protocol.keepers.log import Log
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.world import World
 

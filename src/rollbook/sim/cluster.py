@@ -8,13 +8,13 @@ from typing import Any
 
 from rollbook.archive.errands import Errands
 from rollbook.archive.loader import Loader
-from rollbook.core.placement import COPIES, host_of, keeper_name, worker_name
-from rollbook.protocol.keeper import Keeper
+from rollbook.core.cluster.placement import COPIES, host_of, keeper_name, worker_name
+from rollbook.protocol.keepers.keeper import Keeper
 from rollbook.protocol.pace import Pace
 from rollbook.protocol.process import Process
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import Crew
-from rollbook.protocol.worker import Worker
+from rollbook.protocol.workers.worker import Worker
 from rollbook.sim.control import Client, Store
 from rollbook.sim.disk import Drive, Mount
 from rollbook.sim.loop import Loop

@@ -7,14 +7,14 @@ import asyncio
 from collections.abc import Callable
 from hashlib import blake2b
 
+from rollbook.core.cluster.placement import host_of
 from rollbook.core.commands import Draft
 from rollbook.core.errors import ApiError
 from rollbook.core.lineage import Fingerprint, Mark
-from rollbook.core.placement import host_of
 from rollbook.core.request import CallRequest
 from rollbook.protocol.ports import Presence, Progress
 from rollbook.protocol.waiting import resolve
-from rollbook.protocol.worker import Worker
+from rollbook.protocol.workers.worker import Worker
 from rollbook.sim.cluster import Cluster, Life
 from rollbook.sim.history import NEVER, Exchange, Generated
 from rollbook.sim.oracle import live

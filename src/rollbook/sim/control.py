@@ -8,8 +8,8 @@ from typing import Any, TypeVar
 from msgspec import msgpack
 
 from rollbook.core.call import Incarnation
-from rollbook.core.placement import Placement, keeper_name
-from rollbook.core.run import Checkpoint, Run
+from rollbook.core.cluster.placement import Placement, keeper_name
+from rollbook.core.cluster.run import Checkpoint, Run
 from rollbook.protocol.ports import ControlUnavailable, Snapshot, Versioned
 from rollbook.protocol.waiting import fail, resolve
 from rollbook.sim.history import NEVER, Pause

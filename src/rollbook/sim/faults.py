@@ -7,11 +7,11 @@ from contextlib import suppress
 from functools import partial
 from itertools import product
 
-from rollbook.core import run as barrier
 from rollbook.core.call import Incarnation
-from rollbook.core.placement import host_of, keeper_name
+from rollbook.core.cluster import run as barrier
+from rollbook.core.cluster.placement import host_of, keeper_name
 from rollbook.protocol.ports import ControlUnavailable
-from rollbook.protocol.worker import Worker
+from rollbook.protocol.workers.worker import Worker
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.connection import Connection
 from rollbook.sim.damage import Vandal

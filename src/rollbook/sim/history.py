@@ -5,9 +5,9 @@ from math import inf as NEVER
 from typing import Literal, NamedTuple
 
 from rollbook.core.call import Incarnation
+from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import Resumable, Row
 from rollbook.core.lineage import Mark
-from rollbook.core.run import Checkpoint
 
 __all__ = ["NEVER", "Exchange", "Generated", "History", "Listing", "Pause", "Prompt", "Start", "Word"]
 

@@ -2,10 +2,10 @@
 
 import asyncio
 
-from rollbook.core.census import Finding
-from rollbook.protocol.session import Session
-from rollbook.protocol.verification import Verification
-from rollbook.protocol.worker import Worker
+from rollbook.core.shard.census import Finding
+from rollbook.protocol.control.verification import Verification
+from rollbook.protocol.workers.session import Session
+from rollbook.protocol.workers.worker import Worker
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.requests import Requests
 from rollbook.sim.world import World

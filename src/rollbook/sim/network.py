@@ -8,7 +8,7 @@ from typing import Any
 
 from msgspec import msgpack
 
-from rollbook.core.placement import host_of
+from rollbook.core.cluster.placement import host_of
 from rollbook.protocol.messages import Append, Ask, Listen, Ping, Reply, Request
 from rollbook.protocol.ports import Unreachable
 from rollbook.protocol.waiting import Crew, fail

@@ -4,9 +4,9 @@ import asyncio
 from contextlib import suppress
 
 from rollbook.core.errors import ApiError
-from rollbook.protocol import hosts
+from rollbook.protocol.control import hosts
 from rollbook.protocol.ports import ControlUnavailable
-from rollbook.protocol.worker import Worker
+from rollbook.protocol.workers.worker import Worker
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.world import World
 

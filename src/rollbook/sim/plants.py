@@ -13,21 +13,22 @@ from types import CodeType
 from typing import Any, NamedTuple
 
 from rollbook.archive.archivist import Archivist
-from rollbook.core import queries, repeats, retention, run, takeover, transfer, upkeep
-from rollbook.core.book import Book
-from rollbook.core.gate import Gate
-from rollbook.core.rollout import Branch
-from rollbook.core.rules import Decision
-from rollbook.core.shelf import Shelf
-from rollbook.protocol import membership
-from rollbook.protocol.attempt import Attempt
-from rollbook.protocol.coordinator import Coordinator
-from rollbook.protocol.janitor import Janitor
-from rollbook.protocol.leader import Leader
-from rollbook.protocol.log import Log
-from rollbook.protocol.quorum import Quorum
-from rollbook.protocol.replica import Replica
-from rollbook.protocol.session import Session
+from rollbook.core.cluster import retention, run
+from rollbook.core.shard import queries, repeats, takeover, transfer, upkeep
+from rollbook.core.shard.book import Book
+from rollbook.core.shard.rollout import Branch
+from rollbook.core.shard.rules import Decision
+from rollbook.core.shard.shelf import Shelf
+from rollbook.core.worker.gate import Gate
+from rollbook.protocol.control.coordinator import Coordinator
+from rollbook.protocol.keepers import membership
+from rollbook.protocol.keepers.janitor import Janitor
+from rollbook.protocol.keepers.leader import Leader
+from rollbook.protocol.keepers.log import Log
+from rollbook.protocol.keepers.quorum import Quorum
+from rollbook.protocol.keepers.replica import Replica
+from rollbook.protocol.workers.attempt import Attempt
+from rollbook.protocol.workers.session import Session
 
 
 class Plant(NamedTuple):

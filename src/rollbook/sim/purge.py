@@ -3,9 +3,9 @@
 import asyncio
 from collections.abc import Callable
 
-from rollbook.core import upkeep
 from rollbook.core.call import DELIVERED
-from rollbook.protocol.log import Log
+from rollbook.core.shard import upkeep
+from rollbook.protocol.keepers.log import Log
 from rollbook.sim.agents import Fleet
 from rollbook.sim.books import Fold, copies, whole_log
 from rollbook.sim.cluster import Cluster

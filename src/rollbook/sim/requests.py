@@ -5,19 +5,19 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import suppress
 from typing import Any, TypeVar
 
+from rollbook.core.cluster.retention import Outcome, Target
+from rollbook.core.cluster.run import Checkpoint, OnDoubt
 from rollbook.core.commands import Declare, ListDoubts, Row
 from rollbook.core.errors import ApiError
-from rollbook.core.retention import Outcome, Target
-from rollbook.core.run import Checkpoint, OnDoubt
-from rollbook.protocol import records, restoring
-from rollbook.protocol.coordinator import Coordinator, NotReached
-from rollbook.protocol.harvest import Harvest, Places
+from rollbook.protocol.control import records, restoring
+from rollbook.protocol.control.coordinator import Coordinator, NotReached
+from rollbook.protocol.control.harvest import Harvest, Places
+from rollbook.protocol.control.retention import CheckpointDeleter, RolloutDeleter
+from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.ports import ControlUnavailable
-from rollbook.protocol.retention import CheckpointDeleter, RolloutDeleter
-from rollbook.protocol.session import Session
-from rollbook.protocol.shards import Shards
 from rollbook.protocol.waiting import every
-from rollbook.protocol.worker import Worker
+from rollbook.protocol.workers.session import Session
+from rollbook.protocol.workers.worker import Worker
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.history import NEVER, Listing, Pause, Word
 from rollbook.sim.oracle import live

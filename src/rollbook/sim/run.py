@@ -11,8 +11,9 @@ from typing import Any, NamedTuple
 from unittest.mock import patch
 
 from rollbook.archive import errands, files, loader, parts
-from rollbook.core import book, queries, summary, upkeep
-from rollbook.protocol import election, janitor, log, reading, timing
+from rollbook.core.shard import book, queries, summary, upkeep
+from rollbook.protocol import timing
+from rollbook.protocol.keepers import election, janitor, log, reading
 from rollbook.sim.bucket import Bucket
 from rollbook.sim.heir import heir_of
 from rollbook.sim.plants import PLANTS, Plant, planted

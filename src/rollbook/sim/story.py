@@ -2,7 +2,7 @@
 
 import asyncio
 
-from rollbook.core.placement import host_of
+from rollbook.core.cluster.placement import host_of
 from rollbook.sim.agents import Fleet
 from rollbook.sim.archives import Archives
 from rollbook.sim.books import Fold, check_books, copies

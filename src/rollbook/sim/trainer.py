@@ -5,7 +5,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
-from rollbook.core.run import Checkpoint, OnDoubt
+from rollbook.core.cluster.run import Checkpoint, OnDoubt
 from rollbook.sim.agents import Fleet
 from rollbook.sim.archives import Archives
 from rollbook.sim.history import Start

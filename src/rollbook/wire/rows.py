@@ -17,7 +17,7 @@ from blake3 import blake3
 from msgspec import Struct, msgpack
 
 from rollbook.core.errors import ensure
-from rollbook.core.samples import Delta
+from rollbook.core.worker.samples import Delta
 from rollbook.wire.engine import Generation, TokenIds, check_usage, unusable
 from rollbook.wire.engine_extras import Experts, Span
 from rollbook.wire.jsontext import dumps, loads, number

@@ -4,9 +4,9 @@ from typing import Any
 
 from rollbook.archive.archivist import Archivist
 from rollbook.archive.loader import Loader
+from rollbook.core.cluster.run import Checkpoint, whole
 from rollbook.core.errors import ApiError
-from rollbook.core.run import Checkpoint, whole
-from rollbook.protocol import restoring
+from rollbook.protocol.control import restoring
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.request import Request
 

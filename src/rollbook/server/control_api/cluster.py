@@ -6,9 +6,9 @@ from typing import Any
 from aiohttp import web
 
 from rollbook.core.limits import MIB
-from rollbook.protocol import announcements
-from rollbook.protocol.status import cluster_status
-from rollbook.protocol.verification import Verification
+from rollbook.protocol.control import announcements
+from rollbook.protocol.control.status import cluster_status
+from rollbook.protocol.control.verification import Verification
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.request import Request
 

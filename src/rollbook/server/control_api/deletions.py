@@ -2,10 +2,10 @@
 
 from typing import Any
 
+from rollbook.core.cluster.retention import Outcome, Target
 from rollbook.core.errors import ApiError
 from rollbook.core.request import checked_name
-from rollbook.core.retention import Outcome, Target
-from rollbook.protocol.retention import CheckpointDeleter, RolloutDeleter
+from rollbook.protocol.control.retention import CheckpointDeleter, RolloutDeleter
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.request import Request
 

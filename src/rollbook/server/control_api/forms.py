@@ -7,10 +7,10 @@ from typing import Annotated, Any, Literal, TypeVar
 from msgspec import Meta, MsgspecError, Raw, Struct, convert, field, json
 
 from rollbook.config import Port
+from rollbook.core.cluster.run import MAX_PAUSE_S, Checkpoint, OnDoubt
 from rollbook.core.commands import Row
 from rollbook.core.errors import ApiError
 from rollbook.core.limits import DELETIONS
-from rollbook.core.run import MAX_PAUSE_S, Checkpoint, OnDoubt
 from rollbook.wire import rows
 from rollbook.wire.engine_extras import Experts
 from rollbook.wire.fields import bad_input, read_body

@@ -6,7 +6,7 @@ from typing import Any
 
 from rollbook.config import HOST_NAME, HOST_NAME_RULE, Config, Site, is_loopback
 from rollbook.core.errors import ApiError
-from rollbook.protocol import hosts
+from rollbook.protocol.control import hosts
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.request import Request
 

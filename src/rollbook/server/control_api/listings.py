@@ -5,9 +5,9 @@ from typing import Any
 
 from aiohttp import web
 
-from rollbook.core.run import committed, whole
-from rollbook.protocol import records
-from rollbook.protocol.harvest import Harvest
+from rollbook.core.cluster.run import committed, whole
+from rollbook.protocol.control import records
+from rollbook.protocol.control.harvest import Harvest
 from rollbook.server.control_api import forms, sample_forms
 from rollbook.server.control_api.request import Request
 

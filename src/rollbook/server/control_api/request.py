@@ -9,12 +9,12 @@ from msgspec import json
 
 from rollbook.config import Config
 from rollbook.core import limits
+from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.errors import ApiError
 from rollbook.core.request import checked_name
-from rollbook.core.run import Checkpoint
-from rollbook.protocol.coordinator import Coordinator
-from rollbook.protocol.shards import Shards
-from rollbook.protocol.worker import Worker
+from rollbook.protocol.control.coordinator import Coordinator
+from rollbook.protocol.control.shards import Shards
+from rollbook.protocol.workers.worker import Worker
 from rollbook.server import intake
 from rollbook.server.control_api import forms
 

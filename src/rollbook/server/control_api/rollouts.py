@@ -6,10 +6,11 @@ from typing import Any
 
 from rollbook.core.commands import Declare
 from rollbook.core.request import checked_name
-from rollbook.protocol import records, timing
-from rollbook.protocol.inquiry import Inquiry
+from rollbook.protocol import timing
+from rollbook.protocol.control import records
+from rollbook.protocol.control.inquiry import Inquiry
+from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.ports import ControlUnavailable
-from rollbook.protocol.shards import Shards
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.request import Request
 

@@ -9,11 +9,11 @@ from aiohttp.typedefs import Handler
 from msgspec import json
 
 from rollbook.config import Config
+from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.errors import ApiError
-from rollbook.core.run import Checkpoint
-from rollbook.protocol.coordinator import NotReached
+from rollbook.protocol.control.coordinator import NotReached
 from rollbook.protocol.ports import ControlUnavailable
-from rollbook.protocol.worker import Worker
+from rollbook.protocol.workers.worker import Worker
 from rollbook.server import audit, metrics
 from rollbook.server.auth import require_token
 from rollbook.server.control_api import checkpoints, cluster, deletions, forms, hosts, listings, rollouts

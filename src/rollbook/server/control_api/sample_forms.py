@@ -8,13 +8,13 @@ from typing import Annotated, Any, Literal, Protocol
 
 from msgspec import Meta, Raw, Struct
 
+from rollbook.core.cluster.run import Run
 from rollbook.core.commands import Outline, Scope, Step
 from rollbook.core.errors import ApiError
 from rollbook.core.facts import Ended
-from rollbook.core.run import Run
-from rollbook.core.samples import TOKEN_BYTES, Builder, Sample, Span, sift
-from rollbook.protocol.harvest import Harvest, Places
-from rollbook.protocol.shards import Shards
+from rollbook.core.worker.samples import TOKEN_BYTES, Builder, Sample, Span, sift
+from rollbook.protocol.control.harvest import Harvest, Places
+from rollbook.protocol.control.shards import Shards
 from rollbook.server.control_api.forms import experts_json
 from rollbook.wire import rows
 from rollbook.wire.engine_extras import Experts

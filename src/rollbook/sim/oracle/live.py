@@ -4,9 +4,9 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import Resumable, Row
 from rollbook.core.errors import ApiError
-from rollbook.core.run import Checkpoint
 from rollbook.sim.disk import Drive
 from rollbook.sim.history import NEVER, Exchange, Pause
 from rollbook.sim.world import World

@@ -2,8 +2,8 @@
 
 from collections.abc import Mapping
 
-from rollbook.core.placement import Placement, shard_of
-from rollbook.core.run import Run
+from rollbook.core.cluster.placement import Placement, shard_of
+from rollbook.core.cluster.run import Run
 from rollbook.sim.disk import Drive
 from rollbook.sim.history import NEVER
 from rollbook.sim.world import World

@@ -58,6 +58,6 @@ if "rollbook.server.keeper" in sys.orig_argv:
     _disk = Disk(Path(os.environ["ROLLBOOK_DRILL_DISKS"], _host))
     vars(os).update(pwrite=_disk.pwrite, fdatasync=_disk.fdatasync)
     if _kib := int(os.environ["ROLLBOOK_DRILL_SEGMENT_KIB"]):
-        from rollbook.protocol import janitor
+        from rollbook.protocol.keepers import janitor
 
         janitor.SEGMENT_BYTES, janitor.SEGMENT_SNAPSHOTS = _kib * 1024, 3

@@ -1,0 +1,83 @@
+"""Which shard has a rollout, which hosts have a shard, and what the processes are called."""
+
+from hashlib import blake2b
+from typing import Literal
+
+from msgspec import Struct
+
+from rollbook.core.cluster.run import Run
+
+COPIES = 3
+SHARDS_PER_HOST = 2
+
+
+def keeper_name(host: str) -> str:
+    return f"{host}/k"
+
+
+def worker_name(host: str, index: int) -> str:
+    return f"{host}/w{index}"
+
+
+def host_of(process: str) -> str:
+    return process.partition("/")[0]
+
+
+def rollout_digest(rollout: str) -> bytes:
+    return blake2b(rollout.encode(), digest_size=8).digest()
+
+
+def shard_of(rollout: str, shards: int) -> int:
+    return shard_with(rollout_digest(rollout), shards)
+
+
+def shard_with(digest: bytes, shards: int) -> int:
+    return int.from_bytes(digest) % shards
+
+
+class Placement(Struct, frozen=True):
+    """A shard's record in the control store."""
+
+    voters: tuple[str, ...]
+    """The hosts whose copies count. Every confirmed entry is on two of them."""
+    learner: str | None = None
+    """A host whose copy counts again once it has caught up."""
+    term: int = 0
+    leader: str | None = None
+    floor: int = 0
+    """A log position that is known to be confirmed. It is 0 until the shard may answer."""
+    serial: int = 0
+    leaving: str | None = None
+    """In a planned move, the voter that the learner will replace."""
+    home: str | None = None
+    format: Literal[1] = 1
+
+    @property
+    def members(self) -> tuple[str, ...]:
+        return (*self.voters, self.learner) if self.learner else self.voters
+
+    @property
+    def needed(self) -> tuple[str, ...]:
+        """The copies that the shard is not whole without."""
+        return self.voters if self.leaving else self.members
+
+    @property
+    def favourite(self) -> str:
+        """The host that leads whenever it can."""
+        return self.home if self.home and self.home in self.needed else self.leader or self.voters[0]
+
+
+def first_placement(run: Run, shard: int) -> Placement:
+    """Where a shard starts. The hosts cannot change until every shard has a record of its own.
+
+    Two shards with one home have different followers where possible, to spread a lost host's work.
+    """
+    count = len(run.hosts)
+    step = -1 if shard // count % 2 else 1
+    voters = tuple(run.hosts[(shard + step * copy) % count] for copy in range(min(COPIES, count)))
+    return Placement(voters, home=voters[0])
+
+
+def copies_to_confirm(run: Run) -> int:
+    """It never changes: one host cannot be added to, and no cluster shrinks below three."""
+    return min(2, len(run.hosts))

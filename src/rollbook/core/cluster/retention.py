@@ -1,0 +1,107 @@
+"""Which checkpoints may be deleted, and the changes to the run's record that tell shards what to keep."""
+
+from typing import Literal, NamedTuple
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from rollbook.core.cluster.run import Change, Checkpoint, Run, latest_attempt
+from rollbook.core.commands import Scope
+from rollbook.core.errors import ApiError
+
+
+class Outcome(Struct, frozen=True):
+    """What became of one checkpoint or rollout."""
+
+    name: str
+    state: Literal["deleted", "absent", "kept"]
+    reason: str | None = None
+    """For one that is kept, an error's code."""
+    detail: str | None = None
+
+
+class Target(NamedTuple):
+    name: str
+    epoch: int | None = None
+    """Only the attempt with this epoch, so that a late repeat spares the name's next use."""
+
+
+def judge(run: Run, stored: Checkpoint | None, target: Target, *, must_be_saved: bool) -> Outcome:
+    name, latest = target.name, latest_attempt(run, stored, target.name)
+    if not latest and name not in run.loading:
+        return Outcome(name, "absent")
+    epoch = latest.epoch if latest else run.loading[name].epoch
+    if target.epoch not in (None, epoch):
+        why = f"The name {name} now belongs to the attempt of epoch {epoch}, not {target.epoch}."
+        return Outcome(name, "kept", "other_attempt", why)
+    if latest and _is_open(latest):
+        why = f"Checkpoint {name} is {latest.state}. Commit or abort it first."
+        return Outcome(name, "kept", "checkpoint_open", why)
+    if run.base_is_loading and run.loading.get(name) == run.origins[-1].base:
+        why = f"The run was restored from {name}, which is still being loaded."
+        return Outcome(name, "kept", "still_loading", why)
+    if latest and must_be_saved and (why := _why_unsaved(run, latest)):
+        return Outcome(name, "kept", "not_saved", f"{why} To lose it instead, delete it with `force`.")
+    return Outcome(name, "deleted")
+
+
+def _why_unsaved(run: Run, checkpoint: Checkpoint) -> str:
+    if checkpoint.state != "committed" or checkpoint.loaded_from:
+        return ""
+    if checkpoint.epoch > run.autosaved:
+        return f"Checkpoint {checkpoint.name} is not in the cluster's archive yet. Ask again once it is."
+    if checkpoint.name in run.unsaved:
+        return f"Checkpoint {checkpoint.name} could not be saved to the cluster's archive: a log says why."
+    return ""
+
+
+def delete(run: Run, name: str) -> Change:
+    loading = _other_loads(run, name)
+    unsaved = tuple(other for other in run.unsaved if other != name)
+    return Change(replace(run, deletions=run.deletions + 1, loading=loading, unsaved=unsaved), deleted=name)
+
+
+def load_under_way(run: Run, checkpoint: Checkpoint) -> Checkpoint | None:
+    """This archived checkpoint as an earlier try began to load it, if one did."""
+    if not (scope := run.loading.get(checkpoint.name)):
+        return None
+    after = replace(checkpoint, loaded_after=0).scope.timeline - scope.timeline
+    return replace(checkpoint, loaded_after=after) if 0 <= after <= run.deletions else None
+
+
+def begin_load(run: Run, checkpoint: Checkpoint) -> Change | None:
+    if load_under_way(run, checkpoint):
+        return None
+    deletions = run.deletions + (checkpoint.name in run.loading)  # It displaces the load of another.
+    loading = run.loading | {checkpoint.name: replace(checkpoint, loaded_after=deletions).scope}
+    return Change(replace(run, deletions=deletions, loading=loading))
+
+
+def note_load(run: Run, loaded: Checkpoint) -> Change:
+    """Record the checkpoint. That ends its load, unless it has a `rest`."""
+    if run.loading.get(loaded.name) != loaded.scope:  # The shards may be freeing its calls.
+        raise ApiError(404, "checkpoint_deleted", f"Checkpoint {loaded.name} was deleted as it was loaded.")
+    return Change(run if loaded.rest else replace(run, loading=_other_loads(run, loaded.name)), loaded)
+
+
+def _other_loads(run: Run, name: str) -> dict[str, Scope]:
+    return {other: scope for other, scope in run.loading.items() if other != name}
+
+
+def surplus(attempts: list[Checkpoint], keep_last: int, prefix: str) -> list[Checkpoint]:
+    """Of the attempts with that prefix, oldest first, all before the last `keep_last` that committed."""
+    chosen = [each for each in attempts if each.name.startswith(prefix)]
+    kept = [each for each in chosen if each.state == "committed"][-keep_last:]
+    return [each for each in chosen if kept and each.epoch < kept[0].epoch and not _is_open(each)]
+
+
+def _is_open(attempt: Checkpoint) -> bool:
+    return attempt.state in ("preparing", "prepared")
+
+
+def restore_point(run: Run, attempts: list[Checkpoint]) -> Checkpoint | None:
+    """Where this timeline would go on from after a crash. Just after a restore, that is not the newest."""
+    committed = [each for each in attempts if each.state == "committed"]
+    own = [each for each in committed if each.scope.timeline == run.timeline]
+    base = [each for each in committed if run.origins and each.scope == run.origins[-1].base]
+    return next(reversed(own or base), None)

@@ -1,0 +1,221 @@
+"""Questions that read a shard's book and change nothing."""
+
+from rollbook.core import commands, limits
+from rollbook.core.call import DELIVERED, IN_DOUBT, Call
+from rollbook.core.commands import Answer, Row, Scope
+from rollbook.core.facts import Ended
+from rollbook.core.shard import summary, transfer
+from rollbook.core.shard.book import Book, Page
+from rollbook.core.shard.summary import LOADING
+from rollbook.core.tally import Tally
+
+# A page is built without yielding to other requests, so these bound the delay that a listing causes.
+PAGE_CALLS = 1000
+PAGE_BYTES = 2**21
+
+
+def answer(book: Book, query: commands.Query) -> Answer:
+    if isinstance(query, commands.ListDoubts):
+        return commands.Doubts(in_doubt(book), sum(book.present.tallies.values(), Tally()))
+    if isinstance(query, commands.ListEndings):
+        return _endings(book, query)
+    if isinstance(query, commands.ReadAncestry):
+        return _ancestry(book, query)
+    refusal = missing_seal(book, query.scope) if query.scope else None
+    if refusal and not (refusal is commands.LOADING and isinstance(query, commands.ListRollouts)):
+        return refusal
+    match query:
+        case commands.FindCut(Scope(timeline, epoch)):
+            sealed = book.summary.timelines[timeline]
+            return commands.Cut(sealed.seals[epoch], sealed.tally(epoch))
+        case commands.ListCalls():
+            return _calls(book, query)
+        case commands.ListRollouts():
+            return _rollouts(book, query)
+        case commands.ListOutlines():
+            return _outlines(book, query)
+        case commands.ListBlocks():
+            return transfer.changed_blocks(book, query.since)
+        case commands.ReadBlock():
+            return transfer.read_block(book, query)
+        case commands.ReadCalls():
+            return _read_calls(book, query)
+    raise AssertionError(query)
+
+
+def in_doubt(book: Book) -> dict[str, str]:
+    return {call.id: call.rollout for call in book.unsettled.values() if call.state is IN_DOUBT}
+
+
+def undecided(book: Book, epoch: int) -> dict[str, str]:
+    """The calls that may or may not belong in checkpoint `epoch`."""
+    return {
+        call.id: call.rollout
+        for call in book.unsettled.values()
+        if (call.state is IN_DOUBT and call.stamp.epoch <= epoch)
+        or (call.state is not DELIVERED and call.sending and call.sending.epoch <= epoch)
+    }
+
+
+def named(book: Book, rollout: str, id: str) -> Call | commands.Refused:
+    """The call that a client names in place of its history, if the client can have had its reply."""
+    call = book.branch(rollout).calls.get(id)
+    if call and call.maybe_received:
+        return call
+    if any(call.id == id for call in book.discarded(rollout)):
+        return commands.DISCARDED
+    message = f"`previous_response_id` names no reply that was sent to rollout {rollout}."
+    return commands.Refused(400, "previous_response_not_found", message)
+
+
+def _ancestry(book: Book, query: commands.ReadAncestry) -> Answer:
+    branch = book.branch(query.rollout)
+    if branch.ended and branch.deleted_in:
+        return commands.Refused(410, "rollout_ended", f"This rollout was {branch.ended.ending} and deleted.")
+    calls = branch.calls
+    child = calls.get(query.call) if query.from_parent else None
+    call = named(book, query.rollout, (child and child.parent.id) or query.call)
+    if isinstance(call, commands.Refused):
+        return call
+    line = [call]
+    while parent := line[-1].parent.id:
+        line.append(calls[parent])
+    if not query.from_parent and sum(c.stored.size for c in line if c.stored) > limits.ANCESTRY_BYTES:
+        message = f"The calls behind `previous_response_id` take over {limits.ANCESTRY_BYTES} bytes."
+        return commands.Refused(413, "request_too_large", message)
+    return commands.CallPage([_row(call, None, True) for call in reversed(line)], None)
+
+
+def missing_seal(book: Book, scope: Scope) -> commands.Refused | None:
+    timeline = book.summary.timelines.get(scope.timeline)
+    if timeline and scope.epoch in timeline.seals:
+        return None
+    if timeline and timeline.released & {scope.epoch, LOADING}:
+        return commands.Refused(404, "checkpoint_deleted", "This checkpoint was deleted.")
+    if timeline and timeline.expected is not None:
+        return commands.LOADING
+    return commands.Refused(500, "checkpoint_lost", "A shard has lost the end of this checkpoint.")
+
+
+def _listed(book: Book, rollout: str | None, cursor: commands.Cursor) -> Page:
+    return Page([(0, rollout)], None) if rollout else book.by_number(cursor[0], PAGE_CALLS)
+
+
+def _after(page: Page) -> commands.Cursor | None:
+    return None if page.next is None else (page.next, 0)
+
+
+def _calls(book: Book, query: commands.ListCalls) -> commands.CallPage:
+    scope, page = query.scope, _listed(book, query.rollout, query.cursor)
+    epoch = scope.epoch if scope else None
+    rows: list[Row] = []
+    size = 0
+    for number, rollout in page.rollouts:
+        calls = book.branch(rollout, scope.timeline if scope else 0).calls_in(epoch)
+        skip = query.cursor[1] if number == query.cursor[0] else 0
+        for at, call in enumerate(calls[skip : skip + PAGE_CALLS + 1], skip):
+            if len(rows) >= PAGE_CALLS or size >= PAGE_BYTES:
+                return commands.CallPage(rows, (number, at))
+            rows.append(_row(call, scope, query.with_data))
+            size += call.stored.size if call.stored and query.with_data else 0
+    return commands.CallPage(rows, _after(page))
+
+
+def _read_calls(book: Book, query: commands.ReadCalls) -> Answer:
+    book.require({rollout: None for rollout, _ in query.calls})
+    rows = []
+    for rollout, id in query.calls:
+        branch = book.branch(rollout, query.scope.timeline if query.scope else 0)
+        if call := branch.calls.get(id):
+            rows.append(_row(call, query.scope, True))
+        elif branch.deleted_in:
+            return commands.DELETED
+    return commands.CallPage(rows, None)
+
+
+def _row(call: Call, scope: Scope | None, with_data: bool) -> Row:
+    held = bool(scope and call.held_in(scope.epoch))
+    stored = call.stored if with_data else None
+    fate = call.state.fate
+    return Row(
+        call.id,
+        call.rollout,
+        call.stamp.epoch,
+        call.worker,
+        fate,
+        call.cause,
+        call.parent,
+        held,
+        stored,
+        weight_version=call.weight_version,
+    )
+
+
+def _rollouts(book: Book, query: commands.ListRollouts) -> commands.RolloutPage:
+    epoch, size = query.scope.epoch, summary.BLOCK_ROLLOUTS
+    blocks = book.summary.blocks_with_unended(query.scope.timeline, epoch)
+    starts = [at * size for at in blocks if (at + 1) * size > query.cursor[0]]
+    if not starts:
+        return commands.RolloutPage([], None)
+    first, seen = max(starts[0], query.cursor[0]), book.summary.sees(query.scope.timeline, epoch)
+    page = book.by_number(first, PAGE_CALLS, starts[0] + size, skip=lambda card: seen(card.ended))
+    page = page._replace(next=page.next or next(iter(starts[1:]), None))
+    found: list[commands.Resumable] = []
+    for _, rollout in page.rollouts:
+        branch = book.branch(rollout, query.scope.timeline)
+        if not branch.ended_by(epoch) and (calls := branch.calls_in(epoch)):
+            found.append(commands.Resumable(rollout, calls[-1].id, [c.id for c in calls if c.held_in(epoch)]))
+    return commands.RolloutPage(found, _after(page))
+
+
+def _outlines(book: Book, query: commands.ListOutlines) -> commands.OutlinePage:
+    """A rollout is never divided between pages: whether one call is left out depends on the others."""
+    scope, page = query.scope, _listed(book, query.rollout, query.cursor)
+    epoch = scope.epoch if scope else None
+    found: list[commands.Outline] = []
+    size = 0
+    for number, rollout in page.rollouts:
+        if size >= PAGE_BYTES:
+            return commands.OutlinePage(found, (number, 0))
+        branch = book.branch(rollout, scope.timeline if scope else 0)
+        ended, calls = branch.ended_by(epoch), branch.calls_in(epoch)
+        size += len(ended.metadata) if ended else 0
+        if calls or query.rollout:
+            found.append(commands.Outline(rollout, ended, [_step(call, scope) for call in calls]))
+    return commands.OutlinePage(found, _after(page))
+
+
+def _step(call: Call, scope: Scope | None) -> commands.Step:
+    return commands.Step(
+        call.id,
+        call.parent,
+        call.state.fate,
+        call.cause,
+        call.request,
+        call.delivery,
+        used=any(epoch and (not scope or epoch <= scope.epoch) for epoch in (call.quoted_in, call.acked_in)),
+        reasoned=bool(call.mark and call.mark.reasoning),
+        sending=call.state is not DELIVERED and call.sending is not None,
+        held=bool(scope and call.held_in(scope.epoch)),
+        size=call.stored.size if call.stored else 0,
+    )
+
+
+def _endings(book: Book, query: commands.ListEndings) -> Answer:
+    count = book.summary.endings
+    if query.start >= count and query.lazy:
+        return commands.Wait()
+    if query.start > count:
+        return commands.Refused(400, "invalid_cursor", "This cursor is ahead of the ledger.")
+    page = book.by_ending(query.start + 1, PAGE_CALLS)
+    found, size = list[tuple[int, Ended]](), 0
+    for place, rollout in page.rollouts:
+        if size >= PAGE_BYTES:
+            return commands.EndingPage(found, place - 1, more=True)
+        known = book.find(rollout)
+        assert known
+        branch = book.derived(known, book.summary.timeline)  # More of it may be on its way from an archive.
+        if branch.place == place and (ended := branch.ended_by(None)):  # Otherwise it has been undone.
+            found.append((place, ended))
+            size += len(ended.metadata)
+    return commands.EndingPage(found, page.next - 1 if page.next else count, more=bool(page.next))

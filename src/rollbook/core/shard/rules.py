@@ -1,0 +1,380 @@
+"""How a shard's leader turns a command into facts and an answer.
+
+Every fact about a rollout passes through here in one order. A cancel or a retry that one worker saw, and
+the permission to send that another asks for, meet in the same log, and whichever came first wins.
+"""
+
+import math
+from zlib import crc32
+
+from rollbook.core import commands, facts, limits
+from rollbook.core.call import (
+    DELIVERED,
+    DENIED,
+    IN_DOUBT,
+    OWED,
+    PROVEN,
+    TAKEN,
+    UNKNOWN,
+    UNSENT,
+    WORKER_LOST,
+    Call,
+    Event,
+    Incarnation,
+    Stamp,
+    Stored,
+    next_state,
+)
+from rollbook.core.cluster.run import Run
+from rollbook.core.commands import ABANDONED, DISCARDED, Answer, Done, Refused
+from rollbook.core.lineage import Fingerprint, Link, best_matches
+from rollbook.core.shard import queries, tracing, transfer
+from rollbook.core.shard.book import Book
+from rollbook.core.shard.divergence import explain, explainable
+from rollbook.core.shard.repeats import Action, Repeat, find_repeat
+from rollbook.core.shard.rollout import Branch
+from rollbook.core.tally import Tally
+
+_CANDIDATES_SHOWN = 8
+# Worth retrying, because a loop around the SDK starts counting afresh and its client may well be waiting.
+_OVERTAKEN = Refused(503, "overtaken", "A later retry of this request is already open.")
+_LOST = Refused(503, "ledger_lost", "The ledger lost this call when hosts failed. Try again.", made_call=True)
+
+
+class Decision:
+    """The log entry that starts at `position`, in the making. Its facts are in the book at once.
+
+    No answer may leave before the entry is on a quorum. That holds for an entry with no facts too: it shows
+    that this leader was not deposed, and that what it read is durable.
+    """
+
+    def __init__(self, book: Book, position: int, asked_at: float = 0.0) -> None:
+        self.book = book
+        self._position = position
+        self._asked_at = asked_at
+        self._witness = ""
+        self.facts: list[facts.Fact] = []
+        self.rows: list[bytes] = []
+        self._next_row = position
+        self.evicted: list[tuple[str, str]] = []
+        """The (worker, attempt) of each request that lost its claim. Telling them only saves time."""
+
+    def add(self, fact: facts.Fact) -> None:
+        if isinstance(fact, facts.RolloutFact) and fact.rollout not in self.book.rollouts:
+            self._revive(fact.rollout)
+        self.facts.append(fact)
+        self.book.apply(fact, self._position)
+
+    def _revive(self, rollout: str) -> None:
+        if revived := self.book.revival(rollout):
+            self.add(revived)
+
+    def attach(self, row: bytes) -> Stored:
+        """Have the entry carry these bytes."""
+        stored = Stored(self._next_row, len(row), crc32(row))
+        self.rows.append(row)
+        self._next_row += len(row)
+        return stored
+
+    def align(self, run: Run) -> None:
+        """Follow the run's record: start its timeline, and fence the workers that have left its roster."""
+        if run.serial <= self.book.summary.serial:
+            return
+        self.add(facts.Aligned(run.serial))
+        if run.timeline > self.book.summary.timeline:
+            origin = run.origins[-1]
+            self.add(
+                facts.Restored(run.timeline, origin.first_epoch, origin.base.timeline, origin.base.epoch)
+            )
+        for call in list(self.book.unsettled.values()):
+            if call.claim and not run.enrols(call.claim.holder):
+                self._witness = call.claim.holder.worker
+                self._end_claim(call, UNKNOWN if call.sending else UNSENT, WORKER_LOST)
+
+    def answer(self, command: commands.Command, sender: Incarnation) -> Answer:
+        """Raises `Wanted`, if it does, before changing anything."""
+        self._witness = sender.worker
+        if (unfinished := self.book.unfinished_base) and (early := transfer.too_early(unfinished, command)):
+            return early
+        match command:
+            case commands.Arrive():
+                return self._arrive(command, sender)
+            case commands.Record():
+                return self._record(command)
+            case commands.Settle():
+                return self._settle(command)
+            case commands.Declare():
+                return self._declare(command)
+            case commands.Delete():
+                return self._delete(command)
+            case commands.Seal():
+                return self._seal(command.epoch)
+            case commands.Import():
+                return self._import(command)
+            case commands.Expect():
+                return self._expect(command)
+            case commands.Freeze():
+                return self._freeze(command.scope)
+            case commands.TraceCall():
+                return tracing.trace_call(self.book, command)
+            case commands.TraceRollout():
+                return tracing.trace_rollout(self.book, command)
+            case _:
+                return queries.answer(self.book, command)
+
+    def _arrive(self, command: commands.Arrive, sender: Incarnation) -> Answer:
+        request, attempt = command.request, command.attempt
+        branch = self.book.branch(request.rollout)
+        if attempt in branch.calls or attempt in branch.other_attempts:
+            return self._next_step(request.rollout, attempt)
+        if branch.ended:
+            return Refused(410, "rollout_ended", f"This rollout was {branch.ended.ending}.")
+        parent = self._parent(request.rollout, request.fingerprint)
+        if isinstance(parent, Refused):
+            return parent
+
+        replaces = None
+        index = branch.indexed()
+        calls = index.repeated_by(request) if index else branch.calls.values()
+        repeat = find_repeat(request, parent, calls, self._asked_before)
+        if index and (refusal := _over_limit(branch, index.open_calls, repeat)):
+            return refusal
+        if repeat:
+            action, earlier = repeat
+            if action is Action.WAIT:
+                return commands.Wait()
+            if action is Action.OVERTAKEN:
+                return _OVERTAKEN
+            if action is not Action.NEW:
+                self._evict(earlier, "retried")
+            if action is Action.REPLAY:
+                self.add(facts.Claimed(request.rollout, earlier.id, attempt, sender, request.key))
+                return self._next_step(request.rollout, attempt)
+            if action is Action.REPLACE:
+                replaces = earlier.id
+
+        fingerprint = request.fingerprint
+        if quoted := parent.id or fingerprint.follows:
+            self._prove(branch.calls[quoted], "quoted")
+        steps = fingerprint.steps[fingerprint.quoted_size if parent.id else 0 :]
+        self.add(
+            facts.Arrived(
+                request.rollout,
+                attempt,
+                sender,
+                command.epoch,
+                fingerprint.request,
+                request.key,
+                parent,
+                replaces,
+                steps=steps if not index or explainable(branch) else b"",
+                quotes=None if parent.id else fingerprint.follows,
+                retry=request.retry or 0,
+            )
+        )
+        self.book.asked_at[attempt] = self._asked_at
+        return self._next_step(request.rollout, attempt)
+
+    def _asked_before(self, call: Call) -> bool:
+        return self._asked_at < self.book.asked_at.get(call.id, -math.inf)
+
+    def _parent(self, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
+        if not fingerprint.quote:
+            return Link("root")
+        branch, chain = self.book.branch(rollout), fingerprint.quote.chain
+        calls = branch.calls
+        if fingerprint.follows:
+            named = queries.named(self.book, rollout, fingerprint.follows)
+            if isinstance(named, Refused):
+                return named
+            candidates = [named]
+        elif len(equal := branch.candidates(chain)) > limits.EQUAL_CALLS:
+            return Link("unresolved", reason="ambiguous")
+        else:
+            candidates = [c for c in equal if c.mark and c.mark.chain == chain and c.maybe_received]
+            candidates += self.book.discarded(rollout, chain)
+        matches = best_matches(fingerprint.quote, candidates)
+        if not matches:
+            return explain(fingerprint, branch)
+        present = [call.id for call in matches if call.id in calls]
+        if len(present) > 1:
+            return Link("unresolved", reason="ambiguous", candidates=tuple(present[-_CANDIDATES_SHOWN:]))
+        return Link("verified", present[0]) if present else DISCARDED
+
+    def _claimed(self, rollout: str, attempt: str) -> Call | None:
+        """The call that `attempt` has the claim on, unless it has lost it."""
+        branch = self.book.branch(rollout)
+        call = branch.calls.get(branch.other_attempts.get(attempt) or attempt)
+        return call if call and call.claim and call.claim.attempt == attempt else None
+
+    def _next_step(self, rollout: str, attempt: str) -> Answer:
+        call = self._claimed(rollout, attempt)
+        if not call:
+            return ABANDONED
+        if call.stored:
+            return commands.Replay(call.stored)
+        if call.parent.link == "unresolved":
+            return commands.Generate(None, unresolved=call.parent)
+        return commands.Generate(self._basis(call))
+
+    def _basis(self, call: Call) -> bytes | None:
+        return self.book.branch(call.rollout).calls[call.parent.id].basis if call.parent.id else None
+
+    def _knows(self, rollout: str, attempt: str) -> bool:
+        """Whether the attempt has arrived, or never can."""
+        branch = self.book.branch(rollout)
+        return bool(branch.ended) or attempt in branch.calls or attempt in branch.other_attempts
+
+    def _record(self, command: commands.Record) -> Answer:
+        call = self._claimed(command.rollout, command.attempt)
+        if not call:
+            return ABANDONED if self._knows(command.rollout, command.attempt) else _LOST
+        if (told := command.built_on) and (call.id, told.basis) != (command.attempt, self._basis(call)):
+            return _LOST  # The arrival was lost, and a late copy of it has been judged otherwise.
+        if (draft := command.draft) and not call.stored:
+            (_, size, crc), version = self.attach(draft.row), draft.weight_version
+            self.add(facts.Recorded(call.rollout, call.id, draft.mark, draft.basis, size, crc, version))
+        if not call.stored:  # `rollbook recover` lost the row.
+            self._end_claim(call, UNSENT, "ledger_lost")
+            return _LOST
+        if command.stamp and not call.sending:
+            self.add(facts.Permitted(call.rollout, call.id, command.stamp))
+        return Done()
+
+    def _settle(self, command: commands.Settle) -> Answer:
+        if call := self._claimed(command.rollout, command.attempt):
+            if call.sending or command.event is UNSENT:
+                self._end_claim(call, command.event, command.cause)
+            else:  # `rollbook recover` lost the permission.
+                self._end_claim(call, UNSENT, "ledger_lost")
+        elif not self._knows(command.rollout, command.attempt):
+            self.add(facts.Withdrawn(command.rollout, command.attempt))
+        return Done()
+
+    def _declare(self, command: commands.Declare) -> Answer:
+        book, rollout = self.book, command.rollout
+        branch = book.branch(rollout)
+        epoch = max(command.epoch, book.summary.open_epoch)
+        if (known := book.find(rollout)) and command.request_id in known.obeyed:
+            return self._declared(rollout)
+        if command.ending == "finished" and branch.ended and branch.ended.ending == "cancelled":
+            return Refused(
+                409, "rollout_ended", f"Rollout {rollout} was cancelled, so it cannot be finished."
+            )
+        if branch.deleted_in:
+            return self._declared(rollout) if command.ending or command.ack is None else commands.DELETED
+        if command.ack is not None:
+            call = branch.calls.get(command.ack)
+            if not call:
+                return Refused(404, "unknown_call", f"Rollout {rollout} has no such call in this timeline.")
+            if not call.maybe_received:
+                return Refused(409, "never_sent", f"No byte of {call.id} was sent, so no client has it.")
+            self._prove(call, "acked")
+            if not call.acked_in:
+                self.add(facts.Acked(rollout, call.id, epoch))
+        if command.abandon or command.ending:
+            cause = command.ending or "abandoned_by_trainer"
+            for call in branch.calls.values():
+                self._evict(call, cause)
+                if call.state is IN_DOUBT or (call.state is OWED and command.ending):
+                    self._move(call, DENIED, cause)
+        if command.ending and not branch.ended:
+            self.add(facts.Ended(rollout, command.ending, epoch, command.metadata))
+        if command.request_id is not None:
+            self.add(facts.Obeyed(rollout, command.request_id))
+        return self._declared(rollout)
+
+    def _declared(self, rollout: str) -> Answer:
+        ended = self.book.branch(rollout).ended
+        return commands.Declared(ended.ending if ended else "live")
+
+    def _delete(self, command: commands.Delete) -> Answer:
+        branch = self.book.branch(command.rollout)
+        if branch.calls and not branch.ended:
+            message = f"Rollout {command.rollout} has not ended. Finish or cancel it first."
+            return Refused(409, "rollout_live", message)
+        if any(call.claim for call in branch.calls.values()):
+            return commands.Wait()
+        if branch.ended and not branch.deleted_in:
+            # No checkpoint may hold a part of it, or owe one of its replies, and yet count it as deleted.
+            stamps = [call.stamp.epoch + call.stamp.held for call in branch.calls.values()]
+            epoch = max(command.epoch, self.book.summary.open_epoch, branch.ended.epoch, *stamps)
+            self.add(facts.Deleted(command.rollout, epoch))
+        return commands.Declared("deleted")
+
+    def _seal(self, epoch: int) -> Answer:
+        timeline = self.book.present
+        if epoch not in timeline.seals:
+            if epoch < self.book.summary.open_epoch:
+                return commands.Doubts({}, Tally())  # That attempt is long over, and its rows may have gone.
+            if doubts := queries.undecided(self.book, epoch):
+                return commands.Doubts(doubts, timeline.tally(epoch))
+            self.add(facts.Sealed(epoch))
+        return commands.Cut(timeline.seals[epoch], timeline.tally(epoch))
+
+    def _import(self, command: commands.Import) -> Answer:
+        imported, rows = transfer.unimported(self.book, command)
+        if imported.rollouts and not self._is_frozen(command.timeline):
+            for rollout in imported.rollouts:
+                self._revive(rollout.id)
+            self.rows += rows
+            self.add(imported)
+        return Done()
+
+    def _expect(self, command: commands.Expect) -> Answer:
+        known = self.book.summary.timelines.get(command.timeline)
+        if not self._is_frozen(command.timeline) and not (known and known.expected is not None):
+            self.add(facts.Expected(command.timeline, command.rollouts))
+        return Done()
+
+    def _freeze(self, scope: commands.Scope) -> Answer:
+        if not self._is_frozen(scope.timeline):
+            self.add(facts.Frozen(scope.timeline, scope.epoch))
+        return queries.answer(self.book, commands.FindCut(scope))
+
+    def _is_frozen(self, timeline: int) -> bool:
+        known = self.book.summary.timelines.get(timeline)
+        return bool(known and not known.loading)
+
+    def _evict(self, call: Call, cause: str) -> None:
+        """End the call's claim, unless it is too late because it has permission to send."""
+        if call.claim and not call.sending:
+            self.evicted.append((call.claim.holder.worker, call.claim.attempt))
+            self._move(call, UNSENT, cause)
+
+    def _end_claim(self, call: Call, event: Event, cause: str) -> None:
+        self._move(call, event, cause)
+        # The trainer's word that ended the rollout also covers a send that was under way at the time.
+        if call.state is IN_DOUBT and (ended := self.book.branch(call.rollout).ended):
+            self._move(call, DENIED, ended.ending)
+
+    def _prove(self, call: Call, cause: str) -> None:
+        if call.state is not DELIVERED:
+            self._move(call, PROVEN, cause)
+
+    def _move(self, call: Call, event: Event, cause: str) -> None:
+        state, stamp = next_state(call.state, event), call.stamp
+        if call.state is not DELIVERED:
+            # The stamp is that of the latest send that may have reached the client.
+            if call.sending and event not in (UNSENT, DENIED):
+                stamp = call.sending
+            if state is DELIVERED and stamp.epoch < self.book.summary.open_epoch:
+                stamp = Stamp(
+                    self.book.summary.open_epoch
+                )  # Late evidence never changes a sealed checkpoint.
+        by = "" if event is TAKEN else self._witness
+        self.add(facts.Moved(call.rollout, call.id, event, cause, state, stamp, by))
+
+
+def _over_limit(branch: Branch, open_calls: int, repeat: Repeat | None) -> Refused | None:
+    """A replay adds no call, and a retry that replaces an open call adds no open one."""
+    if repeat and repeat.action in (Action.REPLAY, Action.WAIT):
+        return None
+    swaps = bool(repeat and repeat.action is Action.REPLACE and repeat.earlier.claim)
+    if len(branch.calls) >= limits.ROLLOUT_CALLS + swaps * limits.ROLLOUT_OPEN_CALLS:
+        message = f"This rollout is at its limit of {limits.ROLLOUT_CALLS} calls. Give each episode its own."
+        return Refused(400, "too_many_calls", message)
+    if open_calls >= limits.ROLLOUT_OPEN_CALLS and not swaps:
+        message = f"This rollout is at its limit of {limits.ROLLOUT_OPEN_CALLS} open calls. Let some finish."
+        return Refused(503, "rollout_busy", message)
+    return None

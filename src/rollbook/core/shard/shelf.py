@@ -1,0 +1,126 @@
+"""Finding the rollouts that are out of memory.
+
+A rollout at rest is written into the log as one *record*, and a `Card` says where. The cards are in an index
+on each copy's disk, which is never replicated: folding the log makes it again. Only what is confirmed goes
+there, so the latest changes lie over it in memory.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from typing import Protocol
+
+from msgspec import msgpack
+
+from rollbook.core.cluster.placement import rollout_digest
+from rollbook.core.facts import Card
+
+
+class Index(Protocol):
+    """An ordered map of bytes. It raises rather than give a damaged answer, even of "none"."""
+
+    def get(self, key: bytes) -> bytes | None: ...
+
+    def scan(self, start: bytes, end: bytes, most: int) -> list[tuple[bytes, bytes]]:
+        """The first items with `start <= key < end`."""
+
+
+Changes = dict[bytes, bytes | None]
+_BY_ID, _BY_NUMBER, _BY_ENDING, _BY_AGE = b"r", b"n", b"e", b"p"
+_decode_card = msgpack.Decoder(Card).decode
+
+
+def _id_key(rollout: str) -> bytes:
+    return _BY_ID + rollout_digest(rollout) + rollout.encode()
+
+
+def _other_keys(card: Card) -> list[bytes]:
+    endings = [_BY_ENDING + place.to_bytes(8) for place in card.places]
+    return [_BY_NUMBER + card.number.to_bytes(8), _BY_AGE + card.oldest.to_bytes(8), *endings]
+
+
+class Shelf:
+    def __init__(self, index: Index | None = None) -> None:
+        self._index = index
+        self._changes: deque[tuple[int, Changes]] = deque()
+        """Those that the index lacks, each with its log position."""
+        self._recent: Changes = {}
+        self.watchers: list[Callable[[Card | None, Card | None], None]] = []
+
+    def replace(self, was: Card | None, card: Card | None, position: int) -> None:
+        changes: Changes = dict.fromkeys([_id_key(was.rollout), *_other_keys(was)]) if was else {}
+        if card:
+            changes |= dict.fromkeys(_other_keys(card), card.rollout.encode())
+            changes[_id_key(card.rollout)] = msgpack.encode(card)
+        self._changes.append((position, changes))
+        self._recent |= changes
+        for watcher in self.watchers:
+            watcher(was, card)
+
+    def changes_before(self, position: int) -> Changes:
+        return {key: value for at, each in self._changes if at < position for key, value in each.items()}
+
+    def indexed(self, position: int) -> None:
+        """The index now has the changes before `position`."""
+        while self._changes and self._changes[0][0] < position:
+            self._changes.popleft()
+        self._recent = {key: value for _, each in self._changes for key, value in each.items()}
+
+    def card(self, rollout: str) -> Card | None:
+        value = self._get(_id_key(rollout))
+        return _decode_card(value) if value else None
+
+    def _get(self, key: bytes) -> bytes | None:
+        if key in self._recent:
+            return self._recent[key]
+        return self._index.get(key) if self._index else None
+
+    def lists(self, card: Card) -> bool:
+        """Whether every order has this card's rollout in its place."""
+        return all(self._get(key) == card.rollout.encode() for key in _other_keys(card))
+
+    def strays(self, after: bytes, most: int) -> tuple[bytes | None, list[str]]:
+        """The rollouts that the next keys name wrongly, and the last of those keys if there may be more."""
+        items = self._index.scan(after + b"\0", b"\xff", most) if self._index else []
+        wrong = []
+        for key, value in items:
+            if key not in self._recent and key[:1] in (_BY_ID, _BY_NUMBER, _BY_ENDING, _BY_AGE):
+                card = _decode_card(value) if key[:1] == _BY_ID else self.card(value.decode())
+                if not card or not (self.lists(card) if key[:1] == _BY_ID else key in _other_keys(card)):
+                    wrong.append(card.rollout if card else value.decode())
+        return items[-1][0] if items else None, wrong
+
+    def cards(self, after: str | None, most: int) -> list[Card]:
+        """In no order that means anything, but always the same one."""
+        start = _id_key(after) + b"\0" if after else _BY_ID
+        return [_decode_card(value) for _, value in self._scan(start, most)]
+
+    def starting_with(self, digest: bytes, most: int) -> list[str]:
+        """The rollouts whose `rollout_digest` starts so."""
+        found = self._scan(_BY_ID + digest, most)
+        return [key[9:].decode() for key, _ in found if key[1:].startswith(digest)]
+
+    def by_number(self, first: int, most: int) -> list[tuple[int, str]]:
+        return self._ordered(_BY_NUMBER, first, most)
+
+    def by_ending(self, first: int, most: int) -> list[tuple[int, str]]:
+        return self._ordered(_BY_ENDING, first, most)
+
+    def by_age(self, most: int) -> list[tuple[int, str]]:
+        return self._ordered(_BY_AGE, 0, most)
+
+    def _ordered(self, kind: bytes, first: int, most: int) -> list[tuple[int, str]]:
+        found = self._scan(kind + first.to_bytes(8), most)
+        return [(int.from_bytes(key[1:]), value.decode()) for key, value in found]
+
+    def _scan(self, start: bytes, most: int) -> list[tuple[bytes, bytes]]:
+        """The first items from `start` on that are of its kind."""
+        end = bytes([start[0] + 1])
+        found = [(key, value) for key, value in self._recent.items() if value and start <= key < end]
+        wanted = len(found) + most
+        while self._index and len(found) < wanted:
+            page = self._index.scan(start, end, max(most, len(self._recent) // 4))
+            if not page:
+                break
+            found += (item for item in page if item[0] not in self._recent)
+            start = page[-1][0] + b"\0"
+        return sorted(found)[:most]

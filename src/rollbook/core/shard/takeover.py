@@ -1,0 +1,75 @@
+"""Which log a new leader may adopt.
+
+A confirmed entry is on two voters. Any two of three voters therefore show it, but only if neither has
+forgotten anything, and a keeper that has restarted cannot know that its disk is the one it last wrote.
+
+    A: 1 2 3   the old leader, now dead
+    B: 1       had 1 2 3, and came back with an old disk
+    C: 1 2     running, and slow
+
+B and C must not carry on without entry 3. So B counts only once a leader has caught it up, and until then
+the shard waits for A. When all three answer, one bad disk among them is harmless.
+"""
+
+from collections.abc import Mapping
+
+from rollbook.core.cluster.placement import Placement
+from rollbook.core.commands import Message
+
+Terms = list[tuple[int, int]]
+"""Each term in a log, and the position of its first entry."""
+
+
+class Standing(Message):
+    """What a keeper says of its copy."""
+
+    term: int
+    """It accepts nothing from an earlier term."""
+    boot: int
+    terms: Terms
+    end: int
+    current: bool
+    """It has caught up since it booted, so it holds every confirmed entry that it ever acknowledged."""
+    floor: int
+    """Above `end` if its file is damaged: frames beyond the damage show the log confirmed up to here."""
+    led: bool
+    """It knows of a leader that is working."""
+    first: int = 0
+    """It has dropped the log before this position."""
+    whole: bool = True
+    """False while a copy that began in the middle lacks rollouts, and so is of no use alone."""
+
+    @property
+    def rank(self) -> tuple[int, int]:
+        return self.terms[-1][0] if self.terms else 0, self.end
+
+
+class Stalled(Exception):
+    """No log at hand is sure to hold every confirmed entry."""
+
+
+def choose_log(placement: Placement, standings: Mapping[str, Standing]) -> str:
+    """The voter whose log holds every confirmed entry. `standings` are from voters."""
+    needed = max(1, len(placement.voters) - 1)
+    if sum(standing.current for standing in standings.values()) < needed:
+        if absent := [host for host in placement.voters if host not in standings]:
+            raise Stalled(f"waiting for {', '.join(absent)}, which may hold confirmed entries")
+        lost = [host for host, s in standings.items() if not s.end or s.floor > s.end]
+        if placement.floor and len(standings) - len(lost) < needed:
+            raise Stalled(f"the copies on {', '.join(sorted(lost))} are empty or damaged")
+    best = max(standings, key=lambda host: standings[host].rank)
+    floor = max(placement.floor, *(standing.floor for standing in standings.values()))
+    if placement.floor and standings[best].end < floor:
+        raise Stalled(f"every copy ends before position {floor}, which was confirmed")
+    return best
+
+
+def common_prefix(mine: Terms, my_end: int, theirs: Terms) -> int:
+    """How much of my log can stay, if it is to follow a log with the terms `theirs`.
+
+    One leader writes each term, so two logs agree wherever they have the same term at the same position.
+    """
+    same = 0
+    while same < min(len(mine), len(theirs)) and mine[same] == theirs[same]:
+        same += 1
+    return min([my_end, *(terms[same][1] for terms in (mine, theirs) if same < len(terms))])

@@ -1,0 +1,59 @@
+"""A shard's account of one call or one rollout, for someone who asks what happened."""
+
+from itertools import islice
+
+from rollbook.core import commands
+from rollbook.core.call import Call
+from rollbook.core.commands import Answer, Life, Refused, Seen
+from rollbook.core.shard.book import Book
+from rollbook.core.shard.queries import PAGE_CALLS, missing_seal
+
+
+def trace_call(book: Book, query: commands.TraceCall) -> Answer:
+    if query.scope and (refusal := missing_seal(book, query.scope)):
+        return refusal
+    for id in [query.rollout] if query.rollout else book.starting_with(query.digest):
+        rollout = book.find(id)
+        timelines = [t for t, b in rollout.branches.items() if query.call in b.calls] if rollout else []
+        if not timelines:
+            continue
+        lives = {}
+        for timeline in {*timelines, book.summary.timeline, *([query.scope.timeline] if query.scope else [])}:
+            call = book.branch(id, timeline).calls.get(query.call)
+            lives[timeline] = _life(book, id, timeline, [call] if call else [])
+        return commands.CallTrace(id, lives)
+    message = f"The ledger has no call {query.call}. If it had one, that was deleted or discarded."
+    return Refused(404, "unknown_call", message)
+
+
+def trace_rollout(book: Book, query: commands.TraceRollout) -> Answer:
+    branch, end = book.branch(query.rollout), query.skip + PAGE_CALLS
+    if branch.deleted_in:
+        return Refused(404, "unknown_rollout", f"Rollout {query.rollout} was deleted.")
+    if not branch.calls and not branch.ended:
+        return Refused(404, "unknown_rollout", f"Rollout {query.rollout} has no call in this timeline.")
+    life = _life(
+        book, query.rollout, book.summary.timeline, [*islice(branch.calls.values(), query.skip, end)]
+    )
+    return commands.RolloutTrace(life, more=end < len(branch.calls))
+
+
+def _life(book: Book, rollout: str, timeline: int, calls: list[Call]) -> Life:
+    branch, base = book.branch(rollout, timeline), book.summary.timelines[timeline].base
+    ending = branch.ended.ending if branch.ended else None
+    return Life([*map(_seen, calls)], ending, branch.deleted_in, base.base_epoch if base else 0)
+
+
+def _seen(call: Call) -> Seen:
+    return Seen(
+        call.id,
+        call.parent,
+        call.worker,
+        call.arrived_in,
+        call.state,
+        call.cause,
+        call.stamp,
+        recorded=call.stored is not None,
+        sending=call.sending is not None,
+        trail=call.trail,
+    )

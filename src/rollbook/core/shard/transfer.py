@@ -1,0 +1,75 @@
+"""A shard's side of saving and loading.
+
+A save reads a shard in *blocks*: runs of rollouts in the order that they first appeared. Rollouts that began
+together end together, so an old block stops changing, and later saves pass over it.
+
+A load builds a *frozen* timeline, which has a negative number, is never the present one, and holds just that
+checkpoint. Until it is restored, nothing in the present timeline depends on it.
+
+It may be restored once its live rollouts are in. The ended ones then follow, and until they have, nothing may
+look at them in the present timeline, which would take a part of one for the whole.
+"""
+
+from rollbook.core import commands, facts
+from rollbook.core.cluster.placement import rollout_digest
+from rollbook.core.facts import SavedRollout
+from rollbook.core.saved import SavedCall
+from rollbook.core.shard import summary
+from rollbook.core.shard.book import Book
+from rollbook.core.shard.summary import Timeline
+
+_PAGE_CALLS = 500
+_PAGE_BYTES = 2**20
+_UNAFFECTED = (
+    commands.ListDoubts | commands.ListEndings | commands.ReadCalls | commands.Import | commands.Expect
+)
+
+
+def changed_blocks(book: Book, since: int) -> commands.Blocks:
+    return commands.Blocks({at: block.changed_in > since for at, block in book.summary.blocks.items()})
+
+
+def read_block(book: Book, query: commands.ReadBlock) -> commands.BlockPage:
+    first, epoch = query.block * summary.BLOCK_ROLLOUTS, query.scope.epoch
+    page = book.by_number(first + query.skip, _PAGE_CALLS, first + summary.BLOCK_ROLLOUTS)
+    found: list[SavedRollout] = []
+    size = 0
+    for number, rollout in page.rollouts:
+        if size >= _PAGE_BYTES:
+            return commands.BlockPage(found, number - first)
+        branch = book.branch(rollout, query.scope.timeline)
+        calls = [SavedCall.of(call, epoch) for call in branch.calls_in(epoch)]
+        if (ended := branch.ended_by(epoch)) or calls:
+            found.append(SavedRollout(rollout, ended, calls))
+            size += len(ended.metadata) if ended else 0
+    return commands.BlockPage(found, page.next and page.next - first)
+
+
+def unimported(book: Book, command: commands.Import) -> tuple[facts.Imported, list[bytes]]:
+    """The fact and the rows for what the frozen timeline lacks of `command`."""
+    book.require(saved.id for saved in command.rollouts)
+    rollouts, rows = list[SavedRollout](), list[bytes]()
+    for saved in command.rollouts:
+        known = book.find(saved.id)
+        branch = known.branches.get(command.timeline) if known else None
+        calls = [call for call in saved.calls if not branch or call.id not in branch.calls]
+        ended = None if branch and branch.ended else saved.ended
+        if calls or ended:
+            rollouts.append(SavedRollout(saved.id, ended, calls))
+            rows += (command.rows[call.id] for call in calls)
+    return facts.Imported(command.timeline, rollouts), rows
+
+
+def too_early(base: Timeline, command: commands.Command) -> commands.Answer | None:
+    """The answer, if the command depends on the part of the present timeline's base that is still to come."""
+    of_a_checkpoint = getattr(command, "scope", None) and not isinstance(command, commands.TraceCall)
+    if of_a_checkpoint or isinstance(command, _UNAFFECTED):
+        return None
+    rollout = (
+        command.request.rollout if isinstance(command, commands.Arrive) else getattr(command, "rollout", None)
+    )
+    if rollout and rollout_digest(rollout) not in (base.expected or b""):
+        return None
+    if isinstance(command, commands.Arrive):
+        return commands.Refused(410, "rollout_ended", "This rollout has ended.")
+    return commands.Done() if isinstance(command, commands.Settle) else commands.LOADING

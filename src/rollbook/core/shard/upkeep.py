@@ -1,0 +1,153 @@
+"""Decisions that keep a shard small: which rollouts leave memory, and what nothing needs any more.
+
+A rollout's rows stay while the present timeline or any checkpoint has it. Then only a tombstone is left,
+to turn its late calls away, and in the end not even that.
+"""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from rollbook.core import facts
+from rollbook.core.call import DELIVERED, Stored
+from rollbook.core.facts import Card
+from rollbook.core.shard.book import Book
+from rollbook.core.shard.rollout import Rollout, record_of
+from rollbook.core.shard.rules import Decision
+from rollbook.core.shard.summary import LOADING, Summary
+
+TOMBSTONE_ROLLOUTS = 1000
+"""A deleted rollout's id is remembered until the shard has seen this many more."""
+_CARD_BYTES = 160
+"""With the id three times, what moving a record adds. If that were waste, moving might never end."""
+
+Seal = tuple[int, int]
+"""A timeline and an epoch."""
+
+
+def seals(book: Book) -> Iterator[Seal]:
+    """What the shard keeps for checkpoints, the latest first."""
+    for number, timeline in reversed(book.summary.timelines.items()):
+        for epoch in [LOADING] if timeline.loading else reversed(timeline.seals):
+            yield number, epoch
+
+
+def suspect(book: Book, card: Card) -> bool:
+    """Whether the reason for keeping this rollout may have gone since it got its card."""
+    timelines = book.summary.timelines
+    if card.pin:
+        return not timelines[card.pin[0]].keeps(card.pin[1])
+    timeline, seen = book.summary.timeline, True
+    while timeline != card.timeline and (base := timelines[timeline].base):
+        timeline, seen = base.base_timeline, card.changed_in < base.base_epoch
+    return not seen or timeline != card.timeline
+
+
+def shelve(decision: Decision, ids: list[str], decided: int, moves: dict[int, int] | None = None) -> None:
+    """Take these rollouts out of memory, or look again at them on the shelf, and drop what nothing needs.
+
+    The caller has seen that the epochs before `decided` are over, so they get no more checkpoints.
+    With `moves`, a record on the shelf is written afresh with its rows' new places.
+    """
+    book = decision.book
+    book.require(ids)
+    busy = {call.rollout for call in book.unsettled.values()}
+    for id in ids:
+        rollout, was = book.find(id), book.card(id)
+        if rollout and not was and moves is not None:
+            own = {row.entry: moves[row.entry] for row in rollout.rows() if row.entry in moves}
+            decision.add(facts.Relocated(id, own))
+        elif rollout and id not in busy and (was or _deleted_in(book, rollout) <= decided):
+            rollout.relocate(moves or {})
+            card = _card(decision, rollout, None if moves is not None else was)
+            decision.add(facts.Shelved(id, rollout.number, was, card))
+
+
+def _deleted_in(book: Book, rollout: Rollout) -> int:
+    present = rollout.branches.get(book.summary.timeline)
+    return present.deleted_in if present else 0
+
+
+def _card(decision: Decision, rollout: Rollout, unchanged: Card | None) -> Card | None:
+    book, shard = decision.book, decision.book.summary
+    present, pin = book.derived(rollout, shard.timeline), None
+    if rollout.buried:
+        if shard.numbered - rollout.buried >= TOMBSTONE_ROLLOUTS:
+            return None
+    elif present.deleted_in or (not present.calls and not present.ended and _has_content(rollout)):
+        pin = _pin(book, rollout, discarded=not present.deleted_in)
+        if not pin and not present.deleted_in and not present.other_attempts:
+            return None
+        if not pin:
+            branches = {timeline: b.tombstone() for timeline, b in rollout.branches.items() if b.deleted_in}
+            branches[shard.timeline] = present.tombstone() if present.deleted_in else present
+            buried = shard.numbered if present.deleted_in else 0
+            rollout = Rollout(rollout.id, rollout.number, branches, changed_in=rollout.changed_in)
+            rollout.buried, unchanged = buried, None
+    if unchanged:
+        return replace(unchanged, timeline=shard.timeline, pin=pin)
+    record = decision.attach(record_of(rollout))
+    return Card(
+        rollout.id,
+        rollout.number,
+        record,
+        oldest=record.entry if rollout.oldest is None else rollout.oldest,
+        size=rollout.size + record.size + _CARD_BYTES + 3 * len(rollout.id),
+        calls=sum(len(branch.calls) for branch in rollout.branches.values()),
+        places=tuple(sorted(rollout.places())),
+        timeline=shard.timeline,
+        changed_in=rollout.changed_in,
+        pin=pin,
+        ended=_ended(shard, rollout),
+    )
+
+
+def _ended(shard: Summary, rollout: Rollout) -> tuple[int, int] | None:
+    """A branch that a restore left behind never ends. It is enough that a related one has."""
+    endings = {timeline: b.ended.epoch for timeline, b in rollout.branches.items() if b.ended}
+    roots = {shard.root(timeline) for timeline, branch in rollout.branches.items() if branch.calls}
+    epochs = endings.values()
+    return (min(epochs), max(epochs)) if endings and roots <= set(map(shard.root, endings)) else None
+
+
+def _has_content(rollout: Rollout) -> bool:
+    return any(branch.calls or branch.ended for branch in rollout.branches.values())
+
+
+def _pin(book: Book, rollout: Rollout, *, discarded: bool) -> Seal | None:
+    """A checkpoint that needs a rollout which the present timeline does not.
+
+    Calls that a restore discarded are what tells a stale client so. They stay until the trainer has deleted
+    every checkpoint from before that restore.
+    """
+    shard = book.summary
+    discarded &= any(b.calls and not shard.timelines[t].dormant for t, b in rollout.branches.items())
+    spans: dict[int, tuple[float, float]] = {}
+    for timeline, epoch in seals(book):
+        if discarded and timeline != shard.timeline and not shard.timelines[timeline].dormant:
+            return timeline, epoch
+        if timeline not in spans:
+            spans[timeline] = _span(book, rollout, timeline)
+        first, end = spans[timeline]
+        if first < end and (epoch == LOADING or first <= epoch < end):
+            return timeline, epoch
+    return None
+
+
+def _span(book: Book, rollout: Rollout, timeline: int) -> tuple[float, float]:
+    """The epochs of this timeline whose checkpoints hold any of the rollout."""
+    branch, never = book.derived(rollout, timeline), float("inf")
+    epochs = [call.stamp.epoch for call in branch.calls.values() if call.state is DELIVERED]
+    epochs += [branch.ended.epoch] if branch.ended else []
+    return min(epochs, default=never), branch.deleted_in or never
+
+
+def oldest(book: Book, most: int) -> list[tuple[int, str]]:
+    """The rollouts that need the earliest parts of the log, each with its first position."""
+    in_memory = [(each.oldest, id) for id, each in book.rollouts.items() if each.oldest is not None]
+    return sorted(in_memory + book.shelf.by_age(most))[:most]
+
+
+def rows_of(book: Book, ids: list[str]) -> list[Stored]:
+    book.require(ids)
+    return [row for id in ids if (rollout := book.find(id)) for row in rollout.rows()]

@@ -1,0 +1,1 @@
+"""What a worker decides or works out by itself."""

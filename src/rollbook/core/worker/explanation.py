@@ -1,0 +1,184 @@
+"""What became of a call, who saw it, and why a checkpoint has it or lacks it, in plain words."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from rollbook.core.call import (
+    CUT,
+    CUT_OFF,
+    DELIVERED,
+    DENIED,
+    DROPPED,
+    IN_DOUBT,
+    OPEN,
+    OWED,
+    PROVEN,
+    TAKEN,
+    UNKNOWN,
+    UNSENT,
+    WORKER_LOST,
+    Sighting,
+)
+from rollbook.core.cluster.run import Checkpoint
+from rollbook.core.commands import Life, Seen
+from rollbook.core.lineage import Link
+
+Reason = Literal[
+    "delivered",
+    "held",
+    "after_close",
+    "carried",
+    "abandoned",
+    "owed",
+    "discarded",
+    "deleted",
+    "other_cluster",
+    "not_committed",
+]
+
+_CAUSES = {
+    "client_left": "its client left",
+    "client_silent": "its client went silent",
+    "cut_off": "its client closed the connection",
+    "retried": "a retry of its request took its place",
+    "cancelled": "the trainer cancelled its rollout",
+    "finished": "the trainer finished its rollout",
+    "abandoned_by_trainer": "the trainer abandoned it",
+    "not_admitted": "it could not be admitted within 30 s",
+    "worker_stopping": "its worker was stopping",
+    "restored": "it was held in the restored checkpoint, and its rollout had ended",
+    WORKER_LOST: "its worker was lost",
+}
+_REQUESTS = {
+    "retried": "Got a retry of the request, which took the place of the one before.",
+    "quoted": "Got a later request that quoted the reply, which proves that the client had it.",
+    "acked": "Got the trainer's word that the client had the reply.",
+    "cancelled": "Got the trainer's request to cancel the rollout.",
+    "finished": "Got the trainer's request to finish the rollout.",
+    "abandoned_by_trainer": "Got the trainer's request to abandon the rollout's calls.",
+}
+
+
+class Told(Struct):
+    worker: str | None
+    what: str
+    text: str
+
+
+class Verdict(Struct):
+    name: str
+    holds: bool
+    reason: Reason
+    why: str
+
+
+def _because(cause: str) -> str:
+    return _CAUSES.get(cause) or f"it failed with {cause}"
+
+
+def summary(call: Seen) -> str:
+    if call.state is DELIVERED:
+        how = "held, and delivered at the end of" if call.stamp.held else "delivered in"
+        return f"Its reply was {how} epoch {call.stamp.epoch}."
+    if call.state is DROPPED:
+        return f"It was abandoned with nothing sent, because {_because(call.cause)}."
+    if call.state is CUT_OFF:
+        return f"It was abandoned because {_because(call.cause)}. A quote, ack or replay still delivers it."
+    if call.state is IN_DOUBT:
+        return (
+            f"Nobody knows whether its client has the reply: sending had begun, and {_because(call.cause)}. "
+            "Checkpoints are refused until it is acked, abandoned, quoted or replayed."
+        )
+    if call.state is OWED:
+        return "It was held in the restored checkpoint, and the restored client has yet to ask for it again."
+    if call.sending:
+        return "Its reply is being sent."
+    return "Its reply is held until the gate reopens." if call.recorded else "It is queued or generating."
+
+
+def lineage(parent: Link) -> str:
+    if parent.link != "unresolved":
+        return (
+            f"It continues {parent.id}." if parent.id else "It is a root: its request has no assistant turn."
+        )
+    if parent.reason == "ambiguous":
+        return "Its parent is unresolved: several calls have the history that it quotes."
+    where = (
+        f" It first differs at turn {parent.turn} ({parent.role}): {parent.detail}." if parent.detail else ""
+    )
+    return f"Its parent is unresolved: no call has the history that it quotes.{where}"
+
+
+def sightings(call: Seen) -> list[Told]:
+    """An ordinary delivery leaves no trail, and is told from the call itself."""
+    epoch = f" for epoch {call.arrived_in}" if call.arrived_in else ", in the cluster that it was loaded from"
+    told = [Told(call.worker, "arrived", f"Took the request in{epoch}.")]
+    if call.arrived_in and call.state is not OPEN and not (call.trail and call.trail[0].event):
+        told.append(_told(Sighting(TAKEN, "taken", call.worker, 0, None if call.trail else call.stamp)))
+    return told + [_told(sighting) for sighting in call.trail]
+
+
+def _told(sighting: Sighting) -> Told:
+    event, cause, because = sighting.event, sighting.cause, _because(sighting.cause)
+    reply = "the held reply at the reopening" if sighting.sending and sighting.sending.held else "the reply"
+    if event is None:
+        text = "Got the same request again, and took it on as a replay."
+    elif cause in _REQUESTS:
+        text = _REQUESTS[cause] + {PROVEN: "", DENIED: " That settled it as not received."}.get(
+            event, " Nothing was sent for that one." if cause == "retried" else " Nothing had been sent."
+        )
+    elif event is TAKEN:
+        text = f"Sent {reply}, and the client's end acknowledged all of it."
+    elif cause == WORKER_LOST:
+        text = (
+            "Was lost before it could send." if event is UNSENT else f"Was lost while it could send {reply}."
+        )
+    elif event is UNSENT:
+        text = f"Gave up with nothing sent: {because}."
+    else:
+        text = f"Began to send {reply}, and {because}."
+    return Told(sighting.worker or None, cause, text)
+
+
+def verdict(call: Seen, life: Life | None, checkpoint: Checkpoint) -> Verdict:
+    """`life` is the call's in the checkpoint's own timeline, if that is committed."""
+    reason, why = _reason(call, life, checkpoint)
+    holds = reason in ("delivered", "held")
+    text = f"It is {'in' if holds else 'not in'} checkpoint {checkpoint.name}: {why}"
+    return Verdict(checkpoint.name, holds, reason, text)
+
+
+def _reason(anywhere: Seen, life: Life | None, checkpoint: Checkpoint) -> tuple[Reason, str]:
+    epoch = checkpoint.epoch
+    if not life:
+        state = f"{checkpoint.state} ({checkpoint.reason})" if checkpoint.reason else checkpoint.state
+        return "not_committed", f"that attempt is {state}, and only a committed checkpoint holds calls."
+    call = life.calls[0] if life.calls else None
+    if 0 < life.deleted_in <= epoch:
+        return "deleted", "the trainer had deleted its rollout."
+    if call and call.state is DELIVERED and call.stamp.epoch <= epoch:
+        if call.stamp.held and call.stamp.epoch == epoch:
+            return (
+                "held",
+                "its reply was held in that pause, and its client stayed and took it at the reopening.",
+            )
+        return "delivered", "its reply was delivered before the gate closed."
+    if checkpoint.loaded_from:
+        return "other_cluster", f"that was loaded from an archive of cluster {checkpoint.loaded_from}."
+    if anywhere.arrived_in > epoch:
+        return "after_close", "it arrived after the gate had closed for that checkpoint."
+    if not call:
+        return "discarded", f"that belongs to timeline {checkpoint.timeline}, and a restore had left it out."
+
+    later = f" It was delivered later, in epoch {call.stamp.epoch}." if call.state is DELIVERED else ""
+    if life.base_epoch and call.arrived_in <= life.base_epoch:
+        return "owed", f"it was held in the restored checkpoint, and not yet replayed to its client.{later}"
+    misses = [s for s in call.trail if s.epoch <= epoch and s.event in (UNSENT, CUT, UNKNOWN, DENIED)]
+    if misses:
+        miss = misses[-1]
+        # Only a held reply is recorded with no permission to send.
+        held = miss.sending.held if miss.sending else call.state is DROPPED and call.recorded
+        start = "its reply was held in a pause, and then it" if held else "it"
+        return "abandoned", f"{start} was abandoned because {_because(miss.cause)}.{later}"
+    return "carried", f"it was still generating when the gate reopened, and so was carried on.{later}"

@@ -1,0 +1,38 @@
+"""Passing a change in the run's record to every worker, before the trainer hears that it is made."""
+
+from rollbook.core.cluster import run as barrier
+from rollbook.core.errors import ApiError
+from rollbook.protocol import timing
+from rollbook.protocol.fanout import Fanout
+from rollbook.protocol.messages import Observe, WorkerState
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import every, now
+
+_NAMES_SHOWN = 8
+
+
+async def set_weights(process: Process, version: str, request_id: str | None) -> str | None:
+    """Returns the run's version, once every worker in the roster labels new calls with it."""
+    reading = await process.view.update(lambda run, _: barrier.set_weights(run, version, request_id))
+    await tell_everyone(process, "The version is set")
+    return reading.run.weight_version
+
+
+async def tell_everyone(process: Process, done: str) -> None:
+    deadline = now() + timing.REPORT
+    while unaware := await announce(process):
+        if now() > deadline:
+            raise ApiError(503, "worker_unreachable", f"{done}, but {some_of(unaware)} may not know it.")
+        await process.view.changed.wait(timing.HEARTBEAT)
+
+
+async def announce(process: Process) -> list[str]:
+    """Pass the run's record to every worker. Returns those that did not answer."""
+    run = process.view.run
+    replies = await every(map(Fanout(process, run.roster, Observe(run), timing.SURVEY).ask, run.roster))
+    return [w for w, reply in zip(run.roster, replies, strict=True) if not isinstance(reply, WorkerState)]
+
+
+def some_of(names: list[str]) -> str:
+    more = len(names) - _NAMES_SHOWN
+    return ", ".join(names[:_NAMES_SHOWN]) + (f" and {more} more" if more > 0 else "")

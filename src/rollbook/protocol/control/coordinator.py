@@ -1,0 +1,260 @@
+"""The two phases of a checkpoint, run by whichever worker got the trainer's request.
+
+It keeps no state between requests, so any of them may be repeated on any worker, even at the same time.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
+from itertools import compress
+
+from msgspec.structs import replace
+
+from rollbook.core import commands
+from rollbook.core.cluster import run as barrier
+from rollbook.core.cluster.run import Change, Checkpoint, Counts, OnDoubt, Pause, Reason, Run, Stall
+from rollbook.core.errors import ApiError
+from rollbook.core.tally import Tally
+from rollbook.core.worker.gate import Report
+from rollbook.protocol import timing
+from rollbook.protocol.control.announcements import announce, some_of
+from rollbook.protocol.fanout import Fanout
+from rollbook.protocol.messages import Alive, Ping, Poll, Polled
+from rollbook.protocol.process import Process
+from rollbook.protocol.view import Reading
+from rollbook.protocol.waiting import every, now
+from rollbook.protocol.workers.ledger import LedgerUnavailable, TimelineEnded
+from rollbook.protocol.workers.session import Session
+
+
+class NotReached(Exception):
+    """The checkpoint is not in the state that the trainer asked for, or is another attempt."""
+
+    def __init__(self, checkpoint: Checkpoint) -> None:
+        self.checkpoint = checkpoint
+
+
+class _Refusal(Exception):
+    def __init__(self, reason: Reason, what: str, doubted: Iterable[str] = ()) -> None:
+        self.reason, self._what, self._doubted = reason, what, list(doubted)
+
+    def of(self, attempt: Checkpoint) -> Checkpoint:
+        return attempt.refused(self.reason, self._what).doubting(self._doubted)
+
+
+class Coordinator:
+    def __init__(self, process: Process, session: Session) -> None:
+        self._process = process
+        self._session = session
+        self._view = process.view
+
+    async def find(self, name: str) -> Checkpoint:
+        return (await self._view.read(name)).latest(name)
+
+    async def prepare(
+        self, name: str, drain_s: float, limit_s: float, on_doubt: OnDoubt, request_id: str | None = None
+    ) -> Checkpoint:
+        session = self._session
+        reading = await self._view.update(
+            lambda run, _: barrier.expire(run, session.expired, session.incarnation.worker), name
+        )
+        run = reading.run
+        attempt = Checkpoint(name, "preparing", run.epoch, run.timeline, request_id=request_id)
+        if not run.pause and not (reading.stored and reading.stored.state == "committed"):
+            try:  # A refusal that needs no pause costs the clients nothing.
+                doubts = self._ask_shards(attempt, commands.ListDoubts(), "refuse", timing.EVIDENCE)
+                await every([self._roll_call(run), doubts])
+            except _Refusal as refusal:
+                if (refusal.reason, on_doubt) != ("in_doubt", "cancel"):
+                    attempt = refusal.of(attempt)
+        pause = Pause(attempt, limit_s, on_doubt)
+        reading = await self._view.update(
+            lambda run, stored: barrier.begin(run, stored, pause), name, reading
+        )
+        attempt = reading.latest(name)
+        if attempt.state not in ("preparing", "prepared"):
+            raise NotReached(attempt)
+        if request_id and attempt.request_id not in (None, request_id):
+            # Sharing the attempt would let one trainer commit while the other was still taking snapshots.
+            raise NotReached(pause.checkpoint.refused("busy", "Another request is preparing this name."))
+        drained = now() + (drain_s if attempt.state == "preparing" else 0)
+        return await self._drive(attempt, reading, "prepared", lambda run: self._close(run, drained))
+
+    async def commit(self, name: str, epoch: int | None, metadata: bytes) -> Checkpoint:
+        attempt = _attempt(reading := await self._view.read(name), name, epoch)
+        if attempt.state == "committed":
+            return attempt
+        if attempt.state != "prepared":
+            raise NotReached(attempt)
+        return await self._drive(attempt, reading, "committed", lambda run: self._release(run, metadata))
+
+    async def abort(self, name: str, epoch: int | None) -> Checkpoint:
+        attempt = _attempt(reading := await self._view.read(name), name, epoch)
+        if attempt.state in ("preparing", "prepared"):
+            aborted = replace(attempt, state="aborted")
+            reading = await self._view.update(lambda run, _: barrier.advance(run, aborted), name, reading)
+            await announce(self._process)
+            attempt = reading.latest(name)
+            if attempt.epoch != aborted.epoch:
+                raise NotReached(attempt)
+        if attempt.state == "committed":
+            raise NotReached(attempt)
+        return attempt
+
+    async def _drive(
+        self, attempt: Checkpoint, reading: Reading, goal: str, phase: Callable[[Run], Awaitable[Checkpoint]]
+    ) -> Checkpoint:
+        """Run a phase and write its outcome. A worker that joins meanwhile makes the phase run again."""
+        while True:
+            polled = self._view.run
+            outcome = attempt
+            if pause := polled.pause_in(attempt.epoch):
+                try:
+                    outcome = await phase(polled)
+                except _Refusal as refusal:
+                    outcome = refusal.of(pause.checkpoint)
+
+            def write(
+                run: Run, _: object, outcome: Checkpoint = outcome, polled: Run = polled
+            ) -> Change | None:
+                complete = outcome.state == "refused" or run.roster == polled.roster
+                return barrier.advance(run, outcome) if complete else None
+
+            reading = await self._view.update(write, attempt.name, reading)
+            latest = reading.latest(attempt.name)
+            if (latest.state, latest.epoch) == (goal, attempt.epoch):
+                return latest
+            if not reading.run.pause_in(attempt.epoch):
+                await announce(self._process)
+                raise NotReached(latest)
+
+    async def _roll_call(self, run: Run) -> None:
+        deadline = now() + timing.REPORT
+        pings = Fanout(self._process, run.roster, Ping(), timing.PING_REPLY)
+
+        async def absent(worker: str) -> bool:
+            number = run.roster[worker]
+            while self._view.run.roster.get(worker) == number and now() < deadline:
+                if await pings.ask(worker) == Alive(number):
+                    return False
+                await self._view.changed.wait(timing.HEARTBEAT)
+            # One that has left of its own accord has settled its calls, and is not missed.
+            return self._view.run.roster.get(worker) == number or self._view.run.last_loss > run.serial
+
+        if missing := list(compress(run.roster, await every(map(absent, run.roster)))):
+            raise _Refusal("worker_unreachable", f"No answer came from {some_of(missing)}.")
+
+    async def _close(self, run: Run, drained: float) -> Checkpoint:
+        assert run.pause
+        began = now()
+        while True:
+            reports = await self._poll_workers(run, release=False)
+            if any(report.reopened == "commit" for report in reports):
+                raise ApiError(503, "committing", "This checkpoint is being committed.")
+            if now() >= drained or not any(report.generating for report in reports):
+                break
+            await asyncio.sleep(min(timing.HEARTBEAT, drained - now()))
+        # Asking also makes every shard fence the workers that are not in this roster.
+        answers = await self._ask_shards(run.pause.checkpoint, commands.ListDoubts(), run.pause.on_doubt, 0)
+        counts = Counts(
+            delivered=sum(answer.tally.rows for answer in answers),
+            held=sum(report.held for report in reports),
+            abandoned=sum(report.abandoned for report in reports),
+        )
+        return replace(run.pause.checkpoint, state="prepared", counts=counts, stall=Stall(now() - began))
+
+    async def _release(self, run: Run, metadata: bytes) -> Checkpoint:
+        """The votes come after the release, so no client can leave after its call has been counted."""
+        assert run.pause
+        began = now()
+        votes = await self._poll_workers(run, release=True)
+        seal = commands.Seal(run.epoch)
+        answers = await self._ask_shards(run.pause.checkpoint, seal, run.pause.on_doubt, timing.EVIDENCE)
+        cuts = tuple(answer for answer in answers if isinstance(answer, commands.Cut))
+        total = sum((cut.tally for cut in cuts), Tally())
+        counts = Counts(
+            delivered=total.rows - total.held,
+            held=total.held,
+            abandoned=sum(vote.abandoned for vote in votes),
+            carried=sum(vote.carried for vote in votes),
+        )
+        attempt = run.pause.checkpoint
+        closed_s = max((vote.closed_s for vote in votes), default=0.0)
+        stall = replace(attempt.stall, closed_s=closed_s, commit_s=now() - began)
+        return replace(attempt, state="committed", counts=counts, metadata=metadata, cuts=cuts, stall=stall)
+
+    async def _poll_workers(self, run: Run, *, release: bool) -> list[Report]:
+        """Every worker's report, once it has no send left to settle. Silence is never an empty report."""
+        deadline = now() + timing.REPORT
+        polls = Fanout(self._process, run.roster, Poll(run, release), timing.PING_REPLY)
+
+        async def poll(worker: str) -> Report | None:
+            report = None
+            while self._view.run.pause_in(run.epoch) and now() < deadline:
+                reply = await polls.ask(worker)
+                if not isinstance(reply, Polled) or reply.incarnation != run.roster[worker]:
+                    report = None
+                    await self._view.changed.wait(timing.HEARTBEAT)
+                elif not (report := reply.report).unsettled or report.reopened == "timer":
+                    break
+            return report
+
+        reports = dict(zip(run.roster, await every(map(poll, run.roster)), strict=True))
+        if late := [w for w, report in reports.items() if report and report.reopened in ("timer", "decided")]:
+            raise _Refusal("pause_limit", f"The pause outlasted its limit, and {some_of(late)} reopened.")
+        if silent := [worker for worker, report in reports.items() if not report]:
+            raise _Refusal("worker_unreachable", f"No report came from {some_of(silent)}.")
+        if stuck := [worker for worker, report in reports.items() if report and report.unsettled]:
+            raise _Refusal("ledger_unavailable", f"The ledger has not answered {some_of(stuck)}.")
+        return [report for report in reports.values() if report]
+
+    async def _ask_shards(
+        self,
+        attempt: Checkpoint,
+        command: commands.ListDoubts | commands.Seal,
+        on_doubt: OnDoubt,
+        wait_s: float,
+    ) -> list[commands.Doubts | commands.Cut]:
+        """Every shard's answer, once it has no doubts and no fenced worker can still send."""
+        ledger = self._session.ledger
+
+        async def settle(shard: int) -> commands.Doubts | commands.Cut:
+            deadline, may_cancel = now() + wait_s, on_doubt == "cancel"
+            while True:
+                answer = await ledger.ask(shard, command, attempt.timeline, timing.REPORT)
+                assert isinstance(answer, commands.Doubts | commands.Cut)
+                if isinstance(answer, commands.Cut) or not answer.calls:
+                    return answer
+                if now() < deadline:
+                    await asyncio.sleep(timing.HEARTBEAT)
+                    continue
+                if not may_cancel:
+                    return answer
+                may_cancel = False
+                await self._cancel(attempt, shard, list(dict.fromkeys(answer.calls.values())))
+
+        try:
+            answers = await every(map(settle, ledger.shards))
+        except LedgerUnavailable as error:
+            raise _Refusal("ledger_unavailable", error.message) from error
+        except TimelineEnded as error:
+            raise _Refusal("restored", "The run was restored meanwhile.") from error
+        unsealed = [answer for answer in answers if isinstance(answer, commands.Doubts)]
+        await asyncio.sleep(max((answer.straggling_s for answer in unsealed), default=0))
+        if doubts := {call: rollout for answer in unsealed for call, rollout in answer.calls.items()}:
+            calls = some_of([f"{call} of rollout {rollout}" for call, rollout in doubts.items()])
+            raise _Refusal("in_doubt", f"These calls are in doubt: {calls}.", doubts.values())
+        return answers
+
+    async def _cancel(self, attempt: Checkpoint, shard: int, rollouts: list[str]) -> None:
+        """They end inside this checkpoint, because their snapshots may or may not have the replies."""
+        reading = await self._view.update(lambda run, _: barrier.doubt(run, attempt.epoch, rollouts))
+        for rollout in rollouts if reading.run.pause_in(attempt.epoch) else ():
+            cancel = commands.Declare(rollout, attempt.epoch, ending="cancelled")
+            await self._session.ledger.ask(shard, cancel, attempt.timeline, timing.REPORT)
+
+
+def _attempt(reading: Reading, name: str, epoch: int | None) -> Checkpoint:
+    attempt = reading.latest(name)
+    if epoch not in (None, attempt.epoch):
+        raise NotReached(attempt)
+    return attempt

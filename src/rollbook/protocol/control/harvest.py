@@ -1,0 +1,90 @@
+"""Reading what a trainer learns from: rollouts as they end, and the calls that make their samples."""
+
+import asyncio
+from collections.abc import AsyncIterator, Sequence
+
+from rollbook.core import commands
+from rollbook.core.batches import batches
+from rollbook.core.cluster.run import Checkpoint
+from rollbook.core.commands import Outline, Scope, Step
+from rollbook.core.errors import ApiError
+from rollbook.core.facts import Ended
+from rollbook.core.shard.queries import PAGE_BYTES, PAGE_CALLS
+from rollbook.core.tally import Tally
+from rollbook.protocol import timing
+from rollbook.protocol.control.records import require_sealed
+from rollbook.protocol.control.shards import Shards
+from rollbook.protocol.waiting import every, now
+
+Places = tuple[int, ...]
+"""How far a follower has read in each shard's list of endings."""
+
+
+class Harvest:
+    def __init__(self, shards: Shards) -> None:
+        self._shards = shards
+
+    @property
+    def timeline(self) -> int:
+        return self._shards.timeline
+
+    async def outline(self, rollout: str) -> AsyncIterator[list[Outline]]:
+        """An agent can have its last reply before the ledger knows, so this waits for sends under way."""
+        query = commands.ListOutlines(None, rollout)
+        deadline, backoff = now() + timing.CLIENT_SILENCE + timing.PEER, 0.005
+        awaited: set[str] | None = None
+        while True:
+            page = await self._shards.ask_about(rollout, query)
+            assert isinstance(page, commands.OutlinePage)
+            sending = {step.id for step in page.items[0].steps if step.sending}
+            awaited = sending if awaited is None else awaited & sending
+            if not awaited or now() > deadline:
+                break
+            await asyncio.sleep(backoff)
+            backoff = min(2 * backoff, timing.PING)
+        yield page.items
+
+    async def outlines(self, checkpoint: Checkpoint | None) -> AsyncIterator[list[Outline]]:
+        """Every rollout of a checkpoint, or of the present timeline."""
+        query = commands.ListOutlines(checkpoint.scope if checkpoint else None, None)
+        for shard in self._shards.numbers:
+            seen = Tally()
+            async for page in self._shards.pages(shard, query):
+                assert isinstance(page, commands.OutlinePage)
+                if checkpoint:
+                    steps = (step for outline in page.items for step in outline.steps)
+                    seen = sum((Tally.of(step.id, step.parent, held=step.held) for step in steps), seen)
+                yield page.items
+            if checkpoint:
+                require_sealed(checkpoint, shard, seen)
+
+    async def rows(self, scope: Scope | None, wanted: Sequence[tuple[str, Step]]) -> AsyncIterator[bytes]:
+        """The stored rows of these (rollout, call) pairs of one shard, in order."""
+        for batch in batches(list(wanted), lambda pair: pair[1].size, PAGE_BYTES, PAGE_CALLS):
+            shard = self._shards.shard_of(batch[0][0])
+            query = commands.ReadCalls(scope, [(rollout, step.id) for rollout, step in batch])
+            page = await self._shards.ask(shard, query, self._shards.timeline_for(scope))
+            assert isinstance(page, commands.CallPage)
+            if len(page.items) < len(batch):
+                raise ApiError(500, "calls_lost", f"Shard {shard} has lost calls that it had listed.")
+            for row in page.items:
+                assert row.data
+                yield row.data
+
+    async def endings(self, places: Places, wait_s: float) -> tuple[list[tuple[Ended, Places]], Places, bool]:
+        """Rollouts that ended after `places`, each with the places after it; the last places; and whether
+        more are ready. It waits up to `wait_s` for the first."""
+        shards, deadline, lazy = self._shards, now() + wait_s, False
+        reached, found, more = list(places), list[tuple[Ended, Places]](), False
+        while True:
+            queries = [commands.ListEndings(place, lazy) for place in reached]
+            pages = await every(shards.ask(at, query, shards.timeline) for at, query in enumerate(queries))
+            for shard, page in enumerate(pages):
+                if isinstance(page, commands.EndingPage):
+                    for reached[shard], ended in page.items:
+                        found.append((ended, tuple(reached)))
+                    reached[shard], more = page.next, more or page.more
+            if found or more or now() >= deadline:
+                return found, tuple(reached), more
+            await asyncio.sleep(timing.FOLLOW)
+            lazy = True

@@ -1,0 +1,80 @@
+"""An operator's requests about hosts, and how far the cluster has got with them."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from typing import Any
+
+from rollbook.core.cluster import balance, hosts
+from rollbook.core.cluster.run import Change, Run, Site
+from rollbook.core.errors import ApiError
+from rollbook.protocol import timing
+from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.process import Process
+from rollbook.protocol.view import View
+
+logger = logging.getLogger(__name__)
+
+
+async def register(process: Process, site: Site, seats: tuple[str, ...]) -> None:
+    """Tell the other hosts where this one listens, once it is a member."""
+    view, host = process.view, process.host
+    if host not in view.run.hosts:
+        logger.warning("The cluster has no host %s. Waiting for `rollbook host add %s`.", host, host)
+        await view.changed.until(lambda: host in view.run.hosts)
+    while hosts.register(view.run, host, site, seats):
+        try:
+            await view.update(lambda run, _: hosts.register(run, host, site, seats))
+        except ControlUnavailable:
+            await asyncio.sleep(timing.PING)
+
+
+async def add(view: View, host: str, site: Site | None, ports: int) -> None:
+    await _change(view, lambda run: hosts.add(run, host, site, ports))
+
+
+async def drain(view: View, host: str) -> None:
+    await _change(view, lambda run: hosts.drain(run, host))
+
+
+async def remove(view: View, host: str) -> None:
+    await _change(view, lambda run: hosts.remove(run, view.placements, host))
+
+
+async def _change(view: View, decide: Callable[[Run], Change | None]) -> None:
+    await view.refresh()
+    # A shard with no record yet has its place from the list of hosts.
+    if not view.placements or not all(placement.serial for placement in view.placements):
+        raise ApiError(503, "ledger_unavailable", "The ledger is being created. Try again.")
+    await view.update(lambda run, _: decide(run))
+
+
+def describe(view: View) -> dict[str, Any]:
+    run, placements = view.run, view.placements
+    running = hosts.running(run)
+
+    def state(host: str) -> str:
+        if host not in run.draining:
+            return "active"
+        return "draining" if hosts.holds(run, placements, host) else "drained"
+
+    return {
+        "hosts": [
+            {
+                "name": host,
+                "state": state(host),
+                "running": host in running,
+                "copies": sum(host in placement.voters for placement in placements),
+                "leads": sum(host == placement.leader for placement in placements),
+                "etcd": host in (*run.seats, *run.unseated),
+            }
+            for host in run.hosts
+        ],
+        "moves": [
+            {"shard": shard, "source": placement.leaving, "target": placement.learner}
+            for shard, placement in enumerate(placements)
+            if placement.leaving or placement.learner in running
+        ],
+        "balanced": balance.settled(run, placements),
+        "etcd_moving": bool(run.unseated) or len(run.seats) < hosts.seats_wanted(run),
+    }

@@ -1,0 +1,127 @@
+"""Answers for someone who asks what happened to a call or a rollout. Each reads one rollout of one shard."""
+
+import re
+from bisect import bisect_left
+from typing import Any
+
+from rollbook.core import commands
+from rollbook.core.call import DELIVERED
+from rollbook.core.cluster.placement import rollout_digest, shard_with
+from rollbook.core.cluster.run import Checkpoint, Run
+from rollbook.core.commands import Life, Seen
+from rollbook.core.errors import ApiError
+from rollbook.core.worker import explanation
+from rollbook.protocol.control.shards import Shards
+
+_ID_WITH_DIGEST = re.compile(r".+-[0-9a-f]+-[0-9a-f]+-([0-9a-f]{16})")
+
+
+class Inquiry:
+    def __init__(self, shards: Shards, run: Run, checkpoints: list[Checkpoint]) -> None:
+        self._shards = shards
+        self._past = _past(run, checkpoints)
+        self._epochs = [checkpoint.epoch for checkpoint in self._past]
+
+    async def tree(self, rollout: str) -> dict[str, Any]:
+        calls: list[Seen] = []
+        while True:
+            query = commands.TraceRollout(rollout, len(calls))
+            page = await self._shards.ask_about(rollout, query)
+            assert isinstance(page, commands.RolloutTrace)
+            calls += page.life.calls
+            if not page.more:
+                break
+        return {
+            "rollout": rollout,
+            "state": page.life.ending or "live",
+            "timeline": self._shards.timeline,
+            "calls": [self._line(call) for call in calls],
+            "cuts": self._cuts(calls),
+        }
+
+    def _line(self, call: Seen) -> dict[str, Any]:
+        at = bisect_left(self._epochs, call.stamp.epoch)
+        first = self._past[at] if call.state is DELIVERED and at < len(self._past) else None
+        held = first and call.stamp.held and call.stamp.epoch == first.epoch
+        return {
+            "id": call.id,
+            "parent": call.parent,
+            "worker": call.worker,
+            "epoch": call.stamp.epoch,
+            "fate": call.state.fate,
+            "cause": call.cause if call.state.fate in ("abandoned", "in_doubt") else None,
+            "replays": sum(sighting.event is None for sighting in call.trail),
+            "first_checkpoint": first and first.name,
+            "kind": first and ("held" if held else "delivered"),
+        }
+
+    def _cuts(self, calls: list[Seen]) -> list[dict[str, Any]]:
+        """Each checkpoint cuts after the last call that arrived before its close."""
+        cuts: list[dict[str, Any]] = []
+        end = len(self._past)
+        for call in reversed(calls):
+            if (start := bisect_left(self._epochs, call.arrived_in or call.stamp.epoch)) < end:
+                names = {"first": self._past[start].name, "last": self._past[end - 1].name}
+                cuts.append({"after": call.id, **names, "checkpoints": end - start})
+                end = start
+        return cuts[::-1]
+
+    async def explain(self, id: str, rollout: str | None, checkpoint: Checkpoint | None) -> dict[str, Any]:
+        """With no `checkpoint`, the verdict is on the present timeline's latest."""
+        checkpoint = checkpoint or next(reversed(self._past), None)
+        scope = checkpoint.scope if checkpoint and checkpoint.state == "committed" else None
+        digest = rollout_digest(rollout) if rollout else _digest_in(id)
+        query = commands.TraceCall(scope, id, rollout, digest)
+        shard = shard_with(digest, len(self._shards.numbers))
+        trace = await self._shards.ask(shard, query, self._shards.timeline)
+        assert isinstance(trace, commands.CallTrace)
+        timeline = max(timeline for timeline, life in trace.lives.items() if life.calls)
+        call = trace.lives[timeline].calls[0]
+        line, summary = self._line(call), explanation.summary(call)
+        if gone := _gone(trace.lives[self._shards.timeline], timeline):
+            line |= {"fate": gone[0], "first_checkpoint": None, "kind": None}
+            summary = gone[1]
+        life = trace.lives[scope.timeline] if scope else None
+        return line | {
+            "rollout": trace.rollout,
+            "summary": summary,
+            "lineage": explanation.lineage(call.parent),
+            "sightings": explanation.sightings(call),
+            "checkpoint": checkpoint and explanation.verdict(call, life, checkpoint),
+        }
+
+    async def row(self, rollout: str, call: str) -> bytes | None:
+        query = commands.ReadCalls(None, [(rollout, call)])
+        page = await self._shards.ask_about(rollout, query)
+        assert isinstance(page, commands.CallPage)
+        return page.items[0].data if page.items else None
+
+
+def _digest_in(call: str) -> bytes:
+    if match := _ID_WITH_DIGEST.fullmatch(call):
+        return bytes.fromhex(match[1])
+    message = f"{call} is not a whole call id. If release 0.1.0 made it, name its rollout too."
+    raise ApiError(404, "unknown_call", message)
+
+
+def _gone(present: Life, last_timeline: int) -> tuple[str, str] | None:
+    """The fate and summary of a call that the present timeline lacks."""
+    if present.deleted_in:
+        return "deleted", "The trainer has deleted its rollout. Earlier checkpoints may still hold it."
+    if present.calls:
+        return None
+    if last_timeline < 0:
+        return "archived", "It is in a checkpoint that was loaded from an archive, and not in this timeline."
+    return "discarded", f"It was last in timeline {last_timeline}, and a restore has discarded it."
+
+
+def _past(run: Run, checkpoints: list[Checkpoint]) -> list[Checkpoint]:
+    """The committed checkpoints that lead to the present, oldest first."""
+    last_epochs, timeline = {run.timeline: run.epoch}, run.timeline
+    for origin in reversed(run.origins):
+        if origin.timeline == timeline:
+            timeline = origin.base.timeline
+            last_epochs[timeline] = origin.base.epoch
+    return [
+        c for c in checkpoints if c.state == "committed" and c.epoch <= last_epochs.get(c.scope.timeline, 0)
+    ]

@@ -1,0 +1,62 @@
+"""The trainer's requests about rollouts and rows."""
+
+from collections.abc import AsyncIterator
+
+from msgspec.structs import replace
+
+from rollbook.core import commands
+from rollbook.core.cluster.run import Checkpoint
+from rollbook.core.errors import ApiError
+from rollbook.core.tally import Tally
+from rollbook.protocol.control.shards import ANY_TIMELINE, Shards
+from rollbook.protocol.waiting import every
+
+
+async def declare(shards: Shards, word: commands.Declare) -> str:
+    """Returns the rollout's state. In a pause, the word acts at once but belongs to the next epoch."""
+    answer = await shards.ask_about(word.rollout, replace(word, epoch=shards.session.gate.open_epoch))
+    assert isinstance(answer, commands.Declared)
+    return answer.state
+
+
+async def calls(shards: Shards, rollout: str | None, *, with_data: bool) -> AsyncIterator[list[commands.Row]]:
+    query = commands.ListCalls(None, rollout, with_data)
+    for shard in [shards.shard_of(rollout)] if rollout else shards.numbers:
+        async for page in shards.pages(shard, query):
+            assert isinstance(page, commands.CallPage)
+            yield page.items
+
+
+async def checkpoint_calls(
+    shards: Shards, checkpoint: Checkpoint, *, with_data: bool
+) -> AsyncIterator[list[commands.Row]]:
+    """Raises at the end of any shard whose rows are not the ones that it sealed."""
+    query = commands.ListCalls(checkpoint.scope, None, with_data)
+    for shard in shards.numbers:
+        seen = Tally()
+        async for page in shards.pages(shard, query):
+            assert isinstance(page, commands.CallPage)
+            seen = sum((Tally.of(row.id, row.parent, held=row.held) for row in page.items), seen)
+            yield page.items
+        require_sealed(checkpoint, shard, seen)
+
+
+def require_sealed(checkpoint: Checkpoint, shard: int, seen: Tally) -> None:
+    if seen != checkpoint.cuts[shard].tally:
+        raise ApiError(500, "checkpoint_lost", f"The rows of shard {shard} do not match its digest.")
+
+
+async def checkpoint_rollouts(
+    shards: Shards, checkpoint: Checkpoint
+) -> AsyncIterator[list[commands.Resumable]]:
+    """A page of every shard at a time, since a restored run waits for this."""
+    queries = dict.fromkeys(shards.numbers, commands.ListRollouts(checkpoint.scope))
+    while queries:
+        pages = await every(shards.ask(shard, query, ANY_TIMELINE) for shard, query in queries.items())
+        for shard, page in zip(list(queries), pages, strict=True):
+            assert isinstance(page, commands.RolloutPage)
+            yield page.items
+            if page.cursor:
+                queries[shard] = commands.ListRollouts(checkpoint.scope, page.cursor)
+            else:
+                del queries[shard]

@@ -1,0 +1,102 @@
+"""Deleting checkpoints and rollouts, run by whichever worker got the trainer's request.
+
+A deletion only changes what is listed. The shards give the disk back afterwards, by themselves.
+"""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+
+from rollbook.core import commands
+from rollbook.core.cluster import retention
+from rollbook.core.cluster.retention import Outcome, Target
+from rollbook.core.cluster.run import Change, Checkpoint, Run
+from rollbook.core.errors import ApiError
+from rollbook.protocol import timing
+from rollbook.protocol.control.shards import Shards
+from rollbook.protocol.view import View
+from rollbook.protocol.waiting import every, now
+
+logger = logging.getLogger(__name__)
+
+_AT_ONCE = 64
+
+
+class CheckpointDeleter:
+    def __init__(self, view: View, *, must_be_saved: bool, dry_run: bool) -> None:
+        self._view = view
+        self._must_be_saved = must_be_saved
+        self._dry_run = dry_run
+
+    async def delete(self, target: Target, timeline: int | None = None) -> Outcome:
+        """`timeline` is the one in which the checkpoint was found to be spare."""
+        outcome, tried = Outcome(target.name, "absent"), False
+
+        def decide(run: Run, stored: Checkpoint | None) -> Change | None:
+            nonlocal outcome, tried
+            if timeline not in (None, run.timeline):
+                raise ApiError(503, "timeline_ended", "The run was restored meanwhile. Ask again.")
+            found = retention.judge(run, stored, target, must_be_saved=self._must_be_saved)
+            if not (tried and found.state == "absent"):  # That may be our own change, whose answer was lost.
+                outcome = found
+            if found.state != "deleted" or self._dry_run:
+                return None
+            tried = True
+            return retention.delete(run, target.name)
+
+        await self._view.update(decide, target.name)
+        if tried and outcome.state == "deleted":
+            logger.info("Deleted checkpoint %s.", target.name)
+        return outcome
+
+    async def keep_last(self, count: int, prefix: str) -> list[Outcome]:
+        """The outcome for each older one."""
+        run = (await self._view.read()).run
+        attempts = await self._view.checkpoints()
+        needed, outcomes = retention.restore_point(run, attempts), []
+        for each in retention.surplus(attempts, count, prefix):
+            if each is needed:
+                why = f"Checkpoint {each.name} is the present timeline's only restore point."
+                outcomes.append(Outcome(each.name, "kept", "restore_point", why))
+            else:
+                outcomes.append(await self.delete(Target(each.name, each.epoch), run.timeline))
+        return outcomes
+
+
+class RolloutDeleter:
+    def __init__(self, shards: Shards) -> None:
+        self._shards = shards
+
+    async def delete(self, rollouts: Sequence[str], *, dry_run: bool) -> list[Outcome]:
+        act, outcomes = self._foresee if dry_run else self._delete, []
+        for start in range(0, len(rollouts), _AT_ONCE):
+            outcomes += await every(map(act, rollouts[start : start + _AT_ONCE]))
+        return outcomes
+
+    async def _delete(self, rollout: str) -> Outcome:
+        """In a pause it acts at once, but belongs to the next epoch."""
+        deadline = now() + timing.CLIENT_SILENCE + timing.PEER
+        while now() < deadline:
+            command = commands.Delete(rollout, self._shards.session.gate.open_epoch)
+            try:
+                answer = await self._shards.ask_about(rollout, command)
+            except ApiError as error:
+                if error.code != "rollout_live":
+                    raise
+                return _live(rollout)
+            if isinstance(answer, commands.Declared):
+                return Outcome(rollout, "deleted")
+            await asyncio.sleep(timing.HEARTBEAT)
+        return Outcome(rollout, "kept", "sending", f"A reply of rollout {rollout} is being sent. Ask again.")
+
+    async def _foresee(self, rollout: str) -> Outcome:
+        query = commands.ListOutlines(None, rollout)
+        page = await self._shards.ask_about(rollout, query)
+        assert isinstance(page, commands.OutlinePage)
+        live = any(outline.steps and not outline.ended for outline in page.items)
+        return _live(rollout) if live else Outcome(rollout, "deleted")
+
+
+def _live(rollout: str) -> Outcome:
+    why = f"Rollout {rollout} has not ended. Finish or cancel it first."
+    return Outcome(rollout, "kept", "rollout_live", why)

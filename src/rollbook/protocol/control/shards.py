@@ -1,0 +1,58 @@
+"""One control request's way to the shards, which stays in one timeline."""
+
+from collections.abc import AsyncIterator
+
+from msgspec.structs import replace
+
+from rollbook.core import commands
+from rollbook.core.errors import ApiError
+from rollbook.protocol.workers.ledger import TimelineEnded
+from rollbook.protocol.workers.session import Session
+
+ANY_TIMELINE = 0
+"""For a question about a checkpoint, which no restore changes."""
+
+
+class Shards:
+    def __init__(self, session: Session) -> None:
+        self.session = session
+        self.timeline = session.timeline
+        self.numbers = session.ledger.shards
+        self.shard_of = session.ledger.shard_of
+
+    async def require_timeline(self, timeline: int | None) -> None:
+        if not timeline:
+            return
+        if timeline > self.timeline:  # This worker may be the last to hear of a restore.
+            self.timeline = (await self.session.view.read()).run.timeline
+        if timeline < self.timeline:
+            raise ApiError(
+                410,
+                "timeline_ended",
+                f"A restore ended timeline {timeline}, and may have undone rollouts that were read from it. "
+                "Go back to the trainer's state at the restored checkpoint, and ask for "
+                f"timeline {self.timeline}.",
+            )
+        if timeline > self.timeline:
+            raise ApiError(400, "unknown_timeline", f"The run is in timeline {self.timeline}.")
+
+    async def ask(self, shard: int, command: commands.Command, timeline: int) -> commands.Answer:
+        try:
+            return await self.session.ledger.ask(shard, command, timeline)
+        except TimelineEnded as error:
+            raise ApiError(503, error.code, error.message) from error
+
+    async def ask_about(self, rollout: str, command: commands.Command) -> commands.Answer:
+        return await self.ask(self.shard_of(rollout), command, self.timeline)
+
+    async def pages(self, shard: int, query: commands.PagedQuery) -> AsyncIterator[commands.Page]:
+        while True:
+            page = await self.ask(shard, query, self.timeline_for(query.scope))
+            assert isinstance(page, commands.Page)
+            yield page
+            if not page.cursor:
+                return
+            query = replace(query, cursor=page.cursor)
+
+    def timeline_for(self, scope: commands.Scope | None) -> int:
+        return ANY_TIMELINE if scope else self.timeline

@@ -1,0 +1,165 @@
+"""The cluster's state as its processes report it. It is for people and probes: nothing is decided by it."""
+
+import asyncio
+from collections import Counter
+from typing import Any
+
+from rollbook.core.cluster.placement import COPIES, Placement, keeper_name, worker_name
+from rollbook.core.worker.gate import Phase
+from rollbook.core.worker.pulse import combined
+from rollbook.protocol import timing
+from rollbook.protocol.messages import CopyState, Inspect, KeeperState, Look, Vitals
+from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import ask, every
+from rollbook.protocol.workers.worker import Worker
+
+RATE_WINDOW_S = 10
+_ROLLOUTS_SHOWN = 12
+
+
+async def health_problem(worker: Worker) -> str | None:
+    """Why this worker should get no traffic, if it should not."""
+    process = worker.process
+    if worker.draining:
+        return "It is stopping, and takes no new calls."
+    if process.host in process.view.run.draining:
+        return "Its host is being drained. It still serves calls."
+    if not worker.session:
+        return process.view.problem or "It has not joined the cluster."
+    state = await ask(process.network, keeper_name(process.host), Inspect(), timing.PING_REPLY)
+    if not isinstance(state, KeeperState):
+        return "This host's keeper is not running."
+    for copy in state.copies:
+        if copy.problem:
+            return f"This host's copy of shard {copy.shard} is not ready: {copy.problem}."
+    if not all(placement.floor for placement in process.view.placements):
+        return "The ledger is being created."
+    return None
+
+
+async def cluster_status(process: Process, workers_per_host: int, history_s: int = 0) -> dict[str, Any]:
+    problem = None
+    try:  # A trainer takes `from_timeline` from here, so it must not lag.
+        await asyncio.wait_for(process.view.refresh(), timing.PING_REPLY)
+    except (ControlUnavailable, TimeoutError) as error:
+        problem = str(error) or process.view.problem or "It did not answer in time."
+    run, network = process.view.run, process.network
+    look = Look(max(history_s, RATE_WINDOW_S))
+    replies = await every(
+        [
+            *(ask(network, keeper_name(host), Inspect(), timing.PING_REPLY) for host in run.hosts),
+            *(ask(network, worker, look, timing.PING_REPLY) for worker in run.roster),
+        ]
+    )
+    copies = {
+        (copy.shard, host): copy
+        for host, reply in zip(run.hosts, replies, strict=False)
+        if isinstance(reply, KeeperState)
+        for copy in reply.copies
+    }
+    workers = dict(zip(run.roster, replies[len(run.hosts) :], strict=True))
+    expected = [worker_name(host, index) for host in run.hosts for index in range(workers_per_host)]
+    doubts = {call: rollout for copy in copies.values() for call, rollout in copy.in_doubt.items()}
+    vitals = [reply for reply in workers.values() if isinstance(reply, Vitals)]
+    pause = run.pause and run.pause.checkpoint
+    return {
+        "cluster": run.cluster,
+        "epoch": run.epoch,
+        "timeline": run.timeline,
+        "weight_version": run.weight_version,
+        "pause": pause and {"name": pause.name, "state": pause.state},
+        "gate": _gate(vitals),
+        "traffic": _traffic(vitals, history_s),
+        "unresolved": _unresolved(vitals),
+        "recent_rollouts": sorted({rollout for each in vitals for rollout in each.rollouts})[
+            :_ROLLOUTS_SHOWN
+        ],
+        "control": "unavailable" if problem else "ok",
+        "control_problem": problem,
+        "crowded": {host: level for host, level in run.crowded.items() if host in run.hosts},
+        "silent_hosts": [
+            h for h, r in zip(run.hosts, replies, strict=False) if not isinstance(r, KeeperState)
+        ],
+        "draining": run.draining,
+        "disks": {
+            host: {"free_bytes": reply.room.free, "size_bytes": reply.room.size}
+            for host, reply in zip(run.hosts, replies, strict=False)
+            if isinstance(reply, KeeperState) and reply.room
+        },
+        "workers": [_worker(name, workers.get(name)) for name in dict.fromkeys([*expected, *workers])],
+        "shards": [
+            _shard(shard, placement, copies, min(COPIES, len(run.hosts)))
+            for shard, placement in enumerate(process.view.placements)
+        ],
+        "in_doubt": [{"rollout": rollout, "call": call} for call, rollout in doubts.items()],
+    }
+
+
+def _gate(vitals: list[Vitals]) -> dict[str, float | None]:
+    """The first worker whose timer fires refuses the checkpoint. One that joined late knows less."""
+    closed = [each for each in vitals if each.closed]
+    return {
+        "age_s": max((each.gate_age_s for each in closed or vitals), default=None),
+        "reopens_in_s": min((each.reopens_in_s or 0.0 for each in closed), default=None),
+    }
+
+
+def _rate(counts: list[int]) -> float:
+    latest = counts[:RATE_WINDOW_S]
+    return round(sum(latest) / max(len(latest), 1), 2)
+
+
+def _traffic(vitals: list[Vitals], history_s: int) -> dict[str, Any]:
+    total = combined(each.traffic for each in vitals)
+    shown: dict[str, Any] = {
+        "delivered_per_s": _rate(total.delivered),
+        "undelivered_per_s": _rate(total.undelivered),
+        "latency_s": {f"p{percent}": total.quantile_s(percent / 100) for percent in (50, 90, 99)},
+    }
+    if history_s:
+        shown["history"] = {"delivered": total.delivered, "undelivered": total.undelivered}
+    return shown
+
+
+def _unresolved(vitals: list[Vitals]) -> list[dict[str, Any]]:
+    counts: Counter[tuple[str, str]] = Counter()
+    examples = {}
+    for reason, detail, count, call in (entry for each in vitals for entry in each.unresolved):
+        counts[reason, detail] += count
+        examples[reason, detail] = call
+    return [
+        {"reason": reason, "detail": detail or None, "calls": count, "example": examples[reason, detail]}
+        for (reason, detail), count in counts.most_common()
+    ]
+
+
+def _worker(name: str, reply: object) -> dict[str, Any]:
+    state, calls, rate = "missing", {}, 0.0
+    if isinstance(reply, Vitals):
+        state, calls, rate = "closed" if reply.closed else "open", reply.calls, _rate(reply.traffic.delivered)
+    phases = {phase.value: calls.get(phase.value, 0) for phase in Phase}
+    return {"name": name, "state": state, **phases, "delivered_per_s": rate}
+
+
+def _shard(
+    shard: int, placement: Placement, copies: dict[tuple[int, str], CopyState], wanted: int
+) -> dict[str, Any]:
+    states = {host: copies.get((shard, host)) for host in placement.needed}
+    ailing = {
+        host: state.problem if state else "no answer"
+        for host, state in states.items()
+        if not state or state.problem
+    }
+    problems = [f"{host}: {problem}" for host, problem in ailing.items()]
+    if not problems and len(placement.voters) < wanted:
+        problems.append(f"only {len(placement.voters)} of {wanted} copies count")
+    return {
+        "shard": shard,
+        "term": placement.term,
+        "leader": next((host for host, state in states.items() if state and state.leading), None),
+        "copies": list(placement.voters),
+        "ailing": ailing,
+        "problem": "; ".join(problems) or None,
+        "calls": max((state.calls for state in states.values() if state), default=0),
+    }

@@ -1,0 +1,1 @@
+"""What a keeper runs: logs, replication, takeovers and upkeep. Start at `keeper.py`."""

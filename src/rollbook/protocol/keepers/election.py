@@ -1,0 +1,136 @@
+"""Taking over a shard: win a term, fence a quorum, adopt the best log, lead.
+
+Fencing makes a takeover safe at any time, so suspicion can be quick. Asking the other copies first only
+keeps a host that is cut off from deposing a leader that works.
+"""
+
+import asyncio
+import logging
+
+from msgspec.structs import replace
+
+from rollbook.core.cluster.placement import Placement, keeper_name
+from rollbook.core.shard.takeover import Stalled, Standing, choose_log
+from rollbook.protocol import timing
+from rollbook.protocol.keepers.janitor import Janitor
+from rollbook.protocol.keepers.leader import Leader
+from rollbook.protocol.keepers.membership import tend_copies
+from rollbook.protocol.keepers.reading import CHUNK_BYTES
+from rollbook.protocol.keepers.replica import Replica
+from rollbook.protocol.messages import Fetch, Fetched, Survey
+from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import Signal, ask, now
+
+logger = logging.getLogger(__name__)
+
+
+class Candidate:
+    def __init__(self, process: Process, replica: Replica, rebuild_after_s: float) -> None:
+        self._process = process
+        self._replica = replica
+        self._rebuild_after_s = rebuild_after_s
+
+    @property
+    def _home(self) -> str:
+        return self._process.view.placements[self._replica.shard].favourite
+
+    async def run(self) -> None:
+        replica, process = self._replica, self._process
+        while True:
+            calm_s = timing.LEADER_SILENCE - (0 if replica.leading else replica.silence)
+            await asyncio.sleep(
+                max(calm_s, timing.HEARTBEAT / 2) + timing.HEARTBEAT * process.random.random() / 2
+            )
+            placement = process.view.placements[replica.shard]
+            if replica.leading or replica.log.backlogged or process.host not in placement.voters:
+                continue
+            if replica.silence < timing.LEADER_SILENCE and not self._due_home():
+                continue
+            try:
+                if await self._should_stand(placement):
+                    await self._take_over(placement)
+            except (Stalled, ControlUnavailable) as error:
+                if replica.stalled != str(error):
+                    logger.warning("Shard %d cannot be taken over: %s", replica.shard, error)
+                replica.stalled, replica.following_since = str(error), None
+            finally:
+                replica.taking_over = False
+
+    def _due_home(self) -> bool:
+        since = self._replica.following_since
+        return self._home == self._process.host and since is not None and now() - since > timing.RETURN_HOME
+
+    async def _should_stand(self, placement: Placement) -> bool:
+        standings = await self._survey(placement, term=0)
+        if any(standing.term > placement.term for standing in standings.values()):
+            await self._process.view.refresh()
+            return False
+        if not self._due_home() and any(standing.led for standing in standings.values()):
+            return False
+        best = standings[choose_log(placement, standings)]
+        near = [host for host, standing in standings.items() if best.end - standing.end <= CHUNK_BYTES]
+        favoured = self._home == self._process.host or self._home not in near
+        return (favoured and self._process.host in near) or self._replica.silence > timing.YIELD_TO_BETTER
+
+    async def _take_over(self, old: Placement) -> None:
+        replica, process = self._replica, self._process
+        won = await process.view.place(
+            replica.shard, old, replace(old, term=old.term + 1, leader=process.host)
+        )
+        if not won or replica.term != won.term:
+            return
+        replica.taking_over = True
+        standings = await self._survey(won, won.term)
+        source = choose_log(won, standings)
+        if not await replica.agree(won.term, standings[source].terms, standings[source].first):
+            return
+        while replica.log.end < standings[source].end and source != process.host:
+            start = replica.log.end
+            fetch = Fetch(replica.shard, won.term, standings[source].boot, start)
+            reply = await ask(process.network, keeper_name(source), fetch, timing.LEDGER_PATIENCE)
+            if replica.term != won.term or not isinstance(reply, Fetched):
+                return
+            replica.log.append_copy(reply.first or start, reply.data, first=reply.first is not None)
+            if replica.log.backlogged:
+                await replica.log.drain()
+        if not replica.log.whole:  # Only `rollbook recover` can choose it. A restart would empty it too.
+            await replica.agree(won.term, [], 0)
+        if replica.term == won.term:
+            logger.info("Leading shard %d in term %d.", replica.shard, won.term)
+            replica.caught_up()
+            replica.leader = Leader(process, replica.shard, won.term, replica.log)
+            process.crew.spawn(tend_copies(process, replica.leader, self._rebuild_after_s))
+            Janitor(process, replica.leader, replica.log).start()
+
+    async def _survey(self, placement: Placement, term: int) -> dict[str, Standing]:
+        """The voters' standings. When fencing, it returns as soon as they are enough to choose from."""
+        process = self._process
+        standings = {process.host: await self._replica.standing()}
+        pending = [host for host in placement.voters if host != process.host]
+        progress = Signal()
+
+        async def query(host: str) -> None:
+            survey = Survey(self._replica.shard, term)
+            reply = await ask(
+                process.network, keeper_name(host), survey, timing.PEER if term else timing.SURVEY
+            )
+            if isinstance(reply, Standing) and term in (0, reply.term):
+                standings[host] = reply
+            pending.remove(host)
+            progress.fire()
+
+        for host in pending:
+            process.crew.spawn(query(host))
+        # A copy that is longer than the chosen one has to fold its book afresh, so hear them all if we can.
+        if not await progress.until(lambda: not pending, timing.HEARTBEAT / 2):
+            await progress.until(lambda: not pending or (term and _suffice(placement, standings)))
+        return dict(standings)
+
+
+def _suffice(placement: Placement, standings: dict[str, Standing]) -> bool:
+    try:
+        choose_log(placement, standings)
+    except Stalled:
+        return False
+    return True

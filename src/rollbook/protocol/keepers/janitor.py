@@ -1,0 +1,216 @@
+"""A leader's background work, which keeps memory, restarts and the disk from growing with the ledger's age.
+
+All of it goes through the log, so the copies stay identical and a follower needs no logic of its own.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple, TypeVar
+
+from rollbook.core import facts
+from rollbook.core.batches import batches
+from rollbook.core.call import Stored
+from rollbook.core.shard import upkeep
+from rollbook.core.shard.rules import Decision
+from rollbook.protocol import timing
+from rollbook.protocol.keepers.leader import Leader
+from rollbook.protocol.keepers.log import Log, Unreadable
+from rollbook.protocol.keepers.quorum import Deposed
+from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import now
+
+logger = logging.getLogger(__name__)
+T = TypeVar("T")
+
+SEGMENT_BYTES = 2**24
+"""The least. A segment is also `SEGMENT_SNAPSHOTS` times as long as its snapshot."""
+SEGMENT_BYTES_WHEN_CROWDED = 2**19
+"""Each shard may waste a whole segment, which on a small disk would be all the room there is."""
+SEGMENT_SNAPSHOTS = 12
+WASTE = 1 / 3
+"""The share of the log that may be dead before the rows among it are moved."""
+WASTE_WHEN_CROWDED = 1 / 8
+# A step runs without yielding, so these bound the delay that it causes a call.
+STEP_BYTES = 2**19
+STEP_CALLS = 400
+STEP_ROLLOUTS = 64
+
+
+class _Lap(NamedTuple):
+    """One pass of compaction over the log, as that was when it began."""
+
+    end: int
+    live_bytes: int
+    arrivals: int
+
+
+class Janitor:
+    def __init__(self, process: Process, leader: Leader, log: Log) -> None:
+        self._process = process
+        self._leader = leader
+        self._log = log
+        self._idle: dict[str, tuple[int, float]] = {}
+        """Each rollout's last change, and when that was first seen."""
+        self._deletions = 0
+        self._swept = 0
+        self._lap: _Lap | None = None
+        self._residue = 0
+        """The waste that a whole lap left, with no call or deletion meanwhile. Moving rows makes some."""
+
+    @property
+    def _crowded(self) -> bool:
+        return not self._process.view.run.crowded.keys().isdisjoint(self._leader.placement.members)
+
+    @property
+    def _segment_bytes(self) -> int:
+        least = min(SEGMENT_BYTES, SEGMENT_BYTES_WHEN_CROWDED) if self._crowded else SEGMENT_BYTES
+        return max(least, SEGMENT_SNAPSHOTS * self._log.snapshot_bytes)
+
+    def start(self) -> None:
+        for chore in (self._shelve_idle, self._free_deleted, self._compact):
+            self._process.crew.spawn(self._repeat(chore))
+
+    async def _repeat(self, chore: Callable[[], Awaitable[None]]) -> None:
+        leader = self._leader
+        while True:
+            await asyncio.sleep(timing.UPKEEP * (0.5 + self._process.random.random()))
+            if leader.deposed:
+                return
+            if leader.confirmed and leader.working and leader.placement.floor:
+                with suppress(Deposed, Unreadable, ControlUnavailable):
+                    await chore()
+
+    async def _step(self, decide: Callable[[Decision], T]) -> T:
+        """One entry, confirmed before the next and no faster than the limit. Calls go on between steps."""
+        leader, log = self._leader, self._log
+        decision, result = await leader.decide(decide)
+        if decision.facts or decision.rows:
+            size = leader.append(decision)
+            await leader.confirmation()
+            await asyncio.sleep(size / timing.UPKEEP_BYTES_PER_SECOND)
+        if not leader.deposed and log.end - log.segments[-1] >= self._segment_bytes:
+            decision = _only(log, facts.Snapshot(list(log.terms)))
+            decision.attach(log.book.snapshot())
+            leader.append(decision)
+            await self._vouch()
+        if leader.deposed:
+            raise Deposed
+        return result
+
+    async def _vouch(self) -> None:
+        """A copy acts on an entry once a later one says that it was confirmed, and there may be no calls."""
+        await self._leader.confirmation()
+        self._leader.append(Decision(self._log.book, self._log.end))
+
+    def _shelve(self, ids: list[str], decision: Decision, moves: dict[int, int] | None = None) -> None:
+        upkeep.shelve(decision, ids, self._process.view.run.epoch, moves)
+
+    def _batches(self, ids: list[str]) -> list[list[str]]:
+        try:
+            return list(batches(ids, self._log.book.weight, STEP_CALLS, STEP_ROLLOUTS))
+        finally:
+            self._log.book.lend({})
+
+    async def _shelve_idle(self) -> None:
+        book, seen, due, moment = self._log.book, self._idle, [], now()
+        self._idle = {}
+        for id, rollout in book.rollouts.items():
+            change = seen.get(id)
+            change = self._idle[id] = (
+                change if change and change[0] == rollout.touched else (rollout.touched, moment)
+            )
+            if moment - change[1] >= (timing.SHELVE_ENDED if rollout.resting else timing.SHELVE_IDLE):
+                due.append(id)
+
+        def shelve(ids: list[str], decision: Decision) -> None:
+            same = [
+                id for id in ids if id in book.rollouts and book.rollouts[id].touched == self._idle[id][0]
+            ]
+            self._shelve(same, decision)
+
+        for batch in self._batches(due) or [[]]:
+            await self._step(partial(shelve, batch))
+
+    async def _free_deleted(self) -> None:
+        if (deletions := self._process.view.run.deletions) != self._deletions:
+            await self._release()
+            self._deletions = deletions
+        released = sum(len(each.released) for each in self._log.book.summary.timelines.values())
+        if released != self._swept:
+            await self._sweep()
+            self._swept = released
+
+    async def _release(self) -> None:
+        """Drop the seals that no checkpoint has. The order of these reads is what makes that safe."""
+        view, sealed = self._process.view, list(upkeep.seals(self._log.book))
+        run = (await view.read()).run  # Its earlier epochs are decided, and it names any load of ours.
+        scopes = [each.scope for each in await view.checkpoints() if each.state == "committed"]
+        await view.read()  # A restore from a checkpoint that has since gone reaches the book here.
+        kept = {(scope.timeline, scope.epoch) for scope in scopes}
+        frozen = {scope.timeline for scope in (*scopes, *run.loading.values())}
+
+        def release(decision: Decision) -> None:
+            for timeline, epoch in sealed:
+                if (
+                    timeline not in frozen
+                    if timeline < 0
+                    else epoch < run.epoch and (timeline, epoch) not in kept
+                ):
+                    decision.add(facts.Released(timeline, epoch))
+
+        await self._step(release)
+
+    async def _sweep(self) -> None:
+        book, after = self._log.book, None
+        while not self._leader.deposed and (cards := book.shelf.cards(after, 4 * STEP_ROLLOUTS)):
+            after = cards[-1].rollout
+            for batch in self._batches([card.rollout for card in cards if upkeep.suspect(book, card)]):
+                await self._step(partial(self._reconsider, batch))
+            await asyncio.sleep(timing.UPKEEP / 50)
+
+    def _reconsider(self, ids: list[str], decision: Decision) -> None:
+        self._shelve([id for id in ids if id not in decision.book.rollouts], decision)
+
+    async def _compact(self) -> None:
+        """Move what is alive from the log's start to its end, and drop the segments that this empties."""
+        leader, log = self._leader, self._log
+        while not leader.deposed:
+            shard, oldest = log.book.summary, upkeep.oldest(log.book, STEP_ROLLOUTS)
+            later = [start for start in log.segments if start > shard.start]
+            needed = min(oldest[0][0] if oldest else log.end, leader.hindmost)
+            if free := [start for start in later if start <= needed]:
+                leader.append(_only(log, facts.Trimmed(free[-1])))
+                await self._vouch()
+                continue
+            size = log.end - shard.start
+            allowed = max(self._segment_bytes, size * (WASTE_WHEN_CROWDED if self._crowded else WASTE))
+            ids = [id for position, id in oldest if later and position < later[0]]
+            if self._lap and shard.start >= self._lap.end:
+                in_vain = shard.arrivals == self._lap.arrivals and shard.live_bytes >= self._lap.live_bytes
+                self._lap, self._residue = None, size - shard.live_bytes if in_vain else 0
+            if not ids or size - shard.live_bytes <= allowed + min(self._residue, shard.live_bytes):
+                return
+            self._lap = self._lap or _Lap(log.segments[-1], shard.live_bytes, shard.arrivals)
+            await self._relocate(self._batches(ids)[0])
+
+    async def _relocate(self, ids: list[str]) -> None:
+        rows = await self._step(lambda decision: upkeep.rows_of(decision.book, ids))
+        moves: dict[int, int] = {}
+        for batch in batches(rows, lambda row: row.size, STEP_BYTES, STEP_CALLS):
+            copies = await self._step(partial(_attach, await self._log.rows(batch)))
+            moves |= {old.entry: new.entry for old, new in zip(batch, copies, strict=True)}
+        await self._step(partial(self._shelve, ids, moves=moves))
+
+
+def _only(log: Log, fact: facts.Fact) -> Decision:
+    decision = Decision(log.book, log.end)
+    decision.add(fact)
+    return decision
+
+
+def _attach(rows: list[bytes], decision: Decision) -> list[Stored]:
+    return [decision.attach(row) for row in rows]

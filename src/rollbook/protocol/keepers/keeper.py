@@ -1,0 +1,233 @@
+"""A keeper: the copies of shards that one host stores."""
+
+import asyncio
+import itertools
+import logging
+from collections.abc import Awaitable
+from functools import partial
+
+from rollbook.core.cluster.placement import COPIES, SHARDS_PER_HOST, keeper_name
+from rollbook.core.cluster.run import Run
+from rollbook.core.shard.queries import in_doubt
+from rollbook.protocol import timing
+from rollbook.protocol.enrolment import Registrar
+from rollbook.protocol.fanout import gather
+from rollbook.protocol.keepers.election import Candidate
+from rollbook.protocol.keepers.examination import Examiner
+from rollbook.protocol.keepers.log import Damaged, Log
+from rollbook.protocol.keepers.reading import Read
+from rollbook.protocol.keepers.replica import Replica
+from rollbook.protocol.keepers.watchdog import Watchdog
+from rollbook.protocol.messages import (
+    Ask,
+    CopyState,
+    Declined,
+    Enrol,
+    Examine,
+    Extent,
+    Fetched,
+    Gather,
+    Inspect,
+    KeeperRequest,
+    KeeperState,
+    Listen,
+    Measure,
+    NotLeader,
+    Peek,
+    Relay,
+    Remake,
+    Reply,
+    Verifying,
+)
+from rollbook.protocol.news import tell
+from rollbook.protocol.ports import ControlUnavailable, Disk
+from rollbook.protocol.process import Process
+from rollbook.protocol.routes import relay
+from rollbook.protocol.view import ControlWentBack
+from rollbook.protocol.waiting import ask
+
+logger = logging.getLogger(__name__)
+
+
+class WrongCluster(Exception):
+    """This host's configuration or disk does not belong with the control store."""
+
+
+class Keeper:
+    def __init__(
+        self, process: Process, disk: Disk, hosts: tuple[str, ...], rebuild_after_s: float, shards: int = 0
+    ) -> None:
+        self._process = process
+        self._disk = disk
+        self._hosts = hosts
+        self._rebuild_after_s = rebuild_after_s
+        self._shards = shards or SHARDS_PER_HOST * len(hosts)
+        self._watchdog = Watchdog(process)
+        self._registrar = Registrar(process)
+        self._examiner = Examiner(process.crew)
+        self._candidates: dict[int, asyncio.Task[None]] = {}
+        self.replicas: dict[int, Replica] = {}
+        self.booted = False
+
+    async def run(self) -> None:
+        """Runs until the disk fails or an invariant breaks, which it raises."""
+        self._process.crew.spawn(self._boot())
+        await self._process.crew.watch()
+
+    async def _boot(self) -> None:
+        view = self._process.view
+        logs = {shard: await self._open(shard) for shard in sorted(self._disk.shards())}
+        await self._meet_control(logs)
+        for shard, log in logs.items():
+            self._adopt(shard, log)
+        await self._match_placements()
+        view.listeners.append(self._observe)
+        self._observe()
+        self.booted = True
+        self._process.crew.spawn(view.follow())
+        self._process.crew.spawn(self._scrub())
+        while True:
+            await view.changed.wait(timing.PEER)
+            await self._match_placements()
+
+    async def _scrub(self) -> None:
+        """Damage that nobody read would wait until the other copies were damaged too."""
+        for turn in itertools.count():
+            await asyncio.sleep(timing.SCRUB)
+            if replicas := list(self.replicas.values()):
+                await replicas[turn % len(replicas)].log.scrub()
+
+    async def _open(self, shard: int) -> Log:
+        log = Log(*await self._disk.open(shard), self._process.crew)
+        log.peers = partial(self._peers, shard)
+        await log.load()
+        if log.floor > log.end:
+            logger.warning("Shard %d is damaged at byte %d. Peers will supply the rest.", shard, log.end)
+        return log
+
+    def _peers(self, shard: int) -> list[Read]:
+        async def peek(host: str, start: int, length: int) -> bytes:
+            seconds = timing.PEER + length / timing.BYTES_PER_SECOND
+            reply = await ask(self._process.network, keeper_name(host), Peek(shard, start, length), seconds)
+            return reply.data if isinstance(reply, Fetched) else b""
+
+        members = self._process.view.placements[shard].members
+        return [partial(peek, host) for host in members if host != self._process.host]
+
+    async def _meet_control(self, logs: dict[int, Log]) -> None:
+        process, view = self._process, self._process.view
+        complaint = None
+        while True:
+            try:
+                await view.note_boot(process.host, process.random.getrandbits(63))
+                if not view.run.serial and not any(log.end for log in logs.values()):
+                    await view.found(Run(f"{process.random.getrandbits(64):016x}", self._hosts, self._shards))
+                break
+            except ControlUnavailable as error:
+                if complaint != (complaint := str(error)):
+                    logger.info("Waiting for the control store: %s", error)
+                await asyncio.sleep(timing.HEARTBEAT)
+        run = view.run
+        for shard, log in logs.items():
+            if log.end and (
+                log.book.summary.cluster != run.cluster
+                or log.book.summary.serial > run.serial
+                or log.terms[-1][0] > view.placements[shard].term
+            ):
+                raise WrongCluster(ControlWentBack(f"this host's copy of shard {shard} is ahead of it"))
+
+    def _adopt(self, shard: int, log: Log) -> None:
+        process = self._process
+        replica = Replica(shard, log, process.view.placements[shard].term, process.random.getrandbits(63))
+        self.replicas[shard] = replica
+        self._candidates[shard] = process.crew.spawn(Candidate(process, replica, self._rebuild_after_s).run())
+
+    async def _match_placements(self) -> None:
+        """Make a copy of each shard that was placed here, and remove those that are whole elsewhere."""
+        placements, host = self._process.view.placements, self._process.host
+        for shard in range(len(placements)):
+            wanted = host in placements[shard].members
+            if wanted and shard not in self.replicas:
+                self._adopt(shard, await self._open(shard))
+            elif not wanted and shard in self.replicas and len(placements[shard].voters) == COPIES:
+                await self._silence(replica := self.replicas.pop(shard))
+                await replica.log.truncate(0)  # So that a read under way is not taken for damage.
+                await self._disk.remove(shard)
+                logger.info("Removed the copy of shard %d, which was rebuilt elsewhere.", shard)
+
+    async def _silence(self, replica: Replica) -> None:
+        self._candidates.pop(replica.shard).cancel()
+        replica.fence(replica.term + 1)
+        await replica.standing()  # Waits for a truncation that is under way.
+
+    def _observe(self) -> None:
+        for shard, replica in self.replicas.items():
+            replica.fence(self._process.view.placements[shard].term)
+            if replica.leader:
+                replica.leader.observe()
+        self._watchdog.observe()
+
+    async def handle(self, request: KeeperRequest) -> Reply:
+        return await self.begin(request)
+
+    def begin(self, request: KeeperRequest) -> Awaitable[Reply]:
+        """Like `handle`, but it may act at once, and return a future that needs no task."""
+        if type(request) is Ask and self.booted and (replica := self.replicas.get(request.shard)):
+            if request.run:
+                self._process.view.learn(request.run)
+            if leader := replica.leading:
+                return leader.answer(request)
+        return self._handle(request)
+
+    async def _handle(self, request: KeeperRequest) -> Reply:
+        if isinstance(request, Relay):
+            return await relay(self._process.network, request)
+        if not self.booted:
+            return Declined()
+        if isinstance(request, Gather):
+            return await gather(self._process, request)
+        if isinstance(request, Listen):
+            return await tell(self._process.view, request)
+        if isinstance(request, Enrol):
+            return await self._registrar.enrol(request)
+        if isinstance(request, Inspect):
+            return self._state()
+        if isinstance(request, Ask):
+            return NotLeader()
+        replica = self.replicas.get(request.shard)
+        if isinstance(request, Verifying):
+            return await self._verify(request, replica) if replica else Declined()
+        return await replica.handle(request) if replica else Declined()
+
+    async def _verify(self, request: Verifying, replica: Replica) -> Reply:
+        if isinstance(request, Examine):
+            return await self._examiner.handle(request, replica)
+        if isinstance(request, Measure) and replica.leading and (end := replica.leading.confirmed):
+            log = replica.log
+            return Extent(list(log.terms), [*(start for start in log.segments if start < end), end])
+        if isinstance(request, Remake) and request.boot == replica.boot:
+            self.booted = False
+            self._process.crew.spawn(self._remake(replica, request))
+        return Declined()
+
+    async def _remake(self, replica: Replica, request: Remake) -> None:
+        await self._silence(replica)
+        if request.kind == "copies":
+            await replica.log.truncate(0)
+        elif request.kind == "index":
+            await replica.log.drop_index()
+        raise Damaged(f"`rollbook verify` found shard {replica.shard} damaged, and it will be made again.")
+
+    def _state(self) -> KeeperState:
+        view = self._process.view
+        copies = []
+        for shard, placement in enumerate(view.placements):
+            if self._process.host not in placement.needed:
+                continue
+            if replica := self.replicas.get(shard):
+                book, leading = replica.log.book, bool(replica.leading)
+                doubts = in_doubt(book) if leading else {}
+                copies.append(CopyState(shard, leading, replica.problem, book.summary.arrivals, doubts))
+            else:
+                copies.append(CopyState(shard, False, "it is being created", 0, {}))
+        return KeeperState(view.run.serial, copies, self._process.room)

@@ -1,0 +1,164 @@
+"""Leading a shard for one term: deciding commands, and answering once the decision is on a quorum."""
+
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import TypeVar
+
+from rollbook.core import commands, facts
+from rollbook.core.call import Stored
+from rollbook.core.errors import ensure
+from rollbook.core.shard.book import Wanted
+from rollbook.core.shard.rules import Decision
+from rollbook.protocol import timing
+from rollbook.protocol.keepers.log import Log, Unreadable
+from rollbook.protocol.keepers.quorum import Deposed, Quorum
+from rollbook.protocol.messages import (
+    Ask,
+    Evict,
+    NotLeader,
+    Outdated,
+    Reply,
+    Superseded,
+)
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import ask, now
+
+T = TypeVar("T")
+
+_OF_A_CALL = (commands.Arrive, commands.Record, commands.Settle)
+_PATIENT = (*_OF_A_CALL, commands.Declare)
+_USUAL = (commands.Generate, commands.Done)
+
+
+async def _ready(reply: Reply) -> Reply:
+    return reply
+
+
+class Leader(Quorum):
+    """Its log already holds every entry that an earlier term confirmed."""
+
+    def __init__(self, process: Process, shard: int, term: int, log: Log) -> None:
+        super().__init__(process, shard, term, log)
+        self._lost_sends = 0
+        """A new leader cannot tell how long ago a send was lost, so it takes them all to be recent."""
+        self._straggling_until = now()
+
+        decision = Decision(log.book, log.end)
+        decision.add(facts.Elected(process.view.run.cluster))
+        self.append(decision)
+        self.opening = log.end
+        self.observe()
+
+    def observe(self) -> None:
+        """Act on what the control store now says."""
+        if self.deposed:
+            return
+        self._match_followers()
+        decision = Decision(self._log.book, self._log.end)
+        decision.align(self._process.view.run)
+        if decision.facts:
+            self.append(decision)
+        self.confirm_by(now())
+
+    def answer(self, asked: Ask) -> Awaitable[Reply]:
+        """A call's usual commands are decided here and now, and get a future, so that they need no task."""
+        command, book = asked.command, self._log.book
+        if self.deposed or not isinstance(command, _OF_A_CALL) or command.rollout not in book.rollouts:
+            return self._answer_slowly(asked)
+        decision = Decision(book, self._log.end, now() - asked.waited_s)
+        return self._carry_out(asked, decision, self._answer(asked, decision))
+
+    async def _answer_slowly(self, asked: Ask) -> Reply:
+        try:
+            decision, answer = await self.decide(partial(self._answer, asked), now() - asked.waited_s)
+        except (Deposed, Unreadable):  # Rows may have moved meanwhile. Every command is safe to repeat.
+            return NotLeader()
+        return await self._carry_out(asked, decision, answer)
+
+    def _carry_out(self, asked: Ask, decision: Decision, answer: Reply) -> Awaitable[Reply]:
+        if type(answer) in _USUAL and not decision.evicted:
+            self.append(decision)
+            return self._enough_for(asked, answer)
+        if not isinstance(answer, commands.Answer) or isinstance(answer, commands.Wait):
+            return _ready(answer)
+        self.append(decision)
+        return self._complete(asked.command, decision, self._once_confirmed(answer, self._gap_s(asked)))
+
+    def _enough_for(self, asked: Ask, answer: Reply) -> Awaitable[Reply]:
+        """If an arrival is lost, its row is refused and nothing is sent. So it need not be on disk yet."""
+        gap_s, kind = self._gap_s(asked), type(asked.command)
+        if type(answer) is commands.Generate:
+            return self._once_seen(answer, gap_s)
+        if self._process.view.run.pause:
+            return self._once_confirmed(answer)
+        if kind is commands.Settle:
+            return self._once_confirmed(answer, gap_s, now() + timing.SETTLE_DELAY)
+        return self._once_confirmed(answer, max(gap_s, timing.SYNC_GAP) if kind is commands.Record else 0)
+
+    def _gap_s(self, asked: Ask) -> float:
+        patient = isinstance(asked.command, _PATIENT) and not self._process.view.run.pause
+        return min(asked.gap_s, timing.WIDEST_GAP) if patient else 0
+
+    async def _complete(self, command: commands.Command, decision: Decision, held: Awaitable[Reply]) -> Reply:
+        if isinstance(answer := await held, NotLeader):
+            return answer
+        for worker, attempt in decision.evicted:
+            self._process.crew.spawn(ask(self._process.network, worker, Evict(attempt), timing.PEER))
+        try:
+            if isinstance(command, commands.ListDoubts) and isinstance(answer, commands.Doubts):
+                answer.straggling_s = max(0.0, self._straggling_until - now())
+            if isinstance(answer, commands.Replay):
+                (answer.row,) = await self._rows([answer.stored])
+            elif isinstance(answer, commands.CallPage):
+                stored = [(row, row.stored) for row in answer.items if row.stored]
+                for (row, _), data in zip(stored, await self._rows([at for _, at in stored]), strict=True):
+                    row.stored, row.data = None, data
+            return answer
+        except (Deposed, Unreadable):
+            return NotLeader()
+
+    def _answer(self, asked: Ask, decision: Decision) -> Reply:
+        run = self._process.view.run
+        if run.serial < max(asked.serial, decision.book.summary.serial):
+            return NotLeader() if asked.run else Outdated()
+        if not run.enrols(asked.sender) or asked.timeline not in (0, run.timeline):
+            return Superseded(run)
+        if not self.working or not self.placement.floor:
+            return NotLeader()
+        return decision.answer(asked.command, asked.sender)
+
+    async def decide(self, work: Callable[[Decision], T], asked_at: float = 0.0) -> tuple[Decision, T]:
+        """Run `work` once the records that it wants are at hand. `append` whatever it adds at once."""
+        records: dict[Stored, bytes] = {}
+        while not self.deposed:
+            book = self._log.book
+            decision = Decision(book, self._log.end, asked_at)
+            book.lend(records)
+            try:
+                return decision, work(decision)
+            except Wanted as wanted:
+                ensure(not decision.facts, "A decision was half made")
+                missing = wanted.records
+            finally:
+                book.lend({})
+            records |= zip(missing, await self._rows(missing), strict=True)
+        raise Deposed
+
+    async def _rows(self, wanted: list[Stored]) -> list[bytes]:
+        """A leader that is deposed meanwhile may be refolding its log, and cannot trust what it read."""
+        rows = [] if self.deposed else await self._log.rows(wanted)
+        if self.deposed:
+            raise Deposed
+        return rows
+
+    def append(self, decision: Decision) -> int:
+        """Returns the entry's size."""
+        if self.deposed:
+            raise Deposed
+        log, start = self._log, self._log.end
+        log.append_own(self.term, self.confirmed, decision.facts, b"".join(decision.rows))
+        self._synced.push_within(timing.HEARTBEAT)
+        if self._lost_sends != log.book.summary.lost_sends:
+            self._lost_sends = log.book.summary.lost_sends
+            self._straggling_until = now() + timing.FRESH_PERMISSION * timing.CLOCK_RATIO
+        return log.end - start

@@ -1,0 +1,369 @@
+"""One copy of a shard: its frames on disk, and the book that they fold into.
+
+    first            indexed                       durable   end
+      | segment | ... | segment | segment           |         |
+      settled: mended in place  | folded again at a restart
+
+Every segment but a log's very first starts with a snapshot. Once a snapshot is confirmed, the shelf's changes
+before it go into the index, and the log before it is never folded again.
+"""
+
+import asyncio
+import logging
+from bisect import bisect_right
+from collections import deque
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
+from zlib import crc32
+
+from msgspec import msgpack
+
+from rollbook.core import facts
+from rollbook.core.call import Stored
+from rollbook.core.errors import ensure
+from rollbook.core.shard import frames
+from rollbook.core.shard.book import Book
+from rollbook.core.shard.frames import BadFrame, Frame
+from rollbook.core.shard.shelf import Shelf
+from rollbook.core.shard.takeover import Terms
+from rollbook.protocol.keepers.reading import Read, confirmed_beyond, read_frames
+from rollbook.protocol.ports import IndexFile, LogFile
+from rollbook.protocol.waiting import Crew, Signal
+
+logger = logging.getLogger(__name__)
+
+TAIL_BYTES = 2**20
+"""How much of the durable log stays in memory, for followers that are slightly behind."""
+MAX_UNSYNCED_BYTES = 2**27
+_MARK = b"@"
+"""In the index: the position and term of the snapshot that it goes with."""
+
+
+class Damaged(OSError):
+    """Bytes that were sound have changed. The keeper restarts, and then repairs the copy from a peer."""
+
+
+class Unreadable(Exception):
+    """Those bytes have been dropped from this copy, or are damaged and no peer has mended them yet."""
+
+
+class Unmended(NamedTuple):
+    position: int
+    retry: Callable[[], Awaitable[object]]
+
+
+class _Step(NamedTuple):
+    """What may be done on disk once the log is confirmed up to `end`."""
+
+    end: int
+    snapshot: int | None
+    start: int
+
+
+class Log:
+    """The book includes entries that are not confirmed yet, so dropping any means folding it afresh."""
+
+    def __init__(self, file: LogFile, index: IndexFile, crew: Crew) -> None:
+        self._file = file
+        self._index = index
+        self._crew = crew
+        self.uncache, self.check_index = file.uncache, index.check
+        self.floor = 0
+        self.synced = Signal()
+        self.on_sync: Callable[[], None] | None = None
+        self.peers: Callable[[], Sequence[Read]] = tuple
+        """The other copies' bytes, of which nothing is assumed."""
+        self.mended = 0
+        self._has_junk = False
+        self._writing = False
+        self._settling = False
+        self._housekeeping = asyncio.Lock()
+        self._truncations = 0
+        """Odd while one is under way."""
+        self._forget()
+
+    def _forget(self) -> None:
+        self.book = Book(Shelf(self._index))
+        self.terms: Terms = []
+        self.segments: list[int] = []
+        self.snapshot_bytes = 0
+        """The size of the latest."""
+        self.indexed = 0
+        self.end = 0
+        self.durable = 0
+        """The end of what is on this disk. A leader's `confirmed` is the end of what is on a quorum."""
+        self._flushed = 0
+        self._tail = bytearray()
+        self._confirmed = 0
+        """The most that any frame says is confirmed."""
+        self._vouched = 0
+        """The same, of the frames on this disk."""
+        self._steps: deque[_Step] = deque()
+        self._start = 0
+        self._scrubbed = self._lap_end = 0
+        self.unmended: Unmended | None = None
+        """The latest damage for which no peer had the bytes."""
+
+    @property
+    def first(self) -> int:
+        return self.segments[0] if self.segments else 0
+
+    @property
+    def whole(self) -> bool:
+        """A copy that began in the middle lacks some rollouts, until it reaches where they were rewritten."""
+        return self.first <= self.book.summary.start
+
+    @property
+    def backlogged(self) -> bool:
+        return self.end - self.durable > MAX_UNSYNCED_BYTES
+
+    # Folding
+
+    async def load(self) -> None:
+        """Fold the sound frames. Whatever follows them stays in the file until there is better to write."""
+        self._forget()
+        segments, size = self._file.segments(), await self._file.size()
+        at = self.indexed = await self._marked(size)
+        if not at:
+            await self._index.clear()
+            at = segments[0] if segments else 0
+        self.segments = [start for start in segments if start < at]
+        try:
+            while at < size:
+                self._fold((await read_frames(self._file.read, at, size))[1])
+                at, self._vouched = self.end, self._confirmed
+                await self._settle()
+        except BadFrame:
+            self.floor = await confirmed_beyond(self._file, at, size)
+        if not self.whole:
+            self.floor = max(self.floor, self._confirmed)
+            await self._index.clear()
+            self._forget()
+        self.durable = self.end
+        self._has_junk = self.end < size or any(start >= self.end for start in self._file.segments())
+
+    async def _marked(self, size: int) -> int:
+        """Where the snapshot that goes with the index is, or 0 if this log does not have it."""
+        position, term = msgpack.decode(
+            self._index.get(_MARK) or msgpack.encode((0, 0)), type=tuple[int, int]
+        )
+        with suppress(BadFrame):
+            if (
+                0 < position < size
+                and (await read_frames(self._file.read, position, size))[1][0].term == term
+            ):
+                return position
+        return 0
+
+    def _fold(self, found: list[Frame]) -> None:
+        for frame in found:
+            inside = frame.facts
+            if frame.start != self.end:  # It is the first that this copy folds.
+                if not inside or not isinstance(inside[0], facts.Snapshot):
+                    raise BadFrame
+                self.book, self.terms = Book(self.book.shelf, bytes(frame.rows)), inside[0].terms
+                self.end = frame.start
+            for fact in inside:
+                self.book.apply(fact, frame.start)
+            self._extend(frame.term, frame.end, frame.confirmed, inside)
+
+    def _extend(self, term: int, end: int, confirmed: int, inside: list[facts.Fact]) -> None:
+        if not self.terms or self.terms[-1][0] != term:
+            ensure(not self.terms or self.terms[-1][0] < term, "The terms in a log went down")
+            self.terms.append((term, self.end))
+        snapshot = bool(inside) and type(inside[0]) is facts.Snapshot
+        if snapshot or not self.end:
+            self.segments.append(self.end)
+            self.snapshot_bytes = end - self.end
+        if snapshot or self._start != self.book.summary.start:
+            self._start = self.book.summary.start
+            self._steps.append(_Step(end, self.end if snapshot else None, self._start))
+        self.end, self._confirmed = end, max(self._confirmed, confirmed)
+
+    def _term_at(self, position: int) -> int:
+        return self.terms[bisect_right(self.terms, position, key=lambda term: term[1]) - 1][0]
+
+    # Writing
+
+    def append_own(self, term: int, confirmed: int, inside: list[facts.Fact], rows: bytes) -> None:
+        """Add an entry whose facts are in the book already."""
+        frame = frames.encode(term, self.end, confirmed, inside, rows)
+        self._extend(term, self.end + len(frame), confirmed, inside)
+        self._tail += frame
+
+    def append_copy(self, start: int, data: bytes, *, first: bool = False) -> None:
+        """Add what is new of another copy's frames from `start`. A gap or a bad frame adds nothing.
+
+        With `first`, the other copy starts there, and so may an empty one.
+        """
+        if self.end or not first:
+            if not start <= self.end < start + len(data):
+                return
+            start, data = self.end, data[self.end - start :]
+        empty = not self.end
+        try:
+            self._fold(frames.split(data, start))
+        except BadFrame:
+            return
+        if empty:
+            self.durable = start
+        self._tail += memoryview(data)[: self.end - start]
+
+    def flush(self) -> None:
+        """Start to make all that has been added durable."""
+        self._flushed = self.end
+        if not self._writing and self.durable < self.end:
+            self._writing = True
+            self._crew.spawn(self._write())
+
+    async def _write(self) -> None:
+        if self._has_junk:
+            await self._file.truncate(self.durable if self.durable > self.first else 0)
+            self._has_junk = False
+        while (start := self.durable) < self._flushed:
+            at = bisect_right(self.segments, start)
+            end = self.segments[at] if at < len(self.segments) else self.end
+            vouched = self._confirmed if end == self.end else self._vouched
+            await self._file.write(start, self._from_tail(start, end), segment=self.segments[at - 1] == start)
+            self.durable, self._vouched = end, vouched
+            del self._tail[: max(0, len(self._tail) - (self.end - end) - TAIL_BYTES)]
+            if self.on_sync:
+                self.on_sync()
+            if self._step_due and not self._settling:
+                self._settling = True
+                self._crew.spawn(self._settle())
+            self.synced.fire()
+        self._writing = False
+
+    @property
+    def _step_due(self) -> bool:
+        return bool(self._steps) and self._steps[0].end <= self._vouched
+
+    async def _settle(self) -> None:
+        async with self._housekeeping:
+            while self._step_due:
+                _, snapshot, start = self._steps.popleft()
+                if snapshot and snapshot > self.indexed:
+                    mark = {_MARK: msgpack.encode((snapshot, self._term_at(snapshot)))}
+                    await self._index.write(self.book.shelf.changes_before(snapshot) | mark)
+                    self.book.shelf.indexed(snapshot)
+                    self.indexed = snapshot
+                if start > self.first:
+                    self.segments = [start, *(later for later in self.segments if later > start)]
+                    await self._file.trim(start)
+            self._settling = False
+        self.synced.fire()
+
+    async def drain(self) -> None:
+        self.flush()
+        await self.synced.until(lambda: self.durable == self.end and not self._settling)
+
+    async def truncate(self, end: int) -> None:
+        """The caller makes sure that nothing else adds to the log meanwhile."""
+        if end >= self.end:
+            return
+        self._truncations += 1
+        await self.drain()
+        async with self._housekeeping:
+            await self._file.truncate(end if end > self.first else 0)
+        await self.load()
+        self._truncations += 1
+        if self.end not in (0, end):
+            raise Damaged(f"The frame at {self.end} is damaged.")
+
+    async def drop_index(self) -> None:
+        """The keeper must stop after this."""
+        await self._housekeeping.acquire()  # For good: a later write would mark what is left as whole.
+        await self._index.clear()
+
+    # Reading
+
+    def _in_tail(self, position: int) -> bool:
+        return position >= self.end - len(self._tail)
+
+    def _from_tail(self, start: int, end: int) -> bytes:
+        first = self.end - len(self._tail)
+        return bytes(memoryview(self._tail)[start - first : end - first])
+
+    async def read(self, start: int) -> bytes:
+        """Some whole frames from `start`, or none at the end of the log. Raises `Unreadable`."""
+        if start < self.first:
+            raise Unreadable(f"The log no longer has position {start}.")
+        return self._from_tail(start, self.end) if self._in_tail(start) else await self.check(start)
+
+    async def check(self, start: int) -> bytes:
+        """The same, but from the file, and only up to `durable`."""
+        truncations = self._truncations
+        with suppress(BadFrame):
+            return (await read_frames(self._file.read, start, self.durable))[0]
+        self._require_settled(start, truncations)
+        for peer in self.peers():
+            with suppress(BadFrame):
+                data, found = await read_frames(peer, start, self.indexed)
+                self._require_settled(start, truncations)
+                # One leader writes each term, so a frame with this term at this position is the same frame.
+                if all(frame.term == self._term_at(frame.start) for frame in found):
+                    return await self._mend(start, data, truncations)
+        self.unmended = Unmended(start, partial(self.check, start))
+        raise Unreadable(f"The frame at {start} is damaged, and no other copy has supplied it.")
+
+    async def scrub(self) -> None:
+        """Check the file's next chunk, round and round."""
+        if unmended := self.unmended:
+            with suppress(Unreadable):
+                await unmended.retry()
+            if self.unmended is unmended:
+                self.unmended = None
+        truncations = self._truncations
+        if not self.first <= self._scrubbed < self._lap_end:  # A busy log's end would never be reached.
+            self._scrubbed, self._lap_end = self.first, self.durable
+        start = self._scrubbed
+        try:
+            end = start + len(await self.check(start)) if start < self.durable else 0
+        except Unreadable as error:
+            logger.warning("%s", error)
+            end = next((later for later in self.segments if later > start), self._lap_end)
+        if truncations == self._truncations and not truncations % 2:
+            self._scrubbed = end
+
+    async def raw(self, start: int, length: int) -> bytes:
+        """For a peer, which checks them itself."""
+        return await self._file.read(start, length)
+
+    async def rows(self, wanted: Sequence[Stored]) -> list[bytes]:
+        """Rows or records. Raises `Unreadable`."""
+        truncations = self._truncations
+        spans = {each: (each.entry + frames.HEADER_SIZE, each.size) for each in wanted}
+        found = {
+            each: self._from_tail(at, at + size) for each, (at, size) in spans.items() if self._in_tail(at)
+        }
+        if stored := [each for each in spans if each not in found]:
+            for each, row in zip(stored, await self._file.read_all([spans[s] for s in stored]), strict=True):
+                found[each] = row if crc32(row) == each.crc else await self._mend_row(each, truncations)
+        return [found[each] for each in wanted]
+
+    async def _mend_row(self, stored: Stored, truncations: int) -> bytes:
+        start = stored.entry + frames.HEADER_SIZE
+        self._require_settled(start, truncations)
+        for peer in self.peers():
+            row = await peer(start, stored.size)
+            if (len(row), crc32(row)) == (stored.size, stored.crc):
+                return await self._mend(start, row, truncations)
+        self.unmended = Unmended(start, partial(self.rows, [stored]))
+        raise Unreadable(f"The row at {stored.entry} is damaged, and no other copy has supplied it.")
+
+    def _require_settled(self, start: int, truncations: int) -> None:
+        if truncations != self._truncations or truncations % 2 or start < self.first:
+            raise Unreadable(f"The log no longer has position {start}.")
+        if start >= self.indexed:
+            raise Damaged(f"The log is damaged at byte {start}.")
+
+    async def _mend(self, start: int, data: bytes, truncations: int) -> bytes:
+        async with self._housekeeping:
+            self._require_settled(start, truncations)
+            await self._file.mend(start, data)
+        self.mended += 1
+        logger.warning("A log was damaged near byte %d, and has been mended from another copy.", start)
+        return data

@@ -1,0 +1,242 @@
+"""Getting a leader's entries to its followers, and knowing what two copies have.
+
+An entry is *seen* once two voters have it in memory. That shows that its leader was not deposed, and it
+outlives any one crash. It is *confirmed* once two have it on disk, and only then may a reply follow from it.
+
+One follower is *prompt*, and gets each entry when somebody waits for it. The other gets them with its
+heartbeats, and at once whenever the first two copies are slow.
+"""
+
+import asyncio
+import math
+from dataclasses import dataclass, field
+
+from rollbook.core.cluster.placement import Placement, copies_to_confirm, keeper_name
+from rollbook.core.commands import Done
+from rollbook.core.shard.takeover import Standing
+from rollbook.protocol import timing
+from rollbook.protocol.keepers.beat import Beat
+from rollbook.protocol.keepers.log import Log, Unreadable
+from rollbook.protocol.messages import Append, Appended, Declined, Follow, NotLeader, Reply
+from rollbook.protocol.pace import Pacer
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import Signal, ask, now
+
+
+class Deposed(Exception):
+    """The leader's term has ended. What it appended last may still be confirmed, by the next leader."""
+
+
+@dataclass(slots=True)
+class _Follower:
+    heard: float
+    end: int = 0
+    durable: int = 0
+    due: Signal = field(default_factory=Signal)
+
+
+def _until_heartbeat() -> float:
+    """All of a keeper's heartbeats leave together, so that each peer wakes once for them."""
+    least = timing.HEARTBEAT / 4
+    return least + -(now() + least) % timing.HEARTBEAT
+
+
+class Quorum:
+    def __init__(self, process: Process, shard: int, term: int, log: Log) -> None:
+        self._process = process
+        self._log = log
+        self.shard = shard
+        self.term = term
+        self.deposed = False
+        self.opening = log.end + 1
+        """An entry of this term ends here or later. Nothing counts until it is on a quorum."""
+        self.dropping: tuple[str, int] | None = None
+        """A voter that may have been dropped from the placement with this serial, so must not count."""
+        self._followers: dict[str, _Follower] = {}
+        self._seen, self._synced = Beat(self._send), Beat(self._sync)
+        self._prompt = ""
+        self._hedge: asyncio.TimerHandle | None = None
+        self._hedged = 0
+        """Up to here, every follower is prompt."""
+        log.on_sync = self._count
+
+    @property
+    def confirmed(self) -> int:
+        return self._synced.reached
+
+    @property
+    def placement(self) -> Placement:
+        return self._process.view.placements[self.shard]
+
+    @property
+    def working(self) -> bool:
+        if self.deposed or self._log.backlogged:
+            return False
+        prompt = self._followers.get(self._prompt)
+        if prompt and now() - prompt.heard < timing.PEER:
+            return True
+        return sum(self.silence(host) < timing.PEER for host in self.placement.needed) >= self._needed
+
+    @property
+    def _needed(self) -> int:
+        return copies_to_confirm(self._process.view.run)
+
+    def silence(self, host: str) -> float:
+        return 0 if host == self._process.host else now() - self._followers[host].heard
+
+    def durable(self, host: str) -> int:
+        return self._log.durable if host == self._process.host else self._followers[host].durable
+
+    @property
+    def hindmost(self) -> int:
+        """The least that any voter has, or the learner if it answers and has begun.
+
+        A copy that is trimmed past must be emptied, and to a takeover an empty voter is a bad disk.
+        """
+        learner, ends = self.placement.learner, [self.durable(host) for host in self.placement.voters]
+        if learner and self.silence(learner) < timing.PEER and self.durable(learner):
+            ends.append(self.durable(learner))
+        return min(ends)
+
+    def depose(self) -> None:
+        """Entries that were not confirmed may still be, by the next leader. Their senders ask again."""
+        self.deposed = True
+        self._seen.give_up()
+        self._synced.give_up()
+        for follower in self._followers.values():
+            follower.due.fire()
+
+    def _match_followers(self) -> None:
+        placement, host = self.placement, self._process.host
+        self._followers = {
+            peer: known for peer, known in self._followers.items() if peer in placement.members
+        }
+        for peer in placement.members:
+            if peer != host and peer not in self._followers:
+                self._followers[peer] = _Follower(heard=now())
+                self._process.crew.spawn(self._feed(peer, self._followers[peer]))
+        if self._prompt not in placement.voters:
+            self._prompt = next((voter for voter in placement.voters if voter != host), "")
+        self._count()
+
+    # Waiting
+
+    def confirm_by(self, due: float) -> None:
+        """Start to confirm all that has been appended, at that time at the latest."""
+        self._synced.push_by(due)
+
+    async def confirmation(self) -> None:
+        """Returns once the entry that was just appended is confirmed."""
+        if isinstance(await self._once_confirmed(Done()), NotLeader):
+            raise Deposed
+
+    def _once_confirmed(
+        self, reply: Reply, gap_s: float = 0, earliest: float = -math.inf
+    ) -> asyncio.Future[Reply]:
+        """To share a sync with later entries, it waits until `earliest`, and `gap_s` after the last sync."""
+        return self._synced.hold(reply, self._log.end, max(self._synced.last + gap_s, earliest))
+
+    def _once_seen(self, reply: Reply, gap_s: float) -> asyncio.Future[Reply]:
+        """A lone copy would not outlive a crash, so must have it on disk."""
+        beat = self._seen if self._needed > 1 else self._synced
+        return beat.hold(reply, self._log.end, max(self._seen.last, self._synced.last) + gap_s)
+
+    # Pushing
+
+    def _sync(self) -> None:
+        self._synced.covers(self._log.end)
+        self._log.flush()
+        self._send()
+
+    def _send(self) -> None:
+        self._seen.covers(self._log.end)
+        self._wake()
+        self._arm()
+
+    def _wake(self) -> None:
+        for host, follower in self._followers.items():
+            if self._is_due(host, follower):
+                follower.due.fire()
+
+    def _is_due(self, host: str, follower: _Follower) -> bool:
+        # A change of voters waits for copies to have all that is confirmed, so none may lag by design then.
+        if host == self._prompt or self.placement.learner:
+            return follower.end < self._seen.pushed or follower.durable < self._synced.pushed
+        return follower.end < self._hedged or follower.durable < min(self._hedged, self._synced.pushed)
+
+    def _arm(self) -> None:
+        if not self._hedge and (self._seen.outstanding or self._synced.outstanding):
+            self._hedge = asyncio.get_running_loop().call_later(timing.HEDGE, self._use_everyone)
+
+    def _use_everyone(self) -> None:
+        self._hedge, self._hedged = None, self._seen.pushed
+        self._wake()
+
+    def _count(self, answered: str = "") -> None:
+        if self.deposed:
+            return
+        log, placement, needed = self._log, self.placement, self._needed
+        counted = [host for host in placement.voters if (host, placement.serial) != self.dropping]
+        if len(counted) < needed:
+            return
+        durable = sorted([self.durable(host) for host in counted])[-needed]
+        seen = sorted([self._followers.get(host, log).end for host in counted])[-needed]
+        hedging = self._seen.reached < self._hedged or self.confirmed < min(self._hedged, self._synced.pushed)
+        woke = durable >= self.opening and self._synced.reach(durable)
+        if (seen >= self.opening and self._seen.reach(seen)) or woke:
+            if hedging and answered in counted:
+                self._prompt = answered
+            if self._hedge:
+                self._hedge.cancel()
+                self._hedge = None
+        self._arm()
+
+    async def _feed(self, host: str, follower: _Follower) -> None:
+        """Keep one follower's copy up to date."""
+        while self._feeds(host, follower):
+            reply = await self._tell(host, Follow(self.shard, self.term, self._log.terms, self._log.first))
+            if isinstance(reply, Standing):
+                follower.end = follower.durable = 0  # It may have restarted on another disk.
+                await self._stream(host, follower, reply.boot, reply.end)
+            else:
+                await asyncio.sleep(timing.HEARTBEAT)
+
+    async def _stream(self, host: str, follower: _Follower, boot: int, start: int) -> None:
+        log = self._log
+        goal = log.end
+        pacer = Pacer(self._process.pace.bytes_per_s, goal)
+        while self._feeds(host, follower):
+            paced = host == self.placement.learner and len(self.placement.voters) >= self._needed
+            allowed = not paced or await pacer.allows(log.end)
+            first, end = log.first, log.end
+            try:
+                data = await log.read(start := start or first) if allowed else b""
+            except Unreadable:
+                await asyncio.sleep(timing.HEARTBEAT)
+                return
+            if self.deposed:
+                return
+            pacer.sent(len(data) * paced)
+            sync = follower.durable < max(goal, self._synced.pushed)
+            reply = await self._tell(
+                host, Append(self.shard, self.term, boot, goal, start, data, start == first, sync)
+            )
+            if not isinstance(reply, Appended):
+                return
+            start = follower.end = reply.end
+            follower.durable, follower.heard = reply.durable, now()
+            self._count(host)
+            if start >= end and not self._is_due(host, follower):
+                await follower.due.wait(_until_heartbeat())
+
+    def _feeds(self, host: str, follower: _Follower) -> bool:
+        return not self.deposed and self._followers.get(host) is follower
+
+    async def _tell(self, host: str, message: Follow | Append) -> Reply | None:
+        transfer = len(message.data) / timing.BYTES_PER_SECOND if isinstance(message, Append) else 0
+        reply: Reply | None = await ask(
+            self._process.network, keeper_name(host), message, timing.PEER + transfer
+        )
+        if isinstance(reply, Declined) and reply.term > self.term:
+            self.depose()
+        return reply

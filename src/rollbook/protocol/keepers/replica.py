@@ -1,0 +1,148 @@
+"""A keeper's part in one shard: following its leader, and answering a host that is taking over."""
+
+import asyncio
+
+from rollbook.core.shard.takeover import Standing, Terms, common_prefix
+from rollbook.protocol import timing
+from rollbook.protocol.keepers.leader import Leader
+from rollbook.protocol.keepers.log import Log, Unreadable
+from rollbook.protocol.messages import (
+    Append,
+    Appended,
+    Declined,
+    Fetch,
+    Fetched,
+    Follow,
+    Peek,
+    Replication,
+    Reply,
+    Survey,
+)
+from rollbook.protocol.waiting import now
+
+
+class Replica:
+    """No promise is kept on disk. A new replica starts from the term that the control store has."""
+
+    def __init__(self, shard: int, log: Log, term: int, boot: int) -> None:
+        self.shard = shard
+        self.log = log
+        self.term = term
+        self.boot = boot
+        self.current = term == 0  # Before the first term, there is nothing to have forgotten.
+        self.leader: Leader | None = None
+        self.taking_over = False
+        self.heard = now()
+        """When a leader, or a host that had just won a term, last made itself known."""
+        self.following_since: float | None = None
+        self.stalled: str | None = None
+        self._following = 0
+        """The term whose leader's log this one is a prefix of."""
+        self._truncating = asyncio.Lock()
+
+    @property
+    def leading(self) -> Leader | None:
+        return self.leader if self.leader and not self.leader.deposed else None
+
+    @property
+    def led(self) -> bool:
+        if leader := self.leading:
+            return leader.working
+        return self.taking_over or (self._following == self.term > 0 and self.silence < timing.LEADER_SILENCE)
+
+    @property
+    def silence(self) -> float:
+        return now() - self.heard
+
+    @property
+    def problem(self) -> str | None:
+        if damage := self.log.unmended:
+            return f"it is damaged at byte {damage.position}, and no other copy has supplied that"
+        if leader := self.leading:
+            return None if leader.working and leader.confirmed else "it cannot reach a second copy"
+        if self._following != self.term or self.silence > timing.PEER:
+            return self.stalled or "it has no leader"
+        return None if self.current else "it is catching up"
+
+    def caught_up(self) -> None:
+        # Only after `rollbook recover` can the floor be above the log, and it must not stall takeovers then.
+        self.current, self.stalled, self.log.floor = True, None, 0
+
+    def fence(self, term: int) -> None:
+        """From now on, confirm nothing for any earlier term."""
+        if term > self.term:
+            self.term, self.heard, self.following_since = term, now(), None
+            if self.leader:
+                self.leader.depose()
+
+    async def standing(self) -> Standing:
+        async with self._truncating:
+            log = self.log
+            floor = log.floor if log.whole else max(log.floor, log.end + 1)
+            terms = list(log.terms)
+            return Standing(
+                self.term, self.boot, terms, log.end, self.current, floor, self.led, log.first, log.whole
+            )
+
+    async def agree(self, term: int, terms: Terms, first: int) -> bool:
+        """Keep only what a log with `terms` and `first` can continue. Returns False if `term` is over."""
+        async with self._truncating:
+            if term == self.term:
+                common = common_prefix(self.log.terms, self.log.end, terms)
+                await self.log.truncate(common if common >= first else 0)
+        return term == self.term
+
+    async def handle(self, request: Replication) -> Reply:
+        if isinstance(request, Survey):
+            self.fence(request.term)
+            return await self.standing()
+        if isinstance(request, Peek):
+            return Fetched(await self.log.raw(request.start, request.length))
+        if isinstance(request, Follow):
+            return await self._follow(request)
+        if (request.term, request.boot) != (self.term, self.boot):
+            return Declined(self.term)
+        self.heard = now()
+        return await (self._append(request) if isinstance(request, Append) else self._fetch(request))
+
+    async def _follow(self, request: Follow) -> Reply:
+        self.fence(request.term)
+        if not await self.agree(request.term, request.terms, request.first):
+            return Declined(self.term)
+        self._following, self.heard, self.following_since, self.stalled = request.term, now(), None, None
+        return await self.standing()
+
+    async def _append(self, request: Append) -> Reply:
+        log = self.log
+        # A leader that has trimmed past this copy empties it, and its earlier appends may still arrive.
+        if self._following != request.term or self._truncating.locked():
+            return Declined(self.term)
+        if not log.backlogged:
+            log.append_copy(request.start, request.data, first=request.first)
+        end = log.end if request.sync else 0
+        if log.durable < end:
+            log.flush()
+            await log.synced.until(lambda: log.durable >= end, timing.SYNC_REPLY)
+        if self.term != request.term:
+            return Declined(self.term)
+        self.heard = now()
+        if log.durable >= request.goal:
+            self.caught_up()
+        if log.durable < max(end, request.goal):
+            self.following_since = None
+        elif self.following_since is None:
+            self.following_since = now()
+        return Appended(log.end, log.durable)
+
+    async def _fetch(self, request: Fetch) -> Reply:
+        first = self.log.first
+        start = request.start or first
+        try:
+            data = await self.log.read(start)
+        except Unreadable:
+            return Declined(self.term)
+        return (
+            Fetched(data, start if start == first else None)
+            if self.term == request.term
+            else Declined(self.term)
+        )

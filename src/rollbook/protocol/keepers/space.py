@@ -1,0 +1,44 @@
+"""A keeper's watch on its host's free space."""
+
+import asyncio
+import logging
+from contextlib import suppress
+from typing import Protocol
+
+from rollbook.core.cluster import space
+from rollbook.core.cluster.space import Level, Marks, Room
+from rollbook.core.limits import MIB
+from rollbook.protocol import timing
+from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.process import Process
+
+logger = logging.getLogger(__name__)
+
+
+class Space(Protocol):
+    async def measure(self) -> list[Room]:
+        """Each bound on what the ledger may store on this host."""
+
+
+async def watch_space(process: Process, disk: Space, marks: Marks) -> None:
+    """Keep this host's entry in `Run.crowded` true."""
+    view, host = process.view, process.host
+    await view.changed.until(lambda: view.run.serial)
+    level = view.run.crowded.get(host)
+
+    async def publish(level: Level | None) -> None:
+        with suppress(ControlUnavailable):
+            await view.update(lambda run, _: space.publish(run, host, level))
+
+    while True:
+        rooms = await disk.measure()
+        process.room = min(rooms)
+        if level != (level := marks.level(rooms, level)):
+            free = f"{process.room.free / MIB:,.0f} MiB are free."
+            if level:
+                logger.warning("%s %s", space.advice(host, level), free)
+            else:
+                logger.info("The ledger's disk has room again. %s", free)
+        if view.run.crowded.get(host) != level:
+            await publish(level)
+        await asyncio.sleep(timing.SPACE)

@@ -1,0 +1,85 @@
+"""Noticing lost workers. A wrong suspicion costs a checkpoint and some retries, never a right answer."""
+
+import asyncio
+import logging
+from contextlib import suppress
+
+from rollbook.core.call import Incarnation
+from rollbook.core.cluster import run as barrier
+from rollbook.core.cluster.placement import host_of
+from rollbook.protocol import timing
+from rollbook.protocol.messages import Alive, Ping, Relay
+from rollbook.protocol.ports import ControlUnavailable, Unreachable
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import ask, now, within
+
+logger = logging.getLogger(__name__)
+
+_NEIGHBOURS = 2
+_AT_FULL_RATE = 48
+"""With more workers than this to watch, those of other hosts are asked less often while they answer."""
+
+
+class Watchdog:
+    """A keeper watches the workers of its own host and of the next two hosts that have any."""
+
+    def __init__(self, process: Process) -> None:
+        self._process = process
+        self._watched: set[Incarnation] = set()
+        self._serial = 0
+
+    def observe(self) -> None:
+        run = self._process.view.run
+        if run.serial == self._serial:
+            return
+        self._serial = run.serial
+        hosts = [self._process.host, *self._ring()[:_NEIGHBOURS]]
+        before = self._watched
+        due = [Incarnation(*entry) for entry in run.roster.items() if host_of(entry[0]) in hosts]
+        self._watched = set(due)
+        for incarnation in due:
+            if incarnation not in before:
+                self._process.crew.spawn(self._watch(incarnation))
+
+    def _ring(self) -> list[str]:
+        """The other hosts that have workers, starting after this one."""
+        run = self._process.view.run
+        if self._process.host not in run.hosts:
+            return []
+        here = run.hosts.index(self._process.host)
+        running = {host_of(worker) for worker in run.roster}
+        return [host for host in run.hosts[here + 1 :] + run.hosts[:here] if host in running]
+
+    async def _watch(self, target: Incarnation) -> None:
+        misses, since = 0, 0.0
+        while target in self._watched:
+            asked, refused = now(), False
+            try:
+                reply = await within(timing.PING_REPLY, self._process.network.call(target.worker, Ping()))
+            except Unreachable as error:
+                reply, refused = None, error.refused
+            misses = 0 if reply == Alive(target.number) else misses + 1
+            since = asked if misses == 1 else since
+            # Counting misses as well as time keeps a freeze of this process from being blamed on the worker.
+            silent = misses >= 3 and now() - since >= timing.WORKER_SILENCE
+            if (silent or (refused and misses >= 2)) and await self._others_agree(target):
+                await self._evict(target, "died" if refused else "went silent")
+            urgent = misses or host_of(target.worker) == self._process.host
+            await asyncio.sleep(timing.PING * (1 if urgent else max(1, len(self._watched) / _AT_FULL_RATE)))
+
+    async def _others_agree(self, target: Incarnation) -> bool:
+        """Keeps a keeper that is itself cut off from evicting workers that everyone else can reach."""
+        process = self._process
+        if host_of(target.worker) == process.host:
+            return True
+        witness = process.routes.third_keeper(target.worker)
+        ping = Relay(target.worker, Ping(), timing.PING_REPLY / 2)
+        reply = witness and await ask(process.network, witness, ping, timing.PING_REPLY)
+        return reply not in (None, Alive(target.number))
+
+    async def _evict(self, target: Incarnation, how: str) -> None:
+        view = self._process.view
+        with suppress(ControlUnavailable):
+            if view.run.enrols(target) and not view.problem:
+                await view.update(lambda run, _: barrier.evict(run, target, how))
+                logger.warning("Worker %s %s, and no longer counts.", target.worker, how)

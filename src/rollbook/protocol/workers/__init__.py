@@ -1,0 +1,1 @@
+"""What a worker runs to serve calls. Start at `attempt.py`."""

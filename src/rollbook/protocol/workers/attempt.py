@@ -1,0 +1,188 @@
+"""One model request, from its arrival until its outcome is in the ledger."""
+
+import asyncio
+import logging
+import math
+from collections.abc import Awaitable
+from contextlib import suppress
+
+from rollbook.core import commands
+from rollbook.core.call import CUT, TAKEN, TAKEN_SLOWLY, UNKNOWN, UNSENT, Event, Stamp
+from rollbook.core.errors import ApiError, TurnedAway
+from rollbook.core.lineage import Link
+from rollbook.core.request import CallRequest
+from rollbook.core.worker.gate import Gate, Phase
+from rollbook.protocol import timing
+from rollbook.protocol.ports import Caller, Presence
+from rollbook.protocol.waiting import Signal, fail, now, resolve
+from rollbook.protocol.workers.ledger import Fenced, Ledger, TimelineEnded
+
+logger = logging.getLogger(__name__)
+
+_CAUSES = {TAKEN: "taken", CUT: "cut_off", UNKNOWN: "client_silent"}
+
+
+class ClientLeft(ApiError):
+    def __init__(self, code: str = "client_left") -> None:
+        super().__init__(499, code, "The client has gone.")
+
+
+class Attempt:
+    def __init__(
+        self,
+        id: str,
+        request: CallRequest,
+        caller: Caller,
+        gate: Gate,
+        ledger: Ledger,
+        timeline: int,
+        started: Signal,
+    ) -> None:
+        self.id = id
+        self.timeline = timeline
+        self.answered: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        """Done once the reply has been written, or with the error to answer instead."""
+        self.gate_moved = Signal()
+        self.unresolved: Link | None = None
+        self._told: commands.Generate | None = None
+        self._request = request
+        self._caller = caller
+        self._gate = gate
+        self._started = started
+        self._ledger = ledger
+        self._shard = ledger.shard_of(request.rollout)
+        self._error: ApiError | None = None
+        self._interruptible: asyncio.Task[object] | None = None
+        self._written = False
+        self._held_up = False
+
+    def stop(self, error: ApiError) -> None:
+        """Give up. A send under way runs to its outcome instead, as long as that can be recorded."""
+        if self._error or (self._written and not isinstance(error, Fenced | TimelineEnded)):
+            return
+        self._error = error
+        fail(self.answered, error)
+        if self._interruptible:
+            self._interruptible.cancel()
+
+    async def run(self, arrived: float) -> Event | None:
+        """Returns the outcome, or None if the request never became a call."""
+        self._interruptible = asyncio.current_task()
+        try:
+            if not self._error:
+                await self._write_reply(arrived)
+        except asyncio.CancelledError:
+            if not self._error:
+                raise
+        except ApiError as error:
+            self._interruptible = None
+            self.stop(error)
+        self._interruptible = None
+        outcome = await self._outcome() if self._written else UNSENT
+        cause = self._error.code if self._error else _CAUSES[outcome]
+        if outcome is TAKEN and self._held_up:
+            cause = TAKEN_SLOWLY
+        settle = commands.Settle(self._request.rollout, self.id, outcome, cause)
+        with suppress(Fenced, TimelineEnded):  # The shard settles it then, without us.
+            await self._ledger.insist(self._shard, settle, self.timeline)
+        return None if isinstance(self._error, TurnedAway) else outcome
+
+    async def _write_reply(self, arrived: float) -> None:
+        step = await self._admission(arrived)
+        draft = await self._reply(step)
+        await self._check_presence()
+        self._gate.ready(self.id)
+        if self._gate.phase(self.id) is Phase.HELD:
+            if draft:
+                await self._record(draft, None)
+                draft = None
+            await self.gate_moved.until(lambda: self._gate.stamp(self.id))
+            await self._check_presence()
+        await self._permission(draft)
+        # Nothing may come between a fresh permission and the write.
+        if not self._caller.write():
+            raise ClientLeft
+        self._written = True
+        resolve(self.answered)
+
+    async def _admission(self, arrived: float) -> commands.Answer:
+        """Arrive in the ledger at once, in a pause too, and then wait for the gate."""
+        if self._caller.presence() is Presence.GONE:
+            raise ClientLeft  # It waited in a stalled worker's socket, and must not displace its own retry.
+        timer = asyncio.get_running_loop().call_at(arrived + timing.ADMISSION, self._too_late)
+        try:
+            arrive = commands.Arrive(self.id, self._request, self._gate.open_epoch)
+            while isinstance(step := await self._ask(arrive), commands.Wait):
+                await asyncio.sleep(0.02)
+            if isinstance(step, commands.Generate):
+                self.unresolved, self._told = step.unresolved, commands.Generate(step.basis)
+            await self.gate_moved.until(lambda: self._gate.phase(self.id) is not Phase.QUEUED)
+            self._gate.start(self.id)
+            self._started.fire()
+            return step
+        finally:
+            timer.cancel()
+
+    def _too_late(self) -> None:
+        self.stop(ApiError(503, "not_admitted", "The call could not be admitted within 30 s. Try again."))
+
+    async def _reply(self, step: commands.Answer) -> commands.Draft | None:
+        """Have the caller's reply ready. Returns its row, unless the ledger has that already."""
+        try:
+            if isinstance(step, commands.Replay):
+                self._caller.recall(step.row)
+                return None
+            assert isinstance(step, commands.Generate)
+            return await self._caller.generate(self.id, step.basis)
+        except ApiError:
+            raise
+        except Exception as error:
+            # Odd input from a client or an engine must fail this call alone.
+            logger.exception("Call %s failed.", self.id)
+            raise ApiError(500, "internal_error", "The call failed. The worker's log says why.") from error
+
+    async def _check_presence(self) -> None:
+        """Sending to a client that has vanished would leave the call in doubt, so find out first."""
+        deadline = now() + timing.PROBE
+        while (presence := self._caller.presence()) is Presence.SILENT and now() < deadline:
+            if self._gate.closed and not self._gate.stamp(self.id):
+                return  # It may be frozen for its snapshot. What counts is the reopening.
+            await asyncio.sleep(0.01)
+        if presence is not Presence.THERE:
+            raise ClientLeft("client_silent" if presence is Presence.SILENT else "client_left")
+
+    async def _permission(self, draft: commands.Draft | None) -> None:
+        deadline = now() + timing.LEDGER_PATIENCE
+        while True:
+            asked = now()
+            await self._record(draft, self._gate.stamp(self.id))
+            if now() - asked < timing.FRESH_PERMISSION:
+                return
+            if now() > deadline:
+                raise ApiError(503, "ledger_unavailable", "The ledger is too slow to answer. Try again.")
+            draft = None
+
+    def _record(self, draft: commands.Draft | None, stamp: Stamp | None) -> Awaitable[commands.Answer]:
+        told = self._told if draft else None
+        return self._ask(commands.Record(self._request.rollout, self.id, draft, stamp, told))
+
+    async def _outcome(self) -> Event:
+        """Watch the socket until the client's end has taken the whole reply, or never will."""
+        stamp = self._gate.stamp(self.id)
+        assert stamp
+        left, deadline, delay, written = math.inf, 0.0, 0.001, now()
+        while (progress := self._caller.progress()).unacknowledged and not progress.closed:
+            self._held_up = now() > written + timing.DELAYED_ACK
+            # A slow reader may take as long as it likes, unless a checkpoint is waiting for it.
+            awaited = self._gate.open_epoch > stamp.epoch
+            if progress.unacknowledged < left and (not awaited or not deadline):
+                left, deadline = progress.unacknowledged, now() + timing.CLIENT_SILENCE
+            if now() > deadline or self._error:
+                break
+            await asyncio.sleep(delay)
+            delay = min(2 * delay, 0.016)
+        withheld = self._caller.release(reset=bool(progress.unacknowledged))
+        return TAKEN if not progress.unacknowledged else CUT if progress.closed or withheld else UNKNOWN
+
+    def _ask(self, command: commands.Command) -> Awaitable[commands.Answer]:
+        return self._ledger.ask(self._shard, command, self.timeline)

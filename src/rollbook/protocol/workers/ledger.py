@@ -1,0 +1,129 @@
+"""A worker's way to the shards: finding each one's leader, and asking again until there is an answer."""
+
+import asyncio
+import math
+from typing import Any
+
+from rollbook.core.call import Incarnation
+from rollbook.core.cluster.placement import keeper_name, shard_of
+from rollbook.core.commands import Answer, Command, Record, Refused
+from rollbook.core.errors import ApiError
+from rollbook.protocol import timing
+from rollbook.protocol.messages import Ask, Declined, NotLeader, Outdated, Reply, Superseded
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import now
+from rollbook.protocol.workers.slack import Slack
+
+MAX_OVERDUE = 16
+
+
+class LedgerUnavailable(ApiError):
+    """The command may still take effect."""
+
+    def __init__(self, shard: int) -> None:
+        super().__init__(503, "ledger_unavailable", f"Shard {shard} of the ledger has no working leader.")
+
+
+class Fenced(ApiError):
+    def __init__(self) -> None:
+        super().__init__(503, "worker_fenced", "The cluster lost touch with this worker. Try again.")
+
+
+class TimelineEnded(ApiError):
+    def __init__(self) -> None:
+        super().__init__(410, "timeline_ended", "The run was restored, which ended this request's timeline.")
+
+
+class Ledger:
+    def __init__(self, process: Process, sender: Incarnation) -> None:
+        self._process = process
+        self._sender = sender
+        self._terms = [placement.term for placement in process.view.placements]
+        self._targets = [placement.leader or placement.voters[0] for placement in process.view.placements]
+        self._in_flight: list[dict[asyncio.Future[Any], None]] = [{} for _ in self._terms]
+        self._overdue = [0] * len(self._terms)
+        self._slack = Slack()
+
+    @property
+    def shards(self) -> range:
+        return range(len(self._terms))
+
+    def shard_of(self, rollout: str) -> int:
+        return shard_of(rollout, len(self._terms))
+
+    def observe(self) -> None:
+        """Stop waiting for leaders that have been replaced."""
+        for shard, placement in enumerate(self._process.view.placements):
+            if placement.term != self._terms[shard] and placement.leader:
+                self._terms[shard], self._targets[shard] = placement.term, placement.leader
+                for answer in self._in_flight[shard]:
+                    if not answer.done():
+                        answer.set_result(NotLeader())
+
+    async def ask(
+        self, shard: int, command: Command, timeline: int, patience: float = timing.LEDGER_PATIENCE
+    ) -> Answer:
+        """Raises `ApiError` for a refusal. If cancelled, the command may still take effect."""
+        view = self._process.view
+        began, backoff, with_run = now(), 0.002, False
+        while True:
+            term, host, run = self._terms[shard], self._targets[shard], view.run
+            if not run.enrols(self._sender):
+                raise Fenced
+            if timeline and timeline < run.timeline:
+                raise TimelineEnded
+            if (waited := now() - began) > patience:
+                raise LedgerUnavailable(shard)
+            told, gap_s = run if with_run else None, self._slack.gap_s()
+            asked = Ask(shard, self._sender, timeline, run.serial, command, told, waited, gap_s)
+            reply = await self._try(host, asked)
+            if isinstance(reply, Refused):
+                raise reply.error()
+            if isinstance(reply, Superseded):
+                view.learn(reply.run)
+            elif isinstance(reply, Outdated):
+                with_run = True
+            elif reply and not isinstance(reply, NotLeader | Declined):
+                return reply  # type: ignore[return-value]
+            elif term == self._terms[shard]:
+                if host == self._targets[shard]:
+                    self._targets[shard] = self._after(shard, host)
+                backoff = min(2 * backoff, timing.HEARTBEAT / 2)
+                await view.changed.wait(backoff)
+
+    async def insist(self, shard: int, command: Command, timeline: int) -> None:
+        """Like `ask`, for as long as it takes."""
+        try:
+            await self.ask(shard, command, timeline)
+        except LedgerUnavailable:
+            self._overdue[shard] += 1
+            try:
+                await self.ask(shard, command, timeline, math.inf)
+            finally:
+                self._overdue[shard] -= 1
+
+    def require_room(self, rollout: str) -> None:
+        """Each call that fails at a stalled shard stays in memory until the shard has heard of that."""
+        shard = self.shard_of(rollout)
+        if self._overdue[shard] >= MAX_OVERDUE:
+            raise LedgerUnavailable(shard)
+
+    def _after(self, shard: int, host: str) -> str:
+        """Whom to try once `host` has failed. Only a worker that lacks the control store has to search."""
+        view = self._process.view
+        placement = view.placements[shard]
+        if placement.leader and not view.problem:
+            return placement.leader
+        hosts = placement.members
+        return hosts[(hosts.index(host) + 1) % len(hosts)] if host in hosts else hosts[0]
+
+    async def _try(self, host: str, asked: Ask) -> Reply | None:
+        draft = asked.command.draft if isinstance(asked.command, Record) else None
+        transfer = len(draft.row) / timing.BYTES_PER_SECOND if draft else 0
+        routes, keeper, seconds = self._process.routes, keeper_name(host), timing.PEER + transfer
+        answer = routes.send(keeper, asked, seconds)
+        self._in_flight[asked.shard][answer] = None
+        try:
+            return await routes.wait(keeper, answer, seconds)
+        finally:
+            del self._in_flight[asked.shard][answer]

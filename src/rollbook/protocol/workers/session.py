@@ -1,0 +1,163 @@
+"""One incarnation of a worker: its gate, its pause timer and its open calls."""
+
+import asyncio
+from collections import Counter, deque
+
+from rollbook.core.call import TAKEN, Incarnation
+from rollbook.core.cluster import run as barrier
+from rollbook.core.cluster.placement import rollout_digest
+from rollbook.core.cluster.space import require_space
+from rollbook.core.errors import ApiError
+from rollbook.core.request import CallRequest
+from rollbook.core.worker.gate import Gate, Reopening, Report
+from rollbook.core.worker.pulse import Pulse
+from rollbook.protocol import timing
+from rollbook.protocol.messages import Vitals
+from rollbook.protocol.ports import Caller, ControlUnavailable
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import Signal, now
+from rollbook.protocol.workers.attempt import Attempt
+from rollbook.protocol.workers.ledger import Fenced, Ledger, TimelineEnded
+
+_ROLLOUTS_SHOWN = 4
+_STARTS_PER_TURN = 4
+"""Of the event loop, which reads its sockets between turns."""
+
+
+class Session:
+    def __init__(self, process: Process, incarnation: Incarnation) -> None:
+        self._process = process
+        self.view = process.view
+        self.incarnation = incarnation
+        self.gate = Gate(process.view.run.epoch)
+        self.ledger = Ledger(process, incarnation)
+        self.timeline = process.view.run.timeline
+        self.attempts: dict[str, Attempt] = {}
+        self.settled = Signal()
+        self.unresolved: Counter[tuple[str, str]] = Counter()
+        """Ended calls whose link was unresolved, by its reason and detail."""
+        self.expired = 0
+        """The last epoch whose pause timer fired here."""
+        self._pulse = Pulse(now())
+        self._last_unresolved: dict[tuple[str, str], str] = {}
+        self._last_rollouts: deque[str] = deque(maxlen=_ROLLOUTS_SHOWN)
+        self._closed_at = self._opened_at = now()
+        self._count = 0
+        self._timer: asyncio.TimerHandle | None = None
+        self.observe()
+
+    @property
+    def fenced(self) -> bool:
+        return not self.view.run.enrols(self.incarnation)
+
+    def observe(self) -> None:
+        """Act on the run's record. It does not matter how it came, or how often."""
+        run = self.view.run
+        self.ledger.observe()
+        if self.fenced or run.timeline > self.timeline:
+            self.timeline = run.timeline
+            self.stop_all(Fenced() if self.fenced else TimelineEnded())
+        if run.epoch > self.gate.epoch:
+            self._reopen(self.gate.epoch, "decided")
+        self._wake(self.gate.catch_up(run.epoch))
+        if run.pause and not self.fenced and self.gate.close(run.epoch):
+            self._closed_at = now()
+            self._start_timer(run.epoch, run.pause.limit_s)
+
+    def stop_all(self, error: ApiError) -> None:
+        for attempt in self.attempts.values():
+            attempt.stop(error)
+
+    def start(self, request: CallRequest, caller: Caller, arrived: float) -> Attempt:
+        if request.timeline is not None and request.timeline != self.timeline:
+            if request.timeline < self.timeline:
+                raise TimelineEnded
+            raise ApiError(400, "unknown_timeline", f"The run is in timeline {self.timeline}.")
+        self.ledger.require_room(request.rollout)
+        if self.view.run.crowded:
+            require_space(self.view.run, self.view.placements[self.ledger.shard_of(request.rollout)])
+        self._count += 1
+        unique = f"{self.incarnation.number:x}-{self._count:x}-{rollout_digest(request.rollout).hex()}"
+        # The random part keeps ids apart across clusters. With the digest, an id alone finds its call.
+        id = f"{request.id_prefix}{self._process.random.getrandbits(64):016x}-{unique}"
+        attempt = self.attempts[id] = Attempt(
+            id, request, caller, self.gate, self.ledger, self.timeline, self.settled
+        )
+        self.gate.enter(id)
+        self._last_rollouts.append(request.rollout)
+        self._process.crew.spawn(self._carry(attempt, arrived))
+        return attempt
+
+    async def _carry(self, attempt: Attempt, arrived: float) -> None:
+        outcome = await attempt.run(arrived)
+        self.gate.leave(attempt.id, outcome)
+        if outcome:
+            self._pulse.ended(ended := now(), ended - arrived, delivered=outcome is TAKEN)
+        if link := attempt.unresolved:
+            self.unresolved[why := (link.reason or "", link.detail or "")] += 1
+            self._last_unresolved[why] = attempt.id
+        del self.attempts[attempt.id]
+        self.settled.fire()
+
+    async def poll(self, epoch: int, *, release: bool) -> Report:
+        """Report on the pause of `epoch`, after a short wait for its sends to be settled."""
+        if release and self._reopen(epoch, "commit"):
+            self._start_timer(epoch, timing.DECISION)
+        await self.settled.until(lambda: not self.gate.unsettled(epoch), timing.REPORT_REPLY)
+        report = self.gate.report(epoch)
+        report.closed_s = max(0.0, self._opened_at - self._closed_at)
+        return report
+
+    def vitals(self, seconds: int) -> Vitals:
+        closed = self.gate.closed
+        return Vitals(
+            closed,
+            gate_age_s=now() - max(self._closed_at, self._opened_at),
+            reopens_in_s=self._timer.when() - now() if closed and self._timer else None,
+            calls={phase.value: count for phase, count in self.gate.census().items()},
+            traffic=self._pulse.traffic(now(), seconds),
+            unresolved=[(*why, count, self._last_unresolved[why]) for why, count in self.unresolved.items()],
+            rollouts=list(self._last_rollouts),
+        )
+
+    def _reopen(self, epoch: int, why: Reopening) -> bool:
+        before = self.gate.epoch
+        self._wake(self.gate.reopen(epoch, why))
+        if reopened := self.gate.epoch > before:
+            self._opened_at = now()
+        return reopened
+
+    def _wake(self, attempts: list[str]) -> None:
+        """The commit waits for the held replies and not for the queue, so that starts a few at a time."""
+        woken = [self.attempts[id] for id in attempts]
+        for attempt in woken:
+            if self.gate.stamp(attempt.id):
+                attempt.gate_moved.fire()
+        self._start_some([attempt for attempt in woken if not self.gate.stamp(attempt.id)])
+
+    def _start_some(self, queue: list[Attempt]) -> None:
+        for attempt in queue[:_STARTS_PER_TURN]:
+            attempt.gate_moved.fire()
+        if rest := queue[_STARTS_PER_TURN:]:
+            asyncio.get_running_loop().call_soon(self._start_some, rest)
+
+    def _start_timer(self, epoch: int, seconds: float) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer = asyncio.get_running_loop().call_later(seconds, self._expire, epoch)
+
+    def _expire(self, epoch: int) -> None:
+        """Reopen with nobody's leave. Having done so, this worker can never vote for the checkpoint."""
+        self.expired = epoch
+        self._reopen(epoch, "timer")
+        self._process.crew.spawn(self._refuse(epoch))
+
+    async def _refuse(self, epoch: int) -> None:
+        view = self.view
+        # Every worker's timer fires at about the same time, and one write is enough.
+        await asyncio.sleep(timing.HEARTBEAT * self._process.random.random())
+        while view.run.pause_in(epoch):
+            try:
+                await view.update(lambda run, _: barrier.expire(run, epoch, self.incarnation.worker))
+            except ControlUnavailable:
+                await asyncio.sleep(timing.PING)

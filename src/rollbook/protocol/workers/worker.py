@@ -1,0 +1,203 @@
+"""A worker: it joins the roster, serves calls, and joins again if it is ever fenced."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+from rollbook.core.cluster import run as barrier
+from rollbook.core.commands import ABANDONED, CallPage, ReadAncestry
+from rollbook.core.errors import ApiError
+from rollbook.core.request import CallRequest
+from rollbook.protocol import timing
+from rollbook.protocol.enrolment import enrol
+from rollbook.protocol.messages import (
+    Alive,
+    Declined,
+    Errand,
+    Evict,
+    Look,
+    Observe,
+    Ping,
+    Polled,
+    Reply,
+    WorkerRequest,
+    WorkerState,
+)
+from rollbook.protocol.news import listen
+from rollbook.protocol.ports import Caller, ControlUnavailable
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import now
+from rollbook.protocol.workers.attempt import ClientLeft
+from rollbook.protocol.workers.catalogue import Catalogue
+from rollbook.protocol.workers.ledger import Fenced, TimelineEnded
+from rollbook.protocol.workers.session import Session
+
+logger = logging.getLogger(__name__)
+
+
+class Worker:
+    def __init__(self, process: Process) -> None:
+        self.process = process
+        self.catalogue = Catalogue(process.view)
+        self._session: Session | None = None
+        self.draining = False
+        """It takes no new calls."""
+        self._stopping = False
+        self._next_look: asyncio.Task[ControlUnavailable | None] | None = None
+        self.run_errand: Callable[[bytes], Awaitable[Reply]] | None = None
+
+    @property
+    def session(self) -> Session | None:
+        return self._session if self._session and not self._session.fenced else None
+
+    async def run(self) -> None:
+        """Runs until an invariant breaks, which it raises."""
+        process = self.process
+        process.view.listeners.append(self._observe)
+        process.crew.spawn(listen(process))
+        process.crew.spawn(self._stay_enrolled())
+        await process.crew.watch()
+
+    def _observe(self) -> None:
+        if self._session:
+            self._session.observe()
+
+    async def _stay_enrolled(self) -> None:
+        process, view = self.process, self.process.view
+        while True:
+            await view.changed.until(self._may_join)
+            with suppress(ControlUnavailable):
+                if incarnation := await enrol(process):
+                    self._session = Session(process, incarnation)
+                    view.changed.fire()
+                    logger.info("Joined as incarnation %d.", incarnation.number)
+                    continue
+            await asyncio.sleep(timing.HEARTBEAT)
+
+    def _may_join(self) -> bool:
+        view = self.process.view
+        member = self.process.host in view.run.hosts
+        return member and bool(view.placements) and not self.session and not self.draining
+
+    async def enrolled(self) -> Session:
+        changed = self.process.view.changed
+        if not await changed.until(lambda: self.session or self._stopping, timing.JOIN_PATIENCE):
+            raise ApiError(503, "not_joined", "This worker has not joined the cluster yet. Try again.")
+        if self._stopping:
+            raise _stopping()
+        assert self.session
+        return self.session
+
+    async def serve(self, request: CallRequest, caller: Caller, waited_s: float = 0.0) -> None:
+        """Returns once the reply has been written. Cancelling this says that the client has left."""
+        arrived = now() - waited_s
+        if (request.timeline or 0) > self.process.view.run.timeline:
+            await self._look_for_restore()
+        session = await self.enrolled()
+        if self.draining:
+            raise _stopping()
+        attempt = session.start(request, caller, arrived)
+        try:
+            await attempt.answered
+        except asyncio.CancelledError:
+            attempt.stop(ClientLeft())
+            raise
+        except TimelineEnded:
+            if request.timeline is None:
+                await self._require_enrolled(session)
+            raise
+
+    async def ancestry(self, rollout: str, call: str, *, from_parent: bool = False) -> list[bytes]:
+        """The rows that hold a call's history, oldest first. Raises unless a client may go on from it."""
+        ledger = (session := await self.enrolled()).ledger
+        query = ReadAncestry(rollout, call, from_parent)
+        try:
+            page = await ledger.ask(ledger.shard_of(rollout), query, session.timeline)
+        except TimelineEnded:
+            await self._require_enrolled(session)
+            raise
+        assert isinstance(page, CallPage)
+        return [row.data for row in page.items if row.data]
+
+    async def _require_enrolled(self, session: Session) -> None:
+        """A restore does not wait for a worker that was fenced, so there a call may be a new client's."""
+        await self._look_for_restore()
+        if session.fenced:
+            raise Fenced from None
+
+    async def _look_for_restore(self) -> None:
+        """A worker that was cut off has not heard of it, and must not refuse the new timeline."""
+        self._next_look = self._next_look or self.process.crew.spawn(self._look())
+        if error := await asyncio.shield(self._next_look):
+            raise error.for_client()
+
+    async def _look(self) -> ControlUnavailable | None:
+        self._next_look = None  # A read that has begun is too old for whoever asks later.
+        try:
+            await self.process.view.read()
+        except ControlUnavailable as error:
+            return error
+        return None
+
+    async def drain(self, seconds: float) -> None:
+        """Take no new calls, let the open ones go on for up to `seconds`, and stop.
+
+        Control requests are still served, and a pause is seen to its end, since leaving refuses it.
+        """
+        self.draining = True
+        logger.info("Draining %d calls.", len(self.session.attempts) if self.session else 0)
+        deadline, pause = now() + seconds, None
+        while (session := self.session) and (session.attempts or self.process.view.run.pause):
+            if now() >= deadline:
+                pause = pause or self.process.view.run.epoch
+                if not self.process.view.run.pause_in(pause) or now() >= deadline + timing.DRAIN_IN_PAUSE:
+                    logger.warning("The drain ran out of time, with %d calls open.", len(session.attempts))
+                    break
+            await session.settled.wait(timing.HEARTBEAT)
+        await self._leave(deadline + timing.DRAIN_IN_PAUSE)
+
+    async def stop(self) -> None:
+        """Leave at once, in a pause too."""
+        self.draining = self._stopping = True
+        await self._leave(now())
+
+    async def _leave(self, deadline: float) -> None:
+        """Leaving the roster spares the next checkpoint the wait for a keeper to notice.
+
+        A pause that was written first is seen to its end, until `deadline`.
+        """
+        if session := self.session:
+            # The sends under way get a moment to be settled, so that none is left in doubt.
+            session.stop_all(_stopping())
+            await session.settled.until(lambda: not session.attempts, timing.STOP)
+            leaver, view = session.incarnation, self.process.view
+            with suppress(ControlUnavailable, TimeoutError):
+                while not session.fenced:
+                    async with asyncio.timeout(timing.LEAVE):
+                        await view.update(lambda run, _: barrier.leave(run, leaver, patient=now() < deadline))
+                    await view.changed.until(lambda: session.fenced or not view.run.pause, deadline - now())
+        self._stopping = True
+
+    async def handle(self, request: WorkerRequest) -> Reply:
+        if not isinstance(request, Ping | Evict | Look):
+            self.process.view.learn(request.run)
+        session = self.session
+        if not session:
+            return Declined()
+        if isinstance(request, Errand):
+            return await self.run_errand(request.job) if self.run_errand else Declined()
+        number = session.incarnation.number
+        if isinstance(request, Ping | Evict):
+            if isinstance(request, Evict) and (attempt := session.attempts.get(request.attempt)):
+                attempt.stop(ABANDONED.error())
+            return Alive(number)
+        if isinstance(request, Observe):
+            return WorkerState(number)
+        if isinstance(request, Look):
+            return session.vitals(request.seconds)
+        return Polled(number, await session.poll(request.run.epoch, release=request.release))
+
+
+def _stopping() -> ApiError:
+    return ApiError(503, "worker_stopping", "This worker is stopping. Try another.")
