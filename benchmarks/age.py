@@ -1,6 +1,6 @@
 """Builds a large ledger, and compares it with a new one that has the same live rollouts.
 
-    python benchmarks/age.py --dir DIR                    every step, with 10 million calls: 35 GB of disk
+    python benchmarks/age.py --dir DIR                    every step, with 10 million calls: 40 GB of disk
     python benchmarks/age.py --dir DIR --calls 1000000 --steps build move --whole
 
 A later run goes on with the ledger in DIR. Each figure is a line of JSON, and a wrong answer stops the run.

@@ -74,6 +74,10 @@ Deleting every other rollout of the smaller ledger took 25 s for 18,000. The dis
 the rollout's record again. It was at 1,490 MB within 16 s of deleting the checkpoints, and 500 of the other rollouts were intact. A ledger of
 297,000 calls gave back only 5%, because each shard may waste a segment.
 
+On the large ledger, deleting 153,000 rollouts took 249 s, and the disk rose from 24.6 to 39.5 GB. It fell to 12.6 GB in the 160 s after the
+checkpoints were deleted, and 500 of the other rollouts were intact. Single calls took 13 to 393 ms during that compaction, and 8 ms after it.
+Both the rise and the slow calls are open. Real rows are far larger than records, so the rise should be a much smaller share there.
+
 ## Stored bytes
 
 `benchmarks/stored.py` plays the drill's traffic, a first prompt of 50 KB and 8.4 KB more at each turn, and measures one copy's files.
