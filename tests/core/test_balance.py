@@ -49,3 +49,11 @@ def test_adding_and_draining_move_little_and_end_even(size):
         hosts = tuple(host for host in hosts if host != old)
         assert spread([host for each in placements for host in set(each.voters)], hosts) == 0
         assert spread([each.leader for each in placements], hosts) == 0
+
+
+def test_two_hosts_that_have_gained_a_third_are_not_settled_before_its_copies_begin():
+    two = with_hosts(Run("c", (), 4), ("h0", "h1"))
+    placements = [first_placement(two, shard) for shard in range(two.shards)]
+    placements = [replace(each, floor=1, leader=each.home) for each in placements]
+    assert balance.settled(two, placements)
+    assert not balance.settled(with_hosts(two, ("h0", "h1", "h2")), placements)

@@ -55,9 +55,16 @@ def settled(run: Run, placements: Sequence[Placement]) -> bool:
     among = takers(run)
     return not (
         any(each.leaving or each.learner in among for each in placements)
+        or any(_due_a_learner(each, among) for each in placements)
         or _handing_over(placements, among)
         or any(next_move(run, placements, shard, 1) for shard in range(len(placements)))
     )
+
+
+def _due_a_learner(placement: Placement, among: Sequence[str]) -> bool:
+    """It lacks a copy that a host could take, and its leader has yet to notice."""
+    short = len(placement.voters) < COPIES and not placement.learner
+    return short and any(host not in placement.voters for host in among)
 
 
 def _copy_move(run: Run, old: Placement, counts: dict[str, int]) -> tuple[str, str] | None:
