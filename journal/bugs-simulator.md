@@ -154,3 +154,9 @@ test searched for minutes. We fixed parts of each rare bug's shape: only the fau
 within 30 seeds. For `unsafe_voter_drop`, `no_second_probe` and `damaged_row_served`, none of the shapes that we tried
 did reliably better than about one seed in 50, so those have scripts. The scripts go straight to the harm, so two are now
 caught as lost data (`agreement`, `durable`) and not by a side effect (`progress`, `book`).
+
+## The bound on a log's length ignored loads
+
+Seed 1016423 at `726b925` failed with "grows without end". It loaded checkpoints eleven times, and each load writes its
+rows again. With the bound lifted the run passed, and the log stood still once it was idle. A loaded call now earns as
+much room as a request does.

@@ -12,6 +12,7 @@ from rollbook.core.shard import upkeep
 from rollbook.core.shard.rules import Decision
 from rollbook.protocol import timing
 from rollbook.protocol.control import recovery, restoring
+from rollbook.protocol.keepers import janitor
 from rollbook.protocol.keepers.election import Candidate
 from rollbook.protocol.keepers.janitor import Janitor
 from rollbook.protocol.keepers.keeper import Keeper
@@ -90,6 +91,18 @@ async def a_disk_is_lost_while_a_voter_that_was_away_catches_up(stage):
     stage.cluster.start(keeper_name(leader))
     await stage.health()
     await some_calls(stage, 1)
+
+
+@script(Plant(Janitor._compact, " + min(self._residue, shard.live_bytes)", ""), "without end")
+async def compaction_rests_when_moving_rows_makes_as_much_waste_as_it_frees(stage):
+    with patch.object(janitor, "WASTE", janitor.WASTE_WHEN_CROWDED):
+        await some_calls(stage, 60)
+        for number in range(10):
+            await checkpoint(stage, f"c{number}")
+        await asyncio.sleep(20)
+        end = log_on(stage, stage.leader).end
+        await asyncio.sleep(3)
+    assert log_on(stage, stage.leader).end == end, "The log grows without end."
 
 
 @script(Plant(Replica._append, " or self._truncating.locked()", ""), "other bytes")

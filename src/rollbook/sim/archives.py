@@ -114,6 +114,7 @@ class Archives:
             await self._requests.delete_checkpoint(pause)
         pause.archived = pause.doomed = True
         self._loads[pause.name] = pause
+        world.counts["archive.calls_to_load"] += len(pause.rows or ())
         rival = world.spawn(self._load(pause)) if world.chance(0.25) else None
         await self._load(pause)
         if rival and world.chance(0.5):

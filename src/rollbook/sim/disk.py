@@ -214,7 +214,8 @@ class OpenFile:
     async def write(self, start: int, data: bytes, *, segment: bool) -> None:
         self._world.moment("disk write", f"{self._drive.host}/k")
         if segment:
-            earned = _LOG_BYTES_PER_REQUEST * len(self._world.history.exchanges)
+            calls = len(self._world.history.exchanges) + self._world.counts["archive.calls_to_load"]
+            earned = _LOG_BYTES_PER_REQUEST * calls
             if start > _LOG_BYTES + earned + _LOG_BYTES_PER_SECOND * self._world.now:
                 self._world.fail("leak", f"The log of shard {self._shard} grows without end.")
             self._world.moment("new segment", f"{self._drive.host}/k")
