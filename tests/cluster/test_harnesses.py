@@ -7,6 +7,7 @@ import pytest
 from tests.support.dialects import Chat, Messages, Responses, Speaker, every_dialect
 from tests.support.http import bearer, fetch
 from tests.support.scene import RETRY
+from tests.support.waiting import until
 from tests.wire.samples import assistant, user
 
 TOOLS = [{"type": "function", "function": {"name": "run", "parameters": {"type": "object"}}}]
@@ -198,10 +199,13 @@ def test_a_reply_is_recorded_before_its_end_is_seen(scene, dialect):
 
 
 def test_what_is_stored_for_a_call_does_not_grow_with_its_rollout(own_scene):
+    def on(host, pattern):
+        return sum(file.stat().st_size for file in host.dir.rglob(pattern) if file.is_file())
+
     def stored():
-        return sum(
-            file.stat().st_size for file in own_scene.cluster.hosts[0].dir.rglob("shard*") if file.is_file()
-        )
+        hosts = own_scene.cluster.hosts
+        until(lambda: len({on(host, "shard*.log") for host in hosts}) == 1, "the third copy, which lags")
+        return on(hosts[0], "shard*")
 
     agent, sizes = Speaker(own_scene, Messages, stub={"tokens": 200}), []
     for _ in range(3):
