@@ -154,6 +154,8 @@ def _shard(
     problems = [f"{host}: {problem}" for host, problem in ailing.items()]
     if not problems and len(placement.voters) < wanted:
         problems.append(f"only {len(placement.voters)} of {wanted} copies count")
+    if not problems and not placement.floor:
+        problems.append("it is being created")
     return {
         "shard": shard,
         "term": placement.term,
