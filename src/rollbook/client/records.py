@@ -218,7 +218,7 @@ class Status(Record):
         """What is wrong with the cluster now. Empty when all is well."""
         why = f": {self.control_problem}" if self.control_problem else ""
         found = [] if self.control == "ok" else [f"the control store is {self.control}{why}"]
-        if not found and not self.shards:
+        if not found and not self.cluster:
             found.append("the ledger is being created")
         found += [f"the keeper of host {host} does not answer" for host in self.silent_hosts]
         found += self._disks("full", "is full, so new calls are refused")
