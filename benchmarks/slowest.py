@@ -85,6 +85,7 @@ async def disturbances(trainer, events: Events, folder: Path) -> None:
             f"three copies of each shard without {host.name}",
             lambda status: all(len(set(shard.copies) - {host.name}) == 3 for shard in status.shards),
         )
+    await trainer.play(10)  # So that most of the calls above end before the pause.
     await trainer.try_checkpoint(hold_s=0)
     await trainer.play(1)
 
