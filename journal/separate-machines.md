@@ -44,3 +44,17 @@ host had 2,359 sockets on that port. Every test on one machine had passed, since
 A process now leaves a waiting member alone for a second or two, and the cluster was whole in about 20 s.
 
 Added latency was 65 ms at the median and 0.87 s at p99, on these small machines and with the faults included.
+
+## Faults after the storage rewrite
+
+    rollbook drill run full-size --config rollbook.toml --outside-faults --processes 3 --rollouts 1200 \
+        --checkpoints 20 --restores 3 --play 12 --drain 1 --hold 3 --latency 3 --think 4.5 --seed 4
+
+Commit `726b925`, on five machines of 2 cores with etcd and TLS, at 138 calls/s. There were 26 faults in 500 s: 12 power cuts, after 6 of
+which the host's ledger was erased, 10 partitions (5 of them one-way) and 4 freezes. Some fell while a restore was being checked. All 46,441
+replies were found again, 20 checkpoints committed and 8 were refused, and 2 calls were in doubt, for 0.8 s.
+
+**The drill first failed it,** for two waits of 30.4 and 51.1 s. Both requests were on a machine at the moment that it lost power, so nothing
+could have answered them. The checker knew such requests by a worker's silence, and missed these. One was a stream, which already had its
+status. For the other, a checkpoint that committed without that worker was taken as a sign of its life. The checker now also accepts a refused
+connection as proof that the worker died, if it came before the wait was too long. The same record was checked again, and the run was not repeated.

@@ -379,6 +379,21 @@ def test_a_wait_is_excused_if_its_worker_fell_silent(real_run):
     assert "waited too long" not in run.violations()
 
 
+@pytest.mark.parametrize(("refused_at", "excused"), [(-1, False), (4, False), (10, True), (39, False)])
+def test_a_stream_is_excused_only_if_its_worker_died_after_its_last_byte_and_in_time(
+    real_run, refused_at, excused
+):
+    run = Run(records.load(real_run))
+    never_answer(run, others_served_at=range(40))
+    hung = next(each for each in run.record.attempts if each.ended == each.sent + 40)
+    hung.status, hung.left, hung.arrived, hung.latency_s = 200, "stopped", hung.sent + 5, 0.1
+    at = hung.sent + refused_at
+    run.record.attempts.append(
+        replace(hung, sent=at, ended=at, status=None, left=None, error="Connection refused")
+    )
+    assert ("waited too long" not in run.violations()) == excused
+
+
 def test_a_call_that_a_slow_stub_had_not_finished_is_not_missing(real_run):
     run = Run(records.load(real_run))
     run.leave_out(sent_s=20, finished_s=-0.5)

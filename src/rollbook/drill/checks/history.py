@@ -1,6 +1,8 @@
 """Indexes over a record. Facts only: the judging is in the checkers."""
 
+import errno
 import math
+import os
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -24,6 +26,11 @@ class History:
         """By call, in any timeline."""
         self.arrivals: dict[str, list[float]] = defaultdict(list)
         """By worker, when its replies arrived, in order."""
+        self.refusals: dict[str, list[float]] = defaultdict(list)
+        """By worker, when a request was sent that found nothing listening, in order."""
+        for attempt in sorted(record.attempts, key=lambda each: each.sent):
+            if attempt.error == os.strerror(errno.ECONNREFUSED):
+                self.refusals[attempt.worker].append(attempt.sent)
         self._twins: dict[tuple[str, str | None], set[str]] = defaultdict(set)
         for attempt in record.attempts:
             self.attempts[attempt.timeline].append(attempt)

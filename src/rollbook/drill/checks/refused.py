@@ -3,6 +3,8 @@
 from bisect import bisect
 from itertools import pairwise
 
+from msgspec.structs import replace
+
 from rollbook.drill.checks.history import LONGEST_WAIT_S, History
 from rollbook.drill.checks.verdict import Verdict
 from rollbook.drill.record import Attempt, Pause
@@ -107,6 +109,8 @@ def _check_catalogues(history: History, verdict: Verdict) -> None:
 
 def _worker_was_cut_off(history: History, attempt: Attempt) -> bool:
     """The promise starts when a call arrives, and none arrives at a frozen or unreachable worker."""
+    if history.record.start.outside_faults and _died_under(history, attempt):
+        return True
     if history.record.start.outside_faults and attempt.status is None:
         return not _served_throughout(history, attempt)
     # Only the time until it woke is excused.
@@ -115,6 +119,20 @@ def _worker_was_cut_off(history: History, attempt: Attempt) -> bool:
         and fault.began < attempt.ended
         and history.wait_s(attempt) - (fault.ended - attempt.sent) <= LONGEST_WAIT_S
         for fault in history.record.faults
+    )
+
+
+def _died_under(history: History, attempt: Attempt) -> bool:
+    """Whether its worker, which had not answered, refused a connection before this one had waited too long.
+
+    A machine that loses power closes nothing, so the client goes on waiting, in the middle of a stream too.
+    """
+    if attempt.call or attempt.status not in (None, 200):
+        return False
+    refusals = history.refusals[attempt.worker]
+    later = refusals[bisect(refusals, max(attempt.sent, attempt.arrived)) :]
+    return bool(later) and (
+        history.wait_s(replace(attempt, ended=later[0], status=None, left=None)) <= LONGEST_WAIT_S
     )
 
 
