@@ -15,17 +15,12 @@ from matplotlib.figure import Figure
 
 
 def stall(axes, runs: list[dict]) -> None:
-    for hold_s in sorted({run["hold_s"] for run in runs}):
-        points = sorted((run for run in runs if run["hold_s"] == hold_s), key=lambda run: run["calls_per_s"])
-        rates, colour = [run["calls_per_s"] for run in points], None
-        for name, label, style in (
-            ("stall", "stall", "o-"),
-            ("prepare_and_commit", "prepare + commit", "s:"),
-        ):
-            worst = [run[f"{name}_worst_ms"] for run in points]
-            [line] = axes.plot(rates, worst, style, color=colour, label=f"{label}, {hold_s:g} s hold")
-            colour = line.get_color()
-    axes.set(title="The worst checkpoint of each run", xlabel="calls a second", ylabel="ms")
+    series = defaultdict(list)
+    for run in sorted(runs, key=lambda run: run["calls_per_s"]):
+        series[run["where"], run["hold_s"]].append((run["calls_per_s"], run["stall_worst_ms"]))
+    for (where, hold_s), points in sorted(series.items()):
+        axes.plot(*zip(*points, strict=True), "s" if hold_s else "o-", label=f"{where}, {hold_s:g} s hold")
+    axes.set(title="The worst stall of each run", xlabel="calls a second", ylabel="ms")
 
 
 def throughput(axes, runs: list[dict]) -> None:
@@ -40,7 +35,8 @@ def throughput(axes, runs: list[dict]) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("results", nargs="+", type=Path, help="result.json files")
+    parser.add_argument("results", nargs="*", type=Path, help="result.json files from one machine")
+    parser.add_argument("--separate", nargs="+", type=Path, default=[], help="those from separate machines")
     parser.add_argument(
         "--out", type=Path, default=Path(), help="the folder for stall.svg and throughput.svg"
     )
@@ -48,10 +44,11 @@ def main() -> None:
 
     rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "rollbook"})
     runs = defaultdict(list)
-    for path in options.results:
+    for path in options.results + options.separate:
         result = json.loads(path.read_text())
         if not result["passed"]:
             sys.exit(f"{path} is of a run that did not pass its checks.")
+        result["figures"]["where"] = "separate machines" if path in options.separate else "one machine"
         runs[throughput if result["name"] == "saturated" else stall].append(result["figures"])
     options.out.mkdir(parents=True, exist_ok=True)
     for draw, figures in runs.items():

@@ -31,3 +31,22 @@ with the baseline, so some of its 15% may be the machine's. We have not profiled
 
 The benchmark's settings are the same in all three, but the stub and the generator have changed since the tag. Their CPU
 is not counted, though their delays are part of the added latency.
+
+## After the work on speed
+
+The two commits in turn, with no warm-up, on a fresh 32-core AMD EPYC VM that ran nothing else. Every run passed its checks.
+
+| | `baseline` | `726b925` |
+| --- | --- | --- |
+| `cpu_ms_per_call`, median | 6.65 | **4.15** |
+| `cpu_ms_per_call` | 6.86, 6.09, 6.65 | 4.73, 3.82, 4.15 |
+| `worker_cpu_ms_per_call` | 4.34, 3.93, 4.26 | 3.07, 2.47, 2.71 |
+| `keeper_cpu_ms_per_call` | 2.52, 2.15, 2.38 | 1.66, 1.35, 1.44 |
+| `saturated_calls_per_s` | 1,241, 1,391, 1,293 | 1,599, 1,907, 1,834 |
+| `added_latency_p50_ms` | 16.9, 14.3, 12.0 | 12.8, 13.4, 12.4 |
+| `added_latency_p99_ms` | 46, 44, 33 | 39, 69, 31 |
+| `stall_median_ms` | 134, 100, 100 | 51, 56, 51 |
+| `stall_worst_ms` | 137, 130, 148 | 95, 103, 112 |
+
+A call takes 38% less CPU, and the median stall has halved. The added latencies overlap, so no gain there is shown. They include the
+stub's own lateness, which the tag's stub does not report. The whole command now takes 77 s, up from 57.
