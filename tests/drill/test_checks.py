@@ -379,9 +379,12 @@ def test_a_wait_is_excused_if_its_worker_fell_silent(real_run):
     assert "waited too long" not in run.violations()
 
 
-@pytest.mark.parametrize(("refused_at", "excused"), [(-1, False), (4, False), (10, True), (39, False)])
+@pytest.mark.parametrize(
+    ("refused_at", "took_s", "excused"),
+    [(-1, 0, False), (4, 0, False), (10, 0, True), (29, 0, True), (29, 2, False), (39, 0, False)],
+)
 def test_a_stream_is_excused_only_if_its_worker_died_after_its_last_byte_and_in_time(
-    real_run, refused_at, excused
+    real_run, refused_at, took_s, excused
 ):
     run = Run(records.load(real_run))
     never_answer(run, others_served_at=range(40))
@@ -389,7 +392,7 @@ def test_a_stream_is_excused_only_if_its_worker_died_after_its_last_byte_and_in_
     hung.status, hung.left, hung.arrived, hung.latency_s = 200, "stopped", hung.sent + 5, 0.1
     at = hung.sent + refused_at
     run.record.attempts.append(
-        replace(hung, sent=at, ended=at, status=None, left=None, error="Connection refused")
+        replace(hung, sent=at, ended=at + took_s, status=None, left=None, error="Connection refused")
     )
     assert ("waited too long" not in run.violations()) == excused
 

@@ -56,9 +56,10 @@ class History:
         if not name:
             return set()
         c = self.named[name]
+        t = self.timelines[c["timeline"] - 1]
         sent = (a for a in self.attempts if a["timeline"] == c["timeline"] and a["began"] < c["p1"])
-        earlier = self.quoted_before(self.timelines[c["timeline"] - 1]["from"])
-        return earlier | {self.requests[a["tag"]]["parent"] for a in sent}
+        linked = {row["parent"]["id"] for row in t["rows"]}  # A request that never arrived quotes nothing.
+        return self.quoted_before(t["from"]) | ({self.requests[a["tag"]]["parent"] for a in sent} & linked)
 
     def deleted(self, timeline, moment, by="ended"):
         """The rollouts whose deletion had been answered by then, or with `by="began"` asked for."""

@@ -163,6 +163,23 @@ def train_on_a_prompt(h):
     sample["loss_mask"] = [1, *sample["loss_mask"][1:]]
 
 
+@forges("samples")
+def train_on_a_superseded_call(h):
+    def superseded(t):
+        rows = [row for row in t["rows"] if row["fate"] == "delivered"]
+        parents = {row["parent"]["id"] for row in rows}
+        continued = {h.tag(row) for row in rows if row["id"] in parents}
+        used = {*h.acks, *h.quoted_before(t["from"]), *(row["parent"]["id"] for row in t["rows"])}
+        roots = (row for row in rows if not row["parent"]["id"] and row["id"] not in used)
+        return (row for row in roots if h.tag(row) in continued and not h.requests[h.tag(row)]["twin"])
+
+    t, row = next((t, row) for t in h.closed if "samples" in t for row in superseded(t))
+    prompt = [0] * len(row["prompt_token_ids"])
+    sample = {"calls": [row["id"]], "token_ids": row["prompt_token_ids"] + row["token_ids"]}
+    sample |= {"loss_mask": prompt + [1] * len(row["token_ids"]), "logprobs": prompt + row["logprobs"]}
+    t["samples"].append(sample)
+
+
 @forges("weights")
 def mislabel_the_weights(h):
     pick(h.closed, lambda t, r: r["reply"] and any(w[2] for w in h.weights))[1]["weight_version"] = "other"

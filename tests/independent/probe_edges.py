@@ -155,6 +155,23 @@ def around_restores(b):
     exchange.close()
 
 
+@probe("a restored call whose only child is owed")
+def owed_child(b):
+    got = {r: b.say(r, [r]) for r in ("oc1", "oc2")}
+    children = [b.send(r, [r, text, f"{r}-child hold"]) for r, (_, text) in got.items()]
+    until(lambda: b.model.seen("oc1-child") and b.model.seen("oc2-child"), "the calls at the model")
+    b.step("oc", "prepare")
+    b.release("oc1-child", held=1)
+    b.release("oc2-child", held=2)
+    b.step("oc", "commit")
+    b.equal([bool(child.done().reply) for child in children], [True, True], "the held children")
+    b.step("oc", "restore")
+    b.equal(b.say("oc1", ["oc1"]) == got["oc1"], False, "a replay, with a held child in the checkpoint")
+    b.step(b.checkpoint(), "restore")
+    b.equal(b.fates("oc2"), ["delivered"], "a checkpoint that omits the owed child")
+    b.equal(b.say("oc2", ["oc2"]), got["oc2"], "restored from that one")
+
+
 @probe("a marked retry waits for a reply that is being sent")
 def being_sent(b):
     first = b.send("bs", ["bs big"])

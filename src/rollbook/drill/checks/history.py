@@ -26,11 +26,11 @@ class History:
         """By call, in any timeline."""
         self.arrivals: dict[str, list[float]] = defaultdict(list)
         """By worker, when its replies arrived, in order."""
-        self.refusals: dict[str, list[float]] = defaultdict(list)
-        """By worker, when a request was sent that found nothing listening, in order."""
-        for attempt in sorted(record.attempts, key=lambda each: each.sent):
+        self.refusals: dict[str, list[Attempt]] = defaultdict(list)
+        """By worker, the requests that found nothing listening."""
+        for attempt in record.attempts:
             if attempt.error == os.strerror(errno.ECONNREFUSED):
-                self.refusals[attempt.worker].append(attempt.sent)
+                self.refusals[attempt.worker].append(attempt)
         self._twins: dict[tuple[str, str | None], set[str]] = defaultdict(set)
         for attempt in record.attempts:
             self.attempts[attempt.timeline].append(attempt)

@@ -129,10 +129,11 @@ def _died_under(history: History, attempt: Attempt) -> bool:
     """
     if attempt.call or attempt.status not in (None, 200):
         return False
-    refusals = history.refusals[attempt.worker]
-    later = refusals[bisect(refusals, max(attempt.sent, attempt.arrived)) :]
-    return bool(later) and (
-        history.wait_s(replace(attempt, ended=later[0], status=None, left=None)) <= LONGEST_WAIT_S
+    heard = max(attempt.sent, attempt.arrived)
+    # A lost SYN is sent again, so the worker is known to be dead only from when the refusal came back.
+    dead = [each.ended for each in history.refusals[attempt.worker] if each.sent > heard]
+    return bool(dead) and (
+        history.wait_s(replace(attempt, ended=min(dead), status=None, left=None)) <= LONGEST_WAIT_S
     )
 
 

@@ -75,7 +75,9 @@ class Evidence:
         base = Moment.of(start.base)
         before = self.ended(base, rollout)
         # No checkpoint holds a rollout that was deleted before it, so a restore may free its id.
-        freed = self.deleted(base, rollout).may or (start.loaded and self._only_tombstone(base, rollout))
+        freed = self.deleted(base, rollout).may
+        if start.loaded and all(row.rollout != rollout for row in (start.base.rows or {}).values()):
+            freed |= self._only_tombstone(base, rollout)
         return Bounds(must or (before.must and not freed), may or before.may)
 
     def _only_tombstone(self, moment: Moment, rollout: str) -> bool:
