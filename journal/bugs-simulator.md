@@ -157,6 +157,20 @@ caught as lost data (`agreement`, `durable`) and not by a side effect (`progress
 
 ## The bound on a log's length ignored loads
 
-Seed 1016423 at `726b925` failed with "grows without end". It loaded checkpoints eleven times, and each load writes its
-rows again. With the bound lifted the run passed, and the log stood still once it was idle. A loaded call now earns as
+Seed 1016423 at `726b925` failed with "grows without end". It loaded checkpoints eleven times.
+With the bound lifted the run passed, and the log stood still once it was idle. A loaded call now earns as
 much room as a request does.
+
+We first blamed the loaded rows, but they are 39 KB of the 13 MB that its leaders wrote. Rollouts' records, as they are
+shelved and revived, are 6 MB, and snapshots 4 MB. So the credit is a rough allowance: that run needs 4.2 of its
+7.2 MB. It is still fixed by what the trainer asks for, so a log that grows by itself passes it in the end.
+
+## A part of a save can outlast the simulator's limit
+
+The simulator gives a part 5 s, where the product gives 600, and reads two calls at a time. In one of 483 runs that leaned
+toward archives, a part of 101 calls never finished, and the run failed `progress`. With 600 s that save took 11 s and the run
+passed. The limit is unchanged, so a sweep may meet this false alarm. To see it:
+
+```text
+simulate(167, churns=True, habits=("archives", "deletes", "words", "restore"), agents=4, think_s=0.4, archive_s=0.03, duration_s=12)
+```

@@ -121,9 +121,13 @@ whole command took 5 min 42 s on a busy 32-core machine, and the probes met all 
 | A cluster loaded from an archive serves calls to a rollout that the first had deleted | Documented |
 | The soak passed any steady growth of up to 20% in a run, such as its own documented disk | It fails two rising quarters in a row |
 
-A run of the older faults (seed 42) reported three superseded calls as trained on. Each had been quoted, before its checkpoint
-closed, by a call that the checkpoint lacked, and the agent had been put back further than that checkpoint. The check now counts
-such quotes, which is a new excuse. Such a call is not replayed either, although it has no child among the checkpoint's rows.
+A run of the older faults (seed 42) reported three superseded calls as trained on. Each had been quoted by a call that was held in
+one checkpoint, and that later ones lacked. The check now counts a quote from before the close, if the ledger listed the link.
+
+Those three also seemed to be childless and yet not replayed, but that was a misreading of the record. They were repeated only
+in the timeline restored from the first checkpoint, where each had its held child, so the table of repeats rules out a replay. The agents
+had been put back too far, so the children stayed owed and were then abandoned. No repeat followed the later restores. A probe
+now stages both cases: a new call while the checkpoint holds the child, and a replay after restoring one that omits it.
 
 The checker was wrong twice more. It expected `explain` to give a call's whole history, and it gives the turns after the parent, as
 the manual now says. And one planted violation went unnoticed: a reply of a rollout cancelled for doubt was excused if its worker
@@ -187,3 +191,13 @@ proxies, full scale, S3, a worker's memory limits, certificates that should be r
 Parquet's contents, the Python client beyond the README's example, or real engines. Its checkpoints are small, so a fault
 meets a save or a load that has few files. A run draws only some of the 160 pairs of fault and phase; `--faults REGEX`
 picks them.
+
+A second reader compared the manual with the checks, and found these promises untested here. Other tests may cover them.
+
+| Page | Untested |
+| --- | --- |
+| Promises | A host that is cut off. That a one-host cluster says that it has one copy. That a call quoted only by a discarded call is still trained on: the check allows either |
+| Retention | The reason `sending`. That a deleted id is free after 1,000 more rollouts. That a reused name stays `not_saved` |
+| Archives | The default of 50,000 calls for live-first. That saves share files, and their mode. `prune --drop`, a prune during a save, and `--keep` with a file missing. Repair by saving again |
+| Hosts | Rebuilding after `rebuild_after_s`. `add` ending a drain. That a crowded host gets no copies. The pace of moves. Growing from one etcd member to three. Your own etcd. `rollbook init` |
+| Failures | `rollbook recover`, `checkpoint_lost` and two lost etcd disks. An old control store. A failed, stuck or slow disk. Damage that a keeper finds by itself. `verify` on a bad index, copies that differ or a bad digest, and its pace |
