@@ -59,3 +59,64 @@ could have answered them. The checker knew such requests by a worker's silence, 
 status. For the other, a checkpoint that committed without that worker was taken as a sign of its life. The checker now also accepts a refused
 connection as proof that the worker died, if it came before the wait was too long. The same record was checked again, and the run was not repeated.
 A review then dated the death from the refusal's arrival, up to 3 s later than its request. That record has not been checked under this rule.
+
+## The timed runs
+
+These are of `598d44a`, on VMs with 8 cores. One core's speed differs 2.7-fold between them, and the round trip is 1.6 to 2 ms.
+Each host also ran four stub processes. We had 18 VMs, so a run had either 16 hosts and one machine of agents, or up to 12 hosts
+and five. Each was run once, with `rollbook drill scale`, and passed its checks, except the one with 20,000 rollouts.
+
+| Load | Hosts, agents' machines | Checkpoints, hold | Worst prepare + commit | Worst stall | Restore until admitted | Added p50, p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4,000 rollouts, 573 calls/s | 16, 1 | 20, 0 s | 230 ms | 230 ms | 4.5 s | 29, 103 ms |
+| 4,000, 569 calls/s | 16, 1 | 6, 20 s | 994 ms | 994 ms | | 34, 107 ms |
+| 4,000, 576 calls/s | 12 of 5 workers, 5 | 2, 20 s | 255 ms | 279 ms | 1.2 s | 31, 156 ms |
+| 20,000, 2,666 calls/s | 12, 5 | 3, 20 s | 1.4 s | 1.5 s | 7.0 s | 50, 243 ms |
+| 30,000, 3,763 calls/s | 12, 5 | 8, 0 s | 2.6 s | 2.6 s | | 159 ms, 6.6 s |
+
+**One machine of agents was too few.** It took 4.0 s to send the calls after the restore, and five took 0.3 s (and 6.9 s for 20,000). A commit waits for
+the held replies to be acknowledged, and with all 2,100 going to one machine it took 0.4 to 0.9 s. The prepare took about 0.1 s.
+
+**Added latency misses its target sixfold on machines that are at most a third busy.** The median was 21 to 41 ms on each host.
+It includes the upload and every round trip through the tunnels. We did not measure how it divides.
+
+**At 30,000 rollouts the hosts were the limit.** That is the tenfold load for each host. Keepers used 62 to 89% of a core, and the busiest
+machine 87% of its cores, of which the stubs took about 1.8 and the tunnels 0.9. No generator process passed 22%. The p99 is the
+start's: in each 10 s after it, it was 0.6 to 1.1 s. We ran neither 40,000 nor 100,000.
+
+**Throughput** at saturation, with 130 KB requests, was 3,311 calls/s on 4 hosts, 6,120 on 8 and 8,447 on 12, which is 92% and 85%
+of linear. The busiest machine was 95% busy each time, and the stubs took 40% of the CPU that a call cost on a host. The larger
+clusters had a larger share of slow machines (1 of 4, 3 of 8, 5 of 12), so the slope does not isolate rollbook.
+
+### Two violations at 20,000 rollouts
+
+Among 386,303 replies the checkers found two, both in the crowd after the restore, when generator processes ran up to 2.4 s late.
+In each, a client gave up on a request, left its socket open, and retried on another worker. Times are in seconds, and those at the model
+are worked back from when the stub finished.
+
+| Violation | First request | Retry |
+| --- | --- | --- |
+| `sent after it was called off` | Sent at 107.1, at the model at 109.86, answered at 120.3 | Sent at 109.0, at the model at 109.68, answered at 120.1 |
+| `not replayed` | Sent at 107.1, at the model at 110.29, answered with a new reply at 112.5 | Sent at 108.6, and given the held reply at 109.1 |
+
+So each retry seems to have overtaken its first request, and both agents acted on the right reply. The checkers assume that requests
+arrive in the order in which they were begun. We have not confirmed the order from the ledger, and have left the
+checkers as they are. Until that is done, this run counts as failed.
+
+### What breaks first: a crowd of first calls
+
+The generator starts each rollout in mid-life, so its first call stores a whole history of about 250 KB and its token ids, three times.
+At first all 30,000 came within 8 s, or 300 a second for each host. Megabytes waited unread on the keepers' sockets, and
+followers on every host stopped hearing leaders that were alive. Over a third of one generator machine's requests got 503 `ledger_unavailable`,
+the prepare was refused, and shards were still changing leader 70 s in. That run could not be checked.
+
+We think that heartbeats wait behind entries, and that nothing slows arrivals when a keeper is behind. It is not profiled and not fixed.
+The drill now spreads first calls over half of `--warm`. At 62 a second for each host, 384 requests were still refused and the slowest took 20 s.
+
+### A first start with 1,024 workers
+
+With 64 workers on each of 16 hosts, all started at once, etcd was not founded in 85 s. It is the second run's failure again. Each
+supervisor that stood in for a member used a whole core and 1.5 GB on about 1,100 connections, and the members' questions to one another went unanswered.
+A process rests only after it has been told to wait, and here most were told nothing.
+Starting the three members' hosts 25 s before the others did not help: 192 workers were enough. So the barrier at 1,024 workers has
+no figure from separate machines.
