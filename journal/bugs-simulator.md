@@ -174,3 +174,9 @@ passed. The limit is unchanged, so a sweep may meet this false alarm. To see it:
 ```text
 simulate(167, churns=True, habits=("archives", "deletes", "words", "restore"), agents=4, think_s=0.4, archive_s=0.03, duration_s=12)
 ```
+
+## A move swapped in a copy that was not whole
+
+Seed 20301111 at `726b925`, one of about 17,000. A learner began in the middle of the leader's log, and was made a voter once it was
+as near as a third copy usually is. But compaction had just moved old rows to the log's end, so it lacked replies from long before.
+Two voters had them, so nothing was lost, but a planned move must keep three. It now also has to reach where the log ended when it began.

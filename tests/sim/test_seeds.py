@@ -71,3 +71,8 @@ for seed in range(1, 21):
     )
     assert first == second
     assert len(set(first.splitlines())) == 20
+
+
+def test_a_copy_that_began_in_the_middle_is_not_swapped_in_before_it_is_whole():
+    """This seed failed without that rule. Another change may deal it afresh, and then it only has to pass."""
+    assert simulate(20301111).failure is None

@@ -64,7 +64,12 @@ PLANTS = {
         Plant(membership._step, "max(old.floor, leader.confirmed)", "max(old.floor, leader.opening)"),
     ),
     # Moving copies
-    "swap_before_caught_up": Plant(membership._can_swap_to, "leader.durable(host) >= near", "True"),
+    "swap_before_caught_up": Plant(
+        membership._can_swap_to,
+        "leader.durable(host) >= near",
+        "True",
+        Plant(Quorum.is_whole, "host == self._process.host", "True"),
+    ),
     "moves_not_serialized": Plant(membership._step, "alone=planned", "alone=False"),
     # Sending
     "no_worker_fence": Plant(Decision.align, "not run.enrols(call.claim.holder)", "False"),

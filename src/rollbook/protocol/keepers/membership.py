@@ -108,6 +108,7 @@ def _can_swap_to(tending: _Tending, voters: tuple[str, ...]) -> bool:
     near = max(tending.lately, leader.opening)
     return (
         bool(tending.lately)
+        and all(map(leader.is_whole, voters))
         and sum(_all_have(leader, (host,)) for host in voters) >= 2
         and all(leader.durable(host) >= near and leader.silence(host) < timing.PEER for host in voters)
     )

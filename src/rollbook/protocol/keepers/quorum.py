@@ -32,6 +32,8 @@ class _Follower:
     heard: float
     end: int = 0
     durable: int = 0
+    goal: int = 0
+    """Where the log ended when this copy began to catch up."""
     due: Signal = field(default_factory=Signal)
 
 
@@ -86,6 +88,10 @@ class Quorum:
 
     def durable(self, host: str) -> int:
         return self._log.durable if host == self._process.host else self._followers[host].durable
+
+    def is_whole(self, host: str) -> bool:
+        """A copy that began in the middle lacks old rows until it reaches their new places."""
+        return host == self._process.host or self.durable(host) >= self._followers[host].goal
 
     @property
     def hindmost(self) -> int:
@@ -203,7 +209,7 @@ class Quorum:
 
     async def _stream(self, host: str, follower: _Follower, boot: int, start: int) -> None:
         log = self._log
-        goal = log.end
+        goal = follower.goal = log.end
         pacer = Pacer(self._process.pace.bytes_per_s, goal)
         while self._feeds(host, follower):
             paced = host == self.placement.learner and len(self.placement.voters) >= self._needed
