@@ -78,12 +78,18 @@ rollouts a worker are `saturated`. Where the stub is late or the machine is full
 | One, `726b925`, 2 busy | 4 x 1 | 256 | 2,626 | 1 x 1 s | 544, 544 | 544 |  | 70, 371, 632 | 6 | 1.5, 0.9 | 50% | 0 |
 | One, `726b925`, 2 busy | 6 x 1 | 384 | 2,977 | 1 x 1 s | 978, 978 | 978 |  | 55, 766, 1,090 | 5 | 1.9, 1.3 | 62% | 0 |
 | One, `726b925`, 2 busy | 16 x 4 | 4,000 | 575 | 5 x 0 s | 61, 91 | 91 |  | 12, 39, 54 | 8 | 8.2, 5.9 | 44% | 0 |
+| One, `788e8bc`, 3 busy | 16 x 4 | 4,000 | 559 | 20 x 0 s | 56, 74 | 74 | 1,877 | 9, 26, 47 | 7 | 6.5, 5.5 | 39% | 0 |
+| One, `788e8bc`, 2 busy | 16 x 4 | 4,000 | 578 | 3 x 20 s | 209, 226 | 685 |  | 12, 37, 53 | 10 | 7.7, 5.8 | 39% | 0 |
 | Separate | 16 x 4 | 4,000 | 573 | 20 x 0 s | 180, 230 | 230 | 4,524 | 29, 103, 772 | 16 | 12.2, 11.0 | 32% | 1 |
 | Separate | 16 x 4 | 4,000 | 569 | 6 x 20 s | 859, 994 | 994 |  | 34, 107, 167 | 9 | 13.0, 9.3 | 28% | 0 |
 | Separate | 4 x 4 | 1,024 | 3,311 | 1 x 1 s | 1,364, 1,364 | 1,364 |  | 173, 1,442, 1,921 | 141 | 3.0, 0.9 | 95% | 0 |
 | Separate | 8 x 4 | 2,048 | 6,120 | 1 x 1 s | 1,921, 1,921 | 1,921 |  | 154, 2,028, 3,170 | 402 | 3.3, 0.9 | 95% | 0 |
 | Separate | 12 x 4 | 3,072 | 8,447 | 1 x 1 s | 3,262, 3,262 | 3,262 |  | 168, 2,534, 3,529 | 369 | 3.6, 1.0 | 95% | 0 |
 | Separate | 12 x 4 | 30,000 | 3,763 | 8 x 0 s | 2,174, 2,630 | 2,630 |  | 159, 6,618, 14,240 | 62 | 7.0, 2.7 | 86% | 387 |
+| Separate | 12 x 5 | 4,000 | 576 | 2 x 20 s | 255, 255 | 279 | 1,183 | 31, 156, 287 | 8 | 13.2, 8.7 | 31% | 0 |
+
+One more run, of 20,000 rollouts on 12 separate hosts, **failed its checks**: [Performance](../docs/performance.md#tenfold) says how. It had 2,666 calls/s
+and three holds of 20 s. Its worst prepare and commit took 1.37 s, its worst stall 1.48 s and its restore 7.0 s, and it added 50 and 243 ms.
 
 A rehearsal at a load of 57 had a worst checkpoint of 190 ms, a restore of 2.9 s, and added 32 and 122 ms. On one machine, throughput hardly
 grows with hosts: the workers stay saturated while each call costs more, and we did not find out how much of that is the shared cores.
