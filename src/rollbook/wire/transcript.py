@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 from blake3 import blake3
-from cachetools import LRUCache
+from cachetools import TTLCache
 from msgspec import Raw
 
 from rollbook.core import limits
@@ -23,6 +23,8 @@ from rollbook.wire.fields import Json, Malformed, invalid, read_body
 from rollbook.wire.jsontext import dumps_for_tokenizer
 
 _REMEMBERED_BYTES = 16 * limits.MIB
+_REMEMBERED_S = 180
+"""A worker does not hear when a rollout ends, so it forgets those that have gone quiet."""
 _COMMA = ord(",")
 _MESSAGES = re.compile(rb'"messages"\s*:\s*(?=\[)')
 _STAND_IN = b'["%b"' % secrets.token_hex(16).encode()
@@ -92,11 +94,11 @@ class _Bookmark(NamedTuple):
     values: int
 
 
-class Bookmarks(LRUCache[tuple[str, bool], _Bookmark]):
+class Bookmarks(TTLCache[tuple[str, bool], _Bookmark]):
     """By rollout, and by whether the JSON was the client's own, since only then are its values counted."""
 
     def __init__(self) -> None:
-        super().__init__(_REMEMBERED_BYTES, lambda bookmark: bookmark.history.size)
+        super().__init__(_REMEMBERED_BYTES, _REMEMBERED_S, getsizeof=lambda bookmark: bookmark.history.size)
 
 
 class Place(NamedTuple):
