@@ -19,8 +19,13 @@ async def restore(process: Process, ledger: Ledger, name: str, from_timeline: in
     try:
         timeline = await _start_timeline(process.view, ledger, name, from_timeline)
     except ApiError as error:
-        # An earlier try may have restored it before it was deleted.
-        deleted = error.code in ("unknown_checkpoint", "checkpoint_deleted", "not_committed")
+        # An earlier try may have restored it before it was deleted, and perhaps loaded again.
+        deleted = error.code in (
+            "unknown_checkpoint",
+            "checkpoint_deleted",
+            "not_committed",
+            "timeline_changed",
+        )
         origins = (await process.view.read()).run.origins if deleted else ()
         started = [each.timeline for each in origins if (each.left, each.name) == (from_timeline, name)]
         if not started:
