@@ -164,7 +164,7 @@ def verify(b):
         [(x / "shard-0000.log").read_bytes() == sound for x in ledgers], [True] * 3, "mended from each other"
     )
     for ledger in ledgers:
-        flip(ledger / "shard-0000.log")
+        flip(ledger / "shard-0000.log", 2**19 / len(sound))  # In the first row. The middle may be in none.
     status, findings = run()
     named = {r for finding in findings for r in finding["rollouts"]}
     b.equal((status, bool(named), named <= got.keys()), (1, True, True), f"all three, in one row: {findings}")
