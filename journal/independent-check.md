@@ -134,6 +134,29 @@ the manual now says. And one planted violation went unnoticed: a reply of a roll
 failed at any later time. Now the failure must come within 5 s of the reply, and the plant avoids excused rows.
 Compaction is brief, so only 35 of the 76 faults struck within 3 s of a dropped segment, and it is not known how many struck inside the act.
 
+## A repeat by someone else
+
+`python -m tests.independent.everything 7310` ran once at `0b9e100`, in 5 min 46 s on a busy 32-core machine. **It exited 1**, for
+one expectation of one probe. No case of the five promises was broken.
+
+| Part | Requests | Faults | Committed | Restores | Violations | Plants noticed |
+| --- | --- | --- | --- | --- | --- | --- |
+| Churn, SQLite | 8,620 | 15 | 43 | 2 | 0 | 46 of 46 |
+| Churn, etcd | 7,798 | 14 | 39 | 3 | 0 | 46 of 46 |
+| Faults, etcd with TLS | 4,090 | 12 | 23 | 7, of which 2 were moves | 0 | 25 of 25 |
+
+The churn also froze a host 39 times to copy its disk, deleted 1,109 rollouts, changed hosts 17 times and dropped 280 segment files.
+The older directory and archive opened. The probes met 1,337 of 1,338 expectations.
+
+The one that failed flips the middle byte of a segment on all three copies, and expects `rollbook verify` to name a rollout that lost
+a row. It reported the damage and exited 1, but named none, and every row still read back whole. The probe was wrong: that segment has twelve
+equal rows, so its middle lies at the small frames between two of them. A segment made the same way had its middle at 9,447,567, and the
+damage was reported at 9,447,407. The probe now flips a byte of the first row, and expects the same. It then met its 141
+expectations, in one run by itself. The whole check was not repeated.
+
+From a clean clone of that commit, `scripts/demo` passed in 34 s, and the README's example ran as written in a new virtual environment.
+`scripts/test` was not run. The README did not say that `rollbook explain` needs `--dir`, or that the status page asks for the token. It does now.
+
 ## What it found earlier
 
 The runs at `9d81ac4` found nothing new. The findings and figures in this section are from earlier commits.
