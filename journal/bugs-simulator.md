@@ -180,3 +180,15 @@ simulate(167, churns=True, habits=("archives", "deletes", "words", "restore"), a
 Seed 20301111 at `726b925`, one of about 17,000. A learner began in the middle of the leader's log, and was made a voter once it was
 as near as a third copy usually is. But compaction had just moved old rows to the log's end, so it lacked replies from long before.
 Two voters had them, so nothing was lost, but a planned move must keep three. It now also has to reach where the log ended when it began.
+
+## The sweep after the rewrite
+
+227,000 seeds at `5706731`. No check of the five promises failed. Seven seeds failed others, and no check was changed for them.
+
+| Seeds | Check | What we found |
+| --- | --- | --- |
+| 32605159 | `error` | Ours, and fixed. A restore was repeated after its checkpoint had been deleted and loaded again, and got 409 although it had happened |
+| 32104206 | `leak` | A late load brought a deleted checkpoint back, which rightly kept its rollouts |
+| 31408853, 31708981, 31906829 | `leak` | **Open.** The rows had gone, and some records without calls were not forgotten in time. Tombstones go only when compaction moves them, so we suspect that it had come to rest |
+| 30813153 | `progress` | A host was lost for good after a bit had flipped on another, and the shard stalled. It looks like two faults at once, which the simulator should not have dealt |
+| 31900956 | `error` | A save got 503 in calm weather. Probably the simulator's 5 s limit on a part, as above. Not confirmed |

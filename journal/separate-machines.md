@@ -58,7 +58,7 @@ replies were found again, 20 checkpoints committed and 8 were refused, and 2 cal
 could have answered them. The checker knew such requests by a worker's silence, and missed these. One was a stream, which already had its
 status. For the other, a checkpoint that committed without that worker was taken as a sign of its life. The checker now also accepts a refused
 connection as proof that the worker died, if it came before the wait was too long. The same record was checked again, and the run was not repeated.
-A review then dated the death from the refusal's arrival, up to 3 s later than its request. That record has not been checked under this rule.
+A review then dated the death from the refusal's arrival, up to 3 s later than its request. The record passes under that rule too.
 
 ## The timed runs
 

@@ -59,3 +59,6 @@ most a twelfth of the log, which keeps a ledger with no deletions below that mar
   price is that a very late call to a deleted rollout starts a new one sooner.
 - Compaction could go round for ever with no calls at all, because its own snapshots and framing are waste too. The simulator
   found it once in thousands of seeds, with its tiny segments. A lap that gains nothing now raises the mark by what it left.
+- The second hour's soak had flat keepers and disks, and failed on its workers, which rose from 90 to 100 MiB over its last three quarters.
+  Tracing allocations showed the bookmarks that save hashing. Their cache is bounded, at 16 MiB by its own count, but a worker never hears that a
+  rollout has ended, so it fills for over an hour. A bookmark now lasts three minutes.
