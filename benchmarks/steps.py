@@ -1,0 +1,161 @@
+"""Where a checkpoint's time goes, step by step. Times are in ms from the start of the prepare or commit.
+
+    python benchmarks/steps.py run DIR today --hosts 4 --workers 2 --rollouts 500 --restores 0 --control etcd
+    python benchmarks/steps.py hook DIR      # then start each `rollbook node` with PYTHONPATH=DIR
+    python benchmarks/steps.py show DIR      # with every host's DIR/*.steps
+
+`run` passes its arguments to `rollbook drill scale`. With STEPS_DELAY_MS=1, each message between rollbook's
+processes takes that much longer, and each request to etcd four times that.
+"""
+
+import asyncio
+import json
+import os
+import subprocess
+import sys
+import time
+from collections import Counter, defaultdict
+from pathlib import Path
+from statistics import median
+
+AFTER_S = 1.5
+
+
+def probe(directory):
+    """Runs inside each worker and keeper, before anything else."""
+    from rollbook.adapters import engine_http, etcd_gateway, rpc
+    from rollbook.protocol.control.coordinator import Coordinator
+    from rollbook.protocol.view import View
+    from rollbook.protocol.workers.attempt import Attempt
+    from rollbook.protocol.workers.session import Session
+
+    events = []
+
+    def flush():
+        with (Path(directory) / f"{os.getpid()}.steps").open("a") as file:
+            file.writelines(json.dumps(event) + "\n" for event in events)
+        events.clear()
+
+    def note(name, began):
+        if not events:
+            asyncio.get_running_loop().call_later(1, flush)
+        events.append((name, began, time.time(), os.getpid()))
+
+    def time_each(owner, method, name, wanted=lambda *_: True):
+        work = getattr(owner, method)
+
+        async def timed(self, *args, **options):
+            began, label = time.time(), wanted(self, *args) and name
+            try:
+                return await work(self, *args, **options)
+            finally:
+                if label:
+                    note(label, began)
+
+        setattr(owner, method, timed)
+
+    def held(attempt, *_):
+        return (stamp := attempt._gate.stamp(attempt.id)) and stamp.held
+
+    for method in "prepare", "commit", "_roll_call", "_poll_workers", "_ask_shards":
+        time_each(Coordinator, method, method.strip("_"))
+    time_each(View, "_read", "read")
+    time_each(View, "_write", "swap")
+    time_each(Session, "poll", "w:report")
+    time_each(Attempt, "_permission", "w:permission", held)
+    time_each(Attempt, "_outcome", "w:acknowledgement", held)
+
+    ask = engine_http._Connection.ask
+    admission, queued = Attempt._admission, {}
+
+    async def admitted(attempt, arrived):
+        closed = attempt._gate.closed
+        step = await admission(attempt, arrived)
+        if closed:
+            queued[asyncio.current_task()] = time.time()
+        return step
+
+    def asked(connection, *request):
+        answer = ask(connection, *request)
+        if began := queued.pop(asyncio.current_task(), None):
+            note("w:request to the model", began)
+        return answer
+
+    Attempt._admission, engine_http._Connection.ask = admitted, asked
+
+    if delay_s := float(os.environ.get("STEPS_DELAY_MS", 0)) / 1000:
+        receive, post = rpc._Framed.data_received, etcd_gateway.Gateway.post
+
+        def receive_late(connection, data):
+            vars(connection).setdefault("late", []).append(bytes(data))
+            asyncio.get_running_loop().call_later(
+                delay_s, lambda: receive(connection, connection.late.pop(0))
+            )
+
+        async def post_late(*args):
+            await asyncio.sleep(4 * delay_s)
+            return await post(*args)
+
+        rpc._Framed.data_received, etcd_gateway.Gateway.post = receive_late, post_late
+
+
+def hook(directory):
+    directory.mkdir(parents=True, exist_ok=True)
+    (directory / "sitecustomize.py").write_text(
+        "import runpy, sys\n"
+        "if {'rollbook.server.worker', 'rollbook.server.keeper'} & set(sys.orig_argv):\n"
+        f"    runpy.run_path({str(Path(__file__).resolve())!r})['probe']({str(directory.resolve())!r})\n"
+    )
+
+
+def show(directory):
+    """Medians over the checkpoints. For the workers' steps, those of the last to begin and to end."""
+    events = [json.loads(line) for path in directory.glob("*.steps") for line in path.open()]
+    events.sort(key=lambda event: event[1])
+    for phase in "prepare", "commit":
+        steps = defaultdict(list)
+        for _, start, end, coordinator in (event for event in events if event[0] == phase):
+            seen, theirs = Counter(), defaultdict(list)
+            for name, began, ended, pid in events:
+                span = 1000 * (began - start), 1000 * (ended - start)
+                if name.startswith("w:"):
+                    late_s = AFTER_S * (phase == "commit" and name != "w:report")
+                    if start <= began <= end + late_s:
+                        theirs[name].append(span)
+                elif pid == coordinator and start <= began <= end:
+                    seen[name] += 1
+                    steps[name, seen[name]].append((*span, 1))
+            for name, spans in theirs.items():
+                steps[name, 1].append((*map(max, zip(*spans, strict=True)), len(spans)))
+        for (name, _), spans in sorted(steps.items(), key=lambda step: step[0][0].startswith("w:")):
+            began, ended, count = map(median, zip(*spans, strict=True))
+            worst = max(span[1] for span in spans)
+            print(f"{name:23}{began:5.0f} to {ended:4.0f}, worst {worst:4.0f}  {len(spans)} x {count:.0f}")
+
+
+def run(directory, arguments):
+    hook(directory)
+    command = [sys.executable, "-m", "rollbook", "drill", "scale", *arguments, f"--out={directory / 'drill'}"]
+    subprocess.run(command, env=os.environ | {"PYTHONPATH": str(directory)}, stdout=subprocess.DEVNULL)
+    show(directory)
+    result = json.loads((directory / "drill/result.json").read_text())
+    wanted = (
+        "calls",
+        "held",
+        "prepare",
+        "stall",
+        "crowded_added_p99_",
+        "crowded_stub_late_p99_",
+        "generator_lag_m",
+    )
+    print(
+        f"passed={result['passed']}",
+        *(f"{k}={v:.0f}" for k, v in result["figures"].items() if k.startswith(wanted)),
+    )
+
+
+if __name__ == "__main__":
+    if sys.argv[1] == "run":
+        run(Path(sys.argv[2]), sys.argv[3:])
+    else:
+        {"hook": hook, "show": show}[sys.argv[1]](Path(sys.argv[2]))
