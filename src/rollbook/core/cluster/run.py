@@ -175,6 +175,9 @@ class Run(Struct, frozen=True):
     def base_is_loading(self) -> bool:
         return bool(self.origins) and self.origins[-1].base in self.loading.values()
 
+    def restore_of(self, name: str, from_timeline: int) -> Origin | None:
+        return next((each for each in self.origins if (each.name, each.left) == (name, from_timeline)), None)
+
     def pause_in(self, epoch: int) -> Pause | None:
         return self.pause if self.epoch == epoch else None
 

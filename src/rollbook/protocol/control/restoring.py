@@ -16,44 +16,35 @@ from rollbook.protocol.workers.ledger import Ledger
 
 async def restore(process: Process, ledger: Ledger, name: str, from_timeline: int | None) -> int:
     """Returns the new timeline, once no worker can take a call into the old one."""
+    view = process.view
+    reading = await view.read(name)
+    start = reading.run.timeline if from_timeline is None else from_timeline
     try:
-        timeline = await _start_timeline(process.view, ledger, name, from_timeline)
-    except ApiError as error:
-        # An earlier try may have restored it before it was deleted, and perhaps loaded again.
-        deleted = error.code in (
-            "unknown_checkpoint",
-            "checkpoint_deleted",
-            "not_committed",
-            "timeline_changed",
-        )
-        origins = (await process.view.read()).run.origins if deleted else ()
-        started = [each.timeline for each in origins if (each.left, each.name) == (from_timeline, name)]
-        if not started:
+        timeline = await _leave_timeline(view, ledger, start, committed(reading.latest(name)))
+    except ApiError:
+        # Another try may have done it, even of a checkpoint that has since been deleted.
+        if not (origin := (await view.read()).run.restore_of(name, start)):
             raise
-        timeline = started[0]
+        timeline = origin.timeline
     await tell_everyone(process, "Restored")
     # A worker that was dropped without hearing of it gets no further than the shards.
     await every(ledger.ask(shard, commands.ListDoubts(), 0) for shard in ledger.shards)
     return timeline
 
 
-async def _start_timeline(view: View, ledger: Ledger, name: str, from_timeline: int | None) -> int:
-    reading = await view.read(name)
-    checkpoint = committed(reading.latest(name))
-    start = reading.run.timeline if from_timeline is None else from_timeline
+async def _leave_timeline(view: View, ledger: Ledger, start: int, checkpoint: Checkpoint) -> int:
+    name = checkpoint.name
     shards = () if checkpoint.rest else ledger.shards
     cuts = await every(ledger.ask(shard, commands.FindCut(checkpoint.scope), 0) for shard in shards)
     if tuple(cuts) != checkpoint.cuts:
         raise ApiError(500, "checkpoint_lost", f"The ledger no longer matches the digests of {name}.")
 
-    def write(run: Run, stored: Checkpoint | None) -> Change | None:
-        kept = stored and (stored.state, stored.scope) == ("committed", checkpoint.scope)
-        if run.timeline == start and not kept:  # The shards may be freeing its calls.
+    def write(run: Run, stored: Checkpoint | None) -> Change:
+        if run.timeline != start:
+            raise ApiError(409, "timeline_changed", f"The run is in timeline {run.timeline}, not {start}.")
+        if not stored or (stored.state, stored.scope) != ("committed", checkpoint.scope):
+            # The shards may be freeing its calls.
             raise ApiError(404, "checkpoint_deleted", f"Checkpoint {name} was deleted meanwhile.")
-        return barrier.restore(run, checkpoint) if run.timeline == start else None
+        return barrier.restore(run, checkpoint)
 
-    run = (await view.update(write, name)).run
-    started = [each.timeline for each in run.origins if (each.left, each.base) == (start, checkpoint.scope)]
-    if not started:
-        raise ApiError(409, "timeline_changed", f"The run is in timeline {run.timeline}, not {start}.")
-    return started[0]
+    return (await view.update(write, name)).run.timeline
