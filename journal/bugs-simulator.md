@@ -165,15 +165,13 @@ We first blamed the loaded rows, but they are 39 KB of the 13 MB that its leader
 shelved and revived, are 6 MB, and snapshots 4 MB. So the credit is a rough allowance: that run needs 4.2 of its
 7.2 MB. It is still fixed by what the trainer asks for, so a log that grows by itself passes it in the end.
 
-## A part of a save can outlast the simulator's limit
+## A part of a save could outlast the simulator's limit
 
-The simulator gives a part 5 s, where the product gives 600, and reads two calls at a time. In one of 483 runs that leaned
-toward archives, a part of 101 calls never finished, and the run failed `progress`. With 600 s that save took 11 s and the run
-passed. The limit is unchanged, so a sweep may meet this false alarm. To see it:
-
-```text
-simulate(167, churns=True, habits=("archives", "deletes", "words", "restore"), agents=4, think_s=0.4, archive_s=0.03, duration_s=12)
-```
+The simulator gave a part 5 s, where the product gives 600, because only there is a message lost without its connection breaking.
+It also reads two calls at a time. In seed 31900956 at `5706731` a part took 6.4 s on each of six workers in turn, and each finished
+it after the asker had given up. With 600 s the same run passed. A longer limit would only make the false alarm rarer, and a lost
+message dearer. The simulator now keeps the product's limit, and breaks an errand's connection within 5 s once nobody is serving it, as
+TCP's keepalive does. So a part that hangs on a live worker now fails `progress`, where it used to be tried elsewhere.
 
 ## A move swapped in a copy that was not whole
 
@@ -183,12 +181,28 @@ Two voters had them, so nothing was lost, but a planned move must keep three. It
 
 ## The sweep after the rewrite
 
-227,000 seeds at `5706731`. No check of the five promises failed. Seven seeds failed others, and no check was changed for them.
+227,000 seeds at `5706731`. No check of the five promises failed. Seven seeds failed others.
 
 | Seeds | Check | What we found |
 | --- | --- | --- |
 | 32605159 | `error` | Ours, and fixed. A restore was repeated after its checkpoint had been deleted and loaded again, and got 409 although it had happened |
-| 32104206 | `leak` | A late load brought a deleted checkpoint back, which rightly kept its rollouts |
-| 31408853, 31708981, 31906829 | `leak` | **Open.** The rows had gone, and some records without calls were not forgotten in time. Tombstones go only when compaction moves them, so we suspect that it had come to rest |
-| 30813153 | `progress` | A host was lost for good after a bit had flipped on another, and the shard stalled. It looks like two faults at once, which the simulator should not have dealt |
-| 31900956 | `error` | A save got 503 in calm weather. Probably the simulator's 5 s limit on a part, as above. Not confirmed |
+| 31408853, 31708981, 31906829 | `leak` | Ours, and fixed: see the next section |
+| 32104206 | `leak` | The simulator's. One of two racing loads got no answer, and the trainer asked again 4 s later, after it had deleted everything. The checkpoint rightly came back. The audit now waits until every load is answered, and a checkpoint that returns after that still fails |
+| 30813153 | `progress` | The simulator's. It lost a host for good while another's disk had two flipped bits that nobody had read yet. Its own ration (`may_damage`) said no, and was not asked. It now waits for the scrub, and fails if that never finds them |
+| 31900956 | `error` | The simulator's limit on a part, as above |
+
+Each of the last six passes at `5706731` with only its fix added, so with the same deal up to the failure.
+
+## A shard that had been busy kept its waste
+
+- **Symptom.** With everything deleted, a shard still had its tombstones after 60 s. We guessed that compaction had come to rest
+  on its residue. The residue was 0, and the log had one segment.
+- **Cause.** A segment ended at a multiple of its own snapshot, and that much waste was allowed. Those snapshots had 150 to 190 KB,
+  from when memory was full, so an empty shard waited for half a megabyte of traffic. In the product, a shard that goes quiet
+  after a 20 MB snapshot could keep 240 MB of waste for good, even on a host that is short of space.
+- **Options.** The multiple is there to pay for the *next* snapshot. Encoding one to measure it blocks the keeper as long as writing
+  it does. Counting the calls in memory is a walk over every rollout. Neither was built.
+- **Fix.** The last snapshot's size is scaled down by the share of its rollouts that memory has lost. If the few that are left
+  are the large ones, one segment ends early, and its snapshot corrects the estimate.
+
+Each takeover also went through all of a shard's cards, since only the old leader's memory knew that this was done. The log now says so.

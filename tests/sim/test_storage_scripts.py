@@ -8,7 +8,7 @@ import pytest
 from rollbook.core.cluster import retention, run
 from rollbook.core.cluster.placement import host_of, keeper_name
 from rollbook.core.commands import Seal
-from rollbook.core.shard import upkeep
+from rollbook.core.shard import frames, upkeep
 from rollbook.core.shard.rules import Decision
 from rollbook.protocol import timing
 from rollbook.protocol.control import recovery, restoring
@@ -103,6 +103,77 @@ async def compaction_rests_when_moving_rows_makes_as_much_waste_as_it_frees(stag
         end = log_on(stage, stage.leader).end
         await asyncio.sleep(3)
     assert log_on(stage, stage.leader).end == end, "The log grows without end."
+
+
+@script(Plant(Janitor._snapshot_bytes.fget, "left < log.snapshot_rollouts", "False"), "keeps its waste")
+async def a_shard_that_was_busy_at_its_last_snapshot_gives_its_disk_back(stage):
+    log = log_on(stage, stage.leader)
+    with patch.object(timing, "SHELVE_IDLE", 999), patch.object(timing, "SHELVE_ENDED", 999):
+        rollouts = [each.prompt.rollout for each in await some_calls(stage, 40)]
+        for rollout in rollouts:
+            await stage.requests.declare("cancel", rollout)
+            await stage.requests.delete_rollout(rollout)
+        await trim_past(stage, log.end)
+        busy, janitor.SEGMENT_SNAPSHOTS = log.segments[-1], 12  # `play` puts it back.
+        while log.end - busy < 4 * log.snapshot_bytes:
+            await stage.requests.pad_logs(100)
+    await asyncio.sleep(10)
+    assert log.first > busy, "It keeps its waste."
+
+
+@script(Plant(Janitor._free_deleted, "decision.add(facts.Swept(released))", "None"), "looked again")
+async def a_new_leader_does_not_repeat_a_sweep(stage):
+    await some_calls(stage, 5)
+    await stage.requests.delete_checkpoint(await checkpoint(stage, "c"))
+    await asyncio.sleep(3)
+    await trim_past(stage, log_on(stage, stage.leader).end)
+    with patch.object(upkeep, "suspect", wraps=upkeep.suspect) as suspect:
+        stage.faults.crash(*map(keeper_name, stage.cluster.hosts))()
+        await stage.health()
+        await asyncio.sleep(3)
+    assert not suspect.called, "It looked again at every card."
+
+
+@script(Plant(Janitor._free_deleted, "released != shard.swept", "False"), "never ended")
+async def a_new_leader_finishes_a_sweep(stage):
+    async def die(_):
+        dead.append(stage.faults.crash(keeper_name(stage.leader)))
+        await asyncio.sleep(999)
+
+    [exchange], dead = await some_calls(stage, 1), []
+    pause, rollout = await checkpoint(stage, "c"), exchange.prompt.rollout
+    await stage.requests.declare("finish", rollout)
+    await stage.requests.delete_rollout(rollout)
+    await stage.until(lambda: log_on(stage, stage.leader).book.shelf.card(rollout))
+    with patch.object(janitor, "SEGMENT_BYTES", 2**24):  # Compaction would find the rollout too.
+        with patch.object(Janitor, "_sweep", die):
+            await stage.requests.delete_checkpoint(pause)
+            await stage.until(lambda: dead)
+        stage.faults.heal()
+        await stage.health()
+        await stage.until(lambda: not log_on(stage, stage.leader).book.shelf.card(rollout).calls)
+
+
+@script(
+    Plant(Janitor._repeat, "not leader.deposed and reported", "False and reported"),
+    "0 times",
+    hosts=1,
+    small_buffers=True,
+)
+async def upkeep_says_once_that_damage_holds_it_up(stage):
+    [exchange] = await some_calls(stage, 1)
+    log, file = log_on(stage, "h0"), stage.cluster.drives["h0"].files[0]
+    with patch.object(janitor, "WASTE", 1):
+        while not (card := log.book.shelf.card(exchange.prompt.rollout)) or log.indexed <= card.record.entry:
+            await stage.requests.pad_logs(20)
+            await asyncio.sleep(0.5)
+        await stage.requests.pad_logs(200)
+        await asyncio.sleep(1)
+        file.flips = {card.record.entry + frames.HEADER_SIZE: 1}
+    with patch.object(janitor.logger, "warning") as warning:
+        await asyncio.sleep(3)
+    assert warning.call_count == 1, f"It said so {warning.call_count} times."
+    file.flips = {}
 
 
 @script(Plant(Replica._append, " or self._truncating.locked()", ""), "other bytes")

@@ -70,6 +70,10 @@ def test_the_facts_of_deletion_compaction_and_loading():
     assert [fact[0] for fact in msgpack.decode(frame.packed_facts)] == list(range(14, 23))
 
 
+def test_the_end_of_a_sweep():
+    assert msgpack.decode(bytes.fromhex("921803"), type=facts.Fact) == facts.Swept(released=3)
+
+
 def test_a_record():
     assert from_record(bytes.fromhex(STORED["record"])) == ROLLOUT
 

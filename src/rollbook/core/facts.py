@@ -216,8 +216,14 @@ class Expected(_Fact, frozen=True, tag=23):
     rollouts: bytes
 
 
+class Swept(_Fact, frozen=True, tag=24):
+    """Every card has been looked at since this many seals had been released."""
+
+    released: int
+
+
 Fact = (
     (Elected | Aligned | Restored | Sealed | Imported | Expected | Frozen)
     | (Arrived | Claimed | Recorded | Permitted | Moved | Acked | Withdrawn | Ended | Obeyed | Deleted)
-    | (Relocated | Shelved | Revived | Released | Trimmed | Snapshot)
+    | (Relocated | Shelved | Revived | Released | Swept | Trimmed | Snapshot)
 )

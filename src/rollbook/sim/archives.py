@@ -34,6 +34,8 @@ class Archives:
         self._requests = requests
         self._fleet = fleet
         self._loads: dict[str, Pause] = {}
+        self._loading: list[Any] = []
+        """The tasks that have asked for a load, or have worked on one for the trainer."""
 
     def chores(self) -> Iterator[Coroutine[Any, Any, None]]:
         if "archives" in self._world.habits:
@@ -116,6 +118,7 @@ class Archives:
         self._loads[pause.name] = pause
         world.counts["archive.calls_to_load"] += len(pause.rows or ())
         rival = world.spawn(self._load(pause)) if world.chance(0.25) else None
+        self._loading += [rival] if rival else []
         await self._load(pause)
         if rival and world.chance(0.5):
             await rival
@@ -123,9 +126,14 @@ class Archives:
     async def _load(self, pause: Pause, *, at_once: bool = False) -> None:
         world = self._world
         location, at_once = world.random.choice(pause.saved_to), at_once or world.chance(0.3)
+
+        async def load(worker: Worker, _: Session) -> Checkpoint:
+            self._loading.append(asyncio.current_task())
+            return await Loader(worker).load(pause.name, location, at_once)
+
         with suppress(Gone):
             what = f"load {'whole' if at_once else 'live first'} from {location}"
-            loaded = await self._ask(what, pause, lambda w, _: Loader(w).load(pause.name, location, at_once))
+            loaded = await self._ask(what, pause, load)
             live.check_loaded(world, pause, loaded, whole=at_once)
             world.counts["archive.loaded_live_first" if loaded.rest else "archive.loaded_whole"] += 1
 
@@ -168,9 +176,16 @@ class Archives:
     async def audit(self) -> None:
         """Every load that was recorded ends by itself. One that was cut short is deleted, or repeated."""
         store = self._cluster.store
+        await self._loads_answered()
         for pause in self._loads.values():
             await self._compare(pause)
         while store.run.loading:
             pause = self._loads[next(iter(store.run.loading))]
             await (self._delete(pause) if self._world.chance(0.5) else self._load(pause, at_once=True))
+            await self._loads_answered()
             await self._compare(pause)
+
+    async def _loads_answered(self) -> None:
+        """A load that is still being asked for would rightly bring back what is deleted later."""
+        while any(not task.done() and task.get_loop().alive for task in self._loading):
+            await asyncio.sleep(0.1)

@@ -9,7 +9,7 @@ from typing import Any
 from msgspec import msgpack
 
 from rollbook.core.cluster.placement import host_of
-from rollbook.protocol.messages import Append, Ask, Listen, Ping, Reply, Request
+from rollbook.protocol.messages import Append, Ask, Errand, Listen, Ping, Reply, Request
 from rollbook.protocol.ports import Unreachable
 from rollbook.protocol.waiting import Crew, fail
 from rollbook.sim.loop import Loop, Timer
@@ -19,6 +19,7 @@ _encode = msgpack.Encoder().encode
 _decode_request = msgpack.Decoder(Request).decode
 _decode_reply = msgpack.Decoder(Reply).decode
 _TRACE_WIDTH = 260
+_PROBE_S = 2.5
 
 
 @dataclass(eq=False)
@@ -60,7 +61,19 @@ class Network:
         for _ in range(2 if self.delays and self._world.chance(self.delays / 2) else 1):
             if delay := self._delay(source.name, peer):
                 self._scheduler.after(delay, self._deliver, source, peer, data, answer)
+        if type(request) is Errand:
+            self._scheduler.after(_PROBE_S, self._probe, source, peer, answer, False)
         return answer
+
+    def _probe(self, source: Endpoint, peer: str, answer: asyncio.Future[Any], missed: bool) -> None:
+        """TCP loses no message without breaking the connection, and an errand has no short timeout."""
+        if answer.done() or not source.loop.alive:
+            return
+        lost = peer not in self.listening or answer not in self.listening[peer].serving
+        if lost and missed:
+            source.loop.call_soon(fail, answer, Unreachable("timed out"))
+        else:
+            self._scheduler.after(_PROBE_S, self._probe, source, peer, answer, lost)
 
     def _delay(self, source: str, peer: str) -> float | None:
         """How long a message takes, or None if it is lost."""

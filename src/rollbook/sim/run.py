@@ -10,7 +10,7 @@ from functools import partial
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
-from rollbook.archive import errands, files, loader, parts
+from rollbook.archive import files, loader, parts
 from rollbook.core.shard import book, queries, summary, upkeep
 from rollbook.protocol import timing
 from rollbook.protocol.keepers import election, janitor, log, reading
@@ -41,7 +41,6 @@ _CHURNING = (
     (timing, "SHELVE_IDLE", 0.2),
 )
 _ARCHIVING = (
-    (errands, "_PART_S", 5),  # Only here is a message lost without its connection breaking.
     (loader, "_RETRY_S", 0.5),
     (loader, "_ROUNDS_NOTED", 1),
     (parts, "PACK_BYTES", 150),

@@ -116,6 +116,10 @@ class Story:
         await asyncio.sleep(_STALL_S / 2)  # What the faults delayed has yet to land.
         await self._health()
         host = world.random.choice(self._cluster.hosts)
+        while not self._faults.vandal.may_damage(host):
+            self._goal = "a disk stays bad"
+            await asyncio.sleep(0.1)
+            await self._health()
         world.note("fault", "%s is lost for good", host)
         world.counts["fault.host_lost"] += 1
         self._faults.host_off(host)

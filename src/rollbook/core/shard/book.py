@@ -226,6 +226,8 @@ class Book:
                 shard.timelines[fact.timeline].seals.pop(fact.epoch, None)
                 shard.timelines[fact.timeline].released.add(fact.epoch)
                 shard.timelines[fact.timeline].expected = None
+            case facts.Swept():
+                shard.swept = fact.released
             case facts.Shelved():
                 self._shelve(fact, position)
             case facts.Revived():

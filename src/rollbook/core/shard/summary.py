@@ -87,6 +87,8 @@ class Summary(Struct, array_like=True):
     """Nothing needs the log before this position."""
     live_bytes: int = 0
     """How much of the log from there on is needed."""
+    swept: int = 0
+    """From the latest `Swept`."""
 
     def root(self, timeline: int) -> int:
         """Epochs can be compared only among timelines that descend from the same one."""

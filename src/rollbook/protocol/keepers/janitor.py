@@ -6,7 +6,6 @@ All of it goes through the log, so the copies stay identical and a follower need
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -56,7 +55,6 @@ class Janitor:
         self._idle: dict[str, tuple[int, float]] = {}
         """Each rollout's last change, and when that was first seen."""
         self._deletions = 0
-        self._swept = 0
         self._lap: _Lap | None = None
         self._residue = 0
         """The waste that a whole lap left, with no call or deletion meanwhile. Moving rows makes some."""
@@ -68,38 +66,55 @@ class Janitor:
     @property
     def _segment_bytes(self) -> int:
         least = min(SEGMENT_BYTES, SEGMENT_BYTES_WHEN_CROWDED) if self._crowded else SEGMENT_BYTES
-        return max(least, SEGMENT_SNAPSHOTS * self._log.snapshot_bytes)
+        return max(least, SEGMENT_SNAPSHOTS * self._snapshot_bytes)
+
+    @property
+    def _snapshot_bytes(self) -> int:
+        """The latest's size, less the share of its rollouts that memory has lost since."""
+        log, left = self._log, len(self._log.book.rollouts)
+        if left < log.snapshot_rollouts:
+            return log.snapshot_bytes * left // log.snapshot_rollouts
+        return log.snapshot_bytes
 
     def start(self) -> None:
-        for chore in (self._shelve_idle, self._free_deleted, self._compact):
+        for chore in (self._roll, self._shelve_idle, self._free_deleted, self._compact):
             self._process.crew.spawn(self._repeat(chore))
 
     async def _repeat(self, chore: Callable[[], Awaitable[None]]) -> None:
-        leader = self._leader
+        leader, reported = self._leader, ""
         while True:
             await asyncio.sleep(timing.UPKEEP * (0.5 + self._process.random.random()))
             if leader.deposed:
                 return
             if leader.confirmed and leader.working and leader.placement.floor:
-                with suppress(Deposed, Unreadable, ControlUnavailable):
+                try:
                     await chore()
+                except (Deposed, ControlUnavailable):
+                    pass
+                except Unreadable as error:
+                    if not leader.deposed and reported != (reported := str(error)):
+                        logger.warning("Shard %d cannot free its space yet. %s", leader.shard, error)
 
     async def _step(self, decide: Callable[[Decision], T]) -> T:
         """One entry, confirmed before the next and no faster than the limit. Calls go on between steps."""
-        leader, log = self._leader, self._log
+        leader = self._leader
         decision, result = await leader.decide(decide)
         if decision.facts or decision.rows:
             size = leader.append(decision)
             await leader.confirmation()
             await asyncio.sleep(size / timing.UPKEEP_BYTES_PER_SECOND)
-        if not leader.deposed and log.end - log.segments[-1] >= self._segment_bytes:
-            decision = _only(log, facts.Snapshot(list(log.terms)))
-            decision.attach(log.book.snapshot())
-            leader.append(decision)
-            await self._vouch()
         if leader.deposed:
             raise Deposed
         return result
+
+    async def _roll(self) -> None:
+        """Start a new segment, if the last is long enough."""
+        log = self._log
+        if log.end - log.segments[-1] >= self._segment_bytes:
+            decision = _only(log, facts.Snapshot(list(log.terms)))
+            decision.attach(log.book.snapshot())
+            self._leader.append(decision)
+            await self._vouch()
 
     async def _vouch(self) -> None:
         """A copy acts on an entry once a later one says that it was confirmed, and there may be no calls."""
@@ -132,17 +147,18 @@ class Janitor:
             ]
             self._shelve(same, decision)
 
-        for batch in self._batches(due) or [[]]:
+        for batch in self._batches(due):
             await self._step(partial(shelve, batch))
 
     async def _free_deleted(self) -> None:
         if (deletions := self._process.view.run.deletions) != self._deletions:
             await self._release()
             self._deletions = deletions
-        released = sum(len(each.released) for each in self._log.book.summary.timelines.values())
-        if released != self._swept:
+        shard = self._log.book.summary
+        released = sum(len(each.released) for each in shard.timelines.values())
+        if released != shard.swept:
             await self._sweep()
-            self._swept = released
+            await self._step(lambda decision: decision.add(facts.Swept(released)))
 
     async def _release(self) -> None:
         """Drop the seals that no checkpoint has. The order of these reads is what makes that safe."""
@@ -196,6 +212,7 @@ class Janitor:
                 return
             self._lap = self._lap or _Lap(log.segments[-1], shard.live_bytes, shard.arrivals)
             await self._relocate(self._batches(ids)[0])
+            await self._roll()  # Rows can be moved far faster than a crowded host's segments may grow.
 
     async def _relocate(self, ids: list[str]) -> None:
         rows = await self._step(lambda decision: upkeep.rows_of(decision.book, ids))

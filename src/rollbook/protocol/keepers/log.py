@@ -88,7 +88,7 @@ class Log:
         self.book = Book(Shelf(self._index))
         self.terms: Terms = []
         self.segments: list[int] = []
-        self.snapshot_bytes = 0
+        self.snapshot_bytes = self.snapshot_rollouts = 0
         """The size of the latest."""
         self.indexed = 0
         self.end = 0
@@ -176,7 +176,7 @@ class Log:
         snapshot = bool(inside) and type(inside[0]) is facts.Snapshot
         if snapshot or not self.end:
             self.segments.append(self.end)
-            self.snapshot_bytes = end - self.end
+            self.snapshot_bytes, self.snapshot_rollouts = end - self.end, len(self.book.rollouts)
         if snapshot or self._start != self.book.summary.start:
             self._start = self.book.summary.start
             self._steps.append(_Step(end, self.end if snapshot else None, self._start))
