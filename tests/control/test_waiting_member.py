@@ -1,24 +1,32 @@
+import asyncio
+from contextlib import aclosing
+
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from rollbook.adapters.etcd import EtcdStore
-from rollbook.adapters.etcd_gateway import WAITING
 from rollbook.protocol.ports import ControlUnavailable
 
 
-async def test_a_member_that_is_waiting_to_join_is_not_hammered(monkeypatch):
-    monkeypatch.setattr("rollbook.adapters.etcd.REST_S", 300)
+@pytest.mark.parametrize("member", ["refuses", "is silent"])
+async def test_a_member_that_has_long_been_out_is_not_hammered(member):
     requests = []
 
-    async def stand_in(request):
+    async def answer(request):
         requests.append(request.path)
-        return web.Response(status=503, text=WAITING)
+        if member == "is silent":
+            await asyncio.Event().wait()
+        return web.Response(status=503)
 
-    async with RawTestServer(stand_in) as server:
-        store = EtcdStore([str(server.make_url(""))], "test/", initialize=False, limit_s=1)
-        for _ in range(2):
-            with pytest.raises(ControlUnavailable, match=WAITING):
-                await store.read()
-        await store.aclose()
-    assert 1 <= len(requests) <= 3  # A slow first answer is hedged.
+    async with (
+        RawTestServer(answer) as server,
+        aclosing(EtcdStore([str(server.make_url(""))], "test/", initialize=False, limit_s=1)) as store,
+    ):
+        with pytest.raises(ControlUnavailable):
+            await store.read()
+        requests.clear()
+        store._failing_since -= 60
+        with pytest.raises(ControlUnavailable):
+            await store.read()
+    assert 1 <= len(requests) <= 2

@@ -14,7 +14,7 @@ from rollbook.host.etcd_member import Member
 from rollbook.protocol.ports import ControlUnavailable
 from tests.control.support import put_when_up, values
 from tests.host.etcd_cluster import HOSTS, etcd_cluster
-from tests.host.support import eventually
+from tests.host.support import eventually, is_listening
 
 
 @pytest.fixture
@@ -149,12 +149,21 @@ async def test_no_connection_to_the_stand_in_stays_open_to_hide_etcd(tmp_path):
     """One that was still in its handshake was kept alive, and its member never saw the founder start."""
     with etcd_cluster(tmp_path, started=False) as cluster:
         cluster.config.host_dir("h0").mkdir()
-        where = urlsplit(cluster.urls["h0"])
+        urls = cluster.config.etcd_urls("h0")
+        where = urlsplit(urls[1])
         async with Member(cluster.config, "h0", "etcd", -1)._answering_whether_blank():
             reader, writer = await asyncio.open_connection(where.hostname, where.port)
             async with aclosing(Peers(cluster.tls)) as peers:
-                assert await peers.state(cluster.urls["h0"]) is Peer.BLANK
+                assert await peers.state(*urls) is Peer.BLANK
         await writer.start_tls(cluster.tls, server_hostname=where.hostname)
         writer.write(b"POST /v3/kv/range HTTP/1.1\r\nHost: h0\r\nContent-Length: 0\r\n\r\n")
         assert b"Connection: close" in await reader.readuntil(b"\r\n\r\n")
         writer.close()
+
+
+async def test_the_stand_in_takes_no_connection_from_a_keeper_or_worker(tmp_path):
+    """Their handshakes kept it from answering the other members, and etcd was never founded."""
+    with etcd_cluster(tmp_path, started=False) as cluster:
+        cluster.config.host_dir("h0").mkdir()
+        async with Member(cluster.config, "h0", "etcd", -1)._answering_whether_blank():
+            assert not is_listening(urlsplit(cluster.urls["h0"]).port)

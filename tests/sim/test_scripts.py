@@ -18,6 +18,7 @@ from rollbook.protocol.control.coordinator import Coordinator
 from rollbook.protocol.control.recovery import find_stall, recover
 from rollbook.protocol.fanout import Fanout
 from rollbook.protocol.keepers import membership
+from rollbook.protocol.keepers.keeper import Keeper
 from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.messages import Ask, Enrol, NotLeader
@@ -492,6 +493,27 @@ async def workers_leave_the_control_store_alone_while_any_keeper_answers(stage):
     await asyncio.sleep(0.1)
     assert not reads, "They read the control store."
     assert not any(stage.program(worker).process.view.run.pause for worker in stage.workers)
+
+
+@script(Plant(Keeper._handle, "Listen) and view.problem", "Listen) and False"), "read the control store")
+@script(Plant(news.listen, "now() < started + timing.WORKER_SILENCE", "False"), "read the control store")
+async def new_workers_leave_the_control_store_alone_until_their_keeper_has_met_it(stage):
+    cluster, reads = stage.cluster, []
+    for name in cluster.processes:
+        cluster.kill(name)
+    cluster.store.cut_off.update(cluster.processes)
+    for worker in stage.workers:
+        cluster.start(worker)
+        store = stage.program(worker).process.view._store
+        store.read = lambda *keys, read=store.read: reads.append(keys) or read(*keys)
+    await asyncio.sleep(1)
+    for name in cluster.processes:
+        cluster.start(name)
+    await asyncio.sleep(10)
+    assert not reads, "They read the control store."
+    assert all(stage.program(worker).process.view.problem for worker in stage.workers)
+    cluster.store.cut_off.clear()
+    await stage.health()
 
 
 @script(Plant(Fanout.__init__, "if host in leaders:", "if True:"), "waited for")

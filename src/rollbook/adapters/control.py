@@ -50,7 +50,7 @@ async def follow_members(config: Config, store: EtcdStore, view: View) -> NoRetu
         while True:
             await asyncio.sleep(_SEARCH_S)
             # The file's first three hosts may all have handed their members on.
-            if view.problem or not view.run.serial:
+            if store.failing and (view.problem or not view.run.serial):
                 others = [url for url in urls(config.sites() | view.run.sites) if url not in store.urls]
                 if found := await peers.those_in_quorum(others):
                     store.use(found)

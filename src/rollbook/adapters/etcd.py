@@ -20,7 +20,7 @@ WAIT_LIMIT_S = 5.0
 WATCH_LIMIT_S = 60.0
 FIRST_HEDGE_S = 0.15
 RETRY_PAUSE_S = 0.05
-REST_S = 1.0
+LONGEST_PAUSE_S = 1.0
 FRESH_S = 0.1
 """A member that answered this recently is taken to work."""
 
@@ -66,18 +66,24 @@ class EtcdStore:
         """The member that answered last comes first."""
         random.shuffle(self._urls)
         self._answered_at = -math.inf
+        self._failing_since = math.inf
         self._data = namespace + "data/"
         self._format_key = encode(namespace + "format")
         self._format_checked = False
         self._initialize = initialize
         self._limit_s = limit_s
-        self._gateway = Gateway(tls, REST_S)
+        self._gateway = Gateway(tls)
         self._watches: dict[tuple[str, str], _Watch] = {}
         self._news = asyncio.Event()
 
     @property
     def urls(self) -> list[str]:
         return list(self._urls)
+
+    @property
+    def failing(self) -> bool:
+        """Whether a member has failed or been slow since any last answered."""
+        return self._failing_since < math.inf
 
     def use(self, urls: Sequence[str]) -> None:
         """These are the members now."""
@@ -169,6 +175,11 @@ class EtcdStore:
             raise ControlUnavailable(f"etcd holds format {found!r}, and this rollbook reads {FORMAT!r}")
         self._format_checked = True
 
+    def _pause_s(self) -> float:
+        """A tenth of the outage so far: an election is over in quick tries, and a long wait costs little."""
+        outage_s = time.monotonic() - self._failing_since
+        return min(max(RETRY_PAUSE_S, outage_s / 10), LONGEST_PAUSE_S) * random.uniform(0.5, 1.5)
+
     async def _ask_any(self, ask: Callable[[str], Awaitable[Json]]) -> Json:
         """The first answer to a request that is safe to repeat.
 
@@ -177,7 +188,7 @@ class EtcdStore:
         order = list(self._urls)
         attempts: dict[asyncio.Future[Json], str] = {}
         failures: dict[str, str] = {}
-        hedge_s = FIRST_HEDGE_S
+        hedge_s = max(FIRST_HEDGE_S, self._pause_s())
         try:
             async with asyncio.timeout(self._limit_s):
                 while True:
@@ -195,11 +206,13 @@ class EtcdStore:
                             else:
                                 self._urls.sort(key=lambda url: (url != member, url in failures))
                                 self._answered_at = time.monotonic()
+                                self._failing_since = math.inf
                                 return answer
+                        self._failing_since = min(self._failing_since, time.monotonic())
                         if not done:
                             failures.setdefault(url, f"etcd at {public_url(url)}: no answer")
                             hedge_s *= 1.25
-                    await asyncio.sleep(RETRY_PAUSE_S)
+                    await asyncio.sleep(self._pause_s())
         except TimeoutError as error:
             raise ControlUnavailable("; ".join(failures.values()) or "etcd gave no answer") from error
         finally:

@@ -2,8 +2,6 @@
 
 import base64
 import math
-import random
-import time
 from collections.abc import AsyncIterator
 from contextlib import suppress
 from ssl import SSLContext
@@ -16,9 +14,6 @@ from rollbook.config import public_url
 from rollbook.protocol.ports import ControlUnavailable
 
 Json = dict[str, Any]
-
-WAITING = "this member is waiting to join"
-"""The answer of the supervisor that stands in for a member until it is safe to start."""
 
 
 def encode(data: str | bytes) -> str:
@@ -33,11 +28,7 @@ def key_range(prefix: str) -> Json:
 class Gateway:
     """Callers set their own deadlines."""
 
-    def __init__(self, tls: SSLContext | None = None, rest_s: float = 0) -> None:
-        """A waiting member is left alone for `rest_s` or more. Its supervisor pays a TLS handshake for each
-        request, and a cluster's worth of them would keep it from ever hearing the other two."""
-        self._rest_s = rest_s
-        self._resting_until: dict[str, float] = {}
+    def __init__(self, tls: SSLContext | None = None) -> None:
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, ssl=tls or True),
             timeout=aiohttp.ClientTimeout(),
@@ -50,8 +41,6 @@ class Gateway:
 
     async def post(self, url: str, method: str, request: Json) -> Json:
         """Sends the request once. Whatever the failure, it may have taken effect."""
-        if time.monotonic() < self._resting_until.get(url, 0):
-            raise ControlUnavailable(f"etcd at {public_url(url)}: {WAITING}")
         try:
             async with self._session.post(f"{url}/v3/{method}", json=request) as response:
                 body = await response.read()
@@ -60,8 +49,6 @@ class Gateway:
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise ControlUnavailable(f"etcd at {public_url(url)}: {error}") from error
         said = body[:300].decode(errors="replace")
-        if said == WAITING:
-            self._resting_until[url] = time.monotonic() + self._rest_s * random.uniform(1, 2)
         raise ControlUnavailable(f"etcd at {public_url(url)}: {response.status} {said!r}")
 
     async def probe(self, url: str) -> Json:

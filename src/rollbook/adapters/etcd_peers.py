@@ -12,7 +12,7 @@ ASK_LIMIT_S = 1.0
 CHANGE_LIMIT_S = 3.0
 
 DISK_METHOD = "rollbook/disk"
-"""Answered by a supervisor, on its member's client port, while etcd is not running."""
+"""Answered by a supervisor, on its member's peer port, while etcd is not running."""
 
 
 class Peer(Enum):
@@ -44,11 +44,11 @@ class Peers:
         answers = await asyncio.gather(*map(self.in_quorum, urls))
         return [url for url, answer in zip(urls, answers, strict=True) if answer]
 
-    async def state(self, url: str) -> Peer:
+    async def state(self, url: str, peer_url: str) -> Peer:
         if await self.in_quorum(url):
             return Peer.IN_QUORUM
         try:
-            disk = await self._post(url, DISK_METHOD, {}, ASK_LIMIT_S)
+            disk = await self._post(peer_url, DISK_METHOD, {}, ASK_LIMIT_S)
         except ControlUnavailable as error:
             refused = getattr(error.__cause__, "errno", None) == errno.ECONNREFUSED
             return Peer.STOPPED if refused else Peer.UNSETTLED

@@ -30,7 +30,7 @@ from aiohttp import web
 from rollbook import tls
 from rollbook.adapters.control import joining_marker
 from rollbook.adapters.etcd import EtcdStore
-from rollbook.adapters.etcd_gateway import WAITING, Json
+from rollbook.adapters.etcd_gateway import Json
 from rollbook.adapters.etcd_peers import DISK_METHOD, Peer, Peers
 from rollbook.config import Config, http_url
 from rollbook.host.etcd_seats import LOOK_S, Seats
@@ -94,10 +94,6 @@ class Member:
         return self._seats.members
 
     @property
-    def _others(self) -> list[str]:
-        return self._seats.others
-
-    @property
     def _is_founder(self) -> bool:
         return self._host == next(iter(self._members))
 
@@ -132,8 +128,8 @@ class Member:
         started = reminded = clock()
         async with self._answering_whether_blank():
             while True:
-                others = self._others
-                states = await asyncio.gather(*map(peers.state, others))
+                others = self._seats.others
+                states = await asyncio.gather(*map(peers.state, others, others.values()))
                 healthy = [url for url, state in zip(others, states, strict=True) if state is Peer.IN_QUORUM]
                 # The members may have moved since this host last heard.
                 if healthy := healthy or await peers.those_in_quorum(self._seats.elsewhere):
@@ -157,7 +153,7 @@ class Member:
                     log.warning(
                         "etcd has no data here, and is waiting for %s: either to have a quorum, "
                         "or all to be running with no data, as on a first start",
-                        " and ".join(self._others),
+                        " and ".join(others),
                     )
                 await asyncio.sleep(POLL_S)
 
@@ -233,7 +229,7 @@ class Member:
                     self._joining.unlink(missing_ok=True)
                     log.info("etcd is a voting member")
                     return True
-                healthy = await peers.those_in_quorum(self._others)
+                healthy = await peers.those_in_quorum(list(self._seats.others))
                 if not healthy:
                     deadline = clock() + CATCH_UP_LIMIT_S
                 elif clock() > deadline:
@@ -262,20 +258,23 @@ class Member:
 
     @asynccontextmanager
     async def _answering_whether_blank(self) -> AsyncIterator[None]:
-        """Stands in for etcd on its client port."""
+        """Stands in for etcd on its peer port, which only the other members use.
+
+        On the client port, a handshake with every keeper and worker would leave no time to answer them.
+        """
 
         async def answer(request: web.BaseRequest) -> web.Response:
             if request.path == f"/v3/{DISK_METHOD}":
                 response = web.json_response({"blank": not self._has_data()})
             else:
-                response = web.Response(status=503, text=WAITING)
+                response = web.Response(status=503)
             # A connection that is in its handshake outlives this server. Kept open, it would hide etcd.
             response.force_close()
             return response
 
         runner = web.ServerRunner(web.Server(answer, access_log=None), shutdown_timeout=POLL_S)
         await runner.setup()
-        folder, port = self._config.certificates, urlsplit(self._client_url).port
+        folder, port = self._config.certificates, urlsplit(self._peer_url).port
         context = tls.accepting(folder, mutual=True) if folder else None
         try:
             await web.TCPSite(runner, self._config.listen, port, ssl_context=context).start()

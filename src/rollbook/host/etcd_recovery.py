@@ -21,7 +21,11 @@ async def recover_etcd(config: Config, host: str, *, accept_loss: bool) -> None:
         async with aclosing(Peers(tls.for_etcd(config))) as peers:
             if await peers.those_in_quorum([*seats.others, *seats.elsewhere]):
                 raise ConfigError("etcd has a quorum, and needs no recovering. Start this host's node.")
-            unknown = [url for url in seats.others if await peers.state(url) is not Peer.BLANK]
+            unknown = [
+                url
+                for url, peer_url in seats.others.items()
+                if await peers.state(url, peer_url) is not Peer.BLANK
+            ]
         # Two members that came back with their disks would be a second cluster.
         if len(unknown) > 1:
             raise ConfigError(

@@ -68,10 +68,10 @@ class Seats:
         return {host: urls[host] for host in self._known.seats if host in urls}
 
     @property
-    def others(self) -> list[str]:
-        """The client URLs of the other hosts that may have a member."""
+    def others(self) -> dict[str, str]:
+        """The peer URL, by client URL, of each other host that may have a member."""
         holders = {*self._known.seats, *self._known.unseated} - {self._host}
-        return [client for host, (client, _) in self._urls().items() if host in holders]
+        return dict(urls for host, urls in self._urls().items() if host in holders)
 
     @property
     def elsewhere(self) -> list[str]:
@@ -103,7 +103,7 @@ class Seats:
     async def wait_for_one(self, peers: Peers) -> None:
         clock = asyncio.get_running_loop().time
         seen: dict[str, float] = {}
-        urls = self.others
+        urls = list(self.others)
         while True:
             try:
                 view = await self.read(urls)
@@ -117,10 +117,10 @@ class Seats:
                 if self.mine:
                     log.info("etcd gets a member here: the seats are %s", ", ".join(self._known.seats))
                     return
-                urls = self.others
+                urls = list(self.others)
             except ControlUnavailable:
                 seen.clear()  # In an outage, nobody is to blame.
-                urls = await peers.those_in_quorum([*self.others, *self.elsewhere]) or self.others
+                urls = await peers.those_in_quorum([*self.others, *self.elsewhere]) or list(self.others)
             await asyncio.sleep(LOOK_S)
 
     async def _offer(self, view: View, away: list[str], urls: list[str]) -> None:

@@ -31,13 +31,18 @@ async def tell(view: View, asked: Listen) -> News:
     return News(run.cluster, run if run.serial > asked.serial else None, placements, placed, view.problem)
 
 
+def tell_of_wait(view: View) -> News:
+    """A keeper that has not met the control store names no cluster, so only a new worker stays with it."""
+    return News("", None, [], -1, view.problem)
+
+
 async def listen(process: Process) -> None:
     """While its keeper does not answer, a worker listens to the next host's.
 
     Watching the control store instead would add handshakes and reads just when the keepers are busiest.
     """
     view, placed, misses, missed_at = process.view, -1, 0, 0.0
-    host = process.host
+    host, started = process.host, now()
     while True:
         asked = Listen(view.run.serial, view.run.epoch, placed)
         news = await ask(process.network, keeper_name(host), asked, 2 * timing.PING)
@@ -45,6 +50,11 @@ async def listen(process: Process) -> None:
             placed, misses, view.problem = news.placed, 0, news.problem
             view.hear(news.run, news.placements)
             host = host if now() < missed_at + timing.DETOUR else process.host
+            if not news.cluster:
+                await asyncio.sleep(timing.HEARTBEAT)
+            continue
+        if not view.run.serial and now() < started + timing.WORKER_SILENCE:  # Its keeper is starting too.
+            await asyncio.sleep(timing.HEARTBEAT)
             continue
         hosts = view.run.hosts or (process.host,)
         host = hosts[(hosts.index(host) + 1 if host in hosts else 0) % len(hosts)]

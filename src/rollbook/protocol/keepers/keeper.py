@@ -39,7 +39,7 @@ from rollbook.protocol.messages import (
     Reply,
     Verifying,
 )
-from rollbook.protocol.news import tell
+from rollbook.protocol.news import tell, tell_of_wait
 from rollbook.protocol.ports import ControlUnavailable, Disk
 from rollbook.protocol.process import Process
 from rollbook.protocol.routes import relay
@@ -116,7 +116,7 @@ class Keeper:
 
     async def _meet_control(self, logs: dict[int, Log]) -> None:
         process, view = self._process, self._process.view
-        complaint = None
+        view.problem = "The control store has not answered yet."
         while True:
             try:
                 await view.note_boot(process.host, process.random.getrandbits(63))
@@ -124,10 +124,11 @@ class Keeper:
                     await view.found(Run(f"{process.random.getrandbits(64):016x}", self._hosts, self._shards))
                 break
             except ControlUnavailable as error:
-                if complaint != (complaint := str(error)):
+                if view.problem != str(error):
+                    view.problem = str(error)
                     logger.info("Waiting for the control store: %s", error)
                 await asyncio.sleep(timing.HEARTBEAT)
-        run = view.run
+        run, view.problem = view.run, None
         for shard, log in logs.items():
             if log.end and (
                 log.book.summary.cluster != run.cluster
@@ -183,7 +184,8 @@ class Keeper:
         if isinstance(request, Relay):
             return await relay(self._process.network, request)
         if not self.booted:
-            return Declined()
+            view = self._process.view
+            return tell_of_wait(view) if isinstance(request, Listen) and view.problem else Declined()
         if isinstance(request, Gather):
             return await gather(self._process, request)
         if isinstance(request, Listen):
