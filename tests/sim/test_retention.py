@@ -9,7 +9,7 @@ from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.cluster.retention import Target
 from rollbook.core.cluster.space import Marks, Room
 from rollbook.core.errors import ApiError
-from rollbook.protocol.control.restoring import _start_timeline, restore
+from rollbook.protocol.control.restoring import _leave_timeline, restore
 from rollbook.protocol.control.retention import CheckpointDeleter
 from rollbook.protocol.keepers.space import watch_space
 from rollbook.sim.plants import Plant
@@ -52,7 +52,7 @@ def test_a_restore_that_races_a_deletion_comes_first_or_not_at_all():
     winners = Counter()
     assert [failure for seed in SEEDS if (failure := perform(restore_against_delete(winners), seed))] == []
     assert winners["restore"] and winners["checkpoint_deleted"]
-    unchecked = Plant(_start_timeline, "not kept", "False")
+    unchecked = Plant(_leave_timeline, "if not stored or", "if False and")
     failures = (perform(restore_against_delete(Counter()), seed, unchecked) for seed in SEEDS)
     assert any("restored after it was deleted" in str(failure) for failure in failures)
 
