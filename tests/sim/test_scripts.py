@@ -497,7 +497,7 @@ async def workers_leave_the_control_store_alone_while_any_keeper_answers(stage):
 
 @script(Plant(Keeper._handle, "Listen) and view.problem", "Listen) and False"), "read the control store")
 @script(Plant(news.listen, "now() < started + timing.WORKER_SILENCE", "False"), "read the control store")
-async def new_workers_leave_the_control_store_alone_until_their_keeper_has_met_it(stage):
+async def workers_start_and_join_without_reading_the_control_store(stage):
     cluster, reads = stage.cluster, []
     for name in cluster.processes:
         cluster.kill(name)
@@ -510,10 +510,11 @@ async def new_workers_leave_the_control_store_alone_until_their_keeper_has_met_i
     for name in cluster.processes:
         cluster.start(name)
     await asyncio.sleep(10)
-    assert not reads, "They read the control store."
-    assert all(stage.program(worker).process.view.problem for worker in stage.workers)
+    problems = [stage.program(worker).process.view.problem for worker in stage.workers]
     cluster.store.cut_off.clear()
     await stage.health()
+    assert not reads, "They read the control store."
+    assert all(problems)
 
 
 @script(Plant(Fanout.__init__, "if host in leaders:", "if True:"), "waited for")

@@ -20,7 +20,7 @@ async def enrol(process: Process) -> Incarnation | None:
     # A worker that cannot hear other hosts would only be fenced again, and refuse a checkpoint each time.
     if not isinstance(await ask(process.network, keeper, Inspect(), timing.PING_REPLY / 2), KeeperState):
         return None
-    run = (await process.view.read()).run
+    run = process.view.run  # If it is stale, the keeper declines, and news soon mends that.
     reply = await ask(process.network, keeper, Enrol(process.name, run.cluster, run.serial), timing.PEER)
     if not isinstance(reply, Enrolled):
         return None

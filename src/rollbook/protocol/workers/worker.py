@@ -67,12 +67,11 @@ class Worker:
         process, view = self.process, self.process.view
         while True:
             await view.changed.until(self._may_join)
-            with suppress(ControlUnavailable):
-                if incarnation := await enrol(process):
-                    self._session = Session(process, incarnation)
-                    view.changed.fire()
-                    logger.info("Joined as incarnation %d.", incarnation.number)
-                    continue
+            if incarnation := await enrol(process):
+                self._session = Session(process, incarnation)
+                view.changed.fire()
+                logger.info("Joined as incarnation %d.", incarnation.number)
+                continue
             await asyncio.sleep(timing.HEARTBEAT)
 
     def _may_join(self) -> bool:
