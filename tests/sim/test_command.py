@@ -4,6 +4,7 @@ import pytest
 from typer.testing import CliRunner
 
 from rollbook.cli.main import app
+from rollbook.sim.story import Story
 
 
 def simulate(*arguments):
@@ -16,6 +17,18 @@ def test_the_summary_is_the_same_on_one_core_and_on_two():
     assert [result.exit_code for result in results] == [0, 0]
     assert (alone["seeds"], alone["failures"]) == (12, [])
     assert alone["counts"] == shared["counts"]
+
+
+def test_a_failure_is_short_in_json(monkeypatch):
+    async def break_down(_):
+        raise ValueError("x" * 10_000)
+
+    monkeypatch.setattr(Story, "run", break_down)
+    result = simulate("--seed", "7", "--json")
+    [failure] = json.loads(result.stdout)["failures"]
+    assert (result.exit_code, failure["seed"], failure["check"]) == (1, 7, "exception")
+    assert "ValueError" in failure["message"]
+    assert len(result.stdout) < 1000
 
 
 def test_a_failure_shows_its_last_steps_and_how_to_repeat_it():

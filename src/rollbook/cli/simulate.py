@@ -15,6 +15,7 @@ if TYPE_CHECKING:
 
 _TRACE_TAIL = 40
 _FAILURES_SHOWN = 20
+_MESSAGE_WIDTH = 300
 
 
 def simulate(
@@ -92,7 +93,10 @@ def _as_json(summary: "Summary") -> dict[str, object]:
     return {
         "seeds": summary.seeds,
         "cpu_s": round(summary.cpu_s, 3),
-        "failures": [{"seed": seed, **failure._asdict()} for seed, failure in summary.failures.items()],
+        "failures": [
+            {"seed": seed, "check": check, "message": message[:_MESSAGE_WIDTH]}
+            for seed, (check, message) in summary.failures.items()
+        ],
         "counts": dict(sorted(summary.counts.items())),
     }
 
