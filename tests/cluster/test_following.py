@@ -1,6 +1,7 @@
 """The Python client's samples, and following rollouts as they end."""
 
 import asyncio
+import json
 from itertools import islice
 
 import numpy as np
@@ -8,6 +9,7 @@ import pytest
 
 from rollbook import AsyncRollbook, Rollbook, TimelineEnded
 from rollbook.core.shard.book import PAGE_ROLLOUTS
+from rollbook.server.control_api.sample_forms import CHOSEN_TOKENS, MOST_CHOSEN
 
 
 def finished(scene, count):
@@ -90,3 +92,30 @@ def test_a_restore_stops_a_follower_until_it_names_the_new_timeline(scene):
     with pytest.raises(TimelineEnded, match=f"ask for timeline {timeline}"):
         next(feed)
     assert {each.rollout for each in book.follow(saved, timeline=timeline, wait=False)} == kept
+
+
+def test_chosen_rollouts_come_in_order_with_what_is_known_of_each(scene):
+    names = [*finished(scene, 8), "never-called"]
+    answer = scene.cluster.get(f"/v1/samples?rollouts={','.join(names)}")
+    *samples, end = map(json.loads, answer.body.splitlines())
+    assert [sample["rollout"] for sample in samples] == names[:-1]
+    states = [(each["rollout"], each["state"]) for each in end["rollouts"]]
+    assert states == [(name, "finished") for name in names[:-1]] + [("never-called", "live")]
+    assert scene.cluster.get("/v1/samples?rollouts=a,,b").error == (400, "invalid_rollout")
+    too_many = ",".join(map(str, range(MOST_CHOSEN + 1)))
+    assert scene.cluster.get(f"/v1/samples?rollouts={too_many}").error == (400, "invalid_request")
+
+
+def test_rollouts_too_long_for_one_answer_are_followed_in_several(scene):
+    book = Rollbook.from_dir(scene.cluster.dir)
+    cursor, agents = caught_up(scene, book), scene.agents(3)
+    for agent in agents:
+        agent.messages[0]["content"] = "word " * (CHOSEN_TOKENS // 2)
+        agent.tell("finish", last_call=agent.ask().id).ok()
+    names = [agent.rollout for agent in agents]
+    answer = scene.cluster.get(f"/v1/samples?rollouts={','.join(names)}")
+    assert 1 <= len(json.loads(answer.body.splitlines()[-1])["rollouts"]) < 3
+    followed = [
+        (each.rollout, *(s.rollout for s in each.samples)) for each in book.follow(cursor, wait=False)
+    ]
+    assert sorted(followed) == sorted((name, name) for name in names)

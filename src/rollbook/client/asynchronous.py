@@ -4,7 +4,7 @@ import os
 import uuid
 from collections.abc import Callable, Iterable
 from contextlib import aclosing
-from functools import cached_property, partial
+from functools import cached_property
 from types import TracebackType
 from typing import Any, Literal, Self
 from urllib.parse import quote
@@ -13,7 +13,7 @@ import msgspec
 
 from rollbook.client.base import ClientBase
 from rollbook.client.errors import CheckpointRefused, RequestRejected, RollbookError, Unavailable
-from rollbook.client.follow import Feed, query
+from rollbook.client.follow import Feed, ending_pages, query, samples_query
 from rollbook.client.hosts import Hosts
 from rollbook.client.inquiries import Explanation, Tree
 from rollbook.client.records import (
@@ -157,7 +157,8 @@ class AsyncRollbook(ClientBase):
         self, rollout: str, *, timeline: int | None = None, routed_experts: bool = False
     ) -> list[Sample]:
         """The rollout's samples. With `timeline`, raises `TimelineEnded` once the run has been restored."""
-        samples, _ = await self._transport.whole(_samples(rollout, timeline, routed_experts), Sample)
+        path = f"{_rollout(rollout)}/samples{samples_query(routed_experts, timeline=timeline)}"
+        samples, _ = await self._transport.whole(path, Sample)
         return samples
 
     def all_samples(
@@ -169,7 +170,7 @@ class AsyncRollbook(ClientBase):
     ) -> Listing[Sample]:
         """The samples of a committed checkpoint, or of the run. `state` keeps only those rollouts."""
         prefix = "/v1" if checkpoint is None else _checkpoint(checkpoint)
-        options = query(state=state, include="routed_experts" if routed_experts else None)
+        options = samples_query(routed_experts, state=state)
         return Listing(self._transport, f"{prefix}/samples{options}", Sample)
 
     def follow(
@@ -186,7 +187,7 @@ class AsyncRollbook(ClientBase):
         cursor that was saved with the restored checkpoint, and the new `timeline`.
         """
         wait_s = self._timeout_s / 4 if wait else 0
-        return Feed(self._transport, cursor, timeline, wait_s, partial(_samples, experts=routed_experts))
+        return Feed(self._transport, cursor, timeline, wait_s, routed_experts)
 
     async def set_weights(self, version: str | int, *, request_id: str | None = None) -> str | None:
         """Label the calls admitted from now on, unless their engine names a version. Returns the run's."""
@@ -212,14 +213,7 @@ class AsyncRollbook(ClientBase):
 
     async def endings(self, cursor: str | None = None, *, timeline: int | None = None) -> list[Ending]:
         """The rollouts that have ended and are not deleted, without their samples. See `follow`."""
-        found: list[Ending] = []
-        while True:
-            path = f"/v1/endings{query(cursor=cursor, timeline=timeline)}"
-            endings, end = await self._transport.whole(path, Ending)
-            found += endings
-            cursor, timeline = end["cursor"], end["timeline"]
-            if not end["more"]:
-                return found
+        return [each async for page in ending_pages(self._transport, cursor, timeline) for each in page]
 
     async def delete_rollout(self, rollout: str, *, timeline: int | None = None) -> None:
         """Delete an ended rollout. Earlier checkpoints keep it, and later ones omit it."""
@@ -396,11 +390,6 @@ def _location(location: Location | None) -> str | None:
 
 def _rollout(rollout: str) -> str:
     return f"/v1/rollouts/{_segment(rollout, 'rollout id')}"
-
-
-def _samples(rollout: str, timeline: int | None, experts: bool) -> str:
-    options = query(timeline=timeline, include="routed_experts" if experts else None)
-    return f"{_rollout(rollout)}/samples{options}"
 
 
 def _segment(text: str, what: str) -> str:

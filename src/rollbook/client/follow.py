@@ -1,8 +1,6 @@
 """Following a run: each rollout as it ends, with its samples."""
 
-import asyncio
-from collections.abc import AsyncGenerator, Callable
-from itertools import islice
+from collections.abc import AsyncGenerator, AsyncIterator
 from urllib.parse import urlencode
 
 import msgspec
@@ -11,7 +9,8 @@ from rollbook.client.errors import RequestRejected
 from rollbook.client.samples import EndedRollout, Ending, LeftOut, Sample
 from rollbook.client.transport import Rows, Transport
 
-AT_ONCE = 8
+AT_ONCE = 32
+"""This many of the longest ids fit in a request line of 8 KB."""
 MAX_WAIT_S = 10.0
 
 
@@ -19,51 +18,60 @@ class Feed(Rows[EndedRollout]):
     """Its place is a cursor that any worker understands, so losing a worker loses and repeats nothing."""
 
     def __init__(
-        self,
-        transport: Transport,
-        cursor: str | None,
-        timeline: int | None,
-        wait_s: float,
-        samples_path: Callable[[str, int], str],
+        self, transport: Transport, cursor: str | None, timeline: int | None, wait_s: float, experts: bool
     ) -> None:
         self._transport = transport
         self._start = cursor, timeline
         self._wait_s = min(wait_s, MAX_WAIT_S)
-        self._samples_path = samples_path
+        self._experts = experts
 
     async def batches(self) -> AsyncGenerator[list[EndedRollout], None]:
-        cursor, timeline = self._start
-        while True:
-            # The first answer fixes the timeline, so it must not wait: a restore meanwhile would go unseen.
-            path = f"/v1/endings{query(cursor=cursor, timeline=timeline, wait_s=cursor and self._wait_s)}"
-            endings, end = await self._transport.whole(path, Ending)
-            waiting = iter(endings)
-            while batch := [asyncio.ensure_future(self._read(each)) for each in islice(waiting, AT_ONCE)]:
-                try:
-                    ended = await asyncio.gather(*batch)
-                finally:
-                    for reading in batch:
-                        reading.cancel()
+        async for endings in ending_pages(self._transport, *self._start, self._wait_s):
+            while endings:
+                ended = await self._read(endings[:AT_ONCE])
+                del endings[: len(ended)]
                 yield [each for each in ended if each]
-            cursor, timeline = end["cursor"], end["timeline"]
-            if not self._wait_s and not end["more"]:
-                return
 
-    async def _read(self, ending: Ending) -> EndedRollout | None:
-        """None if it has been deleted since its ending was listed."""
-        path = self._samples_path(ending.rollout, ending.timeline)
+    async def _read(self, endings: list[Ending]) -> list[EndedRollout | None]:
+        """The first few, as the worker sees fit. None for one that was deleted since it was listed."""
+        names = ",".join(each.rollout for each in endings)
+        path = f"/v1/samples{samples_query(self._experts, rollouts=names, timeline=endings[0].timeline)}"
         try:
             samples, end = await self._transport.whole(path, Sample)
         except RequestRejected as error:
             if error.code != "rollout_deleted":
                 raise
-            return None
-        if end["state"] != ending.state:
-            return None
-        left_out = msgspec.convert(end["left_out"], list[LeftOut])
-        return EndedRollout(**msgspec.structs.asdict(ending), samples=samples, left_out=left_out)
+            return []  # It went while it was being read. The next try finds it gone.
+        return [
+            EndedRollout(
+                **msgspec.structs.asdict(ending),
+                samples=[sample for sample in samples if sample.rollout == ending.rollout],
+                left_out=msgspec.convert(found["left_out"], list[LeftOut]),
+            )
+            if found["state"] == ending.state
+            else None
+            for ending, found in zip(endings, end["rollouts"], strict=False)
+        ]
+
+
+async def ending_pages(
+    transport: Transport, cursor: str | None, timeline: int | None, wait_s: float = 0
+) -> AsyncIterator[list[Ending]]:
+    """With no `wait_s`, it stops when it has caught up."""
+    while True:
+        # The first answer fixes the timeline, so it must not wait: a restore meanwhile would go unseen.
+        path = f"/v1/endings{query(cursor=cursor, timeline=timeline, wait_s=cursor and wait_s)}"
+        endings, end = await transport.whole(path, Ending)
+        yield endings
+        cursor, timeline = end["cursor"], end["timeline"]
+        if not wait_s and not end["more"]:
+            return
+
+
+def samples_query(experts: bool, **fields: object) -> str:
+    return query(**fields, include="routed_experts" if experts else None)
 
 
 def query(**fields: object) -> str:
-    given = urlencode({name: value for name, value in fields.items() if value is not None})
+    given = urlencode({name: value for name, value in fields.items() if value is not None}, safe=":,")
     return given and f"?{given}"

@@ -238,6 +238,8 @@ class ListOutlines(Message):
     scope: Scope | None
     rollout: str | None
     cursor: Cursor = (0, 0)
+    chosen: list[str] = []
+    """Only these, in this order."""
 
 
 class Step(Struct, array_like=True, gc=False):

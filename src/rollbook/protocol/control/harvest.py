@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Sequence
+from itertools import groupby
 
 from rollbook.core import commands
 from rollbook.core.batches import batches
@@ -28,21 +29,28 @@ class Harvest:
     def timeline(self) -> int:
         return self._shards.timeline
 
-    async def outline(self, rollout: str) -> AsyncIterator[list[Outline]]:
+    async def outlines_of(self, rollouts: Sequence[str]) -> AsyncIterator[list[Outline]]:
+        """In the order given, with a page for each stretch that one shard holds."""
+        stretches = groupby(rollouts, self._shards.shard_of)
+        for page in await every(self._settled(shard, list(names)) for shard, names in stretches):
+            yield page
+
+    async def _settled(self, shard: int, rollouts: list[str]) -> list[Outline]:
         """An agent can have its last reply before the ledger knows, so this waits for sends under way."""
-        query = commands.ListOutlines(None, rollout)
+        query = commands.ListOutlines(None, None, chosen=rollouts)
         deadline, backoff = now() + timing.CLIENT_SILENCE + timing.PEER, 0.005
         awaited: set[str] | None = None
         while True:
-            page = await self._shards.ask_about(rollout, query)
-            assert isinstance(page, commands.OutlinePage)
-            sending = {step.id for step in page.items[0].steps if step.sending}
+            found: list[Outline] = []
+            async for page in self._shards.pages(shard, query):
+                assert isinstance(page, commands.OutlinePage)
+                found += page.items
+            sending = {step.id for outline in found for step in outline.steps if step.sending}
             awaited = sending if awaited is None else awaited & sending
             if not awaited or now() > deadline:
-                break
+                return found
             await asyncio.sleep(backoff)
             backoff = min(2 * backoff, timing.PING)
-        yield page.items
 
     async def outlines(self, checkpoint: Checkpoint | None) -> AsyncIterator[list[Outline]]:
         """Every rollout of a checkpoint, or of the present timeline."""

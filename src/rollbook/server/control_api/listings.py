@@ -38,13 +38,26 @@ async def calls(request: Request) -> web.StreamResponse:
 
 
 async def samples(request: Request) -> web.StreamResponse:
-    query, rollout = request.query(sample_forms.SamplesQuery), request.rollout
-    checkpoint = whole(await request.find_checkpoint()) if request.checkpoint else None
+    query = request.query(sample_forms.RunSamplesQuery)
+    harvest, chosen = Harvest(await request.shards(query.timeline)), query.chosen()
+    outlines = harvest.outlines_of(chosen) if chosen else harvest.outlines(None)
+    end: dict[str, Any] = {"rollouts": []} if chosen else {}
+    return await request.stream(sample_forms.sample_lines(harvest, outlines, None, query, end), end)
+
+
+async def rollout_samples(request: Request) -> web.StreamResponse:
+    query = request.query(sample_forms.SamplesQuery)
     harvest = Harvest(await request.shards(query.timeline))
-    outlines = harvest.outline(rollout) if rollout else harvest.outlines(checkpoint)
-    scope = checkpoint.scope if checkpoint else None
-    end: dict[str, Any] = {"rollout": rollout} if rollout else {}
-    return await request.stream(sample_forms.sample_lines(harvest, outlines, scope, query, end), end)
+    outlines, end = harvest.outlines_of([request.rollout]), {"rollout": request.rollout}
+    return await request.stream(sample_forms.sample_lines(harvest, outlines, None, query, end), end)
+
+
+async def checkpoint_samples(request: Request) -> web.StreamResponse:
+    query, checkpoint = request.query(sample_forms.SamplesQuery), whole(await request.find_checkpoint())
+    harvest = Harvest(await request.shards(query.timeline))
+    end: dict[str, Any] = {}
+    lines = sample_forms.sample_lines(harvest, harvest.outlines(checkpoint), checkpoint.scope, query, end)
+    return await request.stream(lines, end)
 
 
 async def endings(request: Request) -> web.StreamResponse:

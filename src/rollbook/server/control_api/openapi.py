@@ -104,7 +104,8 @@ OPERATIONS = {
         "checkpointRollouts", "A checkpoint's unended rollouts", list[records.CheckpointRollout]),
     f"GET {_C}/samples": Operation(
         "checkpointSamples", "A checkpoint's training samples", _SAMPLES, query=sample_forms.SamplesQuery),
-    "GET /v1/samples": Operation("samples", "Every sample", _SAMPLES, query=sample_forms.SamplesQuery),
+    "GET /v1/samples": Operation(
+        "samples", "Every sample, or those of some rollouts", _SAMPLES, query=sample_forms.RunSamplesQuery),
     f"GET {_R}/samples": Operation(
         "rolloutSamples", "A rollout's training samples", _SAMPLES, query=sample_forms.SamplesQuery),
     "GET /v1/endings": Operation(

@@ -12,6 +12,7 @@ from rollbook.core.cluster.run import Run
 from rollbook.core.commands import Outline, Scope, Step
 from rollbook.core.errors import ApiError
 from rollbook.core.facts import Ended
+from rollbook.core.request import checked_name
 from rollbook.core.worker.samples import TOKEN_BYTES, Builder, Sample, Span, sift
 from rollbook.protocol.control.harvest import Harvest, Places
 from rollbook.protocol.control.shards import Shards
@@ -21,6 +22,9 @@ from rollbook.wire.engine_extras import Experts
 from rollbook.wire.jsontext import dumps
 
 MAX_WAIT_S = 25
+MOST_CHOSEN = 100
+CHOSEN_TOKENS = 2**20
+"""An answer about chosen rollouts ends with the one that takes it to this many tokens."""
 Lines = AsyncIterator[list[dict[str, Any]]]
 
 
@@ -31,6 +35,16 @@ class Query(Struct, forbid_unknown_fields=True):
 class SamplesQuery(Query):
     state: Literal["live", "cancelled", "finished"] | None = None
     include: Literal["routed_experts"] | None = None
+
+
+class RunSamplesQuery(SamplesQuery):
+    rollouts: str | None = None
+
+    def chosen(self) -> list[str]:
+        names = [] if self.rollouts is None else self.rollouts.split(",")
+        if len(names) > MOST_CHOSEN:
+            raise ApiError(400, "invalid_request", f"`rollouts` takes at most {MOST_CHOSEN} ids.")
+        return [checked_name("rollout", name) for name in dict.fromkeys(names)]
 
 
 class FeedQuery(Query):
@@ -54,8 +68,11 @@ async def sample_lines(
     query: SamplesQuery,
     end: dict[str, Any],
 ) -> Lines:
-    """One sample at a time, since each can be megabytes. The totals go in `end`."""
-    splits, omissions = Counter[str](), Counter[str]()
+    """One sample at a time, since each can be megabytes. The totals go in `end`.
+
+    If `end` has a `rollout`, or a list of `rollouts`, what is known of each goes there too.
+    """
+    splits, omissions, tokens = Counter[str](), Counter[str](), 0
     end |= {"timeline": scope.timeline if scope else harvest.timeline}
     end |= {"split_counts": splits, "left_out_counts": omissions}
     async for page in outlines:
@@ -68,7 +85,12 @@ async def sample_lines(
                 end |= about
             async for line in _build(included, stored, with_experts=bool(query.include)):
                 splits[line["split"].reason] += 1
+                tokens += len(line["token_ids"])
                 yield [about | line]
+            if "rollouts" in end:
+                end["rollouts"].append(about)
+                if tokens >= CHOSEN_TOKENS:
+                    return
         yield []
 
 
