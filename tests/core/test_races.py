@@ -28,8 +28,8 @@ class Shard:
         self.book, self.follower = Book(), Book()
         self.run = barrier.Run("c", ("h0",), 1, serial=3, roster={A.worker: A.number, B.worker: B.number})
 
-    def ask(self, command, sender=A, asked_at=0):
-        decision = Decision(self.book, 0, asked_at)
+    def ask(self, command, sender=A):
+        decision = Decision(self.book, 0)
         decision.align(self.run)
         answer = decision.answer(command, sender)
         for fact in frames.decode(frames.encode(1, 0, 0, decision.facts), 0, 0).facts:
@@ -40,9 +40,9 @@ class Shard:
     def change(self, change):
         self.run = replace(change.run, serial=self.run.serial + 1)
 
-    def arrive(self, attempt, request="q", *, quote=None, retry=None, key=None, at=A, asked_at=0):
+    def arrive(self, attempt, request="q", *, quote=None, retry=None, key=None, at=A):
         fingerprint = Fingerprint(request.encode(), quote and mark(quote))
-        return self.ask(commands.Arrive(attempt, CallRequest("r", fingerprint, key, retry), 1), at, asked_at)
+        return self.ask(commands.Arrive(attempt, CallRequest("r", fingerprint, key, retry), 1), at)
 
     def record(self, attempt, stamp, reply="reply"):
         return self.ask(commands.Record("r", attempt, commands.Draft(mark(reply), b"", b"row"), stamp))
@@ -93,17 +93,23 @@ def test_a_release_beats_a_later_cancel(shard):
 @pytest.mark.parametrize(("count", "key"), [(1, None), (0, b"key")])
 def test_a_retry_that_was_overtaken_leaves_the_later_one_alone(shard, count, key):
     assert isinstance(shard.arrive("second", retry=count + 1, key=key), commands.Generate)
-    assert shard.arrive("first", retry=count, key=key, at=B, asked_at=-1).code == "overtaken"
+    assert shard.arrive("first", retry=count, key=key, at=B).code == "overtaken"
     shard.record("second", Stamp(1))
     shard.settle("second", TAKEN)
     assert shard.checkpoint() == {"second": "delivered"}
 
 
-@pytest.mark.parametrize("count", [None, 0])
-def test_a_keyed_request_that_counts_afresh_replaces_an_open_retry(shard, count):
+@pytest.mark.parametrize("count", [None, 2])
+def test_a_keyed_request_that_counts_no_lower_replaces_an_open_retry(shard, count):
     shard.arrive("first", retry=2, key=b"key")
-    shard.arrive("second", retry=count, key=b"key", at=B, asked_at=1)
+    shard.arrive("second", retry=count, key=b"key", at=B)
     assert shard.fates() == {"first": "abandoned", "second": "open"}
+
+
+def test_a_call_whose_row_was_lost_is_told_so_again(shard):
+    shard.arrive("x")
+    answers = [shard.ask(commands.Record("r", "x", None, Stamp(1))) for _ in range(2)]
+    assert [(each.status, each.code) for each in answers] == 2 * [(503, "ledger_lost")]
 
 
 def test_a_retry_waits_for_a_send_and_then_replays_it_in_its_own_epoch(shard):

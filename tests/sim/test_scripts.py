@@ -10,6 +10,7 @@ from rollbook.core import commands
 from rollbook.core.cluster import run
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.errors import ApiError
+from rollbook.core.shard import repeats
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.rules import Decision
 from rollbook.protocol import news, timing
@@ -60,6 +61,34 @@ async def one_link_stays_cut(stage):
         assert committed.counts.delivered == len(stage.world.history.exchanges), committed.detail
         await asyncio.sleep(4)  # In all, longer than a detour lasts.
     assert not stage.world.counts["worker.fenced"]
+
+
+def keyed_tries(stage):
+    """Senders of one request's first try, which counts 0, and of its retry."""
+    prompt = stage.fleet.first_prompt()._replace(key=b"key")
+    send = partial(stage.fleet.send, prompt, 1, pinned=False)
+    return partial(send, stage.workers[0], marked=False), partial(send, stage.workers[1], marked=True)
+
+
+@script(Plant(repeats._overtaken, "return not by.sending", "return False"), "called it off", generate_s=5)
+async def a_first_try_arrives_while_its_retry_is_open(stage):
+    first, again = keyed_tries(stage)
+    retry = again()
+    await stage.until(lambda: retry.exchange.admitted_at < NEVER)
+    stale = first()
+    await retry.over
+    await stale.over
+    assert retry.exchange.read
+
+
+@script(Plant(repeats._overtaken, "return by.has_child and", "return False and"), "a row for nobody")
+async def a_first_try_arrives_after_its_client_has_gone_on(stage):
+    first, again = keyed_tries(stage)
+    await (retry := again()).over
+    for _ in range(2):  # Only an odd request counts.
+        await stage.send(stage.workers[2], stage.fleet.next_prompt(retry.exchange)).over
+    await (stale := first()).over
+    assert stale.exchange.error == "overtaken", "It made a row for nobody."
 
 
 @script(Plant(Leader._rows, "if self.deposed:", "if False:"), "empty rows")

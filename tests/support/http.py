@@ -62,8 +62,11 @@ class Answer:
 class Exchange:
     """A request that has been sent. Its client may read the answer, stay without reading, or leave."""
 
-    def __init__(self, method, url, body=None, headers=None, *, narrow=False):
-        """A `narrow` client's kernel takes only a few KB unread, so a long reply stays half sent."""
+    def __init__(self, method, url, body=None, headers=None, *, narrow=False, slow=False):
+        """A `narrow` client's kernel takes only a few KB unread, so a long reply stays half sent.
+
+        A `slow` one keeps its request's last byte until `finish`.
+        """
         where = urlsplit(url)
         self._socket = socket.socket()
         self._socket.settimeout(PATIENCE_S)
@@ -75,6 +78,9 @@ class Exchange:
         self._connection.sock = self._socket
         data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
         target = url.removeprefix(f"{where.scheme}://{where.netloc}")
+        if slow:
+            headers = {**(headers or {}), "Content-Length": len(data)}
+            data, self._last_byte = data[:-1], data[-1:]
         try:
             self._socket.connect((where.hostname, where.port))
             self._connection.request(
@@ -83,6 +89,10 @@ class Exchange:
         except OSError:
             self.close()
             raise
+
+    def finish(self):
+        self._socket.sendall(self._last_byte)
+        return self
 
     def has_bytes(self, wait_s=0.0):
         poll = select.poll()

@@ -27,10 +27,11 @@ class Agent:
         twin.messages = list(self.messages)
         return twin
 
-    def send(self, headers=None, *, at=None, prefix="", narrow=False, **fields):
+    def send(self, headers=None, *, at=None, prefix="", narrow=False, slow=False, **fields):
         url = f"{at or self.cluster.next_worker()}{prefix}/r/{self.rollout}/v1/chat/completions"
         body = {**self.fields, "messages": self.messages, **fields}
-        exchange = Exchange("POST", url, body, bearer(self.cluster.token) | (headers or {}), narrow=narrow)
+        headers = bearer(self.cluster.token) | (headers or {})
+        exchange = Exchange("POST", url, body, headers, narrow=narrow, slow=slow)
         self.scene.exchanges.append(exchange)
         return exchange
 

@@ -131,7 +131,7 @@ class Claim(Struct, array_like=True, gc=False):
     permitted: int = 0
     """The shard's `ticks` when it got the stamp."""
     retry: int = 0
-    """The SDK's retry count, for the request that made the call."""
+    """The SDK's retry count."""
 
 
 class Call(Struct, array_like=True, gc=False):
@@ -170,6 +170,8 @@ class Call(Struct, array_like=True, gc=False):
     """The epoch of its arrival, or 0 if it came from an archive."""
     trail: tuple[Sighting, ...] = ()
     """The first and last few things that befell it. One that was simply delivered has none."""
+    retry: int = 0
+    """The highest retry count of its claims that have ended in this timeline."""
 
     def note(self, sighting: Sighting) -> None:
         self.trail = (*self.trail[:_TRAIL_ENDS], *(*self.trail[_TRAIL_ENDS:], sighting)[-_TRAIL_ENDS:])

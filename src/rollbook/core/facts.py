@@ -70,6 +70,7 @@ class Claimed(RolloutFact, frozen=True, tag=6):
     attempt: str
     holder: Incarnation
     key: bytes | None
+    retry: int = 0
 
 
 class Recorded(RolloutFact, frozen=True, tag=7):

@@ -109,9 +109,9 @@ class Connection:
         exchange.arrived_at, self._waiting_since = self._world.now, self._life.loop.time_awake()
         fingerprint = Fingerprint(prompt.digest, prompt.quote)
         timeline = exchange.timeline if self.pinned else None
-        retry = 1 if exchange.marked else 0 if exchange.number % 2 else None  # Not every client counts.
         try:
-            await worker.serve(CallRequest(prompt.rollout, fingerprint, prompt.key, retry, timeline), self)
+            request = CallRequest(prompt.rollout, fingerprint, prompt.key, exchange.retry, timeline)
+            await worker.serve(request, self)
         except ApiError as error:
             live.check_error(self._world, exchange, error)
             self._after(self._world.latency(), self._end, error.code)

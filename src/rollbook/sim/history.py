@@ -53,6 +53,11 @@ class Exchange:
     """When a keep-alive probe would first show that the client has vanished."""
     error: str | None = None
 
+    @property
+    def retry(self) -> int | None:
+        """Not every client counts."""
+        return 1 if self.marked else 0 if self.number % 2 else None
+
     def __str__(self) -> str:
         return f"request {self.number} of {self.prompt.rollout}" + (f" ({self.call})" if self.call else "")
 

@@ -63,8 +63,6 @@ class Book:
         """Those in memory."""
         self.unsettled: dict[str, Call] = {}
         """The present timeline's calls that are claimed or in doubt."""
-        self.asked_at: dict[str, float] = {}
-        """When the workers of some of them first asked, by this host's clock. It is not in the log."""
         self._records: Mapping[Stored, bytes] = {}
         self._cards: dict[str, Card | None] = {}
         self._borrowed: dict[str, Rollout] = {}
@@ -248,7 +246,7 @@ class Book:
         shard.timelines[fact.timeline] = Timeline(fact, kept)
         shard.open_epoch = fact.first_epoch
         shard.lost_sends += sum(bool(call.sending) for call in self.unsettled.values())
-        self.unsettled, self.asked_at = {}, {}
+        self.unsettled = {}
 
     def _shelve(self, fact: facts.Shelved, position: int) -> None:
         shard = self.summary
@@ -347,7 +345,7 @@ class Book:
                     branch.index.released(branch.calls[fact.call])
             case facts.Claimed():
                 call = self.unsettled[fact.call] = branch.calls[fact.call]
-                call.claim = Claim(fact.attempt, fact.holder)
+                call.claim = Claim(fact.attempt, fact.holder, retry=fact.retry)
                 call.key = fact.key or call.key
                 call.note(Sighting(None, "replay", fact.holder.worker, self.summary.open_epoch))
                 branch.other_attempts[fact.attempt] = call.id
@@ -415,8 +413,7 @@ class Book:
             call.restored_leaf = False
         if call.sending and fact.cause == WORKER_LOST:
             self.summary.lost_sends += 1
-        if fact.event.ends_claim:
-            call.claim = None
+        if fact.event.ends_claim and call.claim:
+            call.retry, call.claim = max(call.retry, call.claim.retry), None
         if not call.claim and call.state is not IN_DOUBT:
             self.unsettled.pop(call.id, None)
-            self.asked_at.pop(call.id, None)

@@ -1,15 +1,12 @@
 """What to do with a request that equals an earlier one of its rollout."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from enum import Enum, auto
 from typing import NamedTuple
 
 from rollbook.core.call import CUT_OFF, DELIVERED, DROPPED, IN_DOUBT, OPEN, OWED, Call
 from rollbook.core.lineage import Link
 from rollbook.core.request import CallRequest
-
-Precedes = Callable[[Call], bool]
-"""Whether the request at hand is known to have reached its worker before this call's did."""
 
 
 class Action(Enum):
@@ -28,9 +25,7 @@ class Repeat(NamedTuple):
     earlier: Call
 
 
-def find_repeat(
-    request: CallRequest, parent: Link, calls: Iterable[Call], precedes: Precedes
-) -> Repeat | None:
+def find_repeat(request: CallRequest, parent: Link, calls: Iterable[Call]) -> Repeat | None:
     """For `REPLACE` and `REPLAY`, the caller first ends any claim that the earlier call has."""
     digest = request.fingerprint.request
     equal = [call for call in calls if call.request == digest and not call.retried]
@@ -41,7 +36,7 @@ def find_repeat(
     keyed = [call for call in equal if request.key and call.key == request.key]
     marked = bool(keyed) or bool(request.retry and not request.key)
     earlier = max(reversed(keyed or equal), key=_wants_repeat)
-    if marked and _overtaken(request, precedes, earlier):
+    if marked and _overtaken(request, earlier):
         return Repeat(Action.OVERTAKEN, earlier)
     return Repeat(_action(earlier, marked), earlier)
 
@@ -56,11 +51,17 @@ def _continues_another(call: Call, parent: Link) -> bool:
     return bool(parent.id and call.parent.id) and parent.id != call.parent.id
 
 
-def _overtaken(request: CallRequest, precedes: Precedes, by: Call) -> bool:
-    if by.state is not OPEN or not by.claim or request.retry is None or request.retry >= by.claim.retry:
+def _overtaken(request: CallRequest, by: Call) -> bool:
+    """Whether a later try has the claim, or has taken a reply that the client then went on from.
+
+    A loop around the SDK counts from 0 again, and no clock tells that from a slow first try. Taking the
+    loop for the slow try costs it a retry. The opposite mistake ends a rollout.
+    """
+    if request.retry is None:
         return False
-    # A loop around the SDK counts from 0 again, so a 0 must also have been asked first.
-    return request.retry > 0 or precedes(by)
+    if by.claim and request.retry < by.claim.retry:
+        return not by.sending
+    return by.has_child and request.retry < by.retry
 
 
 def _wants_repeat(call: Call) -> int:

@@ -74,6 +74,7 @@ class Branch:
                 state=unreceived if call.held_in(epoch) else DELIVERED,
                 cause="restored",
                 claim=None,
+                retry=0,
                 has_child=call.id in parents,
                 acked_in=call.acked_in if call.acked_in <= epoch else 0,
                 quoted_in=call.quoted_in if call.quoted_in <= epoch else 0,

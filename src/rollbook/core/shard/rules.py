@@ -4,7 +4,6 @@ Every fact about a rollout passes through here in one order. A cancel or a retry
 the permission to send that another asks for, meet in the same log, and whichever came first wins.
 """
 
-import math
 from zlib import crc32
 
 from rollbook.core import commands, facts, limits
@@ -37,7 +36,7 @@ from rollbook.core.tally import Tally
 
 _CANDIDATES_SHOWN = 8
 # Worth retrying, because a loop around the SDK starts counting afresh and its client may well be waiting.
-_OVERTAKEN = Refused(503, "overtaken", "A later retry of this request is already open.")
+_OVERTAKEN = Refused(503, "overtaken", "A later retry of this request came first.")
 _LOST = Refused(503, "ledger_lost", "The ledger lost this call when hosts failed. Try again.", made_call=True)
 
 
@@ -48,10 +47,9 @@ class Decision:
     that this leader was not deposed, and that what it read is durable.
     """
 
-    def __init__(self, book: Book, position: int, asked_at: float = 0.0) -> None:
+    def __init__(self, book: Book, position: int) -> None:
         self.book = book
         self._position = position
-        self._asked_at = asked_at
         self._witness = ""
         self.facts: list[facts.Fact] = []
         self.rows: list[bytes] = []
@@ -123,7 +121,7 @@ class Decision:
                 return queries.answer(self.book, command)
 
     def _arrive(self, command: commands.Arrive, sender: Incarnation) -> Answer:
-        request, attempt = command.request, command.attempt
+        request, attempt, retry = command.request, command.attempt, command.request.retry or 0
         branch = self.book.branch(request.rollout)
         if attempt in branch.calls or attempt in branch.other_attempts:
             return self._next_step(request.rollout, attempt)
@@ -136,7 +134,7 @@ class Decision:
         replaces = None
         index = branch.indexed()
         calls = index.repeated_by(request) if index else branch.calls.values()
-        repeat = find_repeat(request, parent, calls, self._asked_before)
+        repeat = find_repeat(request, parent, calls)
         if index and (refusal := _over_limit(branch, index.open_calls, repeat)):
             return refusal
         if repeat:
@@ -148,7 +146,7 @@ class Decision:
             if action is not Action.NEW:
                 self._evict(earlier, "retried")
             if action is Action.REPLAY:
-                self.add(facts.Claimed(request.rollout, earlier.id, attempt, sender, request.key))
+                self.add(facts.Claimed(request.rollout, earlier.id, attempt, sender, request.key, retry))
                 return self._next_step(request.rollout, attempt)
             if action is Action.REPLACE:
                 replaces = earlier.id
@@ -169,14 +167,10 @@ class Decision:
                 replaces,
                 steps=steps if not index or explainable(branch) else b"",
                 quotes=None if parent.id else fingerprint.follows,
-                retry=request.retry or 0,
+                retry=retry,
             )
         )
-        self.book.asked_at[attempt] = self._asked_at
         return self._next_step(request.rollout, attempt)
-
-    def _asked_before(self, call: Call) -> bool:
-        return self._asked_at < self.book.asked_at.get(call.id, -math.inf)
 
     def _parent(self, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
         if not fingerprint.quote:
@@ -225,10 +219,15 @@ class Decision:
         branch = self.book.branch(rollout)
         return bool(branch.ended) or attempt in branch.calls or attempt in branch.other_attempts
 
+    def _was_lost(self, rollout: str, attempt: str) -> bool:
+        """A worker that missed that answer asks again, and must hear the same."""
+        call = self.book.branch(rollout).calls.get(attempt)
+        return call.cause == _LOST.code if call else not self._knows(rollout, attempt)
+
     def _record(self, command: commands.Record) -> Answer:
         call = self._claimed(command.rollout, command.attempt)
         if not call:
-            return ABANDONED if self._knows(command.rollout, command.attempt) else _LOST
+            return _LOST if self._was_lost(command.rollout, command.attempt) else ABANDONED
         if (told := command.built_on) and (call.id, told.basis) != (command.attempt, self._basis(call)):
             return _LOST  # The arrival was lost, and a late copy of it has been judged otherwise.
         if (draft := command.draft) and not call.stored:

@@ -65,12 +65,12 @@ class Leader(Quorum):
         command, book = asked.command, self._log.book
         if self.deposed or not isinstance(command, _OF_A_CALL) or command.rollout not in book.rollouts:
             return self._answer_slowly(asked)
-        decision = Decision(book, self._log.end, now() - asked.waited_s)
+        decision = Decision(book, self._log.end)
         return self._carry_out(asked, decision, self._answer(asked, decision))
 
     async def _answer_slowly(self, asked: Ask) -> Reply:
         try:
-            decision, answer = await self.decide(partial(self._answer, asked), now() - asked.waited_s)
+            decision, answer = await self.decide(partial(self._answer, asked))
         except (Deposed, Unreadable):  # Rows may have moved meanwhile. Every command is safe to repeat.
             return NotLeader()
         return await self._carry_out(asked, decision, answer)
@@ -127,12 +127,12 @@ class Leader(Quorum):
             return NotLeader()
         return decision.answer(asked.command, asked.sender)
 
-    async def decide(self, work: Callable[[Decision], T], asked_at: float = 0.0) -> tuple[Decision, T]:
+    async def decide(self, work: Callable[[Decision], T]) -> tuple[Decision, T]:
         """Run `work` once the records that it wants are at hand. `append` whatever it adds at once."""
         records: dict[Stored, bytes] = {}
         while not self.deposed:
             book = self._log.book
-            decision = Decision(book, self._log.end, asked_at)
+            decision = Decision(book, self._log.end)
             book.lend(records)
             try:
                 return decision, work(decision)

@@ -47,6 +47,8 @@ def check_replay(world: World, exchange: Exchange, row: bytes) -> None:
 
 def check_error(world: World, exchange: Exchange, error: ApiError) -> None:
     world.counts[f"error.{error.code}"] += 1
+    if error.code == "call_abandoned" and not _was_called_off(world, exchange):
+        world.fail("error", f"{exchange} got 410, and nobody had called it off.")
     if error.code in _CLIENTS_OWN_DOING:
         return
     explained = (
@@ -56,13 +58,27 @@ def check_error(world: World, exchange: Exchange, error: ApiError) -> None:
         world.fail("error", f"{exchange} got {error.status} {error.code}: {error.message}")
 
 
+def _equals(world: World, exchange: Exchange) -> list[Exchange]:
+    """The other equal requests that have reached a worker."""
+    others = (each for each in world.history.exchanges if each is not exchange and each.arrived_at < NEVER)
+    return [each for each in others if each.prompt[:2] == exchange.prompt[:2]]
+
+
 def _was_overtaken(world: World, exchange: Exchange) -> bool:
-    """It is a first try, and reached its worker before a retry with its key did, as far as can be told."""
-    shape = world.shape
-    blur_s = 2 * (shape.latency_s + shape.lag_s) if shape.weather == "calm" else NEVER
-    retries = [each for each in world.history.exchanges if each.marked and each.prompt == exchange.prompt]
-    later = any(exchange.arrived_at - blur_s < each.arrived_at < NEVER for each in retries)
-    return bool(exchange.prompt.key) and not exchange.marked and later
+    """It is a first try with a key, and a retry has arrived."""
+    retried = any(each.marked for each in _equals(world, exchange))
+    return bool(exchange.prompt.key) and not exchange.marked and retried
+
+
+def _was_called_off(world: World, exchange: Exchange) -> bool:
+    """By the trainer, or by a repeat that does not say that it is an earlier try."""
+    history, rollout, key = world.history, exchange.prompt.rollout, exchange.prompt.key
+    if history.cancelling_since < NEVER and rollout in history.doubted:
+        return True
+    return any(word.rollout == rollout and word.kind != "ack" for word in history.words) or any(
+        each.marked or (key and each.prompt.key == key and not (exchange.marked and each.retry == 0))
+        for each in _equals(world, exchange)
+    )
 
 
 def _may_be_loading(world: World, code: str | None, asked_at: float) -> bool:

@@ -1,0 +1,131 @@
+"""A client gives up on a slow request, leaves its socket open and retries. Either may arrive first."""
+
+import json
+
+import pytest
+
+from tests.support.waiting import until
+
+
+def tries(count, key=None):
+    """The headers of a request and of its retry."""
+    keyed = {"Idempotency-Key": key} if key else {}
+    return [{"x-stainless-retry-count": str(each), **keyed} for each in (count, count + 1)]
+
+
+MARKED = [pytest.param(*tries(0, "turn-1"), id="key"), pytest.param(*tries(1), id="count")]
+marked = pytest.mark.parametrize(("first", "again"), MARKED)
+
+
+def trained(agent):
+    *samples, _ = agent.cluster.get(f"/v1/rollouts/{agent.rollout}/samples").body.splitlines()
+    return {call for sample in samples for call in json.loads(sample)["calls"]}
+
+
+def owed_call(scene, agent):
+    checkpoint = scene.checkpoint()
+    [held] = checkpoint.hold(agent)
+    checkpoint.commit().ok()
+    call = held.answer().id
+    checkpoint.restore().ok()
+    return call
+
+
+@pytest.mark.parametrize(("first", "again"), [*MARKED, pytest.param(*tries(0), id="unmarked")])
+def test_a_slow_request_that_still_arrives_first_is_replaced(scene, first, again):
+    agent = scene.agent()
+    agent.upstream.stalled.add(agent.rollout)
+    stale, retry = agent.send(first, slow=True), agent.send(again, slow=True)
+    stale.finish()
+    until(lambda: agent.generated, "the call to reach the model")
+    retry.finish()
+    assert stale.answer().error == (410, "call_abandoned")
+    agent.let_generate()
+    call = retry.answer().id
+    agent.wait_for_fates("abandoned", "delivered")
+    assert list(agent.rows())[1] == call
+
+
+@marked
+def test_a_stale_request_leaves_its_open_retry_alone(scene, first, again):
+    agent = scene.agent()
+    stale, retry = agent.send(first, slow=True), agent.generating(again)
+    stale.finish()
+    until(lambda: stale.has_bytes() or retry.has_bytes(), "one of them to lose")
+    agent.let_generate()
+    call = retry.answer().id
+    assert stale.answer().error == (503, "overtaken")
+    assert list(agent.rows()) == [call]
+
+
+@marked
+def test_a_stale_request_leaves_its_retrys_replay_alone(scene, first, again):
+    agent, checkpoint = scene.agent(), scene.checkpoint()
+    call = owed_call(scene, agent)
+    checkpoint.prepare().ok()
+    stale, retry = agent.send(first, slow=True), agent.send(again)
+    until(lambda: "replay" in scene.cluster.get(f"/v1/calls/{call}").body.decode(), "the claim")
+    stale.finish()
+    until(lambda: stale.has_bytes() or retry.has_bytes(), "one of them to lose")
+    checkpoint.commit().ok()
+    assert retry.answer().id == call
+    assert stale.answer().error == (503, "overtaken")
+
+
+@marked
+def test_a_stale_request_is_replayed_the_reply_that_its_retry_took(scene, first, again):
+    agent = scene.agent()
+    stale, call = agent.send(first, slow=True), agent.delivered(again).id
+    assert stale.finish().answer().id == call
+    assert list(agent.rows()) == [call]
+
+
+@marked
+@pytest.mark.parametrize("restored", [False, True])
+def test_a_stale_request_adds_no_row_once_its_client_has_gone_on(scene, first, again, restored):
+    agent = scene.agent()
+    if restored:
+        owed_call(scene, agent)
+    stale = agent.send(first, slow=True)
+    seen = {agent.take(agent.delivered(again)), agent.turn()}
+    answer = stale.finish().answer()
+    assert set(scene.checkpoint().take().kinds()) == seen
+    assert answer.error == (503, "overtaken")
+
+
+def test_a_restored_client_counts_afresh(scene):
+    agent, (first, again) = scene.agent(), tries(0, "turn-1")
+    twin = agent.snapshot()
+    call = agent.take(agent.delivered(again))
+    agent.turn()
+    scene.checkpoint().take().restore().ok()
+    assert twin.ask(first).id != call
+
+
+def test_a_loop_that_counts_afresh_gets_through_at_the_count_that_it_had_reached(scene):
+    agent, (first, again) = scene.agent(), tries(0, "turn-1")
+    hidden = agent.generating(again)
+    refusal = agent.ask(first)
+    assert (refusal.error, refusal.headers["Retry-After"]) == ((503, "overtaken"), "1")
+    retry = agent.generating(again)
+    assert hidden.answer().status == 410
+    agent.let_generate()
+    agent.wait_for_fate(retry.answer().id, "delivered")
+
+
+@pytest.mark.parametrize("equal_replies", [False, True])
+def test_a_stale_first_try_with_no_key_is_a_second_sample(scene, equal_replies):
+    """Nothing tells it from one. Its row is in checkpoints, and in no sample once the other is quoted."""
+    agent, (first, again) = scene.agent(), tries(0)
+    fixed = {"stub": {"text": "Done."}} if equal_replies else {}
+    stale, retry = agent.send(first, slow=True, **fixed), agent.delivered(again, **fixed)
+    unseen = stale.finish().answer().id
+    agent.wait_for_fate(unseen, "delivered")
+    assert list(agent.rows()) == [retry.id, unseen]
+    agent.take(retry)
+    child = agent.turn()
+    assert set(scene.checkpoint().take().kinds()) == {retry.id, unseen, child}
+    if equal_replies:
+        assert agent.link(child) == ("unresolved", "ambiguous")
+    else:
+        assert (agent.link(child), trained(agent)) == (("verified", retry.id), {retry.id, child})
