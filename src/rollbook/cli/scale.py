@@ -36,6 +36,7 @@ def scale(
     play: Annotated[float | None, Option(min=1, help="Seconds of calls after each.")] = None,
     restores: Annotated[int | None, Option(min=0, max=1, help="Restores before them.")] = None,
     warm: Annotated[float | None, Option(min=1, help="Seconds of calls before the first pause.")] = None,
+    ramp: Annotated[float | None, Option(min=0, help="Seconds over which first calls are spread.")] = None,
     audit: Annotated[float | None, Option(min=2, help="Seconds to read the ledger before a restore.")] = None,
     seed: Seed = None,
     hosts: Hosts = None,
@@ -87,7 +88,7 @@ def scale(
         rollouts = rollouts or CALLERS_PER_WORKER * all_workers
     shape = given(rollouts=rollouts, first_kb=first_kb, last_kb=last_kb, latency_s=latency, think_s=think)
     settings = replace(settings, profile=replace(settings.profile, **shape))
-    plan = replace(plan, settings=settings, **given(warm_s=warm, audit_s=audit))
+    plan = replace(plan, settings=settings, **given(warm_s=warm, ramp_s=ramp, audit_s=audit))
     with drill_errors():
         result = perform(plan, me, target, claim_directory(out))
     if not result:

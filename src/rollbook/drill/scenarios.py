@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from rollbook.drill.faults import after, kill_host, kill_worker, reopen_cluster, revive_host
 from rollbook.drill.sdk_agent import SdkAgent
 from rollbook.drill.settings import Settings
@@ -56,6 +58,20 @@ _MOSTLY_GENERATING = Profile(rollouts=4000, latency_s=3.6, think_s=2.8)
 async def full_size(trainer: Trainer) -> None:
     """4,000 rollouts on 64 workers. A 7 s prepare and a 20 s snapshot, while hundreds of clients leave."""
     await steady(trainer)
+
+
+_LONG_HISTORIES = replace(FULL_SIZE, rollouts=1000, last_kb=450)
+
+
+@scenario("crowd", Settings(_LONG_HISTORIES, play_s=15))
+async def crowd(trainer: Trainer) -> None:
+    """Every agent sends its first call at once, each a whole history to store, and again after a restore."""
+    await trainer.fleet.start(within_s=0)
+    await trainer.play()
+    await trainer.restore(await trainer.checkpoint())
+    await trainer.fleet.start(within_s=0)
+    await trainer.play()
+    await trainer.checkpoint()
 
 
 _RESTLESS = Profile(rollouts=4000, think_s=7, hasty=0.5, resample=0.1, fork=0.05, leave=0.1)

@@ -1,7 +1,7 @@
 """What a timed run measured, and whether the stub or the generator was the limit."""
 
 from bisect import bisect
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from statistics import fmean
 
@@ -22,7 +22,10 @@ def measure(history: History) -> Figures:
     yield "rollouts", settings["profile"]["rollouts"]
     yield "hold_s", settings["hold_s"]
     yield "replies", sum(attempt.taken for attempt in attempts)
-    yield "errors", sum(bool(each.error) and not each.left and each.role != "stale" for each in attempts)
+    errors = Counter(each.error for each in attempts if each.error and not each.left and each.role != "stale")
+    yield "errors", errors.total()
+    for error, count in errors.most_common():
+        yield f"errors_{error.lower().replace(' ', '_')}", count
     if not attempts:
         return
     yield "request_kb", fmean(attempt.size for attempt in attempts) / 1000

@@ -65,8 +65,7 @@ class _Agents:
                 f"By the start, no trainer with the same options had answered at {plan.machines[0]}, "
                 f"on UDP port {plan.port}."
             )
-        # Agents begin in mid-rollout, so each first call stores a whole history, which no later call does.
-        await fleet.start(within_s=max(plan.settings.profile.cycle_s, plan.warm_s / 2))
+        await fleet.start(within_s=plan.settings.profile.cycle_s if plan.ramp_s is None else plan.ramp_s)
         if plan.settings.restores:
             await self._leave(plan.snapshot_pause, SNAPSHOT_HOLD_S)
             await self._until(plan.snapshot_pause + SNAPSHOT_AFTER_S)

@@ -24,6 +24,8 @@ class Plan(Struct, frozen=True):
     name: str
     settings: Settings
     warm_s: float = 30
+    ramp_s: float | None = None
+    """The agents' first calls are spread over this long, or over one cycle. Each stores a whole history."""
     audit_s: float = 30
     start: float = 0
     machines: tuple[str, ...] = ()
