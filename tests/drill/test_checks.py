@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from rollbook.drill import record as records
 from rollbook.drill.checks import History
-from rollbook.drill.record import End, Fault, Link, Record, Strike
+from rollbook.drill.record import Doubt, End, Fault, Link, Record, Strike
 from rollbook.drill.recovery import Recovery
 from rollbook.drill.report import Report
 
@@ -77,6 +77,28 @@ class Run:
         self.record.start.settings["proxy"] = {"program": "nginx", "hides": True}
         gone = replace(attempt, call=None, stub=None, taken=False, status=None, left="close", latency_s=0)
         self.record.attempts.append(replace(gone, **changes))
+
+    def add_stale_try(self, retry, /, *, listed_first=False, at_the_model_s=1, **changes):
+        """Before `retry`, add a request that was given up and yet got a call of its own."""
+        self.record.faults.clear()
+        retry.retry, times = 2, {"sent": retry.sent - 0.01, "gave_up": retry.sent}
+        arrived = retry.sent + at_the_model_s + retry.latency_s
+        stale = replace(retry, call="unseen", stub=None, taken=False, left="retry", arrived=arrived, **times)
+        self.record.attempts.append(replace(stale, **{"retry": 0, "keyed": False} | changes))
+        self.record.attempts.sort(key=lambda each: each.sent)
+        row, rows = replace(self.row(retry), id="unseen"), self.listing("audit", retry.timeline).rows
+        rows.insert(0 if listed_first else len(rows), row)
+
+    def replayed(self):
+        held = {call for call, row in self.rows.items() if row.kind == "held"}
+        return self.attempt(lambda each: each.timeline == 2 and each.call in held and each.role == "next")
+
+    def turn_away(self, error, status=410):
+        failed = replace(
+            self.after_the_pause(), call=None, stub=None, taken=False, status=status, error=error
+        )
+        self.record.attempts.append(failed)
+        return failed
 
     def violations(self):
         return {kind for verdict in Report.of(self.record).verdicts for kind in verdict.violations}
@@ -196,6 +218,52 @@ def ignores_a_cancel(run):
     run.record.faults.clear()
     held = run.of_kind("held")
     held.left, held.taken, held.gave_up = "cancel", False, held.arrived - 60
+
+
+@lie("Exact", "sent after it was called off")
+def ignores_a_retry(run):
+    run.add_stale_try(run.after_the_pause(), listed_first=True)
+
+
+@lie("Exact", "sent after it was called off")
+def ignores_a_retry_and_lists_the_first_try_last(run):
+    run.add_stale_try(run.after_the_pause(), at_the_model_s=-0.005)
+
+
+@lie("Exact", "sent after it was called off")
+def serves_an_overtaken_try_with_a_key(run):
+    run.add_stale_try(run.after_the_pause(), keyed=True)
+
+
+@lie("Exact", "sent after it was called off")
+def serves_an_overtaken_retry(run):
+    run.add_stale_try(run.replayed(), retry=1)
+
+
+@lie("Continuous", "not replayed")
+def replays_a_held_reply_only_to_the_second_try(run):
+    run.add_stale_try(run.replayed(), at_the_model_s=-0.005)
+
+
+@lie("Continuous", "not replayed")
+def gives_a_waiting_client_another_call_and_its_repeat_the_held_one(run):
+    run.add_stale_try(run.replayed(), left=None, taken=True)
+
+
+@lie("Continuous", "wrongly turned away")
+def abandons_a_call_whose_client_waits(run):
+    failed = run.turn_away("410 call_abandoned")
+    run.record.doubts = [Doubt(failed.rollout, "long settled", 0, failed.sent - 1, "abandon")]
+
+
+@lie("Continuous", "wrongly turned away")
+def ends_a_live_rollout_in_mid_stream(run):
+    run.turn_away("stream rollout_ended", status=200)
+
+
+@lie("Continuous", "wrongly turned away")
+def ends_a_timeline_before_its_restore(run):
+    run.turn_away("410 timeline_ended")
 
 
 @lie("Durable", "lost")
@@ -425,6 +493,21 @@ def test_an_error_elsewhere_counts_in_exactly_one_round(real_run, ended_s, error
     strikes = [Strike("open", [], 0, at, at + 10) for at in (0, 20)]
     history = History(Record(real.start, attempts=[failed], strikes=strikes))
     assert [sum(Recovery.of(history, each).errors_elsewhere.values()) for each in strikes] == errors
+
+
+@pytest.mark.parametrize("retry", [Run.after_the_pause, Run.replayed])
+def test_an_unmarked_first_try_that_came_after_its_retry_may_be_served(real_run, retry):
+    run = Run(records.load(real_run))
+    run.add_stale_try(retry(run), at_the_model_s=20)
+    assert not {"sent after it was called off", "not replayed"} & run.violations()
+
+
+def test_a_restore_or_the_trainer_may_turn_a_waiting_client_away(real_run):
+    run = Run(records.load(real_run))
+    run.turn_away("410 timeline_ended").ended = run.record.restores[0].ended
+    failed = run.turn_away("410 call_abandoned")
+    run.record.doubts.append(Doubt(failed.rollout, "another", failed.sent, failed.ended, "abandon"))
+    assert "wrongly turned away" not in run.violations()
 
 
 def test_the_real_run_passes(real_run):

@@ -65,6 +65,8 @@ class Attempt(Struct, tag=True, omit_defaults=True):
     """Which stub made the reply, and when it finished by its own clock. Only Chat Completions carry this."""
     stub_late_s: float = 0.0
     """How much longer than `latency_s` the stub says that it took."""
+    keyed: bool = False
+    """It had an `Idempotency-Key`."""
 
 
 class Lag(Struct, tag=True):

@@ -6,6 +6,9 @@ from rollbook.drill.checks.history import History
 from rollbook.drill.checks.verdict import Verdict
 from rollbook.drill.record import Attempt, Restore
 
+_GONE = ("call_abandoned", "rollout_ended", "timeline_ended", "discarded_history")
+"""A stream that has begun carries the code without its 410."""
+
 
 def check(history: History) -> Verdict:
     verdict = Verdict("Continuous", needs="first continuations linked")
@@ -17,7 +20,28 @@ def check(history: History) -> Verdict:
         _check_starts_as_the_checkpoint(history, restore, verdict)
         _check_replays(history, restore, verdict)
         _check_nothing_returns(history, restore, verdict)
+    for attempt in history.record.attempts:
+        _check_not_turned_away(history, attempt, verdict)
     return verdict
+
+
+def _check_not_turned_away(history: History, attempt: Attempt, verdict: Verdict) -> None:
+    """No SDK retries a 410, so one that a waiting client did nothing to earn ends its rollout."""
+    code, record = (attempt.error or "").rpartition(" ")[2], history.record
+    if attempt.left or attempt.role == "stale" or not (attempt.status == 410 or code in _GONE):
+        return
+    restored = any(
+        each.timeline > attempt.timeline and each.began < attempt.ended for each in record.restores
+    )
+    # The trainer abandons a rollout's calls only while it sees one of them in doubt.
+    doubted = any(
+        each.rollout == attempt.rollout and each.seen < attempt.ended and attempt.sent < each.gone
+        for each in record.doubts
+    )
+    if {"timeline_ended": restored, "call_abandoned": doubted}.get(code):
+        verdict.count(f"waiting clients told {code}")
+    else:
+        verdict.violate("wrongly turned away", history.describe(attempt))
 
 
 def _check_first_continuations(history: History, timeline: int, since: float, verdict: Verdict) -> None:
@@ -63,7 +87,8 @@ def _check_replays(history: History, restore: Restore, verdict: Verdict) -> None
             committed[history.first_receipt[call].request].add(call)
     replayed = 0
     for request, calls in committed.items():
-        answers = [attempt for attempt in history.tries.get((restore.timeline, request), ()) if attempt.call]
+        tries = history.tries.get((restore.timeline, request), ())
+        answers = [attempt for attempt in tries if attempt.call and not history.was_overtaken(attempt)]
         held = {call for call in calls if base[call].kind == "held"}
         # An agent that already had one reply to this request, and asks again, wants a new one.
         if not answers or (answers[0].role == "resample" and not held):

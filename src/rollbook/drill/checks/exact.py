@@ -246,12 +246,37 @@ def _check_called_off(history: History, verdict: Verdict) -> None:
             continue
         if not attempt.call:
             verdict.count(f"kept out by a {attempt.left} elsewhere")
-        elif (slack_s := history.slack_s(attempt.sent, attempt.arrived)) is not None:
-            tries = history.tries[attempt.timeline, attempt.request]
-            # A request that is given up at once may never arrive, or be overtaken by its own retry.
-            in_order = all(
-                each.call or (each.gave_up or each.ended) - each.sent > slack_s / 4 for each in tries
-            )
-            heard = attempt.left == "cancel" or (in_order and attempt.gave_up - attempt.sent > slack_s / 4)
-            if heard and attempt.arrived > attempt.gave_up + slack_s:
-                verdict.violate("sent after it was called off", history.describe(attempt))
+        elif (slack_s := history.slack_s(attempt.sent, attempt.arrived)) is None:
+            continue
+        elif (
+            attempt.left == "retry"
+            and not (attempt.keyed or attempt.retry)
+            and history.was_overtaken(attempt)
+        ):
+            verdict.count("unmarked first tries that came after their retry")
+        elif _beside_its_retry(history, attempt) or _long_after(history, attempt, slack_s):
+            verdict.violate("sent after it was called off", history.describe(attempt))
+
+
+def _beside_its_retry(history: History, attempt: Attempt) -> bool:
+    """It and its only retry each got a call of their own. Whichever came first, there should be one."""
+    tries = history.tries[attempt.timeline, attempt.request]
+    if attempt.left != "retry" or len(tries) != 2 or tries[0] is not attempt:
+        return False
+    retry, base = tries[1], history.base(attempt.timeline)
+    fresh = attempt.call not in base and retry.call not in (None, attempt.call)
+    # An unmarked one cannot be told from a second sample, unless it is known to have come first.
+    ordered = (
+        attempt.keyed
+        or attempt.retry
+        or {attempt.call, retry.call} <= history.places(attempt.timeline).keys()
+    )
+    return bool(fresh and ordered and retry.retry > attempt.retry and retry.role == attempt.role)
+
+
+def _long_after(history: History, attempt: Attempt, slack_s: float) -> bool:
+    tries = history.tries[attempt.timeline, attempt.request]
+    # A request that is given up at once may never arrive, and the ledger does not say which row is whose.
+    in_order = all(each.call or (each.gave_up or each.ended) - each.sent > slack_s / 4 for each in tries)
+    heard = attempt.left == "cancel" or (in_order and attempt.gave_up - attempt.sent > slack_s / 4)
+    return heard and attempt.arrived > attempt.gave_up + slack_s

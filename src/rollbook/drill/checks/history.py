@@ -62,6 +62,7 @@ class History:
         """Each checkpoint's rows, as first read."""
         for listing in self.listings("checkpoint"):
             self.checkpoints.setdefault(listing.checkpoint or "", {row.id: row for row in listing.rows})
+        self._places: dict[int, dict[str | None, int]] = {}
         self._bases = {each.timeline: self.checkpoints.get(each.checkpoint, {}) for each in record.restores}
 
     def listings(self, *of: str) -> Iterator[Listing]:
@@ -95,6 +96,28 @@ class History:
         """Whether its reply may have been generated for an earlier request, and so have taken no time."""
         first_try = self.tries[attempt.timeline, attempt.request][0]
         return first_try is not attempt or attempt.call in self.base(attempt.timeline)
+
+    def was_overtaken(self, attempt: Attempt) -> bool:
+        """Whether its client gave it up, and a later try reached the ledger before it made its call.
+
+        The ledger lists a rollout's calls in order of arrival. A replay adds none, so the later try must
+        also have been sent before this one reached the model.
+        """
+        places = self.places(attempt.timeline)
+        if not attempt.left or attempt.call not in places or attempt.call in self.base(attempt.timeline):
+            return False
+        at_the_model = (self.generated(attempt) or attempt.arrived) - attempt.latency_s
+        return any(
+            places.get(later.call, math.inf) < places[attempt.call]
+            for later in self.tries[attempt.timeline, attempt.request]
+            if attempt.sent < later.sent < at_the_model and later.role == attempt.role
+        )
+
+    def places(self, timeline: int) -> dict[str | None, int]:
+        """Where each call stands in the ledger's listing."""
+        if timeline not in self._places:
+            self._places[timeline] = {call: at for at, call in enumerate(self.audit(timeline) or ())}
+        return self._places[timeline]
 
     def slack_s(self, start: float, end: float) -> float | None:
         """How long the cluster may have taken to act on a request in that span: a second, plus the worst

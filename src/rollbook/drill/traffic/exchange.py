@@ -105,6 +105,7 @@ class Exchange:
             retry=retry,
             stream=stream,
             size=len(data),
+            keyed=keyed,
         )
         self.connection.send(data, self._done, read=read)
 
