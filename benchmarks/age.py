@@ -1,7 +1,7 @@
 """Builds a large ledger, and compares it with a new one that has the same live rollouts.
 
     python benchmarks/age.py --dir DIR                    every step, with 10 million calls: 40 GB of disk
-    python benchmarks/age.py --dir DIR --calls 1000000 --steps build move --whole
+    python benchmarks/age.py --dir DIR --calls 1000000 --steps build save load --whole
 
 A later run goes on with the ledger in DIR. Each figure is a line of JSON, and a wrong answer stops the run.
 """
@@ -16,9 +16,10 @@ import shutil
 import signal
 import statistics
 import time
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import asynccontextmanager
-from itertools import count
+from itertools import count, cycle
 from pathlib import Path
 from random import Random
 
@@ -27,6 +28,7 @@ import feeder
 import uvloop
 from feeder import TURNS
 
+from rollbook.archive.files import Archive
 from rollbook.client import AsyncRollbook
 from rollbook.core.cluster.placement import SHARDS_PER_HOST, shard_of
 from rollbook.drill import footprint, processes
@@ -59,6 +61,13 @@ async def timed_ms(work):
     return round(1000 * (time.perf_counter() - began), 1)
 
 
+def percentiles(calls_ms):
+    return {
+        "call_p50_ms": statistics.median(calls_ms),
+        "call_p99_ms": sorted(calls_ms)[-len(calls_ms) // 100],
+    }
+
+
 class Run:
     """A cluster, with its trainer and agents."""
 
@@ -66,6 +75,7 @@ class Run:
         self.cluster, self._session = cluster, session
         self._token = json.loads((cluster.directory / "cluster.json").read_text())["token"]
         self.book = AsyncRollbook(cluster.workers[0], self._token)
+        self.workers = cycle(cluster.workers[:1])
 
     async def feed(self, rollouts: dict[str, int]) -> None:
         config, items = self.cluster.directory / CONFIG_NAME, list(rollouts.items())
@@ -82,7 +92,7 @@ class Run:
         history = feeder.story(rollout)[turns - 1].messages if turns else []
         messages = [*history, {"role": "user", "content": secrets.token_hex(8)}]
         async with self._session.post(
-            f"{self.cluster.workers[0]}/r/{rollout}/v1/chat/completions",
+            f"{next(self.workers)}/r/{rollout}/v1/chat/completions",
             json={"model": "stub", "messages": messages, "stub": {"latency_s": 0, "tokens": 8}},
             headers={"Authorization": f"Bearer {self._token}"},
         ) as response:
@@ -114,6 +124,12 @@ class Run:
     def keepers(self) -> list[processes.Process]:
         groups = [host.pid for host in self.cluster.hosts]
         return [each for each in processes.running() if each.kind == "keeper" and each.group in groups]
+
+    def cpu_s(self) -> Counter[str]:
+        spent = Counter(client=round(time.process_time(), 1))
+        for each in processes.family(self.cluster.pid):
+            spent[each.kind] = round(spent[each.kind] + each.cpu_s, 1)
+        return spent
 
     def footprint(self) -> dict[str, float]:
         keepers = self.keepers()
@@ -151,9 +167,13 @@ def old_rollouts(first_wave: int, end_wave: int) -> list[str]:
     return [f"old-{number}" for number in range(first_wave * WAVE, end_wave * WAVE)]
 
 
+def turns_of(number: int) -> int:
+    return 1 + number % (TURNS - 1)
+
+
 def live_rollouts() -> dict[str, int]:
     prefix = f"live-{secrets.token_hex(4)}"
-    return {f"{prefix}-{number}": 1 + number % (TURNS - 1) for number in range(LIVE)}
+    return {f"{prefix}-{number}": turns_of(number) for number in range(LIVE)}
 
 
 async def build(directory: Path, waves: int) -> None:
@@ -175,7 +195,7 @@ async def one_round(directory: Path) -> dict[str, float]:
         await asyncio.sleep(1)
         chosen = Random(0).sample(list(live), TIMED_CALLS)
         calls = [await timed_ms(run.call(rollout, live[rollout])) for rollout in chosen]
-        figures |= {"call_p50_ms": statistics.median(calls), "call_p99_ms": sorted(calls)[-len(calls) // 100]}
+        figures |= percentiles(calls)
         checkpoints = [await timed_ms(run.checkpoint(f"{name}-{number}")) for number in range(9)]
         figures |= {"checkpoint_ms": statistics.median(checkpoints)} | run.footprint()
 
@@ -252,31 +272,54 @@ async def check(directory: Path, waves: int) -> None:
         say("check", rollouts=len(chosen), each_ms=statistics.median_low(times), first_checkpoint_s=listing_s)
 
 
-async def move(folder: Path, waves: int, *, whole: bool) -> None:
-    """Into an empty cluster of half the size, as far as a reply to every live rollout."""
-    live, name, archive = live_rollouts(), f"move-{secrets.token_hex(4)}", folder / "archive"
+async def save(folder: Path) -> None:
+    name, archive = f"move-{secrets.token_hex(4)}", folder / "archive"
+    shutil.rmtree(archive, ignore_errors=True)
     async with running(folder / "old") as run:
-        await run.feed(live)
+        await run.feed(live_rollouts())
         await run.checkpoint(name)
         save_ms = await timed_ms(run.book.save(name, archive))
         say("save", save_ms=save_ms, archive_mb=round(footprint.bytes_under(archive) / 1e6))
         await run.end_live()
+
+
+async def load(folder: Path, waves: int, *, whole: bool) -> None:
+    """Into an empty cluster of half the size, as far as a reply to every live rollout."""
+    archive = folder / "archive"
+    (name,) = await Archive(str(archive)).names()
+    shutil.rmtree(folder / "moved", ignore_errors=True)
     async with running(folder / "moved", HOSTS // 2) as run:
-        began = time.perf_counter()
+        began, live, run.workers = time.perf_counter(), {}, cycle(run.cluster.workers)
+
+        async def resume():
+            async for each in run.book.checkpoint_rollouts(name):
+                live[each.rollout] = turns_of(int(each.rollout.rpartition("-")[2]))
+
+        async def call_each(step):
+            before = run.cpu_s()
+            took_ms = await timed_ms(each_of(live, lambda rollout: run.call(rollout, live[rollout]), 256))
+            say(step, ms=took_ms, cpu_s={kind: round(s - before[kind], 1) for kind, s in run.cpu_s().items()})
+
         load_ms = await timed_ms(run.book.load(name, archive))
         restore_ms = await timed_ms(run.book.restore(name))
-        list_ms = await timed_ms(run.resume(name, live))
-        calls_ms = await timed_ms(each_of(live, lambda rollout: run.call(rollout, live[rollout]), 256))
-        say("load", load_ms=load_ms, restore_ms=restore_ms, list_live_ms=list_ms, a_call_each_ms=calls_ms)
+        say("load", load_ms=load_ms, restore_ms=restore_ms, list_live_ms=await timed_ms(resume()))
+        require(len(live) == LIVE, f"{name} lists {len(live)} rollouts to resume")
+        await call_each("a_call_each")
         ended = Random(1).sample(old_rollouts(0, waves), 500)
         await each_of(ended, lambda rollout: run.call(rollout, TURNS, status=410))
         if whole:
+            calls, rollouts = [], cycle(live)
             while (await run.book.get_checkpoint(name)).loading:
-                await asyncio.sleep(1)
-            say("loaded", whole_s=round(time.perf_counter() - began), **run.footprint())
+                calls.append(await timed_ms(run.call(rollout := next(rollouts), live[rollout])))
+                await asyncio.sleep(0.1)
+            figures = {"whole_s": round(time.perf_counter() - began), "cpu_s": run.cpu_s()}
+            figures["checkpoint_ms"] = await timed_ms(run.checkpoint("after"))
+            say("loaded", **figures, **percentiles(calls), **run.footprint())
+            counts = [(await run.book.get_checkpoint(each)).counts.delivered for each in (name, "after")]
+            require(counts[1] - counts[0] == LIVE + len(calls), f"The checkpoints have {counts} calls")
             await each_of(ended, lambda rollout: check_rollout(run, rollout))
+            await call_each("a_call_each_afterwards")
     shutil.rmtree(folder / "moved")
-    shutil.rmtree(archive)
 
 
 async def shrink(directory: Path, waves: int) -> None:
@@ -285,9 +328,10 @@ async def shrink(directory: Path, waves: int) -> None:
         say("shrink", at_s=0, **run.footprint())
         began, rollouts, sizes = time.perf_counter(), old_rollouts(0, waves), []
         delete_ms = await timed_ms(run.book.delete_rollouts(rollouts[::2]))
+        disk_mb = run.footprint()["disk_mb"]
         await run.checkpoint(f"shrunk-{secrets.token_hex(4)}")
         await run.book.keep_last(1)
-        say("deleted", rollouts=len(rollouts) // 2, delete_ms=delete_ms)
+        say("deleted", rollouts=len(rollouts) // 2, delete_ms=delete_ms, disk_mb=disk_mb)
         for turn in count():
             await asyncio.sleep(5)
             figures = run.footprint() | {"call_ms": await timed_ms(run.call(f"{began}-{turn}"))}
@@ -305,7 +349,8 @@ async def main(args: argparse.Namespace) -> None:
         "build": lambda: build(folder / "old", waves),
         "compare": lambda: compare(folder, args.rounds),
         "check": lambda: check(folder / "old", waves),
-        "move": lambda: move(folder, waves, whole=args.whole),
+        "save": lambda: save(folder),
+        "load": lambda: load(folder, waves, whole=args.whole),
         "shrink": lambda: shrink(folder / "old", waves),
     }
     for step in args.steps:
@@ -313,11 +358,11 @@ async def main(args: argparse.Namespace) -> None:
 
 
 if __name__ == "__main__":
-    STEPS = ["build", "compare", "check", "move", "shrink"]
+    STEPS = ["build", "compare", "check", "save", "shrink", "load"]
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--dir", type=Path, required=True)
     parser.add_argument("--calls", type=int, default=10_000_000)
     parser.add_argument("--rounds", type=int, default=5)
-    parser.add_argument("--whole", action="store_true", help="Let the move finish. It doubles the disk.")
+    parser.add_argument("--whole", action="store_true", help="Let the load finish. It takes 20 GB more.")
     parser.add_argument("--steps", nargs="+", choices=STEPS, default=STEPS)
     uvloop.run(main(parser.parse_args()))

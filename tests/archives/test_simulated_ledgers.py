@@ -13,6 +13,7 @@ from rollbook.core.shard.book import Book
 from rollbook.core.shard.rules import Decision
 from rollbook.sim import cluster
 from rollbook.sim.run import simulate
+from tests.core.story import Story
 
 FROZEN = -1
 
@@ -48,17 +49,18 @@ def block_of(book, scope, block):
 
 def load(rollouts, epoch, rng):
     """In pieces, with late copies of earlier commands among them and after the seal."""
-    book, sent = Book(), []
+    story, sent = Story(), []
     for rollout in rollouts:
         for at in range(0, len(rollout.calls) or 1, 3):
             piece = structs.replace(rollout, calls=rollout.calls[at : at + 3])
             sent.append(commands.Import(FROZEN, [piece], {call.id: bytes(call.size) for call in piece.calls}))
-            ask(book, sent[-1])
-            ask(book, rng.choice(sent))
-    cut = ask(book, commands.Freeze(Scope(FROZEN, epoch)))
+            story.ask(sent[-1])
+            story.ask(rng.choice(sent))
+    cut = story.ask(commands.Freeze(Scope(FROZEN, epoch)))
     for command in sent:
-        ask(book, command)
-    return book, cut
+        story.ask(command)
+    story.book.lend(story.records)
+    return story.book, cut
 
 
 def restored(book, rollout, timeline, epoch):
@@ -87,7 +89,9 @@ def test_incremental_saves_load_as_the_checkpoints_that_they_came_from(monkeypat
                     other, cut = load(saved, epoch, Random(seed))
                     assert cut.tally == timeline.tally(epoch)
                     endings = sorted(
-                        (b.place, b.ended) for id in other.rollouts if (b := other.branch(id, FROZEN)).ended
+                        (b.place, b.ended)
+                        for id in other.starting_with(b"")
+                        if (b := other.branch(id, FROZEN)).ended
                     )
                     assert endings == list(enumerate((each.ended for each in saved if each.ended), 1))
                     for id in book.starting_with(b""):
@@ -103,7 +107,7 @@ def test_a_loaded_history_counts_as_discarded_only_once_it_has_been_restored(mon
     epoch = max(book.summary.timelines[1].seals)
     other, cut = load(block_of(book, Scope(1, epoch), 0), epoch, Random(0))
     assert cut.tally.rows
-    assert not any(other.discarded(id) for id in other.rollouts)
+    assert not any(other.discarded(id) for id in other.starting_with(b""))
     other.apply(facts.Restored(2, epoch + 1, FROZEN, epoch), 0)
     other.apply(facts.Restored(3, epoch + 2, 1, 0), 0)
-    assert len({call.id for id in other.rollouts for call in other.discarded(id)}) == cut.tally.rows
+    assert len({call.id for id in other.starting_with(b"") for call in other.discarded(id)}) == cut.tally.rows

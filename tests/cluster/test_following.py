@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from rollbook import AsyncRollbook, Rollbook, TimelineEnded
-from rollbook.core.shard.book import PAGE_ROLLOUTS
+from rollbook.core.shard.lookup import PAGE_ROLLOUTS
 from rollbook.server.control_api.sample_forms import CHOSEN_TOKENS, MOST_CHOSEN
 
 

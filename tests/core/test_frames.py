@@ -62,7 +62,7 @@ def test_a_sound_frame_in_the_wrong_place_is_bad():
 
 
 def test_a_newer_format_is_not_taken_for_damage():
-    checked = b"\x02" + FRAME[8:]
+    checked = bytes([frames.FORMAT + 1]) + FRAME[8:]
     with pytest.raises(frames.NewerFormat):
         frames.decode(frames.MAGIC + zlib.crc32(checked).to_bytes(4, "little") + checked, 0, 100)
 

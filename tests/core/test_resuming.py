@@ -4,98 +4,9 @@ from random import Random
 
 import pytest
 
-from rollbook.core import commands, facts
-from rollbook.core.call import TAKEN, Incarnation, Stamp
-from rollbook.core.commands import Scope
-from rollbook.core.lineage import Fingerprint, Mark
-from rollbook.core.request import CallRequest
-from rollbook.core.saved import SavedCall
-from rollbook.core.shard import summary, upkeep
-from rollbook.core.shard.book import Book, Wanted
-from rollbook.core.shard.rules import Decision
-
-WORKER = Incarnation("h0/w0", 1)
-
-
-class Story:
-    """A shard beside a model of it: whether each rollout is live, now and in each checkpoint."""
-
-    def __init__(self):
-        self.book, self.records, self.position, self.reads = Book(), {}, 0, 0
-        self.epoch, self.live, self.checkpoints = 1, {}, {}
-
-    def decide(self, work):
-        lent = {}
-        while True:
-            self.position += 100_000
-            self.book.lend(lent)
-            decision = Decision(self.book, self.position)
-            try:
-                result = work(decision)
-            except Wanted as wanted:
-                lent |= {record: self.records[record] for record in wanted.records}
-                self.reads += len(wanted.records)
-                continue
-            cards = [fact.card for fact in decision.facts if isinstance(fact, facts.Shelved) and fact.card]
-            self.records |= zip((card.record for card in cards), decision.rows, strict=False)
-            return result
-
-    def ask(self, command):
-        return self.decide(lambda decision: decision.answer(command, WORKER))
-
-    def call(self, rollout):
-        if self.live.setdefault(rollout, True):
-            id = f"call-{self.position}"
-            self.ask(commands.Arrive(id, CallRequest(rollout, Fingerprint(id.encode(), None)), self.epoch))
-            draft = commands.Draft(Mark(id.encode(), b"", b""), b"", b"row")
-            self.ask(commands.Record(rollout, id, draft, Stamp(self.epoch)))
-            self.ask(commands.Settle(rollout, id, TAKEN, "taken"))
-
-    def finish(self, rollout):
-        self.ask(commands.Declare(rollout, self.epoch, ending="finished"))
-        self.live[rollout] = False
-
-    def shelve(self):
-        self.decide(lambda decision: upkeep.shelve(decision, list(self.book.rollouts), self.epoch))
-
-    def checkpoint(self):
-        self.ask(commands.Seal(self.epoch))
-        self.checkpoints[scope := Scope(self.book.summary.timeline, self.epoch)] = dict(self.live)
-        self.epoch += 1
-        return scope
-
-    def restore(self, scope):
-        self.epoch, self.live = max(self.epoch, scope.epoch) + 1, dict(self.checkpoints[scope])
-        restored = facts.Restored(self.book.summary.timeline + 1, self.epoch, scope.timeline, scope.epoch)
-        self.decide(lambda decision: decision.add(restored))
-
-    def load(self, other):
-        """Another cluster's checkpoint, whose epochs have nothing to do with these."""
-        epoch, timeline = other.checkpoint().epoch, -self.position - 1
-        branches = {rollout: other.book.branch(rollout) for rollout in other.live}
-        saved = [
-            facts.SavedRollout(
-                id, branch.ended, [SavedCall.of(call, epoch) for call in branch.calls.values()]
-            )
-            for id, branch in branches.items()
-        ]
-        self.ask(commands.Import(timeline, saved, {call.id: b"row" for each in saved for call in each.calls}))
-        self.ask(commands.Freeze(Scope(timeline, epoch)))
-        self.checkpoints[Scope(timeline, epoch)] = dict(other.live)
-
-    def listed(self, scope):
-        found, cursor = [], (0, 0)
-        while cursor:
-            page = self.ask(commands.ListRollouts(scope, cursor))
-            found, cursor = found + [each.rollout for each in page.items], page.cursor
-        return sorted(found)
-
-    def play(self, random, steps):
-        for _ in range(steps):
-            random.choice([self.call, self.call, self.finish])(f"r{random.randrange(6)}")
-            if random.random() < 0.5:
-                self.checkpoint()
-        return self
+from rollbook.core import commands
+from rollbook.core.shard import summary
+from tests.core.story import Story
 
 
 @pytest.mark.parametrize("block", [1, 4])
@@ -125,3 +36,25 @@ def test_ended_neighbours_are_not_read_even_if_they_lived_through_a_restore():
     scope = story.checkpoint()
     story.shelve()
     assert (story.listed(scope), story.reads) == (["live"], 1)
+
+
+def test_what_a_restore_discarded_and_what_ended_straight_after_it_are_not_read():
+    story = Story()
+    for rollout in ("live", "ended"):
+        story.call(rollout)
+    first = story.checkpoint()
+    story.call("discarded")
+    story.restore(first)
+    story.finish("ended")
+    second = story.checkpoint()
+    story.call("later")
+    story.shelve()
+    assert (story.listed(second), story.reads) == (["live"], 1)
+
+
+def test_one_that_is_finished_in_the_pause_is_resumed_from_that_checkpoint_only():
+    story = Story()
+    story.call("r")
+    story.ask(commands.Declare("r", story.epoch + 1, ending="finished"))
+    assert [story.listed(story.checkpoint()) for _ in range(2)] == [["r"], []]
+    assert not story.book.present.unended

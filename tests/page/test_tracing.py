@@ -6,7 +6,7 @@ from rollbook.core import commands
 from rollbook.core.call import CUT, Stamp
 from rollbook.core.cluster.placement import rollout_digest
 from rollbook.core.shard import upkeep
-from rollbook.core.shard.book import Wanted
+from rollbook.core.shard.lookup import Wanted
 from rollbook.core.shard.queries import PAGE_CALLS
 from rollbook.core.shard.rules import Decision
 from tests.limits.shard import Shard, mark

@@ -4,14 +4,14 @@ import json
 import sqlite3
 from pathlib import Path
 
-from msgspec import msgpack
+from msgspec import msgpack, structs
 
 from rollbook.adapters.index import Database
 from rollbook.core import facts
 from rollbook.core.call import DELIVERED, TAKEN, Call, Claim, Incarnation, Sighting, Stamp, Stored
 from rollbook.core.lineage import Link, Mark
 from rollbook.core.saved import Place, SavedCall
-from rollbook.core.shard import frames
+from rollbook.core.shard import frames, summary, upgrade
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.rollout import Branch, Rollout, from_record
 from rollbook.core.shard.shelf import Shelf
@@ -42,6 +42,15 @@ FACTS = [
     facts.Imported(timeline=-1, rollouts=[facts.SavedRollout(id="r", ended=ENDED, calls=[SAVED])]),
     facts.Frozen(timeline=-1, epoch=2),
     facts.Snapshot(terms=[(1, 0), (3, 90)]),
+]
+FACTS_2 = [
+    facts.Struck(number=1, epoch=2, tally=Tally(rows=3, held=4, digest=5)),
+    facts.Stowed(
+        timeline=-1,
+        cards=[structs.replace(CARD, deletions=((14, 15),))],
+        tallies={Stamp(2): Tally(3)},
+        delivery=4,
+    ),
 ]
 CALL = Call(
     **SHARED, rollout="r", state=DELIVERED, cause="taken", stored=Stored(5, 6, 7), has_child=True,
@@ -78,9 +87,25 @@ def test_a_record():
     assert from_record(bytes.fromhex(STORED["record"])) == ROLLOUT
 
 
-def test_a_snapshot():
+def test_a_snapshot(monkeypatch):
+    monkeypatch.setattr(upgrade, "from_format_1", lambda *_: None)  # These fields make no history together.
     book = Book(snapshot=bytes.fromhex(STORED["snapshot"]))
     assert (book.summary, book.rollouts, book.unsettled) == (SUMMARY, {"r": ROLLOUT}, {"a": CALL})
+
+
+def test_a_snapshot_of_format_1_loses_no_rollout_to_resume(monkeypatch):
+    monkeypatch.setattr(summary, "BLOCK_ROLLOUTS", 2)
+    for stored in json.loads(Path(__file__).with_name("snapshots_1.json").read_text()):
+        book = Book(snapshot=bytes.fromhex(stored["snapshot"]))
+        assert set(stored["live"]) <= book.present.unended.keys()
+        for timeline, epoch, live in stored["checkpoints"]:
+            assert set(live) <= set(book.summary.timelines[timeline].resumable_in(epoch))
+
+
+def test_what_format_2_added():
+    assert frames.decode(bytes.fromhex(STORED["frame_2"]), 0, 100).facts == FACTS_2
+    timeline = Book(snapshot=bytes.fromhex(STORED["snapshot_2"])).present
+    assert (timeline.unended, timeline.resumable_in(4)) == ({1: 2, 3: summary.NEVER}, [5, 6, 300])
 
 
 def test_an_index(tmp_path):

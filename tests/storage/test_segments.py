@@ -11,7 +11,7 @@ from rollbook.adapters.disk import Directory
 from rollbook.core import commands, facts
 from rollbook.core.call import Incarnation
 from rollbook.core.shard import upkeep
-from rollbook.core.shard.book import Wanted
+from rollbook.core.shard.lookup import Wanted
 from rollbook.core.shard.rules import Decision
 from rollbook.protocol.keepers.log import Damaged, Log, Unreadable
 from rollbook.protocol.waiting import Crew

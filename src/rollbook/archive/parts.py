@@ -2,11 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Iterable
 from contextlib import suppress
-from itertools import groupby
-from operator import itemgetter
-from typing import TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -18,7 +14,7 @@ from rollbook.core.batches import batches
 from rollbook.core.cluster.placement import rollout_digest
 from rollbook.core.commands import Scope
 from rollbook.core.errors import ApiError
-from rollbook.core.facts import Ended, SavedRollout
+from rollbook.core.facts import SavedRollout
 from rollbook.core.saved import Place, SavedCall
 from rollbook.core.tally import Tally
 from rollbook.protocol.waiting import every
@@ -29,7 +25,6 @@ PACK_BYTES = 2**23
 COMMAND_BYTES = 2**20
 COMMAND_CALLS = 200
 
-T = TypeVar("T")
 Owned = tuple[str, SavedCall]
 """A call and its rollout."""
 
@@ -141,34 +136,30 @@ async def _read_rows(ledger: Ledger, job: SavePart, calls: list[Owned]) -> bytes
 
 async def load_part(ledger: Ledger, job: LoadPart) -> Moved:
     archive, timeline = Archive(job.location), job.scope.timeline
-    rollouts = await archive.rollouts(job.part)
+    pieces = [piece for rollout in await archive.rollouts(job.part) for piece in _pieces(rollout)]
 
-    async def send_endings(shard: int, endings: list[tuple[str, Ended]]) -> None:
-        for batch in batches(endings, lambda each: len(each[1].metadata), COMMAND_BYTES, COMMAND_CALLS):
-            await ledger.ask(
-                shard, commands.Import(timeline, [SavedRollout(*each, []) for each in batch], {}), 0
-            )
+    async def send(shard: int, own: list[SavedRollout], rows: dict[str, bytes]) -> None:
+        for batch in batches(own, _weight, COMMAND_BYTES, COMMAND_CALLS):
+            its_rows = {call.id: rows[call.id] for _, call in calls_of(batch)}
+            await ledger.ask(shard, commands.Import(timeline, batch, its_rows), 0)
 
-    async def send_calls(shard: int, calls: list[Owned], rows: dict[str, bytes]) -> None:
-        for batch in batches(calls, _row_size, COMMAND_BYTES, COMMAND_CALLS):
-            pieces = [
-                SavedRollout(id, None, [call for _, call in its]) for id, its in groupby(batch, itemgetter(0))
-            ]
-            own = {call.id: rows[call.id] for _, call in batch}
-            await ledger.ask(shard, commands.Import(timeline, pieces, own), 0)
-
-    endings = [(rollout.id, rollout.ended) for rollout in rollouts if rollout.ended]
-    await every(send_endings(*each) for each in _by_shard(ledger, endings))
-    calls = calls_of(rollouts)
-    for batch in batches(calls, _row_size, 2 * PACK_BYTES, len(calls)):
-        rows = await archive.rows(job.part, (call for _, call in batch))
-        await every(send_calls(shard, its, rows) for shard, its in _by_shard(ledger, batch))
+    for batch in batches(pieces, _weight, 2 * PACK_BYTES, len(pieces)):
+        rows, shards = await archive.rows(job.part, (call for _, call in calls_of(batch))), defaultdict(list)
+        for piece in batch:
+            shards[ledger.shard_of(piece.id)].append(piece)
+        await every(send(shard, own, rows) for shard, own in shards.items())
     return Moved(job.part)
 
 
-def _by_shard(ledger: Ledger, items: list[tuple[str, T]]) -> Iterable[tuple[int, list[tuple[str, T]]]]:
-    """Each item starts with its rollout."""
-    shards = defaultdict(list)
-    for item in items:
-        shards[ledger.shard_of(item[0])].append(item)
-    return shards.items()
+def _pieces(rollout: SavedRollout) -> list[SavedRollout]:
+    """As few as may be, since a shard takes a whole one in fastest. Each but the last fills a command."""
+    first, *rest = list(batches(rollout.calls, _call_weight, COMMAND_BYTES, len(rollout.calls))) or [[]]
+    return [replace(rollout, calls=first), *(SavedRollout(rollout.id, None, calls) for calls in rest)]
+
+
+def _call_weight(call: SavedCall) -> int:
+    return max(call.size, COMMAND_BYTES // COMMAND_CALLS)
+
+
+def _weight(piece: SavedRollout) -> int:
+    return sum(map(_call_weight, piece.calls)) + (len(piece.ended.metadata) if piece.ended else 0)

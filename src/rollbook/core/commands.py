@@ -127,6 +127,8 @@ class Delete(Message):
 
     rollout: str
     epoch: int
+    decided: int = 0
+    """The epochs before this one are over, so they get no more checkpoints."""
 
 
 # Taking a checkpoint

@@ -11,6 +11,7 @@ from msgspec import Struct
 from rollbook.core.call import Event, Incarnation, Stamp, State, Stored
 from rollbook.core.lineage import Link, Mark
 from rollbook.core.saved import SavedCall
+from rollbook.core.tally import Tally
 
 Ending = Literal["cancelled", "finished"]
 
@@ -151,7 +152,9 @@ class Card(Struct, frozen=True, array_like=True, gc=False):
     pin: tuple[int, int] | None
     """If `timeline` has no use for it, the (timeline, epoch) of a checkpoint that has."""
     ended: tuple[int, int] | None = None
-    """The first and last epochs of its endings, if it has ended in any checkpoint that sees them all."""
+    """Unused. Frames of format 1 have it."""
+    deletions: tuple[tuple[int, int], ...] = ()
+    """The (timeline, epoch) of each that came after the record was written."""
 
 
 class Shelved(_Fact, frozen=True, tag=16):
@@ -223,8 +226,27 @@ class Swept(_Fact, frozen=True, tag=24):
     released: int
 
 
+class Struck(_Fact, frozen=True, tag=25):
+    """Like `Deleted`, for a rollout that stays on the shelf. The same entry gives it another card."""
+
+    number: int
+    epoch: int
+    tally: Tally
+    """Of its delivered calls."""
+
+
+class Stowed(_Fact, frozen=True, tag=26):
+    """Like `Imported`, for new rollouts that have ended. They go straight to the shelf."""
+
+    timeline: int
+    cards: list[Card]
+    tallies: dict[Stamp, Tally]
+    delivery: int
+    """The latest of their calls'."""
+
+
 Fact = (
-    (Elected | Aligned | Restored | Sealed | Imported | Expected | Frozen)
+    (Elected | Aligned | Restored | Sealed | Imported | Stowed | Expected | Frozen)
     | (Arrived | Claimed | Recorded | Permitted | Moved | Acked | Withdrawn | Ended | Obeyed | Deleted)
-    | (Relocated | Shelved | Revived | Released | Swept | Trimmed | Snapshot)
+    | (Relocated | Shelved | Revived | Struck | Released | Swept | Trimmed | Snapshot)
 )

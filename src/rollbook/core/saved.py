@@ -1,12 +1,14 @@
 """A checkpoint's rollouts as they travel between a shard and an archive. Field order is a stored format."""
 
 import sys
+from collections import defaultdict
 from typing import Annotated
 
 from msgspec import Meta, Struct
 
 from rollbook.core.call import DELIVERED, Call, Stamp, Stored
 from rollbook.core.lineage import Link, Mark
+from rollbook.core.tally import Tally
 
 Size = Annotated[int, Meta(ge=0)]
 
@@ -81,3 +83,12 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             delivery=self.delivery,
             loaded_from=(sys.intern(self.place.pack), self.place.offset) if self.place else None,
         )
+
+
+def totals(calls: list[SavedCall]) -> tuple[dict[Stamp, Tally], int]:
+    """Their tallies by stamp, and their latest delivery."""
+    by_stamp = defaultdict(list)
+    for call in calls:
+        by_stamp[call.stamp].append(call)
+    tallies = {stamp: Tally.of_all(each, held=stamp.held) for stamp, each in by_stamp.items()}
+    return tallies, max((call.delivery for call in calls), default=0)

@@ -1,10 +1,24 @@
 """A count and an order-free digest of delivered calls, which readers of a checkpoint check."""
 
+from collections.abc import Sequence
 from hashlib import blake2b
+from typing import Protocol
 
 from msgspec import Struct
 
 from rollbook.core.lineage import Link
+
+
+class _Linked(Protocol):
+    @property
+    def id(self) -> str: ...
+
+    @property
+    def parent(self) -> Link: ...
+
+
+def _digest(call: str, parent: Link) -> int:
+    return int.from_bytes(blake2b(f"{call} {parent.id}".encode(), digest_size=8).digest())
 
 
 class Tally(Struct, frozen=True, array_like=True, gc=False):
@@ -14,8 +28,12 @@ class Tally(Struct, frozen=True, array_like=True, gc=False):
 
     @staticmethod
     def of(call: str, parent: Link, *, held: bool) -> "Tally":
-        digest = blake2b(f"{call} {parent.id}".encode(), digest_size=8).digest()
-        return Tally(1, held, int.from_bytes(digest))
+        return Tally(1, held, _digest(call, parent))
+
+    @staticmethod
+    def of_all(calls: Sequence[_Linked], *, held: bool) -> "Tally":
+        digest = sum(_digest(call.id, call.parent) for call in calls)
+        return Tally(len(calls), held * len(calls), digest % 2**64)
 
     def __neg__(self) -> "Tally":
         return Tally(-self.rows, -self.held, -self.digest % 2**64)

@@ -7,7 +7,7 @@ from rollbook.core import facts
 from rollbook.core.call import Stored
 from rollbook.core.shard import frames
 from rollbook.core.shard.book import Book
-from rollbook.core.shard.rollout import Rollout, from_record
+from rollbook.core.shard.rollout import Rollout
 from rollbook.protocol.keepers.log import Log
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.world import World
@@ -30,7 +30,8 @@ class Fold:
         return self.data[start : start + stored.size]
 
     def rollouts(self) -> list[Rollout]:
-        shelved = [from_record(self.read(card.record)) for card in self.book.shelf.cards(None, _ALL)]
+        cards = self.book.shelf.cards(None, _ALL)
+        shelved = [self.book.unpack(card, self.read(card.record)) for card in cards]
         return [*self.book.rollouts.values(), *shelved]
 
     def problem(self) -> str | None:

@@ -135,7 +135,7 @@ PLANTS = {
     "changed_block_not_saved": Plant(Archivist._plan, "and not changed ", ""),
     "import_repeated": Plant(transfer.unimported, "if not branch or call.id not in branch.calls", ""),
     "endings_not_loaded": Plant(transfer.unimported, "else saved.ended", "else None"),
-    "late_import_uncounted": Plant(Book._import, "if base and not", "if False and not"),
+    "late_import_uncounted": Plant(Book._count_imported, "if base and stamp", "if False and stamp"),
 }
 
 

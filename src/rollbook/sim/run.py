@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 from unittest.mock import patch
 
 from rollbook.archive import files, loader, parts
-from rollbook.core.shard import book, queries, summary, upkeep
+from rollbook.core.shard import lookup, queries, summary, upkeep
 from rollbook.protocol import timing
 from rollbook.protocol.keepers import election, janitor, log, reading
 from rollbook.sim.bucket import Bucket
@@ -32,7 +32,7 @@ _CHURNING = (
     (janitor, "SEGMENT_SNAPSHOTS", 3),
     (janitor, "STEP_BYTES", 200),
     (janitor, "STEP_ROLLOUTS", 3),
-    (book, "PAGE_ROLLOUTS", 3),
+    (lookup, "PAGE_ROLLOUTS", 3),
     (summary, "BLOCK_ROLLOUTS", 2),
     (upkeep, "TOMBSTONE_ROLLOUTS", upkeep.TOMBSTONE_ROLLOUTS),  # A purge lowers it.
     (timing, "SCRUB", 0.1),

@@ -1,14 +1,7 @@
-"""A shard's state: the fold of the facts in its log.
+"""A shard's state: the fold of the facts in its log. Folding reads nothing but the log."""
 
-Folding reads nothing but the log. Asking about a rollout that is on the shelf raises `Wanted`, and whoever
-asked then reads the record and asks again. So "not in memory" is never taken for "unknown".
-"""
-
-import math
 import sys
-from collections.abc import Callable, Iterable, Mapping
-from heapq import nsmallest
-from typing import Literal, NamedTuple
+from typing import Literal
 
 from msgspec import Struct, msgpack
 
@@ -25,178 +18,43 @@ from rollbook.core.call import (
     Stamp,
     Stored,
 )
-from rollbook.core.cluster.placement import rollout_digest
 from rollbook.core.errors import ensure
-from rollbook.core.facts import Card
-from rollbook.core.shard import summary
-from rollbook.core.shard.rollout import Branch, Packed, Rollout, from_record
+from rollbook.core.saved import totals
+from rollbook.core.shard import summary, upgrade
+from rollbook.core.shard.lookup import Lookup
+from rollbook.core.shard.rollout import Branch, Packed, Rollout
 from rollbook.core.shard.shelf import Shelf
-from rollbook.core.shard.summary import Block, Summary, Timeline
+from rollbook.core.shard.summary import NEVER, Block, Summary, Timeline
 from rollbook.core.tally import Tally
-
-PAGE_ROLLOUTS = 100
-
-
-class Wanted(Exception):
-    def __init__(self, records: list[Stored]) -> None:
-        self.records = records
-
-
-class Page(NamedTuple):
-    rollouts: list[tuple[int, str]]
-    """Each with its place in the order."""
-    next: int | None
 
 
 class _Snapshot(Struct, array_like=True):
-    format: Literal[1]
+    format: Literal[1, 2]
     summary: Summary
     rollouts: list[Packed]
     unsettled: list[tuple[str, str]]
 
 
-class Book:
+class Book(Lookup):
     def __init__(self, shelf: Shelf | None = None, snapshot: bytes = b"") -> None:
-        self.shelf = shelf or Shelf()
-        self.summary = Summary(timelines={1: Timeline()})
-        self.rollouts: dict[str, Rollout] = {}
-        """Those in memory."""
+        super().__init__(shelf or Shelf())
         self.unsettled: dict[str, Call] = {}
         """The present timeline's calls that are claimed or in doubt."""
-        self._records: Mapping[Stored, bytes] = {}
-        self._cards: dict[str, Card | None] = {}
-        self._borrowed: dict[str, Rollout] = {}
         if snapshot:
-            self._resume(msgpack.decode(snapshot, type=_Snapshot))
+            self._resume(stored := msgpack.decode(snapshot, type=_Snapshot))
+            if stored.format == 1:
+                upgrade.from_format_1(self, snapshot)
 
     def snapshot(self) -> bytes:
         unsettled = [(call.rollout, call.id) for call in self.unsettled.values()]
         rollouts = [rollout.packed() for rollout in self.rollouts.values()]
-        return msgpack.encode(_Snapshot(1, self.summary, rollouts, unsettled))
+        return msgpack.encode(_Snapshot(2, self.summary, rollouts, unsettled))
 
     def _resume(self, snapshot: _Snapshot) -> None:
         self.summary = snapshot.summary
         self.rollouts = {packed.id: packed.unpacked() for packed in snapshot.rollouts}
         for rollout, id in snapshot.unsettled:
             self.unsettled[id] = self.branch(rollout).calls[id]
-
-    @property
-    def present(self) -> Timeline:
-        return self.summary.timelines[self.summary.timeline]
-
-    @property
-    def unfinished_base(self) -> Timeline | None:
-        """The frozen timeline that the present one was restored from, while some of it is still to come."""
-        restored = self.present.base
-        base = self.summary.timelines[restored.base_timeline] if restored else None
-        return base if base and base.expected is not None else None
-
-    # Reading
-
-    def lend(self, records: Mapping[Stored, bytes]) -> None:
-        """Answer from these records, and forget the ones before."""
-        self._records, self._cards, self._borrowed = records, {}, {}
-
-    def card(self, id: str) -> Card | None:
-        if id in self.rollouts:
-            return None
-        if id not in self._cards:
-            self._cards[id] = self.shelf.card(id)
-        return self._cards[id]
-
-    def require(self, ids: Iterable[str]) -> None:
-        cards = filter(None, map(self.card, ids))
-        if missing := [card.record for card in cards if card.record not in self._records]:
-            raise Wanted(missing)
-
-    def find(self, id: str) -> Rollout | None:
-        """Changing one that is on the shelf has no effect, unless `revival` is applied first."""
-        rollout = self.rollouts.get(id) or self._borrowed.get(id)
-        if not rollout and (card := self.card(id)):
-            self.require([id])
-            rollout = self._borrowed[id] = from_record(self._records[card.record])
-        return rollout
-
-    def revival(self, id: str) -> facts.Revived | None:
-        self.require([id])
-        card = self.card(id)
-        return facts.Revived(card, self._records[card.record]) if card else None
-
-    def branch(self, rollout: str, timeline: int = 0) -> Branch:
-        """A rollout in `timeline`, by default the present one. An unknown rollout has an empty branch."""
-        known = self.find(rollout)
-        return self._branch(known, timeline or self.summary.timeline) if known else Branch()
-
-    def _branch(self, rollout: Rollout, timeline: int) -> Branch:
-        return rollout.branches.get(timeline) or rollout.branches.setdefault(
-            timeline, self.derived(rollout, timeline)
-        )
-
-    def derived(self, rollout: Rollout, timeline: int) -> Branch:
-        """Like `branch`, but a copy that it has to make is not kept."""
-        epochs = []
-        while timeline not in rollout.branches and (base := self.summary.timelines[timeline].base):
-            epochs.append(base.base_epoch)
-            timeline = base.base_timeline
-        branch = rollout.branches.get(timeline) or Branch()
-        for epoch in reversed(epochs[-2:]):  # The second restore drops what was owed. More change nothing.
-            branch = branch.restored(epoch)
-        return branch
-
-    def discarded(self, rollout: str, chain: bytes | None = None) -> list[Call]:
-        """The rollout's calls that a client may have received and that a restore has since discarded.
-
-        With `chain`, those whose reply does not end in it may be left out.
-        """
-        present, known = self.branch(rollout), self.find(rollout)
-        return [
-            call
-            for timeline, branch in (known.branches.items() if known else ())
-            if branch is not present and not self.summary.timelines[timeline].dormant
-            for call in branch.candidates(chain)
-            if call.id not in present.calls and call.maybe_received
-        ]
-
-    def starting_with(self, digest: bytes) -> list[str]:
-        """The rollouts whose `rollout_digest` starts so."""
-        in_memory = [id for id in self.rollouts if rollout_digest(id).startswith(digest)]
-        return in_memory + self.shelf.starting_with(digest, PAGE_ROLLOUTS)
-
-    def by_number(
-        self, first: int, calls: int, end: float = math.inf, skip: Callable[[Card], bool] | None = None
-    ) -> Page:
-        """The rollouts from number `first` on that have about this many calls between them."""
-        in_memory = [(rollout.number, id) for id, rollout in self.rollouts.items()]
-        found = in_memory + self.shelf.by_number(first, PAGE_ROLLOUTS + 1)
-        return self._page((each for each in found if first <= each[0] < end), calls, skip)
-
-    def by_ending(self, first: int, calls: int) -> Page:
-        in_memory = [
-            (branch.place, id) for id, each in self.rollouts.items() for branch in each.branches.values()
-        ]
-        found = in_memory + self.shelf.by_ending(first, PAGE_ROLLOUTS + 1)
-        return self._page({each for each in found if first <= each[0]}, calls)
-
-    def _page(
-        self, candidates: Iterable[tuple[int, str]], calls: int, skip: Callable[[Card], bool] | None = None
-    ) -> Page:
-        page = Page([], None)
-        for at, (place, id) in enumerate(nsmallest(PAGE_ROLLOUTS + 1, candidates)):
-            if calls <= 0 or at == PAGE_ROLLOUTS:
-                page = page._replace(next=place)
-                break
-            if not (skip and (card := self.card(id)) and skip(card)):
-                page.rollouts.append((place, id))
-                calls -= 1 + self.weight(id)
-        self.require(id for _, id in page.rollouts)
-        return page
-
-    def weight(self, id: str) -> int:
-        """How many calls a known rollout has, in all its branches."""
-        card = self.card(id)
-        return card.calls if card else sum(len(b.calls) for b in self.rollouts[id].branches.values())
-
-    # Folding
 
     def apply(self, fact: facts.Fact, position: int) -> None:
         """Take in a fact of the log entry that starts at `position`."""
@@ -209,20 +67,22 @@ class Book:
             case facts.Aligned():
                 shard.serial = fact.serial
             case facts.Sealed():
-                self.present.seals[fact.epoch] = position
+                self.present.seal(fact.epoch, position)
                 shard.open_epoch = max(shard.open_epoch, fact.epoch + 1)
             case facts.Restored():
                 self._restore(fact)
             case facts.Imported():
                 self._import(fact, position)
+            case facts.Stowed():
+                self._stow(fact, position)
             case facts.Expected():
                 self._frozen(fact.timeline).expected = fact.rollouts
             case facts.Frozen():
-                self._frozen(fact.timeline).seals[fact.epoch] = position
-                self._frozen(fact.timeline).expected = None
+                frozen = self._frozen(fact.timeline)
+                frozen.seal(fact.epoch, position)
+                frozen.expected, frozen.unended = None, {}
             case facts.Released():
-                shard.timelines[fact.timeline].seals.pop(fact.epoch, None)
-                shard.timelines[fact.timeline].released.add(fact.epoch)
+                shard.timelines[fact.timeline].release(fact.epoch)
                 shard.timelines[fact.timeline].expected = None
             case facts.Swept():
                 shard.swept = fact.released
@@ -230,6 +90,10 @@ class Book:
                 self._shelve(fact, position)
             case facts.Revived():
                 self._revive(fact, position)
+            case facts.Struck():
+                self.present.add(Stamp(fact.epoch), -fact.tally)
+                block = self._block(fact.number)
+                block.changed_in = max(block.changed_in, fact.epoch)
             case facts.Relocated():
                 self.rollouts[fact.rollout].relocate(fact.moves)
             case facts.Trimmed():
@@ -242,8 +106,10 @@ class Book:
         base.dormant = False
         owed = Stamp(fact.base_epoch, held=True)
         kept = {s: tally for s, tally in base.tallies.items() if s.epoch <= fact.base_epoch and s != owed}
+        unended = dict.fromkeys(base.resumable_in(fact.base_epoch), NEVER)
+        self.present.unended = {}
         shard.timeline = fact.timeline
-        shard.timelines[fact.timeline] = Timeline(fact, kept)
+        shard.timelines[fact.timeline] = Timeline(fact, kept, unended=unended)
         shard.open_epoch = fact.first_epoch
         shard.lost_sends += sum(bool(call.sending) for call in self.unsettled.values())
         self.unsettled = {}
@@ -254,12 +120,11 @@ class Book:
         self.shelf.replace(fact.was, fact.card, position)
         self._cards.pop(fact.rollout, None)
         self._borrowed.pop(fact.rollout, None)
-        if fact.was:
-            self._block(fact.number).unshelve(fact.was)
         if fact.card:
-            self._block(fact.number).shelve(fact.card)
             shard.live_bytes += fact.card.size
         else:
+            for timeline in shard.timelines.values():
+                timeline.unended.pop(fact.number, None)
             self._block(fact.number).rollouts -= 1
             if not self._block(fact.number).rollouts:
                 del shard.blocks[fact.number // summary.BLOCK_ROLLOUTS]
@@ -267,10 +132,9 @@ class Book:
     def _revive(self, fact: facts.Revived, position: int) -> None:
         id = fact.card.rollout
         borrowed = self._borrowed.pop(id, None)
-        rollout = self.rollouts[id] = borrowed or from_record(fact.record)
+        rollout = self.rollouts[id] = borrowed or self.unpack(fact.card, fact.record)
         self.summary.live_bytes += rollout.size - fact.card.size
         self.shelf.replace(fact.card, None, position)
-        self._block(rollout.number).unshelve(fact.card)
 
     def _block(self, number: int) -> Block:
         return self.summary.blocks.setdefault(number // summary.BLOCK_ROLLOUTS, Block())
@@ -288,6 +152,12 @@ class Book:
         self.summary.endings += 1
         branch.ended, branch.place = ended, self.summary.endings
 
+    def _note_ending(self, rollout: Rollout, branch: Branch) -> None:
+        if (ending := branch.ended.epoch if branch.ended else NEVER) > self.summary.open_epoch:
+            self.present.unended[rollout.number] = ending
+        else:
+            self.present.unended.pop(rollout.number, None)
+
     def _add_row(self, rollout: Rollout, stored: Stored) -> None:
         rollout.add_row(stored)
         self.summary.live_bytes += stored.size
@@ -296,25 +166,43 @@ class Book:
         return self.summary.timelines.setdefault(timeline, Timeline(dormant=True))
 
     def _import(self, fact: facts.Imported, position: int) -> None:
-        shard = self.summary
         timeline = self._frozen(fact.timeline)
-        base = self.present.base if self.unfinished_base is timeline else None
-        ensure(not timeline.seals, "An import would change a sealed checkpoint")
+        self._count_imported(timeline, *totals([call for saved in fact.rollouts for call in saved.calls]))
         for saved in fact.rollouts:
             rollout = self._touch(saved.id, position)
             branch = self._branch(rollout, fact.timeline)
             if saved.ended:
                 self._end(branch, saved.ended)
             rollout.resting = bool(branch.ended)
+            if branch.ended:
+                timeline.unended.pop(rollout.number, None)
+            else:
+                timeline.unended[rollout.number] = NEVER
             for each in saved.calls:
-                call = branch.calls[each.id] = each.revived(rollout.id, position)
+                branch.calls[each.id] = each.revived(rollout.id, position)
                 self._add_row(rollout, Stored(position, each.size, each.crc))
-                timeline.count(call, call.stamp)
-                if base and not call.held_in(base.base_epoch):  # As the restore would have counted it.
-                    self.present.count(call, call.stamp)
                 position += each.size
-                shard.arrivals += 1
-                shard.ticks = max(shard.ticks, call.delivery)  # Whatever is delivered here comes after it.
+            self.summary.arrivals += len(saved.calls)
+
+    def _stow(self, fact: facts.Stowed, position: int) -> None:
+        shard = self.summary
+        self._count_imported(self._frozen(fact.timeline), fact.tallies, fact.delivery)
+        for card in fact.cards:
+            self.shelf.replace(None, card, position)
+            self._cards.pop(card.rollout, None)
+            self._block(card.number).rollouts += 1
+            shard.numbered, shard.endings = card.number + 1, card.places[-1]
+            shard.arrivals += card.calls
+            shard.live_bytes += card.size
+
+    def _count_imported(self, timeline: Timeline, tallies: dict[Stamp, Tally], delivery: int) -> None:
+        ensure(not timeline.seals, "An import would change a sealed checkpoint")
+        base = self.present.base if self.unfinished_base is timeline else None
+        for stamp, tally in tallies.items():
+            timeline.add(stamp, tally)
+            if base and stamp != Stamp(base.base_epoch, held=True):  # As the restore would have counted it.
+                self.present.add(stamp, tally)
+        self.summary.ticks = max(self.summary.ticks, delivery)  # Whatever is delivered here comes after it.
 
     def _apply_to_rollout(self, fact: facts.RolloutFact, position: int) -> None:
         shard, rollout = self.summary, self._touch(fact.rollout, position)
@@ -343,6 +231,8 @@ class Book:
                 self._move(branch.calls[fact.call], fact)
                 if branch.index and fact.event.ends_claim:
                     branch.index.released(branch.calls[fact.call])
+                if fact.state is DELIVERED:
+                    self._note_ending(rollout, branch)
             case facts.Claimed():
                 call = self.unsettled[fact.call] = branch.calls[fact.call]
                 call.claim = Claim(fact.attempt, fact.holder, retry=fact.retry)
@@ -357,6 +247,7 @@ class Book:
                 branch.other_attempts[fact.attempt] = None
             case facts.Ended():
                 self._end(branch, fact)
+                self._note_ending(rollout, branch)
             case facts.Obeyed():
                 rollout.obeyed += (fact.request_id,)
             case facts.Deleted():

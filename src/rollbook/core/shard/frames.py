@@ -16,7 +16,7 @@ from msgspec import Struct, msgpack
 
 from rollbook.core.facts import Fact
 
-FORMAT = 1
+FORMAT = 2
 MAGIC = b"RBL"
 _PREFIX = struct.Struct("<3sI")
 _FIELDS = struct.Struct("<BIQQII")
@@ -74,8 +74,8 @@ def decode(data: memoryview, offset: int, position: int) -> Frame:
         raise ShortFrame(end - offset)
     if crc32(data[offset + _PREFIX.size : end]) != crc:
         raise BadFrame
-    if version != FORMAT:
-        raise NewerFormat(f"The ledger has format {version}, and this release reads format {FORMAT}.")
+    if not 1 <= version <= FORMAT:
+        raise NewerFormat(f"The ledger has format {version}, and this release reads up to {FORMAT}.")
     return Frame(term, start, start + end - offset, confirmed, data[packed:end], data[rows:packed])
 
 

@@ -4,8 +4,9 @@ from rollbook.core import commands, limits
 from rollbook.core.call import DELIVERED, IN_DOUBT, Call
 from rollbook.core.commands import Answer, Row, Scope
 from rollbook.core.facts import Ended
-from rollbook.core.shard import summary, transfer
-from rollbook.core.shard.book import Book, Page
+from rollbook.core.shard import transfer
+from rollbook.core.shard.book import Book
+from rollbook.core.shard.lookup import Page
 from rollbook.core.shard.summary import LOADING
 from rollbook.core.tally import Tally
 
@@ -152,14 +153,9 @@ def _row(call: Call, scope: Scope | None, with_data: bool) -> Row:
 
 
 def _rollouts(book: Book, query: commands.ListRollouts) -> commands.RolloutPage:
-    epoch, size = query.scope.epoch, summary.BLOCK_ROLLOUTS
-    blocks = book.summary.blocks_with_unended(query.scope.timeline, epoch)
-    starts = [at * size for at in blocks if (at + 1) * size > query.cursor[0]]
-    if not starts:
-        return commands.RolloutPage([], None)
-    first, seen = max(starts[0], query.cursor[0]), book.summary.sees(query.scope.timeline, epoch)
-    page = book.by_number(first, PAGE_CALLS, starts[0] + size, skip=lambda card: seen(card.ended))
-    page = page._replace(next=page.next or next(iter(starts[1:]), None))
+    epoch = query.scope.epoch
+    numbers = book.summary.timelines[query.scope.timeline].resumable_in(epoch)
+    page = book.with_numbers((number for number in numbers if number >= query.cursor[0]), PAGE_CALLS)
     found: list[commands.Resumable] = []
     for _, rollout in page.rollouts:
         branch = book.branch(rollout, query.scope.timeline)

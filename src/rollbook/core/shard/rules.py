@@ -4,8 +4,6 @@ Every fact about a rollout passes through here in one order. A cancel or a retry
 the permission to send that another asks for, meet in the same log, and whichever came first wins.
 """
 
-from zlib import crc32
-
 from rollbook.core import commands, facts, limits
 from rollbook.core.call import (
     DELIVERED,
@@ -21,15 +19,15 @@ from rollbook.core.call import (
     Event,
     Incarnation,
     Stamp,
-    Stored,
     next_state,
 )
 from rollbook.core.cluster.run import Run
 from rollbook.core.commands import ABANDONED, DISCARDED, Answer, Done, Refused
 from rollbook.core.lineage import Fingerprint, Link, best_matches
-from rollbook.core.shard import queries, tracing, transfer
+from rollbook.core.shard import queries, tracing, transfer, upkeep
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.divergence import explain, explainable
+from rollbook.core.shard.entry import Entry
 from rollbook.core.shard.repeats import Action, Repeat, find_repeat
 from rollbook.core.shard.rollout import Branch
 from rollbook.core.tally import Tally
@@ -40,39 +38,18 @@ _OVERTAKEN = Refused(503, "overtaken", "A later retry of this request came first
 _LOST = Refused(503, "ledger_lost", "The ledger lost this call when hosts failed. Try again.", made_call=True)
 
 
-class Decision:
-    """The log entry that starts at `position`, in the making. Its facts are in the book at once.
+class Decision(Entry):
+    """The entry that a command leads to.
 
     No answer may leave before the entry is on a quorum. That holds for an entry with no facts too: it shows
     that this leader was not deposed, and that what it read is durable.
     """
 
     def __init__(self, book: Book, position: int) -> None:
-        self.book = book
-        self._position = position
+        super().__init__(book, position)
         self._witness = ""
-        self.facts: list[facts.Fact] = []
-        self.rows: list[bytes] = []
-        self._next_row = position
         self.evicted: list[tuple[str, str]] = []
         """The (worker, attempt) of each request that lost its claim. Telling them only saves time."""
-
-    def add(self, fact: facts.Fact) -> None:
-        if isinstance(fact, facts.RolloutFact) and fact.rollout not in self.book.rollouts:
-            self._revive(fact.rollout)
-        self.facts.append(fact)
-        self.book.apply(fact, self._position)
-
-    def _revive(self, rollout: str) -> None:
-        if revived := self.book.revival(rollout):
-            self.add(revived)
-
-    def attach(self, row: bytes) -> Stored:
-        """Have the entry carry these bytes."""
-        stored = Stored(self._next_row, len(row), crc32(row))
-        self.rows.append(row)
-        self._next_row += len(row)
-        return stored
 
     def align(self, run: Run) -> None:
         """Follow the run's record: start its timeline, and fence the workers that have left its roster."""
@@ -298,7 +275,10 @@ class Decision:
             # No checkpoint may hold a part of it, or owe one of its replies, and yet count it as deleted.
             stamps = [call.stamp.epoch + call.stamp.held for call in branch.calls.values()]
             epoch = max(command.epoch, self.book.summary.open_epoch, branch.ended.epoch, *stamps)
-            self.add(facts.Deleted(command.rollout, epoch))
+            if epoch <= command.decided and self.book.card(command.rollout):
+                upkeep.strike(self, command.rollout, epoch)
+            else:
+                self.add(facts.Deleted(command.rollout, epoch))
         return commands.Declared("deleted")
 
     def _seal(self, epoch: int) -> Answer:
@@ -312,12 +292,8 @@ class Decision:
         return commands.Cut(timeline.seals[epoch], timeline.tally(epoch))
 
     def _import(self, command: commands.Import) -> Answer:
-        imported, rows = transfer.unimported(self.book, command)
-        if imported.rollouts and not self._is_frozen(command.timeline):
-            for rollout in imported.rollouts:
-                self._revive(rollout.id)
-            self.rows += rows
-            self.add(imported)
+        if not self._is_frozen(command.timeline):
+            transfer.take_in(self, command)
         return Done()
 
     def _expect(self, command: commands.Expect) -> Answer:

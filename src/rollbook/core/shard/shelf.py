@@ -99,6 +99,10 @@ class Shelf:
         found = self._scan(_BY_ID + digest, most)
         return [key[9:].decode() for key, _ in found if key[1:].startswith(digest)]
 
+    def with_number(self, number: int) -> str | None:
+        id = self._get(_BY_NUMBER + number.to_bytes(8))
+        return id.decode() if id else None
+
     def by_number(self, first: int, most: int) -> list[tuple[int, str]]:
         return self._ordered(_BY_NUMBER, first, most)
 

@@ -1,9 +1,11 @@
 """What a shard knows beside its rollouts. It is small at any age. Field order is a stored format."""
 
-import math
-from collections.abc import Callable
+import zlib
+from collections.abc import Iterable
+from itertools import accumulate
+from operator import sub
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 
 from rollbook.core import facts
 from rollbook.core.call import Call, Stamp
@@ -12,6 +14,13 @@ from rollbook.core.tally import Tally
 BLOCK_ROLLOUTS = 128
 LOADING = 0
 """Stands for the epoch of a frozen timeline that may have no seal yet."""
+NEVER = 2**63
+"""The epoch of an ending that has not come."""
+
+
+def pack_numbers(numbers: Iterable[int]) -> bytes:
+    rising = sorted(numbers)
+    return zlib.compress(msgpack.encode(list(map(sub, rising, [0, *rising]))))
 
 
 class Timeline(Struct, array_like=True):
@@ -26,6 +35,10 @@ class Timeline(Struct, array_like=True):
     """The epochs whose seals have gone."""
     expected: bytes | None = None
     """From `Expected` until the seal."""
+    unended: dict[int, int] = {}
+    """The numbers of the rollouts that a later seal may find unended, each with the epoch of its ending."""
+    resumable: dict[int, bytes] = {}
+    """For each seal, the numbers that it found so, packed."""
 
     @property
     def loading(self) -> bool:
@@ -33,6 +46,22 @@ class Timeline(Struct, array_like=True):
 
     def keeps(self, epoch: int) -> bool:
         return not self.released if epoch == LOADING else epoch in self.seals
+
+    def seal(self, epoch: int, position: int) -> None:
+        self.seals[epoch] = position
+        self.resumable[epoch] = pack_numbers(n for n, ending in self.unended.items() if ending > epoch)
+        self.unended = {number: ending for number, ending in self.unended.items() if ending > epoch + 1}
+
+    def release(self, epoch: int) -> None:
+        self.seals.pop(epoch, None)
+        self.resumable.pop(epoch, None)
+        self.released.add(epoch)
+
+    def resumable_in(self, epoch: int) -> list[int]:
+        """Rising numbers, among which are those of all the checkpoint's unended rollouts."""
+        if epoch not in self.resumable:  # It is still being loaded.
+            return sorted(self.unended)
+        return list(accumulate(msgpack.decode(zlib.decompress(self.resumable[epoch]), type=list[int])))
 
     def count(self, call: Call, stamp: Stamp) -> None:
         self.add(stamp, Tally.of(call.id, call.parent, held=stamp.held))
@@ -53,18 +82,6 @@ class Block(Struct, array_like=True, gc=False):
 
     rollouts: int = 0
     changed_in: int = 0
-    ended: int = 0
-    """How many of them are on the shelf with a card that says `ended`."""
-    endings: tuple[int, int] | None = None
-    """Those endings are in these epochs or between them."""
-
-    def shelve(self, card: facts.Card) -> None:
-        if card.ended:
-            epochs = (*card.ended, *(self.endings or ()))
-            self.ended, self.endings = self.ended + 1, (min(epochs), max(epochs))
-
-    def unshelve(self, card: facts.Card) -> None:
-        self.ended -= bool(card.ended)
 
 
 class Summary(Struct, array_like=True):
@@ -89,22 +106,3 @@ class Summary(Struct, array_like=True):
     """How much of the log from there on is needed."""
     swept: int = 0
     """From the latest `Swept`."""
-
-    def root(self, timeline: int) -> int:
-        """Epochs can be compared only among timelines that descend from the same one."""
-        while base := self.timelines[timeline].base:
-            timeline = base.base_timeline
-        return timeline
-
-    def sees(self, timeline: int, epoch: int) -> Callable[[tuple[int, int] | None], bool]:
-        """Tells whether that checkpoint surely has whatever happened in a span of epochs."""
-        undone: list[tuple[int, float]] = [(epoch + 1, math.inf)]
-        while base := self.timelines[timeline].base:
-            undone.append((base.base_epoch + 1, base.first_epoch))
-            timeline = base.base_timeline
-        return lambda span: span is not None and all(end < span[0] or span[1] < at for at, end in undone)
-
-    def blocks_with_unended(self, timeline: int, epoch: int) -> list[int]:
-        """The blocks that may have a rollout which is in that checkpoint and has not ended there."""
-        seen = self.sees(timeline, epoch)
-        return sorted(at for at, b in self.blocks.items() if b.ended < b.rollouts or not seen(b.endings))

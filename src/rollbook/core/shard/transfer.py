@@ -14,8 +14,9 @@ from rollbook.core import commands, facts
 from rollbook.core.cluster.placement import rollout_digest
 from rollbook.core.facts import SavedRollout
 from rollbook.core.saved import SavedCall
-from rollbook.core.shard import summary
+from rollbook.core.shard import summary, upkeep
 from rollbook.core.shard.book import Book
+from rollbook.core.shard.entry import Entry
 from rollbook.core.shard.summary import Timeline
 
 _PAGE_CALLS = 500
@@ -45,10 +46,24 @@ def read_block(book: Book, query: commands.ReadBlock) -> commands.BlockPage:
     return commands.BlockPage(found, page.next and page.next - first)
 
 
-def unimported(book: Book, command: commands.Import) -> tuple[facts.Imported, list[bytes]]:
-    """The fact and the rows for what the frozen timeline lacks of `command`."""
+def take_in(entry: Entry, command: commands.Import) -> None:
+    book, ended, others = entry.book, list[SavedRollout](), list[SavedRollout]()
+    for saved in unimported(book, command):
+        (ended if saved.ended and not book.find(saved.id) else others).append(saved)
+    for saved in others:
+        entry.revive(saved.id)
+        for call in saved.calls:
+            entry.attach(command.rows[call.id])
+    if others or ended:  # The first one makes the timeline, which the cards then name.
+        entry.add(facts.Imported(command.timeline, others))
+    if ended:
+        upkeep.stow(entry, command.timeline, ended, command.rows)
+
+
+def unimported(book: Book, command: commands.Import) -> list[SavedRollout]:
+    """What the frozen timeline lacks of `command`."""
     book.require(saved.id for saved in command.rollouts)
-    rollouts, rows = list[SavedRollout](), list[bytes]()
+    rollouts = []
     for saved in command.rollouts:
         known = book.find(saved.id)
         branch = known.branches.get(command.timeline) if known else None
@@ -56,8 +71,7 @@ def unimported(book: Book, command: commands.Import) -> tuple[facts.Imported, li
         ended = None if branch and branch.ended else saved.ended
         if calls or ended:
             rollouts.append(SavedRollout(saved.id, ended, calls))
-            rows += (command.rows[call.id] for call in calls)
-    return facts.Imported(command.timeline, rollouts), rows
+    return rollouts
 
 
 def too_early(base: Timeline, command: commands.Command) -> commands.Answer | None:

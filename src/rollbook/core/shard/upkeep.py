@@ -1,7 +1,8 @@
 """Decisions that keep a shard small: which rollouts leave memory, and what nothing needs any more.
 
 A rollout's rows stay while the present timeline or any checkpoint has it. Then only a tombstone is left,
-to turn its late calls away, and in the end not even that.
+to turn its late calls away, and in the end not even that. An id that never got a call or an ending goes
+the same way, since all that it does is make a late repeat of its request harmless.
 """
 
 from collections.abc import Iterator
@@ -10,11 +11,13 @@ from msgspec.structs import replace
 
 from rollbook.core import facts
 from rollbook.core.call import DELIVERED, Stored
-from rollbook.core.facts import Card
+from rollbook.core.facts import Card, SavedRollout
+from rollbook.core.saved import totals
 from rollbook.core.shard.book import Book
-from rollbook.core.shard.rollout import Rollout, record_of
-from rollbook.core.shard.rules import Decision
-from rollbook.core.shard.summary import LOADING, Summary
+from rollbook.core.shard.entry import Entry
+from rollbook.core.shard.rollout import Branch, Rollout, record_of
+from rollbook.core.shard.summary import LOADING
+from rollbook.core.tally import Tally
 
 TOMBSTONE_ROLLOUTS = 1000
 """A deleted rollout's id is remembered until the shard has seen this many more."""
@@ -43,7 +46,7 @@ def suspect(book: Book, card: Card) -> bool:
     return not seen or timeline != card.timeline
 
 
-def shelve(decision: Decision, ids: list[str], decided: int, moves: dict[int, int] | None = None) -> None:
+def shelve(decision: Entry, ids: list[str], decided: int, moves: dict[int, int] | None = None) -> None:
     """Take these rollouts out of memory, or look again at them on the shelf, and drop what nothing needs.
 
     The caller has seen that the epochs before `decided` are over, so they get no more checkpoints.
@@ -63,27 +66,54 @@ def shelve(decision: Decision, ids: list[str], decided: int, moves: dict[int, in
             decision.add(facts.Shelved(id, rollout.number, was, card))
 
 
+def strike(decision: Entry, id: str, epoch: int) -> None:
+    """Delete a rollout on the shelf without writing its record again. The epochs before `epoch` are over."""
+    book = decision.book
+    was, rollout, branch = book.card(id), book.find(id), book.branch(id)
+    assert was and rollout
+    decision.add(facts.Struck(was.number, epoch, Tally.of_all(branch.calls_in(epoch), held=False)))
+    branch.deleted_in, rollout.changed_in = epoch, max(rollout.changed_in, epoch)
+    deletions = (*was.deletions, (book.summary.timeline, epoch))
+    struck = replace(was, changed_in=rollout.changed_in, deletions=deletions)
+    decision.add(facts.Shelved(id, was.number, was, _card(decision, rollout, struck)))
+
+
+def stow(decision: Entry, timeline: int, ended: list[SavedRollout], rows: dict[str, bytes]) -> None:
+    """Import new rollouts as records, so that no copy has to hold them in memory or fold their calls."""
+    shard, cards = decision.book.summary, list[Card]()
+    for at, saved in enumerate(ended):
+        branch = Branch(ended=saved.ended, place=shard.endings + at + 1)
+        rollout = Rollout(saved.id, shard.numbered + at, {timeline: branch}, resting=True)
+        for call in saved.calls:
+            rollout.add_row(stored := decision.attach(rows[call.id]))
+            branch.calls[call.id] = call.revived(saved.id, stored.entry)
+        card = _card(decision, rollout, None)
+        assert card
+        cards.append(card)
+    decision.add(facts.Stowed(timeline, cards, *totals([call for saved in ended for call in saved.calls])))
+
+
 def _deleted_in(book: Book, rollout: Rollout) -> int:
     present = rollout.branches.get(book.summary.timeline)
     return present.deleted_in if present else 0
 
 
-def _card(decision: Decision, rollout: Rollout, unchanged: Card | None) -> Card | None:
+def _card(decision: Entry, rollout: Rollout, unchanged: Card | None) -> Card | None:
     book, shard = decision.book, decision.book.summary
     present, pin = book.derived(rollout, shard.timeline), None
     if rollout.buried:
         if shard.numbered - rollout.buried >= TOMBSTONE_ROLLOUTS:
             return None
-    elif present.deleted_in or (not present.calls and not present.ended and _has_content(rollout)):
+    elif present.deleted_in or (not present.calls and not present.ended):
         pin = _pin(book, rollout, discarded=not present.deleted_in)
-        if not pin and not present.deleted_in and not present.other_attempts:
+        obeyed = () if present.deleted_in else rollout.obeyed
+        if not pin and not present.deleted_in and not present.other_attempts and not obeyed:
             return None
         if not pin:
             branches = {timeline: b.tombstone() for timeline, b in rollout.branches.items() if b.deleted_in}
             branches[shard.timeline] = present.tombstone() if present.deleted_in else present
-            buried = shard.numbered if present.deleted_in else 0
-            rollout = Rollout(rollout.id, rollout.number, branches, changed_in=rollout.changed_in)
-            rollout.buried, unchanged = buried, None
+            rollout = Rollout(rollout.id, rollout.number, branches, obeyed, rollout.changed_in)
+            rollout.buried, unchanged = shard.numbered, None
     if unchanged:
         return replace(unchanged, timeline=shard.timeline, pin=pin)
     record = decision.attach(record_of(rollout))
@@ -98,20 +128,7 @@ def _card(decision: Decision, rollout: Rollout, unchanged: Card | None) -> Card 
         timeline=shard.timeline,
         changed_in=rollout.changed_in,
         pin=pin,
-        ended=_ended(shard, rollout),
     )
-
-
-def _ended(shard: Summary, rollout: Rollout) -> tuple[int, int] | None:
-    """A branch that a restore left behind never ends. It is enough that a related one has."""
-    endings = {timeline: b.ended.epoch for timeline, b in rollout.branches.items() if b.ended}
-    roots = {shard.root(timeline) for timeline, branch in rollout.branches.items() if branch.calls}
-    epochs = endings.values()
-    return (min(epochs), max(epochs)) if endings and roots <= set(map(shard.root, endings)) else None
-
-
-def _has_content(rollout: Rollout) -> bool:
-    return any(branch.calls or branch.ended for branch in rollout.branches.values())
 
 
 def _pin(book: Book, rollout: Rollout, *, discarded: bool) -> Seal | None:

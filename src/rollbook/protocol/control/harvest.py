@@ -13,7 +13,7 @@ from rollbook.core.facts import Ended
 from rollbook.core.shard.queries import PAGE_BYTES, PAGE_CALLS
 from rollbook.core.tally import Tally
 from rollbook.protocol import timing
-from rollbook.protocol.control.records import require_sealed
+from rollbook.protocol.control.records import all_seen, require_sealed
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.waiting import every, now
 
@@ -63,6 +63,8 @@ class Harvest:
                     steps = (step for outline in page.items for step in outline.steps)
                     seen = sum((Tally.of(step.id, step.parent, held=step.held) for step in steps), seen)
                 yield page.items
+                if checkpoint and all_seen(checkpoint, shard, seen):
+                    break
             if checkpoint:
                 require_sealed(checkpoint, shard, seen)
 

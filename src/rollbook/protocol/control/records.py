@@ -38,7 +38,14 @@ async def checkpoint_calls(
             assert isinstance(page, commands.CallPage)
             seen = sum((Tally.of(row.id, row.parent, held=row.held) for row in page.items), seen)
             yield page.items
+            if all_seen(checkpoint, shard, seen):
+                break
         require_sealed(checkpoint, shard, seen)
+
+
+def all_seen(checkpoint: Checkpoint, shard: int, seen: Tally) -> bool:
+    """The rollouts that began after a checkpoint come last, and need not be read."""
+    return seen.rows >= checkpoint.cuts[shard].tally.rows
 
 
 def require_sealed(checkpoint: Checkpoint, shard: int, seen: Tally) -> None:

@@ -77,7 +77,8 @@ class RolloutDeleter:
         """In a pause it acts at once, but belongs to the next epoch."""
         deadline = now() + timing.CLIENT_SILENCE + timing.PEER
         while now() < deadline:
-            command = commands.Delete(rollout, self._shards.session.gate.open_epoch)
+            session = self._shards.session
+            command = commands.Delete(rollout, session.gate.open_epoch, session.view.run.epoch)
             try:
                 answer = await self._shards.ask_about(rollout, command)
             except ApiError as error:

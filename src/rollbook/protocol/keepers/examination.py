@@ -12,7 +12,7 @@ from rollbook.core.facts import Card
 from rollbook.core.shard import frames
 from rollbook.core.shard.census import MOST_NAMES, Recount, Roll, WrongIndex
 from rollbook.core.shard.frames import BadFrame
-from rollbook.core.shard.rollout import Rollout, from_record
+from rollbook.core.shard.rollout import Rollout
 from rollbook.core.shard.takeover import common_prefix
 from rollbook.protocol import timing
 from rollbook.protocol.keepers.log import Damaged, Unreadable
@@ -228,7 +228,7 @@ class _Examination:
                 raise _Changed from None
             self._lost[card.rollout], self._counted = None, False
             return None
-        return from_record(record)
+        return book.unpack(card, record)
 
     def _in_hole(self, row: Stored) -> bool:
         at = bisect_right(self._holes, row.entry, key=lambda hole: hole.start)

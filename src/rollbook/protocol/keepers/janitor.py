@@ -30,6 +30,10 @@ SEGMENT_BYTES = 2**24
 SEGMENT_BYTES_WHEN_CROWDED = 2**19
 """Each shard may waste a whole segment, which on a small disk would be all the room there is."""
 SEGMENT_SNAPSHOTS = 12
+SEGMENT_FACTS = 8000
+"""A restart's time goes on facts. So with small rows a segment ends sooner: once it has this many, and
+`FACTS_PER_CALL` for each call in memory, which is twice what made them."""
+FACTS_PER_CALL = 8
 WASTE = 1 / 3
 """The share of the log that may be dead before the rows among it are moved."""
 WASTE_WHEN_CROWDED = 1 / 8
@@ -76,6 +80,11 @@ class Janitor:
             return log.snapshot_bytes * left // log.snapshot_rollouts
         return log.snapshot_bytes
 
+    @property
+    def _slow_to_fold(self) -> bool:
+        book, folded = self._log.book, self._log.facts_since_snapshot
+        return folded >= SEGMENT_FACTS and folded >= FACTS_PER_CALL * sum(map(book.weight, book.rollouts))
+
     def start(self) -> None:
         for chore in (self._roll, self._shelve_idle, self._free_deleted, self._compact):
             self._process.crew.spawn(self._repeat(chore))
@@ -110,7 +119,7 @@ class Janitor:
     async def _roll(self) -> None:
         """Start a new segment, if the last is long enough."""
         log = self._log
-        if log.end - log.segments[-1] >= self._segment_bytes:
+        if log.end - log.segments[-1] >= self._segment_bytes or self._slow_to_fold:
             decision = _only(log, facts.Snapshot(list(log.terms)))
             decision.attach(log.book.snapshot())
             self._leader.append(decision)

@@ -7,7 +7,7 @@ from typing import TypeVar
 from rollbook.core import commands, facts
 from rollbook.core.call import Stored
 from rollbook.core.errors import ensure
-from rollbook.core.shard.book import Wanted
+from rollbook.core.shard.lookup import Wanted
 from rollbook.core.shard.rules import Decision
 from rollbook.protocol import timing
 from rollbook.protocol.keepers.log import Log, Unreadable

@@ -90,6 +90,7 @@ class Log:
         self.segments: list[int] = []
         self.snapshot_bytes = self.snapshot_rollouts = 0
         """The size of the latest."""
+        self.facts_since_snapshot = 0
         self.indexed = 0
         self.end = 0
         self.durable = 0
@@ -177,6 +178,7 @@ class Log:
         if snapshot or not self.end:
             self.segments.append(self.end)
             self.snapshot_bytes, self.snapshot_rollouts = end - self.end, len(self.book.rollouts)
+        self.facts_since_snapshot = 0 if snapshot else self.facts_since_snapshot + len(inside)
         if snapshot or self._start != self.book.summary.start:
             self._start = self.book.summary.start
             self._steps.append(_Step(end, self.end if snapshot else None, self._start))

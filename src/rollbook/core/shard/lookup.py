@@ -1,0 +1,165 @@
+"""Finding a shard's rollouts, in memory or on the shelf.
+
+Asking about a rollout that is on the shelf raises `Wanted`, and whoever asked then reads the record and asks
+again. So "not in memory" is never taken for "unknown".
+"""
+
+import math
+from collections.abc import Iterable, Mapping
+from heapq import nsmallest
+from itertools import islice
+from typing import NamedTuple
+
+from rollbook.core import facts
+from rollbook.core.call import Call, Stored
+from rollbook.core.cluster.placement import rollout_digest
+from rollbook.core.facts import Card
+from rollbook.core.shard.rollout import Branch, Rollout, from_record
+from rollbook.core.shard.shelf import Shelf
+from rollbook.core.shard.summary import Summary, Timeline
+
+PAGE_ROLLOUTS = 100
+
+
+class Wanted(Exception):
+    def __init__(self, records: list[Stored]) -> None:
+        self.records = records
+
+
+class Page(NamedTuple):
+    rollouts: list[tuple[int, str]]
+    """Each with its place in the order."""
+    next: int | None
+
+
+class Lookup:
+    def __init__(self, shelf: Shelf) -> None:
+        self.shelf = shelf
+        self.summary = Summary(timelines={1: Timeline()})
+        self.rollouts: dict[str, Rollout] = {}
+        """Those in memory."""
+        self._records: Mapping[Stored, bytes] = {}
+        self._cards: dict[str, Card | None] = {}
+        self._borrowed: dict[str, Rollout] = {}
+
+    @property
+    def present(self) -> Timeline:
+        return self.summary.timelines[self.summary.timeline]
+
+    @property
+    def unfinished_base(self) -> Timeline | None:
+        """The frozen timeline that the present one was restored from, while some of it is still to come."""
+        restored = self.present.base
+        base = self.summary.timelines[restored.base_timeline] if restored else None
+        return base if base and base.expected is not None else None
+
+    def lend(self, records: Mapping[Stored, bytes]) -> None:
+        """Answer from these records, and forget the ones before."""
+        self._records, self._cards, self._borrowed = records, {}, {}
+
+    def card(self, id: str) -> Card | None:
+        if id in self.rollouts:
+            return None
+        if id not in self._cards:
+            self._cards[id] = self.shelf.card(id)
+        return self._cards[id]
+
+    def require(self, ids: Iterable[str]) -> None:
+        cards = filter(None, map(self.card, ids))
+        if missing := [card.record for card in cards if card.record not in self._records]:
+            raise Wanted(missing)
+
+    def find(self, id: str) -> Rollout | None:
+        """Changing one that is on the shelf has no effect, unless `revival` is applied first."""
+        rollout = self.rollouts.get(id) or self._borrowed.get(id)
+        if not rollout and (card := self.card(id)):
+            self.require([id])
+            rollout = self._borrowed[id] = self.unpack(card, self._records[card.record])
+        return rollout
+
+    def unpack(self, card: Card, record: bytes) -> Rollout:
+        rollout = from_record(record)
+        for timeline, epoch in card.deletions:
+            self._branch(rollout, timeline).deleted_in = epoch
+            rollout.changed_in, rollout.resting = card.changed_in, True
+        return rollout
+
+    def revival(self, id: str) -> facts.Revived | None:
+        self.require([id])
+        card = self.card(id)
+        return facts.Revived(card, self._records[card.record]) if card else None
+
+    def branch(self, rollout: str, timeline: int = 0) -> Branch:
+        """A rollout in `timeline`, by default the present one. An unknown rollout has an empty branch."""
+        known = self.find(rollout)
+        return self._branch(known, timeline or self.summary.timeline) if known else Branch()
+
+    def _branch(self, rollout: Rollout, timeline: int) -> Branch:
+        return rollout.branches.get(timeline) or rollout.branches.setdefault(
+            timeline, self.derived(rollout, timeline)
+        )
+
+    def derived(self, rollout: Rollout, timeline: int) -> Branch:
+        """Like `branch`, but a copy that it has to make is not kept."""
+        epochs = []
+        while timeline not in rollout.branches and (base := self.summary.timelines[timeline].base):
+            epochs.append(base.base_epoch)
+            timeline = base.base_timeline
+        branch = rollout.branches.get(timeline) or Branch()
+        for epoch in reversed(epochs[-2:]):  # The second restore drops what was owed. More change nothing.
+            branch = branch.restored(epoch)
+        return branch
+
+    def discarded(self, rollout: str, chain: bytes | None = None) -> list[Call]:
+        """The rollout's calls that a client may have received and that a restore has since discarded.
+
+        With `chain`, those whose reply does not end in it may be left out.
+        """
+        present, known = self.branch(rollout), self.find(rollout)
+        return [
+            call
+            for timeline, branch in (known.branches.items() if known else ())
+            if branch is not present and not self.summary.timelines[timeline].dormant
+            for call in branch.candidates(chain)
+            if call.id not in present.calls and call.maybe_received
+        ]
+
+    def starting_with(self, digest: bytes) -> list[str]:
+        """The rollouts whose `rollout_digest` starts so."""
+        in_memory = [id for id in self.rollouts if rollout_digest(id).startswith(digest)]
+        return in_memory + self.shelf.starting_with(digest, PAGE_ROLLOUTS)
+
+    def by_number(self, first: int, calls: int, end: float = math.inf) -> Page:
+        """The rollouts from number `first` on that have about this many calls between them."""
+        in_memory = [(rollout.number, id) for id, rollout in self.rollouts.items()]
+        found = in_memory + self.shelf.by_number(first, PAGE_ROLLOUTS + 1)
+        return self._page((each for each in found if first <= each[0] < end), calls)
+
+    def with_numbers(self, numbers: Iterable[int], calls: int) -> Page:
+        """The first rollouts that have any of these rising numbers."""
+        in_memory = {rollout.number: id for id, rollout in self.rollouts.items()}
+        found = ((n, id) for n in numbers if (id := in_memory.get(n) or self.shelf.with_number(n)))
+        return self._page(islice(found, PAGE_ROLLOUTS + 1), calls)
+
+    def by_ending(self, first: int, calls: int) -> Page:
+        in_memory = [
+            (branch.place, id) for id, each in self.rollouts.items() for branch in each.branches.values()
+        ]
+        found = in_memory + self.shelf.by_ending(first, PAGE_ROLLOUTS + 1)
+        return self._page({each for each in found if first <= each[0]}, calls)
+
+    def _page(self, candidates: Iterable[tuple[int, str]], calls: int) -> Page:
+        page = Page([], None)
+        for at, (place, id) in enumerate(nsmallest(PAGE_ROLLOUTS + 1, candidates)):
+            if calls <= 0 or at == PAGE_ROLLOUTS:
+                page = page._replace(next=place)
+                break
+            page.rollouts.append((place, id))
+            calls -= 1 + self.weight(id)
+        self.require(id for _, id in page.rollouts)
+        return page
+
+    def weight(self, id: str) -> int:
+        """How many calls a known rollout has, in all its branches."""
+        card = self.card(id)
+        return card.calls if card else sum(len(b.calls) for b in self.rollouts[id].branches.values())
