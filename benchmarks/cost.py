@@ -1,7 +1,8 @@
 """CPU per call at saturation: rollbook, Agent Lightning, NeMo Gym and a pass-through, in turn, in one run.
 
-All get the drill's traffic and the same stub. Rollbook's figure counts every process and all three copies,
-and is printed only if the drill's checks pass. It needs `uv`, which installs each peer apart.
+All get the drill's traffic and the same stub, with the same numbers of callers for each process that serves
+them, and start afresh for each number. Rollbook's figure counts every process and all three copies, and is
+printed only if the drill's checks pass. It needs `uv`, which installs each peer apart.
 Every gateway runs on the Python that runs this script, and the peers need 3.13.14 or later.
 """
 
@@ -10,15 +11,19 @@ import asyncio
 import json
 import os
 import shutil
+import signal
 import sys
 import tempfile
 from collections import Counter
+from collections.abc import Iterator
 from contextlib import AsyncExitStack, suppress
+from itertools import product
 from pathlib import Path
 from statistics import median
+from typing import NamedTuple
 
 import aiohttp
-from gateways import RUN, AgentLightning, NemoGym, PassThrough, Peer
+from gateways import RUN, AgentLightning, Launch, NemoGym, PassThrough, Peer
 from msgspec.structs import replace
 
 from rollbook.drill import bench, processes
@@ -39,45 +44,92 @@ LOADS = {
 LOAD_PROCESSES = 12
 """Of the stub, which takes more CPU a call than rollbook does."""
 SATURATED = 0.85
+HOSTS = 3
+WARM_UP_S = 1
+"""And then until each caller has had a reply. Rollbook gets the drill's."""
 
 
-def rollbook_cost(load: Profile, options: argparse.Namespace) -> bench.Cost:
-    cost = bench.Cost()
-    base = Settings(hosts=3, workers=options.workers, processes=LOAD_PROCESSES * options.workers)
-    report = perform(bench.saturation(base, options.seconds, cost, replace(load, rollouts=options.callers)))
+class Result(NamedTuple):
+    load: str
+    round: int
+    gateway: str
+    callers: int
+    cpu_ms: float
+    by_kind: dict[str, float]
+    calls_per_s: float
+    busiest: float
+
+
+class Started(NamedTuple):
+    gateway: PassThrough
+    callers: int
+    port: int
+    directory: Path
+    server: asyncio.subprocess.Process
+
+
+def rollbook_cost(load: Profile, callers: int, options: argparse.Namespace) -> bench.Cost:
+    cost = bench.Cost(lap=callers * HOSTS * options.workers)
+    base = Settings(hosts=HOSTS, workers=options.workers, processes=LOAD_PROCESSES * options.workers)
+    report = perform(bench.saturation(base, options.seconds, cost, replace(load, rollouts=callers)))
     if not report.passed:
         raise DrillError("\n".join(report.verdict_lines()))
     return cost
 
 
-async def gateway_cost(gateway: PassThrough, load: Profile, callers: int, seconds: float) -> bench.Cost:
-    directory, port, cost = Path(tempfile.mkdtemp(prefix="rollbook-cost-")), free_ports(3), bench.Cost()
-    url, stub = f"http://127.0.0.1:{port}", f"http://127.0.0.1:{port + 2}"
-    launch = gateway.launch(port, f"{stub}/v1", directory)
-
-    steering = ("--latency=0", f"--tokens={load.reply_tokens}", f"--tokens-p99={load.reply_tokens}")
-    serve = (sys.executable, "-m", "rollbook", "stub", f"--port={port + 2}", f"--processes={LOAD_PROCESSES}")
-    profile = replace(load, rollouts=callers, route=gateway.route, token_sample=0, steered=False)
-    setup = Setup(
-        RUN, 0, 0, profile, [url], "none", 1, str(directory), 0, min(callers, max(2, callers // 16))
-    )
+async def others_costs(
+    gateways: list[PassThrough], load: Profile, options: argparse.Namespace
+) -> list[tuple[str, int, bench.Cost]]:
+    """They are slow to start, so all start at once. Each is idle until its turn."""
+    points = list(product(gateways, options.callers))
+    root, stub_port = Path(tempfile.mkdtemp(prefix="rollbook-cost-")), free_ports(1 + 2 * len(points))
+    upstream = f"http://127.0.0.1:{stub_port}/v1"
     async with AsyncExitStack() as stack:
-        log = stack.enter_context((directory / "log").open("wb"))
-        output = {"grace_s": 2, "own_group": True, "stdout": log, "stderr": log, "cwd": directory}
-        await stack.enter_async_context(child([*serve, *steering, "--tool-rate=0.7"], **output))
-        server = await stack.enter_async_context(
-            child(launch.command, env=os.environ | launch.environment, **output)
-        )
-        for address in (port + 2, port):
-            await until_listening(address, server, directory)
-        session = await stack.enter_async_context(aiohttp.ClientSession(url, raise_for_status=True))
-        await gateway.prepare(session, f"{stub}/v1", callers)
-        async with open_fleet(setup) as fleet:
+
+        async def start(launch: Launch, directory: Path) -> asyncio.subprocess.Process:
+            directory.mkdir(exist_ok=True)
+            log = stack.enter_context((directory / "log").open("wb"))
+            how = {"env": os.environ | launch.environment, "stdout": log, "stderr": log, "cwd": directory}
+            return await stack.enter_async_context(child(launch.command, grace_s=0.1, own_group=True, **how))
+
+        stub, started = await start(stub_for(load, stub_port), root), []
+        for index, (gateway, callers) in enumerate(points):
+            port, directory = stub_port + 1 + 2 * index, root / f"{gateway.name}-{callers}"
+            server = await start(gateway.launch(port, upstream, directory), directory)
+            started.append(Started(gateway, callers, port, directory, server))
+        await until_listening(stub_port, stub, root)
+        for each in started:
+            await until_listening(each.port, each.server, each.directory)
+        costs = [
+            (each.gateway.name, each.callers, await gateway_cost(each, load, upstream, options.seconds))
+            for each in started
+        ]
+    shutil.rmtree(root)
+    return costs
+
+
+def stub_for(load: Profile, port: int) -> Launch:
+    """NeMo Gym refuses the field that steers the stub, so options set the same reply length."""
+    serve = [sys.executable, "-m", "rollbook", "stub", f"--port={port}", f"--processes={LOAD_PROCESSES}"]
+    tokens = [f"--tokens={load.reply_tokens}", f"--tokens-p99={load.reply_tokens}"]
+    return Launch([*serve, *tokens, "--latency=0", "--tool-rate=0.7"], {})
+
+
+async def gateway_cost(started: Started, load: Profile, upstream: str, seconds: float) -> bench.Cost:
+    gateway, callers, port, directory, server = started
+    url, cost = f"http://127.0.0.1:{port}", bench.Cost(lap=callers)
+    profile = replace(load, rollouts=callers, route=gateway.route, token_sample=0, steered=False)
+    generators = min(callers, max(2, callers // 16), LOAD_PROCESSES)
+    async with aiohttp.ClientSession(url, raise_for_status=True) as session:
+        await gateway.prepare(session, upstream, callers)
+        async with open_fleet(
+            Setup(RUN, 0, 0, profile, [url], "none", 1, str(directory), 0, generators)
+        ) as fleet:
             await fleet.start()
-            await asyncio.sleep(bench.WARM_UP_S)
+            await asyncio.sleep(WARM_UP_S)
             await cost.measure(fleet, lambda: group_cpu_s(server.pid), seconds)
         await check_served(gateway, session, directory)
-    shutil.rmtree(directory)
+    os.killpg(server.pid, signal.SIGKILL)  # It would go on with its open calls during the next one's turn.
     return cost
 
 
@@ -106,31 +158,55 @@ async def check_served(gateway: PassThrough, session: aiohttp.ClientSession, dir
         raise DrillError(f"{gateway.name} stored {stored} of {replies} calls. See {directory}")
 
 
-def describe(load: str, round: int, name: str, cost: bench.Cost) -> dict:
+def describe(load: str, round: int, name: str, callers: int, cost: bench.Cost) -> Result:
     by_kind = {kind: 1000 * spent_s / cost.calls for kind, spent_s in cost.cpu_s.items()}
     total_ms, rate = sum(by_kind.values()), cost.calls / cost.seconds
     parts = ", ".join(f"{kind} {ms:.2f}" for kind, ms in sorted(by_kind.items())) * (len(by_kind) > 1)
     print(
-        f"{load:6} round {round}  {name:16} {total_ms:6.2f} ms a call  {rate:6,.0f} calls/s  busiest process "
-        f"{cost.busiest:4.0%}{' (not saturated)' * (cost.busiest < SATURATED)}  {parts}",
+        f"{load:6} round {round}  {name:16} {callers:3} callers {total_ms:6.2f} ms a call  "
+        f"{rate:6,.0f} calls/s  busiest process {cost.busiest:4.0%}"
+        f"{' (not saturated)' * (cost.busiest < SATURATED)}  {parts}",
         flush=True,
     )
-    figures = {"cpu_ms": total_ms, "by_kind": by_kind, "calls_per_s": rate, "busiest": cost.busiest}
-    return {"load": load, "round": round, "gateway": name, **figures}
+    return Result(load, round, name, callers, total_ms, by_kind, rate, cost.busiest)
 
 
-def summarise(load: str, results: list[dict], peers: list[str]) -> None:
-    times: dict[str, list[float]] = {}
+def measurements(gateways: list[PassThrough], options: argparse.Namespace) -> Iterator[Result]:
+    for round, load in product(range(1, options.rounds + 1), options.loads):
+        for callers in options.callers:
+            yield describe(load, round, "rollbook", callers, rollbook_cost(LOADS[load], callers, options))
+        for name, callers, cost in (
+            asyncio.run(others_costs(gateways, LOADS[load], options)) if gateways else ()
+        ):
+            yield describe(load, round, name, callers, cost)
+
+
+def summarise(load: str, results: list[Result], peers: list[str]) -> None:
+    """A gateway's best is the number of callers with its lowest median."""
+    times: dict[str, dict[str, list[float]]] = {}
     for result in results:
-        if result["load"] == load:
-            times.setdefault(result["gateway"], []).append(result["cpu_ms"])
+        if result.load == load:
+            column = f"{result.callers} callers"
+            times.setdefault(result.gateway, {}).setdefault(column, []).append(result.cpu_ms)
+    for row in times.values():
+        row["its best"] = min(row.values(), key=median)
     ours = times["rollbook"]
     if peers:
-        times["the faster peer"] = [min(each) for each in zip(*map(times.get, peers), strict=True)]
-    print(f"\n{load}: ms of CPU a call, and the ratio to rollbook's in the same round; median (range)")
-    for name, theirs in times.items():
-        ratios = [other / own for other, own in zip(theirs, ours, strict=True)]
-        print(f"  {name:16} {spread(theirs):24} x {spread(ratios)}")
+        for label, against in ("peer / rollbook", None), ("peer's best / rollbook", "its best"):
+            times[label] = {
+                column: [
+                    min(times[peer][against or column][n] for peer in peers) / ms for n, ms in enumerate(own)
+                ]
+                for column, own in ours.items()
+            }
+    print(
+        f"\n{load}: ms of CPU a call, and the faster peer's over rollbook's in the same round; median (range)"
+    )
+    for label, cells in [
+        ("", list(ours)),
+        *((name, map(spread, row.values())) for name, row in times.items()),
+    ]:
+        print(f"  {label:23}", *(f"{cell:23}" for cell in cells))
 
 
 def spread(values: list[float]) -> str:
@@ -144,10 +220,9 @@ def main() -> None:
     add("--loads", nargs="+", choices=LOADS, default=list(LOADS))
     add("--against", nargs="*", choices=kinds, default=list(kinds))
     add("--rounds", type=int, default=3)
-    add("--seconds", type=float, default=10, help="how long each is timed")
+    add("--seconds", type=float, default=3, help="the least for which each is timed")
     add("--workers", type=int, default=1, help="on each of rollbook's three hosts")
-    add("--callers", type=int, default=64, help="for each of rollbook's workers")
-    add("--peer-callers", type=int, help="for each other gateway; the default is where it does best")
+    add("--callers", nargs="+", type=int, default=[4, 64, 256], help="for each process that serves calls")
     add("--environments", type=Path, default=Path(".tools/peers"), help="where the peers are installed")
     add("--out", type=Path, help="write every measurement to this JSON file")
     options = parser.parse_args()
@@ -156,18 +231,11 @@ def main() -> None:
         kind(options.environments) if issubclass(kind, Peer) else kind()
         for kind in map(kinds.get, options.against)
     ]
-    results = []
-    for round in range(1, options.rounds + 1):
-        for name in options.loads:
-            results.append(describe(name, round, "rollbook", rollbook_cost(LOADS[name], options)))
-            for gateway in gateways:
-                callers = options.peer_callers or gateway.callers
-                cost = asyncio.run(gateway_cost(gateway, LOADS[name], callers, options.seconds))
-                results.append(describe(name, round, gateway.name, cost))
+    results = list(measurements(gateways, options))
     for name in options.loads:
         summarise(name, results, [gateway.name for gateway in gateways if isinstance(gateway, Peer)])
     if options.out:
-        options.out.write_text(json.dumps(results, indent=1))
+        options.out.write_text(json.dumps([each._asdict() for each in results], indent=1))
 
 
 if __name__ == "__main__":

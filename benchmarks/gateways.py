@@ -22,7 +22,6 @@ class Launch:
 class PassThrough:
     name = "pass-through"
     route = "/r/{rollout}"
-    callers = 64
 
     def launch(self, port: int, upstream: str, directory: Path) -> Launch:
         return Launch(
@@ -39,7 +38,6 @@ class PassThrough:
 
 class Peer(PassThrough):
     packages: tuple[str, ...]
-    callers = 4
 
     def __init__(self, environments: Path) -> None:
         if sys.version_info < PEERS_PYTHON:

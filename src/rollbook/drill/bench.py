@@ -20,6 +20,7 @@ from rollbook.drill.trainer import Trainer
 
 WARM_UP_S = 3.0
 CHECKPOINTS = 5
+_LONGEST_LAP_S = 60
 
 
 def _profile(rollouts: int, latency_s: float, think_s: float) -> Profile:
@@ -53,6 +54,8 @@ CpuTimes = dict[tuple[int, str], float]
 class Cost:
     """What a gateway spent while it was saturated."""
 
+    lap: int = 1
+    """It is timed for whole laps of this many calls, since a gateway may serve its callers in waves."""
     seconds: float = 0
     calls: int = 0
     cpu_s: dict[str, float] = field(default_factory=dict)
@@ -61,8 +64,10 @@ class Cost:
     """The share of a core that its busiest process used. Well under 1, something else was the limit."""
 
     async def measure(self, fleet: Fleet, cpu_s: Callable[[], CpuTimes], seconds: float) -> None:
+        await self._finish_lap(fleet)
         before, calls, began = cpu_s(), await fleet.replies(), time.monotonic()
         await asyncio.sleep(seconds)
+        await self._finish_lap(fleet)
         now, self.calls = cpu_s(), await fleet.replies() - calls
         self.seconds = time.monotonic() - began
         if now.keys() != before.keys() or not self.calls:
@@ -71,6 +76,13 @@ class Cost:
             spent_s = total_s - before[pid, kind]
             self.cpu_s[kind] = self.cpu_s.get(kind, 0) + spent_s
             self.busiest = max(self.busiest, spent_s / self.seconds)
+
+    async def _finish_lap(self, fleet: Fleet) -> None:
+        lap, deadline = await fleet.replies() // self.lap, time.monotonic() + _LONGEST_LAP_S
+        while await fleet.replies() // self.lap == lap:
+            if time.monotonic() > deadline:
+                raise DrillError(f"Serving {self.lap} calls took over {_LONGEST_LAP_S} s.")
+            await asyncio.sleep(0.005)
 
 
 def saturation(base: Settings, seconds: float, cost: Cost, each_worker: Profile = SATURATING) -> Scenario:
