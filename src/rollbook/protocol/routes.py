@@ -26,6 +26,7 @@ class Routes:
         self._view = view
         self._random = random
         self._routes: dict[str, _Route] = {}
+        self._answered: dict[str, float] = {}
 
     def third_keeper(self, peer: str) -> str | None:
         """Any keeper that is on neither this host nor the peer's."""
@@ -50,9 +51,12 @@ class Routes:
         try:
             reply: Reply = await within(seconds, answer)
             if not isinstance(reply, Unanswered):
+                self._answered[peer] = now()
                 return reply
         except Unreachable:
             pass
+        if self._answered.get(peer, asked) > (asked + now()) / 2:
+            return None  # It is only busy, and a detour would make a second keeper carry its rows.
         host = host_of(peer)
         route = self._routes.get(host)
         # Many requests fail together, and only the first of them changes the route.

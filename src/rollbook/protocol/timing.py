@@ -66,6 +66,14 @@ DRAIN_IN_PAUSE = 30.0
 # Calls
 JOIN_PATIENCE = 1.0
 LEDGER_PATIENCE = 12.0
+BEHIND = 2.0
+"""While rows have waited this long for a shard, calls that would join them do not start."""
+DELAY = 12.0
+"""How long such a call waits. It then gets a 503."""
+IN_LINE = 22.0
+"""The most that this and its row's wait for a turn may add up to."""
+STORED = 26.0
+"""The same, until the row's last try."""
 ADMISSION = 29.5
 """The longest wait from a call's arrival to the model. It then gets a 503."""
 PROBE = 1.3

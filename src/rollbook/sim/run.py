@@ -14,6 +14,7 @@ from rollbook.archive import files, loader, parts
 from rollbook.core.shard import lookup, queries, summary, upkeep
 from rollbook.protocol import timing
 from rollbook.protocol.keepers import election, janitor, log, reading
+from rollbook.protocol.workers import line
 from rollbook.sim.bucket import Bucket
 from rollbook.sim.heir import heir_of
 from rollbook.sim.plants import PLANTS, Plant, planted
@@ -24,6 +25,8 @@ _SMALL_BUFFERS = (
     (reading, "CHUNK_BYTES", 700),
     (election, "CHUNK_BYTES", 700),
     (log, "TAIL_BYTES", 300),
+    (log, "SENT_BYTES", 700),
+    (line, "SHARD_BYTES", 300),
     (log, "MAX_UNSYNCED_BYTES", 20_000),
     (queries, "PAGE_CALLS", 25),
 )

@@ -79,6 +79,15 @@ def decode(data: memoryview, offset: int, position: int) -> Frame:
     return Frame(term, start, start + end - offset, confirmed, data[packed:end], data[rows:packed])
 
 
+def reach(data: bytearray, offset: int, size: int) -> int:
+    """Where the frames that begin in `data[offset : offset + size]` end. They must be whole and sound."""
+    if len(data) <= (goal := offset + size):
+        return len(data)
+    while offset < goal:
+        offset += HEADER_SIZE + sum(_HEADER.unpack_from(data, offset)[-2:])
+    return offset
+
+
 def split(data: bytes, position: int) -> list[Frame]:
     """The whole, sound frames that `data` starts with. Raises `BadFrame` if there is none."""
     view, end = memoryview(data), position + len(data)

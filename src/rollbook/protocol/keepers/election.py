@@ -66,7 +66,9 @@ class Candidate:
         if any(standing.term > placement.term for standing in standings.values()):
             await self._process.view.refresh()
             return False
-        if not self._due_home() and any(standing.led for standing in standings.values()):
+        # What the leader sent may have been waiting here unread, while this process was late.
+        led = self._replica.silence < timing.LEADER_SILENCE or any(each.led for each in standings.values())
+        if led and not self._due_home():
             return False
         best = standings[choose_log(placement, standings)]
         near = [host for host, standing in standings.items() if best.end - standing.end <= CHUNK_BYTES]

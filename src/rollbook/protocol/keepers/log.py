@@ -36,6 +36,8 @@ logger = logging.getLogger(__name__)
 
 TAIL_BYTES = 2**20
 """How much of the durable log stays in memory, for followers that are slightly behind."""
+SENT_BYTES = 2**21
+"""About the most in one message. Heartbeats wait behind it, and its receiver hears nothing until its end."""
 MAX_UNSYNCED_BYTES = 2**27
 _MARK = b"@"
 """In the index: the position and term of the snapshot that it goes with."""
@@ -293,7 +295,10 @@ class Log:
         """Some whole frames from `start`, or none at the end of the log. Raises `Unreadable`."""
         if start < self.first:
             raise Unreadable(f"The log no longer has position {start}.")
-        return self._from_tail(start, self.end) if self._in_tail(start) else await self.check(start)
+        if not self._in_tail(start):
+            return await self.check(start)
+        first = self.end - len(self._tail)
+        return self._from_tail(start, first + frames.reach(self._tail, start - first, SENT_BYTES))
 
     async def check(self, start: int) -> bytes:
         """The same, but from the file, and only up to `durable`."""

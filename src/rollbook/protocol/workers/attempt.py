@@ -16,6 +16,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.ports import Caller, Presence
 from rollbook.protocol.waiting import Signal, fail, now, resolve
 from rollbook.protocol.workers.ledger import Fenced, Ledger, TimelineEnded
+from rollbook.protocol.workers.line import Line
 
 logger = logging.getLogger(__name__)
 
@@ -55,6 +56,8 @@ class Attempt:
         self._interruptible: asyncio.Task[object] | None = None
         self._written = False
         self._held_up = False
+        self._line: Line | None = None
+        self._delayed_s = 0.0
 
     def stop(self, error: ApiError) -> None:
         """Give up. A send under way runs to its outcome instead, as long as that can be recorded."""
@@ -78,6 +81,7 @@ class Attempt:
             self._interruptible = None
             self.stop(error)
         self._interruptible = None
+        self._leave_line()
         outcome = await self._outcome() if self._written else UNSENT
         cause = self._error.code if self._error else _CAUSES[outcome]
         if outcome is TAKEN and self._held_up:
@@ -91,6 +95,8 @@ class Attempt:
         step = await self._admission(arrived)
         draft = await self._reply(step)
         await self._check_presence()
+        if draft:
+            await self._turn(len(draft.row))
         self._gate.ready(self.id)
         if self._gate.phase(self.id) is Phase.HELD:
             if draft:
@@ -116,12 +122,35 @@ class Attempt:
                 await asyncio.sleep(0.02)
             if isinstance(step, commands.Generate):
                 self.unresolved, self._told = step.unresolved, commands.Generate(step.basis)
+                await self._let_ledger_catch_up(large=not step.basis)
             await self.gate_moved.until(lambda: self._gate.phase(self.id) is not Phase.QUEUED)
             self._gate.start(self.id)
             self._started.fire()
             return step
         finally:
             timer.cancel()
+
+    async def _let_ledger_catch_up(self, *, large: bool) -> None:
+        """It steps out of the gate's way meanwhile, or a prepare would wait for it to start."""
+        if self._ledger.is_behind(self._shard, large=large):
+            self._gate.start(self.id)
+            self._started.fire()
+            self._delayed_s = await self._ledger.catching_up(self._shard, large=large)
+            self._gate.enter(self.id)
+
+    async def _turn(self, size: int) -> None:
+        """To the gate the call is still generating, so no checkpoint waits for the line."""
+        self._line = self._ledger.line(self._shard, size)
+        if not self._line.enter(self.id, size):
+            began = now()
+            await self._line.wait(self.id, timing.IN_LINE - self._delayed_s)
+            self._delayed_s += now() - began
+            await self._check_presence()
+
+    def _leave_line(self) -> None:
+        if line := self._line:
+            self._line = None
+            line.leave(self.id)
 
     def _too_late(self) -> None:
         self.stop(ApiError(503, "not_admitted", "The call could not be admitted within 30 s. Try again."))
@@ -162,9 +191,11 @@ class Attempt:
                 raise ApiError(503, "ledger_unavailable", "The ledger is too slow to answer. Try again.")
             draft = None
 
-    def _record(self, draft: commands.Draft | None, stamp: Stamp | None) -> Awaitable[commands.Answer]:
-        told = self._told if draft else None
-        return self._ask(commands.Record(self._request.rollout, self.id, draft, stamp, told))
+    async def _record(self, draft: commands.Draft | None, stamp: Stamp | None) -> None:
+        record = commands.Record(self._request.rollout, self.id, draft, stamp, self._told if draft else None)
+        patience = min(timing.LEDGER_PATIENCE, timing.STORED - self._delayed_s)
+        await self._ledger.ask(self._shard, record, self.timeline, patience)
+        self._leave_line()
 
     async def _outcome(self) -> Event:
         """Watch the socket until the client's end has taken the whole reply, or never will."""

@@ -12,6 +12,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.messages import Ask, Declined, NotLeader, Outdated, Reply, Superseded
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import now
+from rollbook.protocol.workers.line import LARGE_BYTES, LedgerBusy, Line
 from rollbook.protocol.workers.slack import Slack
 
 MAX_OVERDUE = 16
@@ -43,6 +44,7 @@ class Ledger:
         self._in_flight: list[dict[asyncio.Future[Any], None]] = [{} for _ in self._terms]
         self._overdue = [0] * len(self._terms)
         self._slack = Slack()
+        self._lines = [(Line(self._workers), Line(self._workers)) for _ in self._terms]
 
     @property
     def shards(self) -> range:
@@ -108,6 +110,25 @@ class Ledger:
         if self._overdue[shard] >= MAX_OVERDUE:
             raise LedgerUnavailable(shard)
 
+    def line(self, shard: int, size: int) -> Line:
+        return self._lines[shard][size > LARGE_BYTES]
+
+    def is_behind(self, shard: int, *, large: bool) -> bool:
+        small_rows, large_rows = self._lines[shard]
+        return small_rows.behind_s > timing.BEHIND or (large and large_rows.behind_s > timing.BEHIND)
+
+    async def catching_up(self, shard: int, *, large: bool) -> float:
+        """Returns how long that took. Calls look at random moments, so that they do not all start at once."""
+        began = now()
+        while self.is_behind(shard, large=large):
+            if (left_s := began + timing.DELAY - now()) < timing.HEARTBEAT:
+                raise LedgerBusy
+            await asyncio.sleep(min(left_s, 2 * timing.BEHIND * self._process.random.random()))
+        return now() - began
+
+    def _workers(self) -> int:
+        return len(self._process.view.run.roster)
+
     def _after(self, shard: int, host: str) -> str:
         """Whom to try once `host` has failed. Only a worker that lacks the control store has to search."""
         view = self._process.view
@@ -119,7 +140,10 @@ class Ledger:
 
     async def _try(self, host: str, asked: Ask) -> Reply | None:
         draft = asked.command.draft if isinstance(asked.command, Record) else None
-        transfer = len(draft.row) / timing.BYTES_PER_SECOND if draft else 0
+        size = len(draft.row) if draft else 0
+        # Every other worker may have a row ahead of it, and sending it again would only add to those.
+        ahead = min(size * self._workers() / timing.BYTES_PER_SECOND, timing.PEER)
+        transfer = max(size / timing.BYTES_PER_SECOND, ahead)
         routes, keeper, seconds = self._process.routes, keeper_name(host), timing.PEER + transfer
         answer = routes.send(keeper, asked, seconds)
         self._in_flight[asked.shard][answer] = None
