@@ -4,6 +4,10 @@
 HEARTBEAT = 0.1
 LEADER_SILENCE = 0.25
 """A follower that hears nothing for this long asks the other copies whether there is a leader."""
+LATENESS = 4
+"""It waits longer, up to `PEER`, by this many times the most that its leader has lately been late."""
+LATELY = 5.0
+"""How long that takes to be half forgotten."""
 SURVEY = 0.6
 YIELD_TO_BETTER = 2.0
 """How long a follower leaves a takeover to a copy that is better placed for it."""

@@ -58,6 +58,7 @@ class Gate:
         self._phases: dict[str, Phase] = {}
         self._stamps: dict[str, Stamp] = {}
         self._unstarted: set[str] = set()
+        self._in_line: set[str] = set()
         self._ballot: _Ballot | None = None
         """The latest pause. It is kept after the reopening, so that a repeated commit gets the same vote."""
 
@@ -88,7 +89,14 @@ class Gate:
         """The shard has answered its arrival, and it goes to the model."""
         self._unstarted.remove(attempt)
 
+    def line_up(self, attempt: str) -> None:
+        """Its reply waits for a turn to be stored. A pause holds it, so no prepare waits for that."""
+        self._in_line.add(attempt)
+
     def ready(self, attempt: str) -> None:
+        self._in_line.discard(attempt)
+        if attempt in self._stamps:  # A pause held it in line.
+            return
         ensure(self._phases[attempt] is Phase.ADMITTED, "A call that was not admitted has a reply")
         if self.closed:
             self._phases[attempt] = Phase.HELD
@@ -99,6 +107,7 @@ class Gate:
         """`outcome` is None for a request that the ledger turned away, which never was a call."""
         del self._phases[attempt]
         self._unstarted.discard(attempt)
+        self._in_line.discard(attempt)
         self.outcomes[outcome] += 1
         stamp = self._stamps.pop(attempt, None)
         if (ballot := self._ballot) and outcome not in (None, TAKEN):
@@ -120,6 +129,8 @@ class Gate:
             return []
         assert self._ballot
         self._ballot.reopened = why
+        self._phases.update(dict.fromkeys(self._in_line, Phase.HELD))
+        self._in_line.clear()
         self._ballot.carried = self.census()[Phase.ADMITTED]
         self.epoch += 1
         held = [attempt for attempt, phase in self._phases.items() if phase is Phase.HELD]
@@ -141,8 +152,8 @@ class Gate:
         return Report(
             reopened=ballot.reopened,
             unsettled=self.unsettled(epoch),
-            generating=census[Phase.ADMITTED],
-            held=census[Phase.HELD],
+            generating=census[Phase.ADMITTED] - len(self._in_line),
+            held=census[Phase.HELD] + len(self._in_line),
             abandoned=ballot.abandoned,
             carried=ballot.carried,
         )

@@ -4,6 +4,7 @@ It keeps no state between requests, so any of them may be repeated on any worker
 """
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Iterable
 from itertools import compress
 
@@ -184,11 +185,10 @@ class Coordinator:
 
     async def _poll_workers(self, run: Run, *, release: bool) -> list[Report]:
         """Every worker's report, once it has no send left to settle. Silence is never an empty report."""
-        deadline = now() + timing.REPORT
         polls = Fanout(self._process, run.roster, Poll(run, release), timing.PING_REPLY)
 
         async def poll(worker: str) -> Report | None:
-            report = None
+            report, left, deadline = None, math.inf, now() + timing.REPORT
             while self._view.run.pause_in(run.epoch) and now() < deadline:
                 reply = await polls.ask(worker)
                 if not isinstance(reply, Polled) or reply.incarnation != run.roster[worker]:
@@ -196,6 +196,8 @@ class Coordinator:
                     await self._view.changed.wait(timing.HEARTBEAT)
                 elif not (report := reply.report).unsettled or report.reopened == "timer":
                     break
+                elif report.unsettled < left:  # Its rows are in line, and the line moves.
+                    left, deadline = report.unsettled, now() + timing.REPORT
             return report
 
         reports = dict(zip(run.roster, await every(map(poll, run.roster)), strict=True))

@@ -38,14 +38,14 @@ class Candidate:
     async def run(self) -> None:
         replica, process = self._replica, self._process
         while True:
-            calm_s = timing.LEADER_SILENCE - (0 if replica.leading else replica.silence)
+            calm_s = timing.LEADER_SILENCE if replica.leading else replica.patience
             await asyncio.sleep(
                 max(calm_s, timing.HEARTBEAT / 2) + timing.HEARTBEAT * process.random.random() / 2
             )
             placement = process.view.placements[replica.shard]
             if replica.leading or replica.log.backlogged or process.host not in placement.voters:
                 continue
-            if replica.silence < timing.LEADER_SILENCE and not self._due_home():
+            if replica.patience > 0 and not self._due_home():
                 continue
             try:
                 if await self._should_stand(placement):
@@ -67,7 +67,7 @@ class Candidate:
             await self._process.view.refresh()
             return False
         # What the leader sent may have been waiting here unread, while this process was late.
-        led = self._replica.silence < timing.LEADER_SILENCE or any(each.led for each in standings.values())
+        led = self._replica.patience > 0 or any(each.led for each in standings.values())
         if led and not self._due_home():
             return False
         best = standings[choose_log(placement, standings)]

@@ -36,6 +36,7 @@ class Replica:
         """When a leader, or a host that had just won a term, last made itself known."""
         self.following_since: float | None = None
         self.stalled: str | None = None
+        self._late_s = 0.0
         self._following = 0
         """The term whose leader's log this one is a prefix of."""
         self._truncating = asyncio.Lock()
@@ -48,11 +49,21 @@ class Replica:
     def led(self) -> bool:
         if leader := self.leading:
             return leader.working
-        return self.taking_over or (self._following == self.term > 0 and self.silence < timing.LEADER_SILENCE)
+        return self.taking_over or (self._following == self.term > 0 and self.patience > 0)
 
     @property
     def silence(self) -> float:
         return now() - self.heard
+
+    @property
+    def patience(self) -> float:
+        """How much more silence it takes to suspect the leader. On busy hosts, a live one is often late."""
+        return min(timing.LEADER_SILENCE + timing.LATENESS * self._late_s, timing.PEER) - self.silence
+
+    def _hear(self) -> None:
+        gap_s, self.heard = self.silence, now()
+        late_s = min(gap_s - 1.5 * timing.HEARTBEAT, timing.PEER / timing.LATENESS)
+        self._late_s = max(late_s, self._late_s * 0.5 ** (gap_s / timing.LATELY))
 
     @property
     def problem(self) -> str | None:
@@ -102,7 +113,7 @@ class Replica:
             return await self._follow(request)
         if (request.term, request.boot) != (self.term, self.boot):
             return Declined(self.term)
-        self.heard = now()
+        self._hear()
         return await (self._append(request) if isinstance(request, Append) else self._fetch(request))
 
     async def _follow(self, request: Follow) -> Reply:

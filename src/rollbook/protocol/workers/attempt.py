@@ -139,10 +139,10 @@ class Attempt:
             self._gate.enter(self.id)
 
     async def _turn(self, size: int) -> None:
-        """To the gate the call is still generating, so no checkpoint waits for the line."""
         self._line = self._ledger.line(self._shard, size)
         if not self._line.enter(self.id, size):
             began = now()
+            self._gate.line_up(self.id)
             await self._line.wait(self.id, timing.IN_LINE - self._delayed_s)
             self._delayed_s += now() - began
             await self._check_presence()

@@ -1,4 +1,4 @@
-"""Rows wait in the worker for their turn, so that a keeper never has more than a few megabytes to get through.
+"""Rows wait in the worker for their turn, so that a keeper has only a few megabytes to get through.
 
 Heartbeats, arrivals and a checkpoint's questions skip the line. Only the rows under way are ahead of them.
 """
