@@ -9,7 +9,7 @@ from collections.abc import Callable
 from rollbook.core.errors import ApiError
 from rollbook.protocol.waiting import fail, now, resolve
 
-SHARD_BYTES = 2**21
+SHARD_BYTES = 2**20
 """How much of one line's rows may be under way to a shard, from all the workers together."""
 LARGE_BYTES = 2**15
 """Larger rows have a line of their own, so that a crowd of new rollouts does not hold up the running ones."""
