@@ -72,7 +72,7 @@ def places(stage):
 async def a_crowd_is_served_at_the_keepers_pace(stage):
     before, began = places(stage), stage.world.now
     assert await outcomes(crowd(stage, 10 * ROWS_PER_S)) == {None: 10 * ROWS_PER_S}, "Calls failed."
-    assert stage.world.now - began < 12
+    assert stage.world.now - began < 14  # The rows take 10 s, and the other messages about 2.
     assert places(stage) == before
 
 
@@ -123,7 +123,7 @@ SCRIPTS = {
         "left out",
     ),
     too_many_calls_are_refused_before_they_generate: (
-        Plant(Attempt._let_ledger_catch_up, "if self._ledger", "if False and self._ledger"),
+        Plant(Attempt._let_ledger_catch_up, "if line :=", "if line := False and"),
         "Wasted",
     ),
     a_leader_that_is_often_late_keeps_its_lead: (Plant(Replica._hear, "max(late_s,", "min(0,"), "deposed"),

@@ -71,7 +71,9 @@ DRAIN_IN_PAUSE = 30.0
 JOIN_PATIENCE = 1.0
 LEDGER_PATIENCE = 12.0
 BEHIND = 2.0
-"""While rows have waited this long for a shard, calls that would join them do not start."""
+"""Once rows wait this long for a shard, the calls that would join them are delayed before they generate."""
+TRICKLE = 0.5
+"""How often a tenth of those start, while no row waits."""
 DELAY = 12.0
 """How long such a call waits. It then gets a 503."""
 IN_LINE = 22.0

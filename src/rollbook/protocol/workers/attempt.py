@@ -132,10 +132,10 @@ class Attempt:
 
     async def _let_ledger_catch_up(self, *, large: bool) -> None:
         """It steps out of the gate's way meanwhile, or a prepare would wait for it to start."""
-        if self._ledger.is_behind(self._shard, large=large):
+        if line := self._ledger.jammed_line(self._shard, large=large):
             self._gate.start(self.id)
             self._started.fire()
-            self._delayed_s = await self._ledger.catching_up(self._shard, large=large)
+            self._delayed_s = await line.delay()
             self._gate.enter(self.id)
 
     async def _turn(self, size: int) -> None:

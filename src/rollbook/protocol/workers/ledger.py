@@ -12,7 +12,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.messages import Ask, Declined, NotLeader, Outdated, Reply, Superseded
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import now
-from rollbook.protocol.workers.line import LARGE_BYTES, LedgerBusy, Line
+from rollbook.protocol.workers.line import LARGE_BYTES, Line
 from rollbook.protocol.workers.slack import Slack
 
 MAX_OVERDUE = 16
@@ -113,18 +113,10 @@ class Ledger:
     def line(self, shard: int, size: int) -> Line:
         return self._lines[shard][size > LARGE_BYTES]
 
-    def is_behind(self, shard: int, *, large: bool) -> bool:
+    def jammed_line(self, shard: int, *, large: bool) -> Line | None:
+        """The line that a new call must wait for, if any. `large` is only a guess at its row."""
         small_rows, large_rows = self._lines[shard]
-        return small_rows.behind_s > timing.BEHIND or (large and large_rows.behind_s > timing.BEHIND)
-
-    async def catching_up(self, shard: int, *, large: bool) -> float:
-        """Returns how long that took. Calls look at random moments, so that they do not all start at once."""
-        began = now()
-        while self.is_behind(shard, large=large):
-            if (left_s := began + timing.DELAY - now()) < timing.HEARTBEAT:
-                raise LedgerBusy
-            await asyncio.sleep(min(left_s, 2 * timing.BEHIND * self._process.random.random()))
-        return now() - began
+        return large_rows if large and large_rows.jammed else small_rows if small_rows.jammed else None
 
     def _workers(self) -> int:
         return len(self._process.view.run.roster)
