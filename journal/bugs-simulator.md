@@ -206,3 +206,6 @@ Each of the last six passes at `5706731` with only its fix added, so with the sa
   are the large ones, one segment ends early, and its snapshot corrects the estimate.
 
 Each takeover also went through all of a shard's cards, since only the old leader's memory knew that this was done. The log now says so.
+So did each deletion of a checkpoint, at 3.2 µs of CPU a card (100,000 cards, one run), though a run that deletes no rollouts, and so has the
+most cards, has nothing to find. The summary now knows whether any card is pinned or a restore has come, and otherwise no card is read. While one
+is pinned, every card is still read. An index by pin would end that, at the price of a new key for the index's format.

@@ -121,11 +121,36 @@ async def a_shard_that_was_busy_at_its_last_snapshot_gives_its_disk_back(stage):
     assert log.first > busy, "It keeps its waste."
 
 
-@script(Plant(Janitor._free_deleted, "decision.add(facts.Swept(released))", "None"), "looked again")
-async def a_new_leader_does_not_repeat_a_sweep(stage):
+async def pinned_rollout(stage):
+    """Returns a deleted rollout on the shelf, and the checkpoint that keeps it."""
+    [exchange] = await some_calls(stage, 1)
+    pause, rollout = await checkpoint(stage, "pin"), exchange.prompt.rollout
+    await stage.requests.declare("finish", rollout)
+    await stage.requests.delete_rollout(rollout)
+    await stage.until(lambda: (card := log_on(stage, stage.leader).book.shelf.card(rollout)) and card.pin)
+    return rollout, pause
+
+
+@script(Plant(Janitor._sweep, "book.summary.pinned and ", ""), "looked again")
+async def deleting_a_checkpoint_reads_no_card_while_none_is_pinned(stage):
     await some_calls(stage, 5)
+    _, pause = await pinned_rollout(stage)
+    await stage.requests.delete_checkpoint(pause)
+    await asyncio.sleep(3)
+    with patch.object(upkeep, "suspect", wraps=upkeep.suspect) as suspect:
+        await stage.requests.delete_checkpoint(await checkpoint(stage, "c"))
+        await asyncio.sleep(3)
+    assert not list(upkeep.seals(log_on(stage, stage.leader).book))
+    assert not suspect.called, "It looked again at every card."
+
+
+@script(Plant(Janitor._sweep, "pinned |= bool(card and card.pin)", "pass"), "has cards to sweep")
+@script(Plant(Janitor._free_deleted, "!= shard.swept", "!= 0"), "looked again")
+async def a_new_leader_does_not_repeat_a_sweep(stage):
+    await pinned_rollout(stage)
     await stage.requests.delete_checkpoint(await checkpoint(stage, "c"))
     await asyncio.sleep(3)
+    check_books(stage.world, stage.cluster)
     await trim_past(stage, log_on(stage, stage.leader).end)
     with patch.object(upkeep, "suspect", wraps=upkeep.suspect) as suspect:
         stage.faults.crash(*map(keeper_name, stage.cluster.hosts))()
@@ -136,15 +161,11 @@ async def a_new_leader_does_not_repeat_a_sweep(stage):
 
 @script(Plant(Janitor._free_deleted, "released != shard.swept", "False"), "never ended")
 async def a_new_leader_finishes_a_sweep(stage):
-    async def die(_):
+    async def die(*_):
         dead.append(stage.faults.crash(keeper_name(stage.leader)))
         await asyncio.sleep(999)
 
-    [exchange], dead = await some_calls(stage, 1), []
-    pause, rollout = await checkpoint(stage, "c"), exchange.prompt.rollout
-    await stage.requests.declare("finish", rollout)
-    await stage.requests.delete_rollout(rollout)
-    await stage.until(lambda: log_on(stage, stage.leader).book.shelf.card(rollout))
+    (rollout, pause), dead = await pinned_rollout(stage), []
     with patch.object(janitor, "SEGMENT_BYTES", 2**24):  # Compaction would find the rollout too.
         with patch.object(Janitor, "_sweep", die):
             await stage.requests.delete_checkpoint(pause)
@@ -271,7 +292,7 @@ async def recovery_prefers_an_old_whole_copy_to_half_a_new_one(stage):
     assert [row.id for row in await stage.requests.calls(None)] == [stage.world.history.exchanges[0].call]
 
 
-@script(Plant(restoring.restore, "if deleted else ()", "if False else ()"), "No checkpoint is named")
+@script(Plant(restoring.restore, "if not (origin", "if True or (origin"), "No checkpoint is named")
 async def a_restore_is_repeated_after_its_checkpoint_is_deleted(stage):
     pause, worker = await checkpoint(stage, "c"), stage.program(stage.workers[0])
     await stage.requests.restore("c")

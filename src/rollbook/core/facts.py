@@ -224,6 +224,8 @@ class Swept(_Fact, frozen=True, tag=24):
     """Every card has been looked at since this many seals had been released."""
 
     released: int
+    pinned: bool = True
+    """The summary's, from here on."""
 
 
 class Struck(_Fact, frozen=True, tag=25):

@@ -5,7 +5,7 @@ from zlib import crc32
 
 from rollbook.core import facts
 from rollbook.core.call import Stored
-from rollbook.core.shard import frames
+from rollbook.core.shard import frames, upkeep
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.rollout import Rollout
 from rollbook.protocol.keepers.log import Log
@@ -41,6 +41,8 @@ class Fold:
         for stored in needed:
             if stored.entry < book.summary.start or crc32(self.read(stored)) != stored.crc:
                 return f"needs {stored}, which the log from {book.summary.start} on lacks"
+        if not book.summary.pinned and any(card.pin or upkeep.suspect(book, card) for card in cards):
+            return "has cards to sweep, and says that it has none"
         live = sum(card.size for card in cards) + sum(each.size for each in book.rollouts.values())
         if live != book.summary.live_bytes:
             return f"counts {book.summary.live_bytes} live bytes, and has {live}"

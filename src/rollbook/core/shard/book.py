@@ -85,7 +85,7 @@ class Book(Lookup):
                 shard.timelines[fact.timeline].release(fact.epoch)
                 shard.timelines[fact.timeline].expected = None
             case facts.Swept():
-                shard.swept = fact.released
+                shard.swept, shard.pinned = fact.released, fact.pinned
             case facts.Shelved():
                 self._shelve(fact, position)
             case facts.Revived():
@@ -108,7 +108,7 @@ class Book(Lookup):
         kept = {s: tally for s, tally in base.tallies.items() if s.epoch <= fact.base_epoch and s != owed}
         unended = dict.fromkeys(base.resumable_in(fact.base_epoch), NEVER)
         self.present.unended = {}
-        shard.timeline = fact.timeline
+        shard.timeline, shard.pinned = fact.timeline, True
         shard.timelines[fact.timeline] = Timeline(fact, kept, unended=unended)
         shard.open_epoch = fact.first_epoch
         shard.lost_sends += sum(bool(call.sending) for call in self.unsettled.values())
@@ -122,6 +122,7 @@ class Book(Lookup):
         self._borrowed.pop(fact.rollout, None)
         if fact.card:
             shard.live_bytes += fact.card.size
+            shard.pinned |= bool(fact.card.pin)
         else:
             for timeline in shard.timelines.values():
                 timeline.unended.pop(fact.number, None)
@@ -194,6 +195,7 @@ class Book(Lookup):
             shard.numbered, shard.endings = card.number + 1, card.places[-1]
             shard.arrivals += card.calls
             shard.live_bytes += card.size
+            shard.pinned |= bool(card.pin)
 
     def _count_imported(self, timeline: Timeline, tallies: dict[Stamp, Tally], delivery: int) -> None:
         ensure(not timeline.seals, "An import would change a sealed checkpoint")

@@ -106,3 +106,5 @@ class Summary(Struct, array_like=True):
     """How much of the log from there on is needed."""
     swept: int = 0
     """From the latest `Swept`."""
+    pinned: bool = True
+    """A card may have a pin, or its rollout may have been discarded. If not, a sweep has no work."""

@@ -166,8 +166,7 @@ class Janitor:
         shard = self._log.book.summary
         released = sum(len(each.released) for each in shard.timelines.values())
         if released != shard.swept:
-            await self._sweep()
-            await self._step(lambda decision: decision.add(facts.Swept(released)))
+            await self._sweep(released)
 
     async def _release(self) -> None:
         """Drop the seals that no checkpoint has. The order of these reads is what makes that safe."""
@@ -189,13 +188,34 @@ class Janitor:
 
         await self._step(release)
 
-    async def _sweep(self) -> None:
-        book, after = self._log.book, None
-        while not self._leader.deposed and (cards := book.shelf.cards(after, 4 * STEP_ROLLOUTS)):
-            after = cards[-1].rollout
-            for batch in self._batches([card.rollout for card in cards if upkeep.suspect(book, card)]):
-                await self._step(partial(self._reconsider, batch))
-            await asyncio.sleep(timing.UPKEEP / 50)
+    async def _sweep(self, released: int) -> None:
+        """Look again at the cards that those seals kept, and learn whether any card is still kept by one."""
+        book, after, timeline, pinned = self._log.book, None, self._log.book.summary.timeline, False
+
+        def note(_: facts.Card | None, card: facts.Card | None) -> None:
+            nonlocal pinned
+            pinned |= bool(card and card.pin)
+
+        def finish(decision: Decision) -> None:
+            decision.add(facts.Swept(released, pinned or timeline != book.summary.timeline))
+
+        book.shelf.watchers.append(note)
+        try:
+            while book.summary.pinned and not self._leader.deposed:
+                if not (cards := book.shelf.cards(after, 4 * STEP_ROLLOUTS)):
+                    break
+                after, suspects = cards[-1].rollout, []
+                for card in cards:
+                    if upkeep.suspect(book, card):
+                        suspects.append(card.rollout)
+                    else:
+                        note(None, card)
+                for batch in self._batches(suspects):
+                    await self._step(partial(self._reconsider, batch))
+                await asyncio.sleep(timing.UPKEEP / 50)
+            await self._step(finish)
+        finally:
+            book.shelf.watchers.remove(note)
 
     def _reconsider(self, ids: list[str], decision: Decision) -> None:
         self._shelve([id for id in ids if id not in decision.book.rollouts], decision)
