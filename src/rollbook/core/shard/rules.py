@@ -69,7 +69,7 @@ class Decision(Entry):
     def answer(self, command: commands.Command, sender: Incarnation) -> Answer:
         """Raises `Wanted`, if it does, before changing anything."""
         self._witness = sender.worker
-        if (unfinished := self.book.unfinished_base) and (early := transfer.too_early(unfinished, command)):
+        if (base := self.book.unfinished_base) and (early := transfer.too_early(self.book, base, command)):
             return early
         match command:
             case commands.Arrive():

@@ -74,7 +74,7 @@ def unimported(book: Book, command: commands.Import) -> list[SavedRollout]:
     return rollouts
 
 
-def too_early(base: Timeline, command: commands.Command) -> commands.Answer | None:
+def too_early(book: Book, base: Timeline, command: commands.Command) -> commands.Answer | None:
     """The answer, if the command depends on the part of the present timeline's base that is still to come."""
     of_a_checkpoint = getattr(command, "scope", None) and not isinstance(command, commands.TraceCall)
     if of_a_checkpoint or isinstance(command, _UNAFFECTED):
@@ -82,6 +82,8 @@ def too_early(base: Timeline, command: commands.Command) -> commands.Answer | No
     rollout = (
         command.request.rollout if isinstance(command, commands.Arrive) else getattr(command, "rollout", None)
     )
+    if rollout in book.rollouts and book.summary.timeline in book.rollouts[rollout].branches:
+        return None  # It has been let through before, and the search below takes longer than a call.
     if rollout and rollout_digest(rollout) not in (base.expected or b""):
         return None
     if isinstance(command, commands.Arrive):
