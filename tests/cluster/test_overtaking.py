@@ -113,6 +113,16 @@ def test_a_loop_that_counts_afresh_gets_through_at_the_count_that_it_had_reached
     agent.wait_for_fate(retry.answer().id, "delivered")
 
 
+@pytest.mark.parametrize(("count", "loser"), [(1, 0), (0, 1)])
+def test_a_retry_with_no_key_replaces_its_own_try_only_if_the_counts_show_which(scene, count, loser):
+    agent, (first, again) = scene.agent(), tries(count)
+    samples = [agent.generating(first), agent.generating()]
+    retry = agent.generating(again)
+    assert samples.pop(loser).answer().error == (410, "call_abandoned")
+    agent.let_generate()
+    assert samples[0].answer().id != retry.answer().id
+
+
 @pytest.mark.parametrize("equal_replies", [False, True])
 def test_a_stale_first_try_with_no_key_is_a_second_sample(scene, equal_replies):
     """Nothing tells it from one. Its row is in checkpoints, and in no sample once the other is quoted."""

@@ -35,7 +35,7 @@ def find_repeat(request: CallRequest, parent: Link, calls: Iterable[Call]) -> Re
         return None
     keyed = [call for call in equal if request.key and call.key == request.key]
     marked = bool(keyed) or bool(request.retry and not request.key)
-    earlier = max(reversed(keyed or equal), key=_wants_repeat)
+    earlier = max(reversed(keyed or equal), key=lambda call: (_wants_repeat(call), _last_try(request, call)))
     if marked and _overtaken(request, earlier):
         return Repeat(Action.OVERTAKEN, earlier)
     return Repeat(_action(earlier, marked), earlier)
@@ -73,6 +73,11 @@ def _wants_repeat(call: Call) -> int:
     if call.state in (IN_DOUBT, OWED):
         return 2
     return int(call.restored_leaf and not call.has_child)
+
+
+def _last_try(request: CallRequest, call: Call) -> bool:
+    """An open retry that counts one less is likelier to be this client's than a later first try is."""
+    return bool(call.claim and call.claim.retry and call.claim.retry + 1 == request.retry)
 
 
 def _action(earlier: Call, marked: bool) -> Action:
