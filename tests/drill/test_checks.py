@@ -231,6 +231,26 @@ def ignores_a_retry_and_lists_the_first_try_last(run):
 
 
 @lie("Exact", "sent after it was called off")
+def ignores_a_retry_whose_client_then_leaves(run):
+    retry = run.after_the_pause()
+    run.add_stale_try(retry, at_the_model_s=60, upload_s=0)
+    retry.call, retry.taken, retry.stub, retry.left, retry.gave_up = (
+        None,
+        False,
+        None,
+        "close",
+        retry.sent + 50,
+    )
+
+
+@lie("Exact", "sent after it was called off")
+def serves_a_try_long_after_its_retry_and_then_replays_that(run):
+    retry = run.after_the_pause()
+    run.add_stale_try(retry, at_the_model_s=60, upload_s=0, call=retry.call)
+    retry.arrived += 70
+
+
+@lie("Exact", "sent after it was called off")
 def serves_an_overtaken_try_with_a_key(run):
     run.add_stale_try(run.after_the_pause(), keyed=True)
 

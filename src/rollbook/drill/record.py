@@ -67,6 +67,8 @@ class Attempt(Struct, tag=True, omit_defaults=True):
     """How much longer than `latency_s` the stub says that it took."""
     keyed: bool = False
     """It had an `Idempotency-Key`."""
+    upload_s: float | None = 0.0
+    """From `sent` until its last byte was given to the kernel, if it ever was."""
 
 
 class Lag(Struct, tag=True):

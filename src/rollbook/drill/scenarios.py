@@ -74,6 +74,18 @@ async def crowd(trainer: Trainer) -> None:
     await trainer.checkpoint()
 
 
+# With no key, a late retry of a first sample cannot be told from a retry of the second. So there is none.
+_SLOW_UPLOADS = replace(
+    SMALL.profile, leave=0.1, ways=("retry", "close"), overtaken=0.8, resample=0, hasty=0.5
+)
+
+
+@scenario("overtaken", replace(SMALL, profile=_SLOW_UPLOADS))
+async def overtaken(trainer: Trainer) -> None:
+    """Clients give up on a slow upload, leave its socket open and retry. It arrives after the retry."""
+    await steady(trainer)
+
+
 _RESTLESS = Profile(rollouts=4000, think_s=7, hasty=0.5, resample=0.1, fork=0.05, leave=0.1)
 
 

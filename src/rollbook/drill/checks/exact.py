@@ -4,6 +4,8 @@ A client cannot see the close, only that it lies between `began` and `prepared`.
 `prepared` to `released`, so a reply's arrival time shows on which side of the pause it was sent.
 """
 
+import math
+
 from rollbook.drill.checks import deleted
 from rollbook.drill.checks.history import History
 from rollbook.drill.checks.proxied import Proxied
@@ -248,14 +250,26 @@ def _check_called_off(history: History, verdict: Verdict) -> None:
             verdict.count(f"kept out by a {attempt.left} elsewhere")
         elif (slack_s := history.slack_s(attempt.sent, attempt.arrived)) is None:
             continue
-        elif (
-            attempt.left == "retry"
-            and not (attempt.keyed or attempt.retry)
-            and history.was_overtaken(attempt)
+        elif any(
+            each.sent > attempt.sent and each.arrived < attempt.arrived for each in _sharers(history, attempt)
         ):
+            verdict.count("late tries replayed what their retry had got")
+        elif attempt.left == "retry" and not _marked(attempt) and history.was_overtaken(attempt):
             verdict.count("unmarked first tries that came after their retry")
         elif _beside_its_retry(history, attempt) or _long_after(history, attempt, slack_s):
             verdict.violate("sent after it was called off", history.describe(attempt))
+
+
+def _sharers(history: History, attempt: Attempt) -> list[Attempt]:
+    return history.receipts[attempt.timeline][attempt.call or ""] if attempt.left == "retry" else []
+
+
+def _marked(attempt: Attempt) -> bool:
+    return attempt.keyed or attempt.retry > 0
+
+
+def _uploaded(attempt: Attempt) -> float:
+    return math.inf if attempt.upload_s is None else attempt.sent + attempt.upload_s
 
 
 def _beside_its_retry(history: History, attempt: Attempt) -> bool:
@@ -266,17 +280,20 @@ def _beside_its_retry(history: History, attempt: Attempt) -> bool:
     retry, base = tries[1], history.base(attempt.timeline)
     fresh = attempt.call not in base and retry.call not in (None, attempt.call)
     # An unmarked one cannot be told from a second sample, unless it is known to have come first.
-    ordered = (
-        attempt.keyed
-        or attempt.retry
-        or {attempt.call, retry.call} <= history.places(attempt.timeline).keys()
-    )
-    return bool(fresh and ordered and retry.retry > attempt.retry and retry.role == attempt.role)
+    ordered = _marked(attempt) or {attempt.call, retry.call} <= history.places(attempt.timeline).keys()
+    return fresh and ordered and retry.retry > attempt.retry and retry.role == attempt.role
 
 
 def _long_after(history: History, attempt: Attempt, slack_s: float) -> bool:
+    if attempt.left == "cancel":
+        return attempt.arrived > attempt.gave_up + slack_s
     tries = history.tries[attempt.timeline, attempt.request]
     # A request that is given up at once may never arrive, and the ledger does not say which row is whose.
-    in_order = all(each.call or (each.gave_up or each.ended) - each.sent > slack_s / 4 for each in tries)
-    heard = attempt.left == "cancel" or (in_order and attempt.gave_up - attempt.sent > slack_s / 4)
-    return heard and attempt.arrived > attempt.gave_up + slack_s
+    if not all(each.call or (each.gave_up or each.ended) - each.sent > slack_s / 4 for each in tries):
+        return False
+    later = [each for each in tries if each.sent > attempt.sent]
+    if not _marked(attempt) and any(_uploaded(each) < _uploaded(attempt) for each in later):
+        return False
+    # A retry that came and went before this one was whole could do nothing about it.
+    word = [_uploaded(each) for each in later if each.call or _uploaded(each) >= _uploaded(attempt)]
+    return attempt.arrived > min(word, default=math.inf) + slack_s

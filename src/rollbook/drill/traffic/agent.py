@@ -24,6 +24,7 @@ class Agent:
         self._worker = ""
         self._wake = asyncio.Event()
         self._rest_s = 0.0
+        self._last_slow = ""
         self.waiting: Exchange | None = None
         self.episode = harness.script.begin(index, 0)
 
@@ -77,6 +78,7 @@ class Agent:
             retry=retry,
             keyed=self._keyed,
             read=way != "deaf",
+            upload_s=self._upload_s(request, way, after_s),
             on_done=self._wake.set,
         )
         timer = asyncio.get_running_loop().call_later(after_s, self.leave, exchange, way)
@@ -105,6 +107,14 @@ class Agent:
             return way, latency_s + rng.uniform(0.1, self._profile.deaf_s)
         # A third leave just as the reply is being recorded and sent.
         return way, latency_s + rng.uniform(0, 0.02) if rng.random() < 1 / 3 else rng.uniform(0, latency_s)
+
+    def _upload_s(self, request: Request, way: Way, after_s: float) -> float:
+        """Only one try is slow. Two with no key would look just like another client and its retry."""
+        share = self._profile.overtaken
+        if not share or way != "retry" or request.key == self._last_slow or self._rng.random() >= share:
+            return 0
+        self._last_slow = request.key
+        return after_s + self._rng.uniform(0, 3 * request.latency_s)
 
     def _walk_away(self, exchange: Exchange) -> None:
         way = exchange.attempt.left

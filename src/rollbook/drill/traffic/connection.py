@@ -86,6 +86,8 @@ class Connection:
         self._on_done: Callable[[], None] = lambda: None
         self.response = Response()
         self.error: str | None = None
+        self.written: float | None = None
+        """When the kernel had been given all that there was to send."""
 
     @property
     def done(self) -> bool:
@@ -103,7 +105,13 @@ class Connection:
             self._loop.add_reader(self._fd, self._on_readable)
         return self._write()
 
+    def send_more(self, data: bytes) -> None:
+        if not self.done:
+            self._unsent = memoryview(bytes(self._unsent) + data)
+            self._write()
+
     def _write(self) -> None:
+        self.written, began = None, time.time()
         try:
             self._unsent = self._unsent[self._socket.send(self._unsent) :]
         except BlockingIOError:
@@ -118,6 +126,7 @@ class Connection:
         else:
             self._unsent = memoryview(b"")  # An empty slice would keep the whole request in memory.
             self._loop.remove_writer(self._fd)
+            self.written = began
         return None
 
     def _on_readable(self) -> None:

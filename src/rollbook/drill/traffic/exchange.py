@@ -76,6 +76,7 @@ class Exchange:
         retry: int,
         keyed: bool,
         read: bool,
+        upload_s: float = 0,
         on_done: Callable[[], None],
     ) -> None:
         profile = harness.profile
@@ -107,7 +108,15 @@ class Exchange:
             size=len(data),
             keyed=keyed,
         )
-        self.connection.send(data, self._done, read=read)
+        self._withheld = data[-1:] if upload_s else b""
+        if upload_s:
+            asyncio.get_running_loop().call_later(upload_s, self._send_the_rest)
+        self.connection.send(data[:-1] if upload_s else data, self._done, read=read)
+
+    def _send_the_rest(self) -> None:
+        if not self.attempt.ended:  # Its connection may be another request's by now.
+            self.connection.send_more(self._withheld)
+            self._withheld = b""
 
     def _done(self) -> None:
         if self in self._harness.lingering:
@@ -145,6 +154,8 @@ class Exchange:
     def _note_answer(self) -> Reply | None:
         attempt, response = self.attempt, self.connection.response
         attempt.ended, attempt.arrived, attempt.status = time.time(), response.arrived, response.status
+        written = None if self._withheld else self.connection.written
+        attempt.upload_s = written and round(written - attempt.sent, 6)
         answer = self._dialect.read(response) if response.whole else self.connection.error
         if not isinstance(answer, Reply):
             attempt.error = answer

@@ -34,6 +34,8 @@ class Profile(Struct, frozen=True):
     leave: float = 0.02
     """The share of requests whose client gives up by itself, pause or no pause."""
     ways: tuple[Way, ...] = ("close", "reset", "timeout", "retry", "cancel", "deaf")
+    overtaken: float = 0
+    """The share of those that plan to `retry` whose request's last byte leaves only after they have."""
     deaf_s: float = 1
     """The longest that a client that never reads stays, once its reply is due."""
     narrow: bool = False
