@@ -65,3 +65,4 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [Found by the fault matrix](bugs-drills.md)
 - [Found with races, rude clients and proxies](bugs-races.md)
 - [Found by reading](bugs-review.md)
+- [A request that arrives after its own retry](overtaking.md)

@@ -13,7 +13,7 @@ likely at best.
 - **Fix.** The shard keeps the retry count, and refuses a retry that finds an open call with a higher one.
 - **Reproduce.** `test_a_retry_that_was_overtaken_leaves_the_later_one_alone` in `tests/core/test_races.py`. It was seen
   in `rollbook drill run empty-disk --control etcd --seed 1`, `freeze-worker` likewise, and `peak-silent --control etcd`.
-- **Left open.** A first request with an `Idempotency-Key` can still do this to its own retry (seen in
+- **Left open, and [since fixed](overtaking.md).** A first request with an `Idempotency-Key` could still do this to its own retry (seen in
   `stuck-disk --seed 1` and `store-down --control etcd --phase open --seed 1`). Its count of 0 looks the same as an application's own retry with that key, which must win.
 
 ### A bit that flipped in a running keeper's log stayed there

@@ -23,3 +23,4 @@ This took three tries. Looking at the socket first covers an original whose clie
 one whose socket stayed open, both requests having waited for a failover. Comparing retry counts fixed that, and the
 simulator failed at once (seed 3909): a loop around the SDK starts again at 0 with the same key, and is no older. A count
 of 0 now loses only if it also reached its worker first, which the leader works out from how long each has been asking.
+A [fourth try](overtaking.md) dropped that clock.

@@ -99,9 +99,8 @@ are worked back from when the stub finished.
 | `sent after it was called off` | Sent at 107.1, at the model at 109.86, answered at 120.3 | Sent at 109.0, at the model at 109.68, answered at 120.1 |
 | `not replayed` | Sent at 107.1, at the model at 110.29, answered with a new reply at 112.5 | Sent at 108.6, and given the held reply at 109.1 |
 
-So each retry seems to have overtaken its first request, and both agents acted on the right reply. The checkers assume that requests
-arrive in the order in which they were begun. We have not confirmed the order from the ledger, and have left the
-checkers as they are. Until that is done, this run counts as failed.
+Each retry seems to have overtaken its first request, and both agents acted on the right reply. [Reproduced locally](overtaking.md), the first
+is a checker's mistake, and the second left a needless row, which is fixed. The run has not been repeated, and counts as failed.
 
 ### What breaks first: a crowd of first calls
 
@@ -111,7 +110,7 @@ followers on every host stopped hearing leaders that were alive. Over a third of
 the prepare was refused, and shards were still changing leader 70 s in. That run could not be checked.
 
 We think that heartbeats wait behind entries, and that nothing slows arrivals when a keeper is behind. It is not profiled and not fixed.
-The drill now spreads first calls over half of `--warm`. At 62 a second for each host, 384 requests were still refused and the slowest took 20 s.
+The later runs spread first calls over half of `--warm`, which `--ramp` now asks for. At 62 a second for each host, 384 requests were still refused and the slowest took 20 s.
 
 ### A first start with 1,024 workers
 
