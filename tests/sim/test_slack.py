@@ -1,4 +1,4 @@
-"""Only a worker that runs late waits for shared rounds."""
+"""Only a worker that runs late, or has little time to spare, waits for shared rounds."""
 
 import asyncio
 
@@ -43,6 +43,23 @@ async def a_worker_runs_late_and_recovers(stage):
     assert gap_s(stage) < timing.WIDEST_GAP / 5
 
 
+async def a_worker_is_busy_and_never_late(stage):
+    slack = stage.program(stage.workers[0]).session.ledger._slack
+    (then, spent_s), share = slack._sampled, 0.0  # By the worker's clock.
+
+    def cpu_s():
+        nonlocal spent_s, then
+        spent_s, then = spent_s + share * (now() - then), now()
+        return spent_s
+
+    slack._cpu_s = cpu_s
+    gaps_s = []
+    for share in 0.6, 0.8, 1.0, 0.1:  # noqa: B007
+        await stream_calls(stage)
+        gaps_s.append(gap_s(stage))
+    assert [gap / timing.WIDEST_GAP for gap in gaps_s] == pytest.approx([0, 0.5, 1, 0], abs=0.2)
+
+
 async def a_long_freeze_leaves_the_gap_within_its_limit(stage):
     await stage.call(stage.workers[0])
     await asyncio.sleep(1)
@@ -81,6 +98,7 @@ async def a_gap_spaces_rounds_but_not_in_a_pause(stage):
     "script",
     [
         a_worker_runs_late_and_recovers,
+        a_worker_is_busy_and_never_late,
         a_long_freeze_leaves_the_gap_within_its_limit,
         a_gap_spaces_rounds_but_not_in_a_pause,
     ],

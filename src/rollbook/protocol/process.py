@@ -1,5 +1,6 @@
 """What every part of one process shares."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
 
@@ -20,6 +21,8 @@ class Process:
     random: Random
     crew: Crew = field(default_factory=Crew)
     pace: Pace = field(default_factory=Pace)
+    cpu_s: Callable[[], float] = lambda: 0.0
+    """The CPU time that its event loop has taken."""
     routes: Routes = field(init=False)
     room: Room | None = None
     """The tightest bound on a keeper's disk, as last measured."""

@@ -23,6 +23,8 @@ GAP_PER_LAG = 6
 """A command waits half a gap on average, which is then three times as long as its worker's loop is late."""
 LAG_SAMPLE = 0.02
 """How often a worker that has calls measures that."""
+BUSY_SPAN = 0.3
+"""About how far back a worker looks to say how busy it is. The burst at a reopening is shorter."""
 SETTLE_DELAY = 0.02
 """How long an outcome waits for another call's sync. No client waits for it."""
 HEDGE = 0.01

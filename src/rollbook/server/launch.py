@@ -9,6 +9,7 @@ import logging
 import os
 import platform
 import signal
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
@@ -56,7 +57,7 @@ async def open_process(config: Config, name: str) -> AsyncIterator[Process]:
         async with AsyncExitStack() as stack:
             if isinstance(store, EtcdStore) and config.etcd_members():
                 stack.callback(crew.spawn(follow_members(config, store, view)).cancel)
-            yield Process(name, network, view, random, crew, pace)
+            yield Process(name, network, view, random, crew, pace, time.thread_time)
 
 
 async def run_until_stopped(

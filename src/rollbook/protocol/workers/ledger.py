@@ -43,8 +43,8 @@ class Ledger:
         self._targets = [placement.leader or placement.voters[0] for placement in process.view.placements]
         self._in_flight: list[dict[asyncio.Future[Any], None]] = [{} for _ in self._terms]
         self._overdue = [0] * len(self._terms)
-        self._slack = Slack()
         self._lines = [(Line(self._workers), Line(self._workers)) for _ in self._terms]
+        self._slack = Slack(process.cpu_s)
 
     @property
     def shards(self) -> range:
