@@ -31,8 +31,6 @@ from rollbook.drill.traffic.profile import Profile
 
 PLAIN = Profile(latency_s=0, think_s=0, keep_alive=1, resample=0, fork=0, leave=0, busy=0, token_sample=0)
 REQUEST_KB = (4, 256, 4000)
-TOKEN_IN_KB = 1000
-"""The largest request that is timed in token-in mode. At 4 MB, calls were answered with 400."""
 LEDGERS = {
     "small": (
         replace(PLAIN, rollouts=8, first_kb=2, last_kb=6, turns=6, reply_tokens=64, latency_s=0.05),
@@ -216,11 +214,7 @@ def main() -> None:
     options = parser.parse_args()
 
     parts = [(calls, kb, options.seconds) for kb in options.kb]
-    parts += [
-        (calls, kb, options.seconds, options.tokenizer)
-        for kb in options.kb
-        if options.tokenizer and kb <= TOKEN_IN_KB
-    ]
+    parts += [(calls, kb, options.seconds, options.tokenizer) for kb in options.kb if options.tokenizer]
     parts += [(ledger, name) for name in options.ledgers]
     rows, failed = [], False
     for part, *arguments in parts:

@@ -1,6 +1,8 @@
 """The join between a parent's tokens and new turns, judged against a full render."""
 
 import json
+import sys
+import threading
 
 import pytest
 from transformers import AutoTokenizer
@@ -55,6 +57,23 @@ def formats(variant):
         "template": variant(WITH_TOOLS.replace("CALL", HERMES)),
         "family": variant(None, "qwen3"),
     }
+
+
+@pytest.mark.parametrize("name", ["smol", "family"])
+def test_other_threads_run_while_a_long_prompt_is_tokenised(formats, name):
+    """With no switching by the clock, this thread gets a turn only if the tokenizer lets go of the GIL."""
+    format, conversation, rendered = formats[name][0], talk(user("word " * 400_000)), []
+    format.render(talk(user("Hi")))
+    thread = threading.Thread(target=lambda: rendered.append(format.render(conversation)))
+    interval = sys.getswitchinterval()
+    sys.setswitchinterval(1000)
+    try:
+        thread.start()
+        assert not rendered
+    finally:
+        sys.setswitchinterval(interval)
+        thread.join()
+    assert len(rendered[0]) > 400_000
 
 
 def talk(*messages, **fields):

@@ -1,5 +1,6 @@
 """`rollbook export`: a run's or a checkpoint's samples, or its calls, as a file."""
 
+import os
 import signal
 import sys
 import time
@@ -58,6 +59,7 @@ def export(
     if file.is_dir() or (file.exists() and not force):
         fail(f"{file} exists. Choose another name, or add --force to replace a file.", Exit.USAGE)
 
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # Or importing NumPy starts a spinning thread a core.
     from rollbook.client import export as files
 
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # So that the partial file goes.

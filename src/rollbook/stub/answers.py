@@ -13,7 +13,7 @@ import msgspec
 from rollbook.stub.model import Request
 from rollbook.stub.vocabulary import Sampled, Toy, Vocabulary
 
-CONTEXT_TOKENS = 2**21
+CONTEXT_TOKENS = 2**22
 _LAYERS, _TOP_K, _EXPERTS = 3, 2, 61
 _CLOCK = uuid.uuid4().hex[:8]
 """Names this stub, with the processes that it forks, so that a reader can tell whose clock a time is from."""

@@ -6,7 +6,7 @@ from typing import Any
 
 from renderers import ToolCallParseStatus, config_from_name, create_renderer
 from renderers.base import MODEL_RENDERER_MAP
-from renderers.tokenizer import load_tokenizer
+from renderers.tokenizer import FastTokenizer, load_tokenizer
 
 from rollbook.wire.engine_tokens import Conversation, Parsed, ToolCall
 
@@ -16,12 +16,22 @@ def family_of(tokenizer: str) -> str | None:
     return family
 
 
+class _Sharing(FastTokenizer):  # type: ignore[misc]
+    """Encodes a batch of one. A single text would hold the GIL, and so the event loop, for a second a MB."""
+
+    def _encode(self, text: str, add_special_tokens: bool, split: bool) -> Any:
+        self._backend.encode_special_tokens = split
+        return self._backend.encode_batch([text], add_special_tokens=add_special_tokens)[0]
+
+
 class Family:
     def __init__(self, tokenizer: str, family: str) -> None:
         kind = type(config_from_name(family))
         # Otherwise a new user turn drops the earlier reasoning, and that splits the sample.
         self._config = kind(thinking_retention="all")
         self._tokenizer = load_tokenizer(tokenizer)
+        if isinstance(self._tokenizer, FastTokenizer):
+            self._tokenizer.__class__ = _Sharing
         self._with_options = lru_cache(16)(self._create)
         self.stop_ids: list[int] = self._with_options("{}").get_stop_token_ids()
 

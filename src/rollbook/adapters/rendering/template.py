@@ -56,7 +56,12 @@ class Template:
             raise ValueError(str(error)) from error
 
     def _encode(self, text: str) -> list[int]:
-        return list(self._tokenizer.encode(text, add_special_tokens=False, verbose=False))
+        if not self._tokenizer.is_fast:
+            return list(self._tokenizer.encode(text, add_special_tokens=False, verbose=False))
+        backend = self._tokenizer.backend_tokenizer  # Asked directly, it works out no offsets.
+        backend.no_truncation()
+        backend.no_padding()
+        return list(backend.encode_batch_fast([text], add_special_tokens=False)[0].ids)
 
     def render(self, conversation: Conversation) -> list[int]:
         if conversation.may_call and not self._reads_calls:
