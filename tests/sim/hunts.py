@@ -165,6 +165,10 @@ HUNTS = {
         "error", churns=True, habits=("deletes", "words"), think_s=0.3, generate_s=0.8, pause_limit_s=5
     ),
     "deletion_ignores_the_pause": leaning("exact", habits=("deletes", "words"), generate_s=0.5),
+    "struck_in_the_pause": leaning(
+        "error", churns=True, habits=("deletes", "words"), think_s=0.3, generate_s=0.8, pause_limit_s=5
+    ),
+    "card_deletions_ignored": leaning("error", churns=True, habits=("deletes", "words"), think_s=0.3),
     "deletion_does_nothing": Hunt("deleted"),
     "restore_keeps_a_deletion": leaning("error", habits=("deletes", "words", "restore")),
     "no_tombstone": Hunt("deleted"),

@@ -16,6 +16,7 @@ from rollbook.archive.archivist import Archivist
 from rollbook.core.cluster import retention, run
 from rollbook.core.shard import queries, repeats, takeover, transfer, upkeep
 from rollbook.core.shard.book import Book
+from rollbook.core.shard.lookup import Lookup
 from rollbook.core.shard.rollout import Branch
 from rollbook.core.shard.rules import Decision
 from rollbook.core.shard.shelf import Shelf
@@ -113,6 +114,8 @@ PLANTS = {
     "pin_ignored": Plant(upkeep._pin, "if first < end and", "if False and"),
     "freed_during_the_pause": Plant(upkeep.shelve, "_deleted_in(book, rollout) <= decided", "True"),
     "deletion_ignores_the_pause": Plant(Decision._delete, "max(command.epoch,", "max(0,"),
+    "struck_in_the_pause": Plant(Decision._delete, "epoch <= command.decided and ", ""),
+    "card_deletions_ignored": Plant(Lookup.unpack, "in card.deletions", "in ()"),
     "deletion_does_nothing": Plant(Decision._delete, "self.add(facts.Deleted(command.rollout, epoch))", "0"),
     "restore_keeps_a_deletion": Plant(Branch.restored, "self.deleted_by(epoch)", "self.deleted_in"),
     "no_tombstone": Plant(upkeep._card, " and not present.deleted_in and not present.other_attempts", ""),
