@@ -209,3 +209,10 @@ Each takeover also went through all of a shard's cards, since only the old leade
 So did each deletion of a checkpoint, at 3.2 µs of CPU a card (100,000 cards, one run), though a run that deletes no rollouts, and so has the
 most cards, has nothing to find. The summary now knows whether any card is pinned or a restore has come, and otherwise no card is read. While one
 is pinned, every card is still read. An index by pin would end that, at the price of a new key for the index's format.
+
+## A tombstone hid a rollout that was still being loaded
+
+Seed 60513416 at `e1da9f1`, `endings`. An id with no calls, which the trainer had named with a `request_id`, was reduced to a tombstone after
+a restore from a half-loaded archive. The tombstone had an empty branch for the new timeline, so the rollout's ending, which came later, was
+never seen there. It now gets a branch only if there is something in it. We found it by running only the seeds whose shapes combine
+archives, deletions and churn, or are otherwise rare, which is where the last sweep's failures had been.

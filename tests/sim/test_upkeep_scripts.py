@@ -13,7 +13,7 @@ from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.cluster.retention import Target
 from rollbook.core.facts import Card
 from rollbook.core.lineage import Link
-from rollbook.core.shard import transfer
+from rollbook.core.shard import transfer, upkeep
 from rollbook.core.shard.census import Recount, Roll
 from rollbook.core.tally import Tally
 from rollbook.protocol.control.retention import CheckpointDeleter
@@ -26,7 +26,7 @@ from rollbook.sim.history import Start
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
 from tests.sim.test_scripts import SEEDS, SEEDS_WITHOUT_FIX
-from tests.sim.test_storage_scripts import checkpoint, followers, log_on, some_calls
+from tests.sim.test_storage_scripts import checkpoint, followers, log_on, some_calls, trim_past
 
 SCRIPTS = []
 ARCHIVING = {"churns": True, "habits": ("archives",), "archive_s": 0.05}
@@ -78,6 +78,20 @@ async def a_call_comes_for_an_ended_rollout_that_is_not_loaded_yet(stage):
     await late.over
     assert late.exchange.error == "rollout_ended", "It was admitted."
     await finish()
+
+
+@script(
+    Plant(upkeep._card, "if present.deleted_in or present.other_attempts:", "if True:"), "hidden", **ARCHIVING
+)
+async def a_rollout_is_tidied_away_before_its_ending_is_loaded(stage):
+    for rollout in ("x", "y"):  # They fill a block, so it is loaded late.
+        await stage.requests.declare("abandon", rollout)
+        await stage.requests.declare("cancel", rollout)
+    _, finish = await restore_half_loaded(stage)
+    await trim_past(stage, log_on(stage, stage.leader).end)
+    await finish()
+    await stage.requests.follow_endings(0)
+    assert {"x", "y"} <= set(stage.world.history.endings[2]), "Their endings are hidden."
 
 
 @script(Plant(retention.judge, "if run.base_is_loading and", "if False and"), "Rows are missing", **ARCHIVING)

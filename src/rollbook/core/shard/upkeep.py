@@ -111,7 +111,8 @@ def _card(decision: Entry, rollout: Rollout, unchanged: Card | None) -> Card | N
             return None
         if not pin:
             branches = {timeline: b.tombstone() for timeline, b in rollout.branches.items() if b.deleted_in}
-            branches[shard.timeline] = present.tombstone() if present.deleted_in else present
+            if present.deleted_in or present.other_attempts:  # An empty one would hide what a load brings.
+                branches[shard.timeline] = present.tombstone() if present.deleted_in else present
             rollout = Rollout(rollout.id, rollout.number, branches, obeyed, rollout.changed_in)
             rollout.buried, unchanged = shard.numbered, None
     if unchanged:
