@@ -25,7 +25,13 @@ SCALE = 20
 ROW_BYTES = 100_000 // SCALE
 ROWS_PER_S = 50
 """What a keeper gets through. With three hosts, each is sent every row."""
-SIZES = [(line, "SHARD_BYTES"), (ledger, "LARGE_BYTES"), (log, "SENT_BYTES"), (timing, "BYTES_PER_SECOND")]
+SIZES = [
+    (line, "SHARD_BYTES"),
+    (line, "LARGE_BYTES"),
+    (ledger, "LARGE_BYTES"),
+    (log, "SENT_BYTES"),
+    (timing, "BYTES_PER_SECOND"),
+]
 SHAPE = {"shards": 3, "workers": 2, "latency_s": 0.001, "sync_s": 0.002, "clock_skew": 0, "lag_s": 0}
 SHAPE |= {"small_buffers": False, "churns": False}
 
@@ -117,7 +123,7 @@ async def a_leader_that_is_often_late_keeps_its_lead(stage):
 
 
 SCRIPTS = {
-    a_crowd_is_served_at_the_keepers_pace: (Plant(Line._take, "> SHARD_BYTES", "< 0"), "Calls failed"),
+    a_crowd_is_served_at_the_keepers_pace: (Plant(Line._fits, "<= SHARD_BYTES", "> 0"), "Calls failed"),
     a_checkpoint_holds_the_replies_that_are_in_line: (
         Plant(Gate.line_up, "self._in_line.add(attempt)", "pass"),
         "left out",

@@ -9,6 +9,7 @@ from hashlib import sha256
 from typing import Self, TypeVar
 
 from rollbook.adapters.engine_http import Server, Unfinished, Unreached
+from rollbook.adapters.turns import Turns
 from rollbook.config import Engine, public_url
 from rollbook.core.errors import ApiError
 from rollbook.wire.engine import Aborted, Failed, Generation, asking_for_experts, read_generation
@@ -61,6 +62,7 @@ class Upstreams:
         self._urls = list(dict.fromkeys(url.rstrip("/") for url in urls))
         self._avoid_until = dict.fromkeys(self._urls, float("-inf"))
         self._servers = {url: Server(url, settings.api_key) for url in self._urls}
+        self.turns = Turns()
         self.ranking = lru_cache(_RANKINGS)(self._ranking)
 
     async def __aenter__(self) -> Self:
@@ -93,6 +95,7 @@ class Upstreams:
             # Read before each try: a carried call keeps the old version, and a retried one starts afresh.
             version = self._weight_version()
             answer = await self._exchange(url, path, body)
+            await self.turns.for_reply()
             return read_generation(answer, chat=chat, experts_from=experts_from).labelled(version)
 
         return await self._ask(rollout, once)

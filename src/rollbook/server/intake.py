@@ -51,7 +51,7 @@ class Intake:
         if self.used.requests >= self.most.requests:
             raise _worker_busy(f"{self.most.requests} open requests")
         share = self.most.bytes // limits.ROLLOUT_SHARE
-        seat = Seat(self, own, share * 2 if retry else share, alone=2 if retry else 1)
+        seat = Seat(self, own, share * 2 if retry else share, retry=retry)
         self._rollouts[rollout] = own
         own.requests += 1
         self.used.requests += 1
@@ -68,12 +68,13 @@ class Intake:
 class Seat:
     """One request's room."""
 
-    def __init__(self, intake: Intake, rollout: Usage, share: int, alone: int) -> None:
-        """A rollout with no more than `alone` requests is not held to its `share`."""
+    def __init__(self, intake: Intake, rollout: Usage, share: int, *, retry: bool) -> None:
+        self.retry = retry
         self._intake = intake
         self._rollout = rollout
         self._share = share
-        self._alone = alone
+        self._alone = 2 if retry else 1
+        """A rollout with no more requests than this is not held to its share."""
         self._bytes = 0
         self._given_up = False
         self.waited_s = 0.0

@@ -81,7 +81,7 @@ def add_routes(
         """Also returns how long it waited, which counts as waiting for admission."""
         text = await intake.read(http, http.client_max_size, seat)
         earlier: list[bytes] = []
-        waited_s = 0.0
+        waited_s = await upstreams.turns.for_request(retry=seat.retry)
         while True:  # Twice for a request that names its parent: a parsed body is too large to wait.
             async with seat.turn():
                 dialect, chat = _parse(kind, text, earlier, Place(bookmarks, rollout))
@@ -91,7 +91,7 @@ def add_routes(
             now = asyncio.get_running_loop().time
             asked = now()
             earlier = await worker.ancestry(rollout, dialect.follows or "")
-            waited_s = now() - asked
+            waited_s += now() - asked
             ensure(earlier, "A call that a client may have received has no row")
             seat.grow(len(text) + sum(map(len, earlier)))
 

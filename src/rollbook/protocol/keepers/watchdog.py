@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from contextlib import suppress
+from typing import Literal
 
 from rollbook.core.call import Incarnation
 from rollbook.core.cluster import run as barrier
@@ -14,6 +15,8 @@ from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import ask, now, within
 
 logger = logging.getLogger(__name__)
+
+_Sign = Literal["alive", "refused"] | None
 
 _NEIGHBOURS = 2
 _AT_FULL_RATE = 48
@@ -52,13 +55,15 @@ class Watchdog:
 
     async def _watch(self, target: Incarnation) -> None:
         misses, since = 0, 0.0
+        pings: list[asyncio.Task[_Sign]] = []
         while target in self._watched:
-            asked, refused = now(), False
-            try:
-                reply = await within(timing.PING_REPLY, self._process.network.call(target.worker, Ping()))
-            except Unreachable as error:
-                reply, refused = None, error.refused
-            misses = 0 if reply == Alive(target.number) else misses + 1
+            asked = now()
+            pings.append(self._process.crew.spawn(self._ping(target)))
+            await asyncio.wait(pings[-1:], timeout=timing.PING_REPLY)
+            # A busy worker answers late, and an answer to any ping shows that it lives.
+            signs = [ping.result() for ping in pings if ping.done()]
+            pings, refused = [ping for ping in pings if not ping.done()], "refused" in signs
+            misses = 0 if "alive" in signs else misses + 1
             since = asked if misses == 1 else since
             # Counting misses as well as time keeps a freeze of this process from being blamed on the worker.
             silent = misses >= 3 and now() - since >= timing.WORKER_SILENCE
@@ -66,6 +71,13 @@ class Watchdog:
                 await self._evict(target, "died" if refused else "went silent")
             urgent = misses or host_of(target.worker) == self._process.host
             await asyncio.sleep(timing.PING * (1 if urgent else max(1, len(self._watched) / _AT_FULL_RATE)))
+
+    async def _ping(self, target: Incarnation) -> _Sign:
+        try:
+            reply = await within(2 * timing.WORKER_SILENCE, self._process.network.call(target.worker, Ping()))
+        except Unreachable as error:
+            return "refused" if error.refused else None
+        return "alive" if reply == Alive(target.number) else None
 
     async def _others_agree(self, target: Incarnation) -> bool:
         """Keeps a keeper that is itself cut off from evicting workers that everyone else can reach."""
