@@ -1,7 +1,8 @@
 """More rows than the keepers can take in must cost time, and nothing else."""
 
 import asyncio
-from collections import Counter
+from collections import Counter, deque
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -9,9 +10,10 @@ from msgspec.structs import replace
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol import timing
-from rollbook.protocol.keepers import log
+from rollbook.protocol.keepers import dock, log
+from rollbook.protocol.keepers.dock import Dock
 from rollbook.protocol.keepers.replica import Replica
-from rollbook.protocol.workers import ledger, line
+from rollbook.protocol.workers import line
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.line import Line
 from rollbook.sim.connection import Connection
@@ -23,12 +25,13 @@ from tests.sim.stage import perform
 SCALE = 20
 """Every size is this many times smaller than in life, which keeps the checks quick."""
 ROW_BYTES = 100_000 // SCALE
+READ_BYTES = 2**16 // SCALE
 ROWS_PER_S = 50
 """What a keeper gets through. With three hosts, each is sent every row."""
 SIZES = [
     (line, "SHARD_BYTES"),
     (line, "LARGE_BYTES"),
-    (ledger, "LARGE_BYTES"),
+    (dock, "DOCK_BYTES"),
     (log, "SENT_BYTES"),
     (timing, "BYTES_PER_SECOND"),
 ]
@@ -36,10 +39,37 @@ SHAPE = {"shards": 3, "workers": 2, "latency_s": 0.001, "sync_s": 0.002, "clock_
 SHAPE |= {"small_buffers": False, "churns": False}
 
 
+class SlowReader:
+    """It reads a little from each connection in turn, and each in order."""
+
+    def __init__(self, scheduler):
+        self._scheduler, self._unread = scheduler, {}
+
+    def add(self, source, size, deliver):
+        idle = not self._unread
+        self._unread.setdefault(source, deque()).append([size if size > ROW_BYTES else size / SCALE, deliver])
+        if idle:
+            self._read()
+
+    def _read(self):
+        source, messages = next(iter(self._unread.items()))
+        size = min(messages[0][0], READ_BYTES)
+        messages[0][0] -= size
+        self._scheduler.after(size / (ROW_BYTES * ROWS_PER_S), self._pass_on, source)
+
+    def _pass_on(self, source):
+        messages = self._unread.pop(source)
+        if not messages[0][0]:
+            messages.popleft()[1]()
+        if messages:
+            self._unread[source] = messages
+        if self._unread:
+            self._read()
+
+
 @pytest.fixture(autouse=True)
 def large_rows_and_slow_keepers(monkeypatch):
-    """A keeper reads each connection in order, and the connections that have something share its time."""
-    generate, deliver, unread = Connection.generate, Network._deliver, {}
+    generate, deliver, readers = Connection.generate, Network._deliver, {}
 
     async def generate_large(self, call, basis):
         draft = await generate(self, call, basis)
@@ -48,11 +78,9 @@ def large_rows_and_slow_keepers(monkeypatch):
         return draft
 
     def deliver_slowly(self, source, peer, data, answer):
-        now, connections = self._world.now, unread.setdefault((self, peer), {})
-        others = sum(until > now for name, until in connections.items() if name != source.name)
-        seconds = (1 + others) * len(data) / (ROW_BYTES * ROWS_PER_S)
-        until = connections[source.name] = max(now, connections.get(source.name, 0)) + seconds
-        self._scheduler.after(until - now, deliver, self, source, peer, data, answer)
+        if peer not in readers:
+            readers[peer] = SlowReader(self._scheduler)
+        readers[peer].add(source.name, len(data), partial(deliver, self, source, peer, data, answer))
 
     for module, name in SIZES:
         monkeypatch.setattr(module, name, getattr(module, name) // SCALE)
@@ -123,7 +151,7 @@ async def a_leader_that_is_often_late_keeps_its_lead(stage):
 
 
 SCRIPTS = {
-    a_crowd_is_served_at_the_keepers_pace: (Plant(Line._fits, "<= SHARD_BYTES", "> 0"), "Calls failed"),
+    a_crowd_is_served_at_the_keepers_pace: (Plant(Line.fits, "<= SHARD_BYTES", "> 0"), "Calls failed"),
     a_checkpoint_holds_the_replies_that_are_in_line: (
         Plant(Gate.line_up, "self._in_line.add(attempt)", "pass"),
         "left out",
@@ -134,6 +162,20 @@ SCRIPTS = {
     ),
     a_leader_that_is_often_late_keeps_its_lead: (Plant(Replica._hear, "max(late_s,", "min(0,"), "deposed"),
 }
+
+
+async def a_row_from_each_of_many_workers(stage):
+    before = places(stage)
+    assert await outcomes(crowd(stage, 8 * ROWS_PER_S)) == {None: 8 * ROWS_PER_S}, "It was swamped."
+    assert places(stage) == before, "It was swamped."
+
+
+def test_leaders_call_in_the_rows_of_many_workers(monkeypatch):
+    shape = SHAPE | {"workers": 40}
+    monkeypatch.setattr(dock, "DOCK_BYTES", dock.DOCK_BYTES // 4)  # For keepers as slow as these.
+    assert not perform(a_row_from_each_of_many_workers, 1, **shape)
+    undone = Plant(Dock._call_in, "< DOCK_BYTES", ">= 0")
+    assert "swamped" in str(perform(a_row_from_each_of_many_workers, 1, undone, **shape))
 
 
 @pytest.mark.parametrize("script", SCRIPTS)

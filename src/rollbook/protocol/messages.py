@@ -48,6 +48,14 @@ class Superseded(Message):
     run: Run
 
 
+class Offer(Message):
+    """A large row is ready. Answered by `Done` once the shard's leader has room for it."""
+
+    shard: int
+    attempt: str
+    size: int
+
+
 class Inspect(Message):
     """Answered by `KeeperState`."""
 
@@ -324,7 +332,7 @@ class Gather(Message):
     seconds: float
 
 
-Relayed = Ask | Broadcast | Gather
+Relayed = Ask | Offer | Broadcast | Gather
 
 
 class Relay(Message):
@@ -345,7 +353,7 @@ class Gathered(Message):
 
 Verifying = Measure | Examine | Remake
 Replication = Survey | Fetch | Peek | Follow | Append
-KeeperRequest = Ask | Inspect | Listen | Enrol | Gather | Relay | Replication | Verifying
+KeeperRequest = Ask | Offer | Inspect | Listen | Enrol | Gather | Relay | Replication | Verifying
 WorkerRequest = Ping | Evict | Observe | Look | Poll | Errand
 Request = KeeperRequest | WorkerRequest
 Reply = (

@@ -72,9 +72,8 @@ DRAIN_IN_PAUSE = 30.0
 # Calls
 JOIN_PATIENCE = 1.0
 LEDGER_PATIENCE = 12.0
-PROMPT_ROW = 0.15
-REST = 3
-"""A line rests this many times as long as a large row took beyond `PROMPT_ROW`, up to `PEER`."""
+OFFER = 8.0
+"""How long a large row waits for its shard to call it in. It then goes anyway."""
 BEHIND = 2.0
 """Once rows wait this long for a shard, the calls that would join them are delayed before they generate."""
 TRICKLE = 0.5

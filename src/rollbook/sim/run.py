@@ -13,7 +13,7 @@ from unittest.mock import patch
 from rollbook.archive import files, loader, parts
 from rollbook.core.shard import lookup, queries, summary, upkeep
 from rollbook.protocol import timing
-from rollbook.protocol.keepers import election, janitor, log, reading
+from rollbook.protocol.keepers import dock, election, janitor, log, reading
 from rollbook.protocol.workers import line
 from rollbook.sim.bucket import Bucket
 from rollbook.sim.heir import heir_of
@@ -26,7 +26,10 @@ _SMALL_BUFFERS = (
     (election, "CHUNK_BYTES", 700),
     (log, "TAIL_BYTES", 300),
     (log, "SENT_BYTES", 700),
+    (log, "LONGEST_TAIL_BYTES", 1000),
     (line, "SHARD_BYTES", 300),
+    (line, "LARGE_BYTES", 80),
+    (dock, "DOCK_BYTES", 150),
     (log, "MAX_UNSYNCED_BYTES", 20_000),
     (queries, "PAGE_CALLS", 25),
 )

@@ -33,6 +33,7 @@ from rollbook.protocol.messages import (
     Listen,
     Measure,
     NotLeader,
+    Offer,
     Peek,
     Relay,
     Remake,
@@ -197,6 +198,8 @@ class Keeper:
         if isinstance(request, Ask):
             return NotLeader()
         replica = self.replicas.get(request.shard)
+        if isinstance(request, Offer):
+            return await replica.leading.dock.offer(request) if replica and replica.leading else NotLeader()
         if isinstance(request, Verifying):
             return await self._verify(request, replica) if replica else Declined()
         return await replica.handle(request) if replica else Declined()

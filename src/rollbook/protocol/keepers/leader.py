@@ -10,6 +10,7 @@ from rollbook.core.errors import ensure
 from rollbook.core.shard.lookup import Wanted
 from rollbook.core.shard.rules import Decision
 from rollbook.protocol import timing
+from rollbook.protocol.keepers.dock import Dock
 from rollbook.protocol.keepers.log import Log, Unreadable
 from rollbook.protocol.keepers.quorum import Deposed, Quorum
 from rollbook.protocol.messages import (
@@ -39,6 +40,7 @@ class Leader(Quorum):
 
     def __init__(self, process: Process, shard: int, term: int, log: Log) -> None:
         super().__init__(process, shard, term, log)
+        self.dock = Dock()
         self._lost_sends = 0
         """A new leader cannot tell how long ago a send was lost, so it takes them all to be recent."""
         self._straggling_until = now()
@@ -61,6 +63,17 @@ class Leader(Quorum):
         self.confirm_by(now())
 
     def answer(self, asked: Ask) -> Awaitable[Reply]:
+        command, reply = asked.command, self._begin(asked)
+        if isinstance(command, commands.Record | commands.Settle) and command.attempt in self.dock:
+            return self._clear_dock(command.attempt, reply)
+        return reply
+
+    async def _clear_dock(self, attempt: str, reply: Awaitable[Reply]) -> Reply:
+        answer = await reply
+        self.dock.clear(attempt)
+        return answer
+
+    def _begin(self, asked: Ask) -> Awaitable[Reply]:
         """A call's usual commands are decided here and now, and get a future, so that they need no task."""
         command, book = asked.command, self._log.book
         if self.deposed or not isinstance(command, _OF_A_CALL) or command.rollout not in book.rollouts:

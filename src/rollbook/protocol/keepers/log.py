@@ -36,6 +36,8 @@ logger = logging.getLogger(__name__)
 
 TAIL_BYTES = 2**20
 """How much of the durable log stays in memory, for followers that are slightly behind."""
+LONGEST_TAIL_BYTES = 2**24
+"""A leader keeps up to this much for a follower, since reading it back would slow a shard that is behind."""
 SENT_BYTES = 2**21
 """About the most in one message. Heartbeats wait behind it, and its receiver hears nothing until its end."""
 MAX_UNSYNCED_BYTES = 2**27
@@ -73,6 +75,8 @@ class Log:
         self._crew = crew
         self.uncache, self.check_index = file.uncache, index.check
         self.floor = 0
+        self.unsent: Callable[[], list[int]] = list
+        """Where each follower's copy ends."""
         self.synced = Signal()
         self.on_sync: Callable[[], None] | None = None
         self.peers: Callable[[], Sequence[Read]] = tuple
@@ -232,7 +236,8 @@ class Log:
             vouched = self._confirmed if end == self.end else self._vouched
             await self._file.write(start, self._from_tail(start, end), segment=self.segments[at - 1] == start)
             self.durable, self._vouched = end, vouched
-            del self._tail[: max(0, len(self._tail) - (self.end - end) - TAIL_BYTES)]
+            kept = max([TAIL_BYTES, *(end - at for at in self.unsent() if end - at <= LONGEST_TAIL_BYTES)])
+            del self._tail[: max(0, len(self._tail) - (self.end - end) - kept)]
             if self.on_sync:
                 self.on_sync()
             if self._step_due and not self._settling:

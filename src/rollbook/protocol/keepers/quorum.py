@@ -60,7 +60,10 @@ class Quorum:
         self._hedge: asyncio.TimerHandle | None = None
         self._hedged = 0
         """Up to here, every follower is prompt."""
-        log.on_sync = self._count
+        log.on_sync, log.unsent = self._count, self._ends
+
+    def _ends(self) -> list[int]:
+        return [] if self.deposed else [follower.end for follower in self._followers.values()]
 
     @property
     def confirmed(self) -> int:

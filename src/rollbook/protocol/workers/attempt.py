@@ -139,13 +139,19 @@ class Attempt:
             self._gate.enter(self.id)
 
     async def _turn(self, size: int) -> None:
-        self._line = self._ledger.line(self._shard, size)
-        if not self._line.enter(self.id, size):
-            began = now()
-            self._gate.line_up(self.id)
-            await self._line.wait(self.id, timing.IN_LINE - self._delayed_s)
-            self._delayed_s += now() - began
-            await self._check_presence()
+        line = self._line = self._ledger.line(self._shard, size)
+        if (first := line.enter(self.id, size)) and line.fits(size):
+            return
+        began = now() - self._delayed_s
+        self._gate.line_up(self.id)
+        if not first:
+            await line.wait(self.id, timing.IN_LINE - self._delayed_s)
+        if not line.fits(size):
+            await self._ledger.offer(
+                self._shard, self.id, size, min(timing.OFFER, began + timing.IN_LINE - now())
+            )
+        self._delayed_s = now() - began
+        await self._check_presence()
 
     def _leave_line(self) -> None:
         if line := self._line:

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from contextlib import suppress
 from typing import Any
 
 from rollbook.core.call import Incarnation
@@ -9,10 +10,11 @@ from rollbook.core.cluster.placement import keeper_name, shard_of
 from rollbook.core.commands import Answer, Command, Record, Refused
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
-from rollbook.protocol.messages import Ask, Declined, NotLeader, Outdated, Reply, Superseded
+from rollbook.protocol.messages import Ask, Declined, NotLeader, Offer, Outdated, Reply, Superseded
+from rollbook.protocol.ports import Unreachable
 from rollbook.protocol.process import Process
-from rollbook.protocol.waiting import now
-from rollbook.protocol.workers.line import LARGE_BYTES, Line
+from rollbook.protocol.waiting import now, within
+from rollbook.protocol.workers.line import Line, is_large
 from rollbook.protocol.workers.slack import Slack
 
 MAX_OVERDUE = 16
@@ -111,12 +113,23 @@ class Ledger:
             raise LedgerUnavailable(shard)
 
     def line(self, shard: int, size: int) -> Line:
-        return self._lines[shard][size > LARGE_BYTES]
+        return self._lines[shard][is_large(size)]
 
     def jammed_line(self, shard: int, *, large: bool) -> Line | None:
         """The line that a new call must wait for, if any. `large` is only a guess at its row."""
         small_rows, large_rows = self._lines[shard]
         return large_rows if large and large_rows.jammed else small_rows if small_rows.jammed else None
+
+    async def offer(self, shard: int, attempt: str, size: int, seconds: float) -> None:
+        """Returns once the row may be sent, or there is nobody to say."""
+        keeper = keeper_name(self._targets[shard])
+        answer = self._process.routes.send(keeper, Offer(shard, attempt, size), seconds)
+        self._in_flight[shard][answer] = None
+        try:
+            with suppress(Unreachable):
+                await within(seconds, answer)
+        finally:
+            del self._in_flight[shard][answer]
 
     def _workers(self) -> int:
         return len(self._process.view.run.roster)

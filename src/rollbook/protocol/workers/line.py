@@ -28,6 +28,10 @@ class LedgerBusy(ApiError):
         )
 
 
+def is_large(size: int) -> bool:
+    return size > LARGE_BYTES
+
+
 async def _unless_late(turn: asyncio.Future[None], seconds: float) -> None:
     timer = turn.get_loop().call_later(seconds, lambda: fail(turn, LedgerBusy()))
     try:
@@ -41,7 +45,7 @@ class Line:
 
     def __init__(self, workers: Callable[[], int]) -> None:
         self._workers = workers
-        self._under_way: dict[str, tuple[int, float]] = {}
+        self._under_way: dict[str, int] = {}
         self._bytes = 0
         self._waiting: OrderedDict[str, tuple[int, float, asyncio.Future[None]]] = OrderedDict()
         self._delayed: OrderedDict[asyncio.Future[None], None] = OrderedDict()
@@ -101,17 +105,9 @@ class Line:
 
     def leave(self, id: str) -> None:
         self._waiting.pop(id, None)
-        size, since = self._under_way.pop(id, (0, 0.0))
+        self._bytes -= self._under_way.pop(id, 0)
         if self._delayed:
             self._start(0.5 if self._long else 1.25 if self._waiting else 2)
-        # With many workers, one large row from each is too much. So after a slow one, the next stays back.
-        if size > LARGE_BYTES and not self._fits(size) and (slow_s := now() - since - timing.PROMPT_ROW) > 0:
-            asyncio.get_running_loop().call_later(min(timing.REST * slow_s, timing.PEER), self._free, size)
-        else:
-            self._free(size)
-
-    def _free(self, size: int) -> None:
-        self._bytes -= size
         while self._waiting:
             first, (size, _, turn) = next(iter(self._waiting.items()))
             if not self._take(first, size):
@@ -120,11 +116,12 @@ class Line:
             resolve(turn)
 
     def _take(self, id: str, size: int) -> bool:
-        if self._bytes and not self._fits(self._bytes + size):
+        if self._bytes and not self.fits(self._bytes + size):
             return False
-        self._under_way[id] = size, now()
+        self._under_way[id] = size
         self._bytes += size
         return True
 
-    def _fits(self, size: int) -> bool:
-        return size * self._workers() <= SHARD_BYTES
+    def fits(self, size: int) -> bool:
+        """Whether that is within this worker's share. A row that is not must be offered first."""
+        return not is_large(size) or size * self._workers() <= SHARD_BYTES

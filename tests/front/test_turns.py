@@ -1,0 +1,42 @@
+"""A crowd must not make one turn of a worker's loop long."""
+
+import asyncio
+
+import pytest
+
+from rollbook.adapters import turns
+from rollbook.adapters.turns import Turns
+from rollbook.core.errors import ApiError
+
+
+@pytest.fixture
+async def full(monkeypatch):
+    monkeypatch.setattr(turns, "TURN_S", -1)
+    return Turns()
+
+
+async def test_a_worker_that_keeps_up_never_waits():
+    assert await Turns().for_request(retry=False) == 0
+
+
+async def test_a_crowd_goes_a_few_to_a_turn_and_replies_go_first(full):
+    order = []
+
+    async def take(kind):
+        await (full.for_reply() if kind == "reply" else full.for_request(retry=kind == "retry"))
+        order.append(kind)
+
+    tasks = [asyncio.create_task(take(kind)) for kind in ("request", "retry", "reply") for _ in range(20)]
+    tasks.pop(5).cancel()
+    while (before := len(order)) < len(tasks):
+        await asyncio.sleep(0)
+        assert len(order) - before <= turns.WOKEN_PER_TURN
+    assert order == ["request"] + 20 * ["reply"] + 20 * ["retry"] + 18 * ["request"]
+
+
+async def test_a_request_that_waits_too_long_is_refused_and_a_reply_never(full, monkeypatch):
+    monkeypatch.setattr(turns, "PATIENCE_S", -1)
+    waits = full.for_reply(), full.for_reply(), full.for_request(retry=False)
+    _, reply, request = await asyncio.gather(*waits, return_exceptions=True)
+    assert reply is None
+    assert isinstance(request, ApiError) and (request.status, request.code) == (503, "worker_busy")
