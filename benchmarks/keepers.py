@@ -31,13 +31,13 @@ from rollbook.protocol.workers.ledger import Ledger
 from rollbook.server.launch import open_process
 
 TURNS = 33
-ROW_BYTES = 9000
 GENERATION_S = 0.1
 WARM_UP_S = 2
 
 
 class Load:
-    def __init__(self, workers: list[Process], gap_s: float) -> None:
+    def __init__(self, workers: list[Process], gap_s: float, row_bytes: int) -> None:
+        self._row = bytes(row_bytes)
         self._run = run = workers[0].view.run
         self._ledgers = [Ledger(each, Incarnation(each.name, run.roster[each.name])) for each in workers]
         for worker, ledger in zip(workers, self._ledgers, strict=True):
@@ -60,7 +60,7 @@ class Load:
         id, mark = f"chatcmpl-{random.randbytes(20).hex()}", Mark(random.randbytes(16), bytes(8), b"")
         steps = (step("user", mark.chain) + step("assistant", mark.chain)) * turn + step("user", mark.chain)
         request = CallRequest(rollout, Fingerprint(random.randbytes(16), quote, steps))
-        draft = commands.Draft(mark, bytes(60), bytes(ROW_BYTES))
+        draft = commands.Draft(mark, bytes(60), self._row)
 
         async def ask(command: commands.Command) -> tuple[commands.Answer, float]:
             began = time.monotonic()
@@ -102,7 +102,7 @@ async def main(options: argparse.Namespace) -> None:
         for worker in workers:
             await worker.view.refresh()
             stack.callback(worker.crew.spawn(worker.view.follow()).cancel)
-        offered = Load(workers, options.gap_ms / 1000)
+        offered = Load(workers, options.gap_ms / 1000, round(1000 * options.row_kb))
         for rate in options.rates:
             await offered.offer(rate, WARM_UP_S)
             before, offered.waits_s = spent(cluster), []
@@ -122,5 +122,6 @@ if __name__ == "__main__":
     parser.add_argument("--rates", type=int, nargs="+", default=[100, 1000], help="calls a second")
     parser.add_argument("--seconds", type=float, default=6, help="how long each is timed")
     parser.add_argument("--gap-ms", type=float, default=0, help="what the workers allow; 50 if saturated")
+    parser.add_argument("--row-kb", type=float, default=9, help="a first call's row has its whole history")
     gc.disable()  # Its pauses here would count as the keepers'.
     uvloop.run(main(parser.parse_args()))

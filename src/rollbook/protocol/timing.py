@@ -29,6 +29,8 @@ SETTLE_DELAY = 0.02
 """How long an outcome waits for another call's sync. No client waits for it."""
 HEDGE = 0.01
 """How long a round may take before the third copy is asked too."""
+HEDGE_ROUNDS = 3
+"""Or this many of the quicker follower's syncs, if that is longer. Or busy hosts would always ask both."""
 PEER = 2.0
 DROP_VOTER = 5.0
 SCRUB = 0.25

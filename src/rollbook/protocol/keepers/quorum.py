@@ -34,6 +34,8 @@ class _Follower:
     durable: int = 0
     goal: int = 0
     """Where the log ended when this copy began to catch up."""
+    sync_s: float = 0.0
+    """How long it has lately taken to answer for entries on its disk."""
     due: Signal = field(default_factory=Signal)
 
 
@@ -175,7 +177,9 @@ class Quorum:
 
     def _arm(self) -> None:
         if not self._hedge and (self._seen.outstanding or self._synced.outstanding):
-            self._hedge = asyncio.get_running_loop().call_later(timing.HEDGE, self._use_everyone)
+            usual_s = min((follower.sync_s for follower in self._followers.values()), default=0)
+            wait_s = min(max(timing.HEDGE, timing.HEDGE_ROUNDS * usual_s), timing.HEARTBEAT)
+            self._hedge = asyncio.get_running_loop().call_later(wait_s, self._use_everyone)
 
     def _use_everyone(self) -> None:
         self._hedge, self._hedged = None, self._seen.pushed
@@ -226,7 +230,7 @@ class Quorum:
             if self.deposed:
                 return
             pacer.sent(len(data) * paced)
-            sync = follower.durable < max(goal, self._synced.pushed)
+            sync, sent = follower.durable < max(goal, self._synced.pushed), now()
             reply = await self._tell(
                 host, Append(self.shard, self.term, boot, goal, start, data, start == first, sync)
             )
@@ -234,6 +238,8 @@ class Quorum:
                 return
             start = follower.end = reply.end
             follower.durable, follower.heard = reply.durable, now()
+            if sync:
+                follower.sync_s += (min(follower.heard - sent, timing.HEARTBEAT) - follower.sync_s) / 8
             self._count(host)
             if start >= end and not self._is_due(host, follower):
                 await follower.due.wait(_until_heartbeat())
