@@ -13,6 +13,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.keepers import dock, log
 from rollbook.protocol.keepers.dock import Dock
 from rollbook.protocol.keepers.replica import Replica
+from rollbook.protocol.keepers.watchdog import Watchdog
 from rollbook.protocol.workers import line
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.line import Line
@@ -78,9 +79,8 @@ def large_rows_and_slow_keepers(monkeypatch):
         return draft
 
     def deliver_slowly(self, source, peer, data, answer):
-        if peer not in readers:
-            readers[peer] = SlowReader(self._scheduler)
-        readers[peer].add(source.name, len(data), partial(deliver, self, source, peer, data, answer))
+        reader = readers.setdefault((self, peer), SlowReader(self._scheduler))
+        reader.add(source.name, len(data), partial(deliver, self, source, peer, data, answer))
 
     for module, name in SIZES:
         monkeypatch.setattr(module, name, getattr(module, name) // SCALE)
@@ -150,7 +150,24 @@ async def a_leader_that_is_often_late_keeps_its_lead(stage):
     assert stage.leader != leader
 
 
+async def a_worker_that_answers_late_is_not_evicted(stage):
+    before, worker = places(stage), stage.cluster.network.listening[stage.workers[0]]
+    handle = worker.handle
+
+    async def late(request):
+        await asyncio.sleep(1.5 * timing.PING_REPLY)
+        return await handle(request)
+
+    worker.handle = late
+    await asyncio.sleep(4 * timing.WORKER_SILENCE)
+    assert places(stage) == before, "It was evicted."
+
+
 SCRIPTS = {
+    a_worker_that_answers_late_is_not_evicted: (
+        Plant(Watchdog._ping, "2 * timing.WORKER_SILENCE", "timing.PING_REPLY"),
+        "evicted",
+    ),
     a_crowd_is_served_at_the_keepers_pace: (Plant(Line.fits, "<= SHARD_BYTES", "> 0"), "Calls failed"),
     a_checkpoint_holds_the_replies_that_are_in_line: (
         Plant(Gate.line_up, "self._in_line.add(attempt)", "pass"),
@@ -170,9 +187,8 @@ async def a_row_from_each_of_many_workers(stage):
     assert places(stage) == before, "It was swamped."
 
 
-def test_leaders_call_in_the_rows_of_many_workers(monkeypatch):
+def test_leaders_call_in_the_rows_of_many_workers():
     shape = SHAPE | {"workers": 40}
-    monkeypatch.setattr(dock, "DOCK_BYTES", dock.DOCK_BYTES // 4)  # For keepers as slow as these.
     assert not perform(a_row_from_each_of_many_workers, 1, **shape)
     undone = Plant(Dock._call_in, "< DOCK_BYTES", ">= 0")
     assert "swamped" in str(perform(a_row_from_each_of_many_workers, 1, undone, **shape))
