@@ -1,8 +1,11 @@
 """A cluster's directory and an archive that an older release wrote must open whole.
 
-    python -m tests.independent.older OLD_ROLLBOOK [--control etcd] [--keep]
+    python -m tests.independent.older OLD_ROLLBOOK [--control etcd] [--keep COMMIT]
 
 writes them with that program and opens them with this one. `--keep` stores them for `test_from_outside.py`.
+
+09acfcb is from before segments. 85cd057 has snapshots and an index of format 1: so that this little
+history would make some, it ran with segments of 2 KiB and shelved idle rollouts after 0.6 s.
 """
 
 import argparse
@@ -21,7 +24,6 @@ from tests.independent.probe_archives import stage
 from tests.independent.trainer import FULL
 from tests.support.ports import port_block
 
-KEPT = Path(__file__).with_name("written-by-09acfcb.tar.gz")
 PROGRAM = Path(sys.executable).with_name("rollbook")
 NAMES = ("first", "move", "last")
 
@@ -98,6 +100,11 @@ def reopen(b, facts):
     cluster, archive = b.cluster, str(b.cluster.folder / "archive")
     same(b, read(b, NAMES), facts["seen"], "reopened")
     b.equal([e["rollout"] for e in b.rows(f"endings?cursor={facts['cursor']}")], ["chain-0"], "an old cursor")
+    b.equal(
+        {each["rollout"] for each in b.rows(f"checkpoints/{b.checkpoint()}/rollouts")},
+        {each["rollout"] for each in facts["seen"]["checkpoints/last/rollouts"]} | {"unsaved"},
+        "the rollouts of the first new checkpoint",
+    )
     cluster.await_health()
     cluster.kill(cluster.hosts[0])
     cluster.revive(cluster.hosts[0], "empty")
@@ -136,20 +143,24 @@ def drive(program, folder, port, control, script):
     return bench
 
 
-def keep(folder, port):
+def kept(commit):
+    return Path(__file__).with_name(f"written-by-{commit}.tar.gz")
+
+
+def keep(commit, folder, port):
     """With no log, and with blanks for the path and the ports."""
     settings = (folder / "cluster/rollbook.toml").read_text().replace(str(folder), "$folder")
     for offset in (0, 5, 10, 999):
         settings = re.sub(rf"\b{port + offset}\b", f"$port{offset}", settings)
     (folder / "settings").write_text(re.sub(r'token = ".*"', 'token = "only-for-this-test"', settings))
-    with tarfile.open(KEPT, "w:gz") as tar:
+    with tarfile.open(kept(commit), "w:gz") as tar:
         for pattern in ("facts.json", "settings", "archive", "cluster/control.db*", "cluster/h*/ledger"):
             for path in folder.glob(pattern):
                 tar.add(path, path.relative_to(folder))
 
 
-def unpack(folder, port):
-    with tarfile.open(KEPT) as tar:
+def unpack(commit, folder, port):
+    with tarfile.open(kept(commit)) as tar:
         tar.extractall(folder, filter="data")
     ports = {f"port{offset}": port + offset for offset in (0, 5, 10, 999)}
     settings = Template((folder / "settings").read_text()).substitute(ports, folder=folder)
@@ -165,7 +176,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old")
     parser.add_argument("--control", choices=["sqlite", "etcd"], default="sqlite")
-    parser.add_argument("--keep", action="store_true")
+    parser.add_argument("--keep", metavar="COMMIT")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name, port_block() as port:
         folder = Path(name)
@@ -174,7 +185,7 @@ def main():
             options.old, folder, port, options.control, lambda b: facts.write_text(json.dumps(write(b)))
         )
         if options.keep:
-            keep(folder, port)
+            keep(options.keep, folder, port)
         new = open_again(folder, port, options.control)
     print(*old.failures, *new.failures, f"{len(new.failures)} of {new.cases} broken", sep="\n")
     return bool(old.failures or new.failures)

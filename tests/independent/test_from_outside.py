@@ -1,3 +1,5 @@
+import pytest
+
 from tests.independent.__main__ import main
 from tests.independent.older import open_again, unpack
 from tests.support.ports import port_block
@@ -13,9 +15,10 @@ def test_the_promises_hold_through_a_killed_worker_a_restore_and_a_full_restart(
         assert any(promise in line for line in kept), output
 
 
-def test_a_directory_and_an_archive_from_before_segments_open_whole(tmp_path):
+@pytest.mark.parametrize("commit", ["09acfcb", "85cd057"])
+def test_an_older_directory_and_its_archive_open_whole(tmp_path, commit):
     with port_block() as port:
-        unpack(tmp_path, port)
+        unpack(commit, tmp_path, port)
         bench = open_again(tmp_path, port)
     assert bench.cases > 100
     assert bench.failures == []
