@@ -28,8 +28,6 @@ class Ask(Message):
     """The keeper must know the run's record at least this well."""
     command: Command
     run: Run | None = None
-    waited_s: float = 0.0
-    """Since the first try."""
     gap_s: float = 0.0
     """The sender is busy enough for the shard's rounds to be this far apart."""
 

@@ -76,10 +76,10 @@ class Ledger:
                 raise Fenced
             if timeline and timeline < run.timeline:
                 raise TimelineEnded
-            if (waited := now() - began) > patience:
+            if now() - began > patience:
                 raise LedgerUnavailable(shard)
             told, gap_s = run if with_run else None, self._slack.gap_s()
-            asked = Ask(shard, self._sender, timeline, run.serial, command, told, waited, gap_s)
+            asked = Ask(shard, self._sender, timeline, run.serial, command, told, gap_s)
             reply = await self._try(host, asked)
             if isinstance(reply, Refused):
                 raise reply.error()
