@@ -261,6 +261,23 @@ def serves_an_overtaken_retry(run):
 
 
 @lie("Continuous", "not replayed")
+def gives_an_overtaken_try_with_a_key_a_row_beside_the_held_one(run):
+    run.add_stale_try(run.replayed(), keyed=True, left="close")
+
+
+@lie("Continuous", "not replayed")
+def gives_an_overtaken_retry_a_row_beside_the_held_one(run):
+    run.add_stale_try(run.replayed(), retry=1, left="close")
+
+
+@lie("Exact", "sent after it was called off")
+def serves_an_overtaken_try_with_a_key_among_three(run):
+    retry = run.after_the_pause()
+    run.add_stale_try(retry, keyed=True, at_the_model_s=0.01)
+    run.record.attempts.append(replace(retry, call=None, stub=None, taken=False, left="close", retry=1))
+
+
+@lie("Continuous", "not replayed")
 def replays_a_held_reply_only_to_the_second_try(run):
     run.add_stale_try(run.replayed(), at_the_model_s=-0.005)
 

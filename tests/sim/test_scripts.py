@@ -91,6 +91,14 @@ async def a_first_try_arrives_after_its_client_has_gone_on(stage):
     assert stale.exchange.error == "overtaken", "It made a row for nobody."
 
 
+@script(Plant(repeats._overtaken, "return by.has_child and", "return"), "503 overtaken")
+async def a_first_try_arrives_after_its_retry_was_answered(stage):
+    first, again = keyed_tries(stage)
+    await (retry := again()).over
+    await (stale := first()).over
+    assert stale.exchange.call == retry.exchange.call
+
+
 @script(Plant(Leader._rows, "if self.deposed:", "if False:"), "empty rows")
 async def a_leader_is_deposed_and_refolds_while_it_reads_a_page(stage):
     for _ in range(40):

@@ -88,7 +88,9 @@ def _check_replays(history: History, restore: Restore, verdict: Verdict) -> None
     replayed = 0
     for request, calls in committed.items():
         tries = history.tries.get((restore.timeline, request), ())
-        answers = [attempt for attempt in tries if attempt.call and not history.was_overtaken(attempt)]
+        # A late try that has no key may be taken for a second sample, or for a retry of one.
+        unclear = any(not each.keyed and not each.retry for each in tries)
+        answers = [each for each in tries if each.call and not (unclear and history.was_overtaken(each))]
         held = {call for call in calls if base[call].kind == "held"}
         # An agent that already had one reply to this request, and asks again, wants a new one.
         if not answers or (answers[0].role == "resample" and not held):

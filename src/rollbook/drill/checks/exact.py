@@ -273,7 +273,9 @@ def _uploaded(attempt: Attempt) -> float:
 
 
 def _beside_its_retry(history: History, attempt: Attempt) -> bool:
-    """It and its only retry each got a call of their own. Whichever came first, there should be one."""
+    """It and its retry each got a call of their own. Whichever came first, there should be one."""
+    if attempt.keyed and attempt.left == "retry" and history.was_overtaken(attempt):
+        return True
     tries = history.tries[attempt.timeline, attempt.request]
     if attempt.left != "retry" or len(tries) != 2 or tries[0] is not attempt:
         return False

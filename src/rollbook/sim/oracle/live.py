@@ -65,9 +65,17 @@ def _equals(world: World, exchange: Exchange) -> list[Exchange]:
 
 
 def _was_overtaken(world: World, exchange: Exchange) -> bool:
-    """It is a first try with a key, and a retry has arrived."""
-    retried = any(each.marked for each in _equals(world, exchange))
-    return bool(exchange.prompt.key) and not exchange.marked and retried
+    """It counts 0 and has a key, and a retry was still waiting, or took a reply that has been quoted."""
+    if not exchange.prompt.key or exchange.retry != 0:
+        return False
+    history, retries = world.history, [each for each in _equals(world, exchange) if each.marked]
+    # A disaster may lose a permission to send, and the ledger then takes the retry to be waiting.
+    since = -NEVER if world.shape.weather == "disaster" else exchange.arrived_at
+    if any(each.written_at >= since and each.prompt.key in (None, exchange.prompt.key) for each in retries):
+        return True
+    quotes = (each.prompt.quote for each in history.exchanges if each.arrived_at < NEVER)
+    quoted = {quote.chain for quote in quotes if quote}
+    return any(not each.call or history.calls[each.call].mark.chain in quoted for each in retries)
 
 
 def _was_called_off(world: World, exchange: Exchange) -> bool:
