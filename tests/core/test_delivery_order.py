@@ -23,5 +23,5 @@ def test_a_late_acknowledgement_is_a_late_delivery_only_if_the_reply_was_held_up
         ask(commands.Record("r", call, commands.Draft(Mark(call.encode(), b"", b""), b"", b"row"), Stamp(1)))
     ask(commands.Settle("r", "second", TAKEN, "taken"))
     ask(commands.Settle("r", "first", TAKEN, cause))
-    [outline] = ask(commands.ListOutlines(None, "r")).items
+    [outline] = ask(commands.ListOutlines(None, chosen=["r"])).items
     assert [step.id for step in sift(outline.steps)[0]] == [kept]

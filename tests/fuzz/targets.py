@@ -215,7 +215,7 @@ def archive_index(data):
         book.apply(fact, 0)
     asked = [
         commands.ListCalls(scope, None, False),
-        commands.ListOutlines(None, None),
+        commands.ListOutlines(None),
         commands.FindCut(scope),
     ]
     for rollout in rollouts:

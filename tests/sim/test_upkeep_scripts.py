@@ -11,12 +11,15 @@ from rollbook.archive.loader import Loader
 from rollbook.core.cluster import retention, run
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.cluster.retention import Target
+from rollbook.core.errors import ApiError
 from rollbook.core.facts import Card
 from rollbook.core.lineage import Link
 from rollbook.core.shard import transfer, upkeep
 from rollbook.core.shard.census import Recount, Roll
 from rollbook.core.tally import Tally
+from rollbook.protocol.control.harvest import Harvest
 from rollbook.protocol.control.retention import CheckpointDeleter
+from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.control.verification import Verification
 from rollbook.protocol.keepers import examination
 from rollbook.protocol.keepers.examination import Examiner
@@ -77,6 +80,23 @@ async def a_call_comes_for_an_ended_rollout_that_is_not_loaded_yet(stage):
     late = stage.fleet.send(prompt, 2, stage.workers[0], marked=False, pinned=False)
     await late.over
     assert late.exchange.error == "rollout_ended", "It was admitted."
+    await finish()
+
+
+@script(Plant(transfer._rollouts_of, "return command.chosen", "return []"), "still_loading", **ARCHIVING)
+async def samples_are_asked_for_while_other_rollouts_are_still_to_come(stage):
+    prompt, finish = await restore_half_loaded(stage)
+    live = next(iter(stage.world.history.starts[2].base.rollouts))
+
+    async def outcome(*rollouts):
+        pages = Harvest(Shards(stage.program(stage.workers[0]).session)).outlines_of(rollouts)
+        try:
+            return [len(outline.steps) async for page in pages for outline in page]
+        except ApiError as error:
+            return error.code
+
+    assert (found := await stage.start(stage.workers[0], outcome(live))) == [1], found
+    assert await stage.start(stage.workers[0], outcome(live, prompt.rollout)) == "still_loading"
     await finish()
 
 

@@ -29,7 +29,7 @@ class Offline:
             yield [replace(row, data=self._rows[row.id]) for row in page.items]
 
     async def outlines(self) -> AsyncIterator[list[Outline]]:
-        async for page in self._pages(commands.ListOutlines(self._scope, None)):
+        async for page in self._pages(commands.ListOutlines(self._scope)):
             assert isinstance(page, commands.OutlinePage)
             yield page.items
 

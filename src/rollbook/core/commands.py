@@ -238,7 +238,6 @@ class ListOutlines(Message):
     """A checkpoint's rollouts, or the present timeline's, each as of one moment. See `OutlinePage`."""
 
     scope: Scope | None
-    rollout: str | None
     cursor: Cursor = (0, 0)
     chosen: list[str] = []
     """Only these, in this order."""

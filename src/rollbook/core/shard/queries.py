@@ -168,7 +168,7 @@ def _outlines(book: Book, query: commands.ListOutlines) -> commands.OutlinePage:
     """A rollout is never divided between pages: whether one call is left out depends on the others."""
     book.require(query.chosen)
     chosen = Page(list(enumerate(query.chosen))[query.cursor[0] :], None)
-    scope, page = query.scope, chosen if query.chosen else _listed(book, query.rollout, query.cursor)
+    scope, page = query.scope, chosen if query.chosen else book.by_number(query.cursor[0], PAGE_CALLS)
     epoch = scope.epoch if scope else None
     found: list[commands.Outline] = []
     size = 0
@@ -178,7 +178,7 @@ def _outlines(book: Book, query: commands.ListOutlines) -> commands.OutlinePage:
         branch = book.branch(rollout, scope.timeline if scope else 0)
         ended, calls = branch.ended_by(epoch), branch.calls_in(epoch)
         size += len(ended.metadata) if ended else 0
-        if calls or query.rollout or query.chosen:
+        if calls or query.chosen:
             found.append(commands.Outline(rollout, ended, [_step(call, scope) for call in calls]))
     return commands.OutlinePage(found, _after(page))
 

@@ -79,13 +79,23 @@ def too_early(book: Book, base: Timeline, command: commands.Command) -> commands
     of_a_checkpoint = getattr(command, "scope", None) and not isinstance(command, commands.TraceCall)
     if of_a_checkpoint or isinstance(command, _UNAFFECTED):
         return None
-    rollout = (
-        command.request.rollout if isinstance(command, commands.Arrive) else getattr(command, "rollout", None)
-    )
-    if rollout in book.rollouts and book.summary.timeline in book.rollouts[rollout].branches:
-        return None  # It has been let through before, and the search below takes longer than a call.
-    if rollout and rollout_digest(rollout) not in (base.expected or b""):
+    if (rollouts := _rollouts_of(command)) and not any(_to_come(book, base, each) for each in rollouts):
         return None
     if isinstance(command, commands.Arrive):
         return commands.Refused(410, "rollout_ended", "This rollout has ended.")
     return commands.Done() if isinstance(command, commands.Settle) else commands.LOADING
+
+
+def _rollouts_of(command: commands.Command) -> list[str]:
+    """With none, it is about them all."""
+    if isinstance(command, commands.Arrive):
+        return [command.request.rollout]
+    if isinstance(command, commands.ListOutlines):
+        return command.chosen
+    return [rollout] if (rollout := getattr(command, "rollout", None)) else []
+
+
+def _to_come(book: Book, base: Timeline, rollout: str) -> bool:
+    if rollout in book.rollouts and book.summary.timeline in book.rollouts[rollout].branches:
+        return False  # It has been let through before, and the search below takes longer than a call.
+    return rollout_digest(rollout) in (base.expected or b"")

@@ -37,7 +37,7 @@ class Harvest:
 
     async def _settled(self, shard: int, rollouts: list[str]) -> list[Outline]:
         """An agent can have its last reply before the ledger knows, so this waits for sends under way."""
-        query = commands.ListOutlines(None, None, chosen=rollouts)
+        query = commands.ListOutlines(None, chosen=rollouts)
         deadline, backoff = now() + timing.CLIENT_SILENCE + timing.PEER, 0.005
         awaited: set[str] | None = None
         while True:
@@ -54,7 +54,7 @@ class Harvest:
 
     async def outlines(self, checkpoint: Checkpoint | None) -> AsyncIterator[list[Outline]]:
         """Every rollout of a checkpoint, or of the present timeline."""
-        query = commands.ListOutlines(checkpoint.scope if checkpoint else None, None)
+        query = commands.ListOutlines(checkpoint.scope if checkpoint else None)
         for shard in self._shards.numbers:
             seen = Tally()
             async for page in self._shards.pages(shard, query):

@@ -91,7 +91,7 @@ class RolloutDeleter:
         return Outcome(rollout, "kept", "sending", f"A reply of rollout {rollout} is being sent. Ask again.")
 
     async def _foresee(self, rollout: str) -> Outcome:
-        query = commands.ListOutlines(None, rollout)
+        query = commands.ListOutlines(None, chosen=[rollout])
         page = await self._shards.ask_about(rollout, query)
         assert isinstance(page, commands.OutlinePage)
         live = any(outline.steps and not outline.ended for outline in page.items)
