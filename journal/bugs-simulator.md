@@ -216,3 +216,10 @@ Seed 60513416 at `e1da9f1`, `endings`. An id with no calls, which the trainer ha
 a restore from a half-loaded archive. The tombstone had an empty branch for the new timeline, so the rollout's ending, which came later, was
 never seen there. It now gets a branch only if there is something in it. We found it by running only the seeds whose shapes combine
 archives, deletions and churn, or are otherwise rare, which is where the last sweep's failures had been.
+
+## A key ended another client's request
+
+Seed 50017550 at `452ee8e`, `error`. Two forks had sent equal requests, one with a key, and a restore owed both their replies. The one
+with no key asked first and was given the other's call, which kept its key. So the keyed request counted as its retry, and it got 410.
+Letting a request prefer calls without a key would mend that run, but not one where only the keyed call is owed. A call now takes the key of
+whoever replays it, even if that is none, as it already did for another key.

@@ -106,6 +106,16 @@ def test_a_keyed_request_that_counts_no_lower_replaces_an_open_retry(shard, coun
     assert shard.fates() == {"first": "abandoned", "second": "open"}
 
 
+@pytest.mark.parametrize("key", [None, b"other"])
+def test_a_key_does_not_end_another_request_that_is_replaying_its_call(shard, key):
+    shard.arrive("x", key=b"key")
+    shard.record("x", Stamp(1))
+    shard.settle("x", CUT)
+    assert isinstance(shard.arrive("twin", key=key, at=B), commands.Replay)
+    assert isinstance(shard.arrive("again", key=b"key"), commands.Generate)
+    assert shard.record("twin", Stamp(1)) == Done()
+
+
 def test_a_call_whose_row_was_lost_is_told_so_again(shard):
     shard.arrive("x")
     answers = [shard.ask(commands.Record("r", "x", None, Stamp(1))) for _ in range(2)]

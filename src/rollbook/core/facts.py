@@ -71,6 +71,7 @@ class Claimed(RolloutFact, frozen=True, tag=6):
     attempt: str
     holder: Incarnation
     key: bytes | None
+    """The call's from here on. An empty one means none, and `None` leaves it as it is."""
     retry: int = 0
 
 

@@ -238,7 +238,7 @@ class Book(Lookup):
             case facts.Claimed():
                 call = self.unsettled[fact.call] = branch.calls[fact.call]
                 call.claim = Claim(fact.attempt, fact.holder, retry=fact.retry)
-                call.key = fact.key or call.key
+                call.key = call.key if fact.key is None else fact.key or None
                 call.note(Sighting(None, "replay", fact.holder.worker, self.summary.open_epoch))
                 branch.other_attempts[fact.attempt] = call.id
                 if branch.index:

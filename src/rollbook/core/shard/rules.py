@@ -123,7 +123,8 @@ class Decision(Entry):
             if action is not Action.NEW:
                 self._evict(earlier, "retried")
             if action is Action.REPLAY:
-                self.add(facts.Claimed(request.rollout, earlier.id, attempt, sender, request.key, retry))
+                key = request.key or b""  # Or else the client with the old key could end this request.
+                self.add(facts.Claimed(request.rollout, earlier.id, attempt, sender, key, retry))
                 return self._next_step(request.rollout, attempt)
             if action is Action.REPLACE:
                 replaces = earlier.id
