@@ -1,7 +1,9 @@
 """A client gives up on a slow request, leaves its socket open and retries. Either may arrive first."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
+import openai
 import pytest
 
 from tests.support.waiting import until
@@ -111,6 +113,20 @@ def test_a_loop_that_counts_afresh_gets_through_at_the_count_that_it_had_reached
     assert hidden.answer().status == 410
     agent.let_generate()
     agent.wait_for_fate(retry.answer().id, "delivered")
+
+
+def test_a_loop_around_the_sdk_gets_through_in_one_round_while_its_last_socket_is_open(scene):
+    agent, (last, _) = scene.agent(), tries(openai.DEFAULT_MAX_RETRIES, "turn-1")
+    hidden, url = agent.generating(last), f"{scene.cluster.next_worker()}/r/{agent.rollout}/v1"
+    request = {**agent.fields, "messages": agent.messages, "extra_headers": {"Idempotency-Key": "turn-1"}}
+    with openai.OpenAI(base_url=url, api_key=scene.cluster.token) as client, ThreadPoolExecutor() as pool:
+        reply = pool.submit(client.chat.completions.create, **request)
+        try:
+            assert hidden.answer().error == (410, "call_abandoned")
+        finally:
+            agent.let_generate()
+        agent.wait_for_fates("abandoned", "delivered")
+        assert list(agent.rows())[1] == reply.result().id
 
 
 @pytest.mark.parametrize(("count", "loser"), [(1, 0), (0, 1)])
