@@ -7,6 +7,7 @@ import pytest
 from rollbook.adapters import turns
 from rollbook.adapters.turns import Turns
 from rollbook.core.errors import ApiError
+from rollbook.protocol import timing
 
 
 @pytest.fixture
@@ -40,3 +41,20 @@ async def test_a_request_that_waits_too_long_is_refused_and_a_reply_never(full, 
     _, reply, request = await asyncio.gather(*waits, return_exceptions=True)
     assert reply is None
     assert isinstance(request, ApiError) and (request.status, request.code) == (503, "worker_busy")
+
+
+async def test_a_wait_for_a_turn_shortens_the_wait_for_a_named_parent(front, monkeypatch):
+    """Each has a limit of its own, and the two together would pass 30 s."""
+
+    async def late_turn(_, *, retry):
+        return timing.ADMISSION - 0.05
+
+    monkeypatch.setattr(Turns, "for_request", late_turn)
+    front.worker.ancestry = lambda *_: asyncio.Event().wait()
+    body = {"model": "m", "input": "Go on.", "previous_response_id": "resp_1"}
+    headers = {"Authorization": f"Bearer {front.token}"}
+    async with (
+        asyncio.timeout(10),
+        front.http.post("/r/r/v1/responses", json=body, headers=headers) as answer,
+    ):
+        assert (answer.status, (await answer.json())["error"]["code"]) == (503, "not_admitted")

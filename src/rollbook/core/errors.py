@@ -11,6 +11,11 @@ class ApiError(Exception):
         self.message = message
 
 
+class NotAdmitted(ApiError):
+    def __init__(self) -> None:
+        super().__init__(503, "not_admitted", "The call could not be admitted within 30 s. Try again.")
+
+
 class TurnedAway(ApiError):
     """The ledger refused a request, and made no call of it."""
 

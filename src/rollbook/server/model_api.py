@@ -11,8 +11,9 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from rollbook.adapters.upstream import Rejected, Upstreams
-from rollbook.core.errors import ApiError, ensure
+from rollbook.core.errors import ApiError, NotAdmitted, ensure
 from rollbook.core.request import CallRequest, checked_name
+from rollbook.protocol import timing
 from rollbook.protocol.ports import Caller
 from rollbook.server import intake, meters
 from rollbook.server.auth import require_rollout_key
@@ -77,21 +78,25 @@ def add_routes(
 
     async def understand(
         kind: type[Dialect], http: web.Request, rollout: str, seat: Seat
-    ) -> tuple[Dialect, ChatRequest, float]:
-        """Also returns how long it waited, which counts as waiting for admission."""
+    ) -> tuple[Dialect, ChatRequest]:
+        """Its waits add up in the seat, and count as waiting for admission."""
         text = await intake.read(http, http.client_max_size, seat)
         earlier: list[bytes] = []
-        waited_s = await upstreams.turns.for_request(retry=seat.retry)
+        seat.waited_s += await upstreams.turns.for_request(retry=seat.retry)
         while True:  # Twice for a request that names its parent: a parsed body is too large to wait.
             async with seat.turn():
                 dialect, chat = _parse(kind, text, earlier, Place(bookmarks, rollout))
             if chat:
                 seat.grow(len(chat.for_engine))
-                return dialect, chat, waited_s + seat.waited_s
+                return dialect, chat
             now = asyncio.get_running_loop().time
             asked = now()
-            earlier = await worker.ancestry(rollout, dialect.follows or "")
-            waited_s += now() - asked
+            try:
+                async with asyncio.timeout(timing.ADMISSION - seat.waited_s):
+                    earlier = await worker.ancestry(rollout, dialect.follows or "")
+            except TimeoutError:
+                raise NotAdmitted from None
+            seat.waited_s += now() - asked
             ensure(earlier, "A call that a client may have received has no row")
             seat.grow(len(text) + sum(map(len, earlier)))
 
@@ -101,11 +106,11 @@ def add_routes(
         key = http.headers.get("Idempotency-Key")
         retry = _retry_count(http.headers.get("x-stainless-retry-count", ""))
         with room.seat(rollout, retry=bool(retry or key)) as seat:
-            dialect, chat, waited_s = await understand(kind, http, rollout, seat)
+            dialect, chat = await understand(kind, http, rollout, seat)
             digest = sha256(key.encode("utf-8", "surrogatepass")).digest()[:16] if key else None
             request = CallRequest(rollout, chat.fingerprint, digest, retry, timeline, kind.id_prefix)
             caller = HttpCaller(http, rollout, dialect, chat, upstreams, seat.add)
-            return await answer(http, request, caller, waited_s)
+            return await answer(http, request, caller, seat.waited_s)
 
     async def answer(
         http: web.Request, request: CallRequest, caller: HttpCaller, waited_s: float

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from rollbook.core import commands
 from rollbook.core.call import CUT, TAKEN, TAKEN_SLOWLY, UNKNOWN, UNSENT, Event, Stamp
-from rollbook.core.errors import ApiError, TurnedAway
+from rollbook.core.errors import ApiError, NotAdmitted, TurnedAway
 from rollbook.core.lineage import Link
 from rollbook.core.request import CallRequest
 from rollbook.core.worker.gate import Gate, Phase
@@ -159,7 +159,7 @@ class Attempt:
             line.leave(self.id)
 
     def _too_late(self) -> None:
-        self.stop(ApiError(503, "not_admitted", "The call could not be admitted within 30 s. Try again."))
+        self.stop(NotAdmitted())
 
     async def _reply(self, step: commands.Answer) -> commands.Draft | None:
         """Have the caller's reply ready. Returns its row, unless the ledger has that already."""
