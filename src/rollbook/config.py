@@ -1,5 +1,6 @@
 """The cluster's one configuration file, which is the same on every host."""
 
+import os
 import re
 from difflib import get_close_matches
 from ipaddress import ip_address
@@ -225,6 +226,12 @@ def http_url(endpoint: tuple[str, int], *, tls: bool = False) -> str:
     address, port = endpoint
     scheme = "https" if tls else "http"
     return f"{scheme}://[{address}]:{port}" if ":" in address else f"{scheme}://{address}:{port}"
+
+
+def archive_location(given: str | os.PathLike[str]) -> str:
+    """As a worker must be told it, since its current directory is another."""
+    text = os.fspath(given)
+    return os.path.abspath(expanduser(text)) if text and "://" not in text else text
 
 
 def public_url(url: str) -> str:

@@ -14,6 +14,7 @@ from typing import TypeVar
 from rollbook.adapters.index import Database, remove_index, uncache
 from rollbook.adapters.threads import Threads
 from rollbook.core.shard.shelf import Changes
+from rollbook.durable import sync_directory
 from rollbook.protocol.waiting import fail
 
 T = TypeVar("T")
@@ -43,14 +44,6 @@ def _watch(done: asyncio.Future[T], left_s: int, timers: list[asyncio.TimerHandl
         timers.append(asyncio.get_running_loop().call_later(1, _watch, done, left_s - 1, timers))
     else:
         fail(done, OSError(f"The disk has not finished a write in {STALL_S} s."))
-
-
-def sync_directory(path: Path) -> None:
-    fd = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(fd)
-    finally:
-        os.close(fd)
 
 
 def _put(fd: int, offset: int, data: bytes) -> None:

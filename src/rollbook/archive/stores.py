@@ -15,9 +15,9 @@ from urllib.parse import unquote
 from obstore import exceptions
 from obstore.store import S3Store
 
-from rollbook.adapters.disk import sync_directory
 from rollbook.config import S3_URL
 from rollbook.core.errors import ApiError
+from rollbook.durable import sync_directory
 
 T = TypeVar("T")
 

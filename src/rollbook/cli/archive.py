@@ -1,6 +1,5 @@
 """Saving and loading checkpoints, and `rollbook archive ...`, which needs no cluster."""
 
-import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import replace
@@ -32,19 +31,16 @@ app = typer.Typer(no_args_is_help=True, help="List, check and prune saved checkp
 Location = Annotated[str, Argument(metavar="ARCHIVE", help="A directory, or s3://BUCKET/PREFIX.")]
 
 
-def absolute(location: str) -> str:
-    return location if not location or "://" in location else os.path.abspath(os.path.expanduser(location))
-
-
 @contextmanager
 def opened(location: str, doing: str | None = "Reading the archive") -> Iterator["Archive"]:
     """Its errors become messages and exit codes."""
     from rollbook.archive.files import Archive
+    from rollbook.config import archive_location
     from rollbook.core.errors import ApiError
 
     try:
         with working(doing):
-            yield Archive(absolute(location))
+            yield Archive(archive_location(location))
     except ApiError as error:
         fail(error, Exit.USAGE if error.status == 400 else Exit.FAILED)
 

@@ -28,6 +28,13 @@ Workers = Annotated[int | None, Option(min=1, help="Workers on each host.")]
 Control = Annotated[Literal["sqlite", "etcd"] | None, Option(help="The control store.")]
 Seed = Annotated[int | None, Option(help="Decides the traffic and the faults.")]
 Processes = Annotated[int | None, Option(min=1, max=256, help="Processes of the generator, and of the stub.")]
+FirstKb = Annotated[float | None, Option(min=0, help="Size of a rollout's first request.")]
+LastKb = Annotated[float | None, Option(min=0, help="Size of its last.")]
+Latency = Annotated[float | None, Option(min=0, help="Median seconds to generate a reply.")]
+Think = Annotated[float | None, Option(min=0, help="Mean seconds from a reply to the next call.")]
+Driven = Annotated[
+    Path | None, Option("--dir", metavar="DIR", help="Drive the cluster of `rollbook up --dir DIR`.")
+]
 Phases = Annotated[
     list[str] | None,
     Option(
@@ -50,19 +57,17 @@ def run(
     seed: Seed = None,
     processes: Processes = None,
     rollouts: Annotated[int | None, Option(min=1, help="Rollouts alive at once.")] = None,
-    first_kb: Annotated[float | None, Option(min=0, help="Size of a rollout's first request.")] = None,
-    last_kb: Annotated[float | None, Option(min=0, help="Size of its last.")] = None,
-    latency: Annotated[float | None, Option(min=0, help="Median seconds to generate a reply.")] = None,
-    think: Annotated[float | None, Option(min=0, help="Mean seconds from a reply to the next call.")] = None,
+    first_kb: FirstKb = None,
+    last_kb: LastKb = None,
+    latency: Latency = None,
+    think: Think = None,
     checkpoints: Annotated[int | None, Option(min=1, help="Checkpoints to commit.")] = None,
     restores: Annotated[int | None, Option(min=0, help="Restores among them.")] = None,
     play: Annotated[float | None, Option(min=0, help="Seconds of calls between steps.")] = None,
     drain: Annotated[float | None, Option(min=0, max=28, help="`drain_s` of each prepare.")] = None,
     hold: Annotated[float | None, Option(min=0, max=28, help="Seconds that each snapshot takes.")] = None,
     phase: Phases = None,
-    directory: Annotated[
-        Path | None, Option("--dir", metavar="DIR", help="Drive the cluster of `rollbook up --dir DIR`.")
-    ] = None,
+    directory: Driven = None,
     config: Config = None,
     urls: Urls = None,
     stub_seed: Annotated[int | None, Option(help="The --seed of that cluster's stub.")] = None,

@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from rollbook.cli.connect import Json
+from rollbook.cli.connect import Exit, Json, fail
 from rollbook.cli.output import print_json
 
 
@@ -43,7 +43,7 @@ def init(
       rollbook init --config /etc/rollbook.toml
     """
     from rollbook.config import ConfigError, load
-    from rollbook.host.doors import initialize
+    from rollbook.host.init import initialize
 
     entries = [entry.strip().partition("=") for listed in host or () for entry in listed.split(",")]
     hosts = [{"name": name, "address": address.strip("[]")} for name, _, address in entries if name]
@@ -60,8 +60,7 @@ def init(
     try:
         said = initialize(config, {name: value for name, value in given.items() if value is not None})
     except ConfigError as error:
-        typer.echo(f"rollbook init: {error}", err=True)
-        raise typer.Exit(1) from error
+        fail(f"rollbook init: {error}", Exit.FAILED)
     if as_json:
         print_json({"config": str(config.absolute()), "certificates": load(config).certificates})
     else:

@@ -7,6 +7,8 @@ from typing import Annotated
 
 import typer
 
+from rollbook.cli.connect import Exit, fail
+
 
 def node(
     config: Annotated[
@@ -42,5 +44,4 @@ def node(
     try:
         run_node(config, host or socket.gethostname(), log)
     except ConfigError as error:
-        typer.echo(f"rollbook node: {error}", err=True)
-        raise typer.Exit(1) from error
+        fail(f"rollbook node: {error}", Exit.FAILED)

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from rollbook.cli.connect import Json
+from rollbook.cli.connect import Exit, Json, fail
 from rollbook.cli.output import print_json, working
 
 if TYPE_CHECKING:
@@ -56,9 +56,8 @@ def recover(
             with working("Asking the keepers"):
                 done = asyncio.run(_recover(load(config), shard, accept_loss, as_json))
     except (ConfigError, ControlUnavailable) as error:
-        typer.echo(f"rollbook recover: {error}", err=True)
-        raise typer.Exit(1) from error
-    raise typer.Exit(0 if done else 1)
+        fail(f"rollbook recover: {error}", Exit.FAILED)
+    raise typer.Exit(0 if done else Exit.FAILED)
 
 
 async def _recover_etcd(config: "Config", host: str, accept_loss: bool, as_json: bool) -> bool:

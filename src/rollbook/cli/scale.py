@@ -8,7 +8,21 @@ import typer
 from typer import Argument, Option
 
 from rollbook.cli.connect import Config, Exit, Urls, fail
-from rollbook.cli.drill import Control, Hosts, Json, Seed, Workers, drill_errors, given, target_of
+from rollbook.cli.drill import (
+    Control,
+    Driven,
+    FirstKb,
+    Hosts,
+    Json,
+    LastKb,
+    Latency,
+    Seed,
+    Think,
+    Workers,
+    drill_errors,
+    given,
+    target_of,
+)
 from rollbook.cli.output import plain, print_json
 
 CALLERS_PER_WORKER = 64
@@ -27,10 +41,10 @@ def scale(
     port: Annotated[int, Option(min=1, max=65535, help="The trainer's, for TCP and UDP.")] = 8390,
     processes: Annotated[int, Option(min=1, max=256, help="Of the generator, on each machine.")] = 6,
     rollouts: Annotated[int | None, Option(min=1, help="Rollouts alive at once, in all.")] = None,
-    first_kb: Annotated[float | None, Option(min=0, help="Size of a rollout's first request.")] = None,
-    last_kb: Annotated[float | None, Option(min=0, help="Size of its last.")] = None,
-    latency: Annotated[float | None, Option(min=0, help="Median seconds to generate a reply.")] = None,
-    think: Annotated[float | None, Option(min=0, help="Mean seconds from a reply to the next call.")] = None,
+    first_kb: FirstKb = None,
+    last_kb: LastKb = None,
+    latency: Latency = None,
+    think: Think = None,
     checkpoints: Annotated[int | None, Option(min=1, help="Checkpoints to time.")] = None,
     hold: Annotated[float | None, Option(min=0, max=25, help="Seconds that each snapshot takes.")] = None,
     play: Annotated[float | None, Option(min=1, help="Seconds of calls after each.")] = None,
@@ -42,9 +56,7 @@ def scale(
     hosts: Hosts = None,
     workers: Workers = None,
     control: Control = None,
-    directory: Annotated[
-        Path | None, Option("--dir", metavar="DIR", help="Drive the cluster of `rollbook up --dir DIR`.")
-    ] = None,
+    directory: Driven = None,
     config: Config = None,
     urls: Urls = None,
     as_json: Json = False,

@@ -6,7 +6,7 @@ from typing import Annotated, Literal
 import typer
 from typer import Option
 
-from rollbook.cli.connect import Json
+from rollbook.cli.connect import Exit, Json, fail
 from rollbook.cli.output import print_json
 
 _P99_DEFAULT = "3 x the median"
@@ -91,5 +91,4 @@ def stub(
     try:
         serve(model, imitated, listen, port, processes)
     except OSError as error:
-        typer.echo(f"Cannot serve on {listen} port {port}: {error.strerror}", err=True)
-        raise typer.Exit(1) from error
+        fail(f"Cannot serve on {listen} port {port}: {error.strerror}", Exit.FAILED)

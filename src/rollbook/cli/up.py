@@ -8,7 +8,7 @@ from typing import Annotated, Literal
 
 import typer
 
-from rollbook.cli.archive import absolute
+from rollbook.cli.connect import Exit, fail
 from rollbook.cli.output import print_json
 
 
@@ -112,7 +112,7 @@ def up(
       rollbook up --dir run1
       rollbook up --dir run2 --hosts 16 --workers 4 --upstream http://gpu0:8000/v1
     """
-    from rollbook.config import ConfigError
+    from rollbook.config import ConfigError, archive_location
     from rollbook.host.local_cluster import run_cluster
     from rollbook.host.local_config import Wishes
 
@@ -137,15 +137,14 @@ def up(
         rebuild_after,
         tls,
         engine,
-        archive and absolute(archive),
+        archive and archive_location(archive),
         move_mib_s=move_mib_s,
         quota_mib=disk_quota,
     )
     try:
         run_cluster(directory, wishes, stub_arguments, _say_json if as_json else _say)
     except ConfigError as error:
-        typer.echo(f"rollbook up: {error}", err=True)
-        raise typer.Exit(1) from error
+        fail(f"rollbook up: {error}", Exit.FAILED)
 
 
 def _say(message: str, **_: object) -> None:

@@ -31,6 +31,7 @@ from rollbook.client.records import (
 from rollbook.client.samples import Ending, Sample
 from rollbook.client.transport import Listing, Transport, parse
 from rollbook.client.verification import Verification
+from rollbook.config import archive_location
 
 OnDoubt = Literal["refuse", "cancel"]
 Location = str | os.PathLike[str]
@@ -107,7 +108,9 @@ class AsyncRollbook(ClientBase):
         self, name: str, to: Location | None = None, *, timeout_s: float = TRANSFER_TIMEOUT_S
     ) -> Saved:
         """Write a committed checkpoint to a shared directory, to S3, or to the cluster's `archive`."""
-        return parse(Saved, await self._transfer(name, "save", {"to": _location(to)}, timeout_s))
+        return parse(
+            Saved, await self._transfer(name, "save", {"to": to and archive_location(to)}, timeout_s)
+        )
 
     async def load(
         self,
@@ -121,7 +124,7 @@ class AsyncRollbook(ClientBase):
 
         If it has many ended rollouts, they follow in the background, unless `whole` says otherwise.
         """
-        body = {"from": _location(source), "whole": whole}
+        body = {"from": source and archive_location(source), "whole": whole}
         return parse(Checkpoint, await self._transfer(name, "load", body, timeout_s))
 
     async def _transfer(self, name: str, action: str, body: dict[str, Any], timeout_s: float) -> Any:
@@ -380,12 +383,6 @@ def _batches(names: Iterable[str]) -> list[list[str]]:
         raise TypeError(f"Give a list of names, such as [{names!r}].")
     every = list(dict.fromkeys(names))
     return [every[start : start + DELETIONS_AT_ONCE] for start in range(0, len(every), DELETIONS_AT_ONCE)]
-
-
-def _location(location: Location | None) -> str | None:
-    """A worker's current directory is not the trainer's."""
-    text = None if location is None else os.fspath(location)
-    return os.path.abspath(os.path.expanduser(text)) if text and "://" not in text else text
 
 
 def _rollout(rollout: str) -> str:

@@ -2,7 +2,6 @@
 
 import asyncio
 import errno
-import os
 import socket
 from pathlib import Path
 
@@ -40,17 +39,13 @@ def _unusable(address: str, ports: range) -> dict[int, str]:
         try:
             machine.try_port(address, port)
         except OSError as error:
-            found[port] = _cause(error)
+            found[port] = machine.cause(error)
     return found
 
 
 def _is_reserved(port: int) -> bool:
     spans = [span.split("-") for span in _RESERVED.read_text().strip().split(",") if span]
     return any(int(span[0]) <= port <= int(span[-1]) for span in spans)
-
-
-def _cause(error: OSError) -> str:
-    return os.strerror(error.errno) if error.errno and error.errno > 0 else error.strerror or "no answer"
 
 
 async def other(config: Config, host: str) -> Finding:
@@ -68,7 +63,7 @@ async def other(config: Config, host: str) -> Finding:
     blocked = {port: e for port, e in errors.items() if e and not isinstance(e, ConnectionRefusedError)}
     if blocked:
         return check.fail(
-            f"Cannot reach {', '.join(map(str, blocked))}: {_cause(next(iter(blocked.values())))}.",
+            f"Cannot reach {', '.join(map(str, blocked))}: {machine.cause(next(iter(blocked.values())))}.",
             f"Start that machine, and let TCP ports {ports[0]} to {ports[-1]} through between the hosts.",
         )
     if errors[config.peer_endpoint(f"{host}/k")[1]]:

@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from rollbook.config import Config, ConfigError
-from rollbook.host.machine import write_private
+from rollbook.durable import write_private
 from rollbook.tls import CA, CERTIFICATE, KEY
 
 LIFETIME = timedelta(days=3650)

@@ -17,7 +17,6 @@ Which hosts have a seat is in the run's record (`etcd_seats.py`). A host with no
 
 import asyncio
 import logging
-import platform
 import secrets
 import shutil
 from collections.abc import AsyncIterator
@@ -32,9 +31,10 @@ from rollbook.adapters.control import joining_marker
 from rollbook.adapters.etcd import EtcdStore
 from rollbook.adapters.etcd_gateway import Json
 from rollbook.adapters.etcd_peers import DISK_METHOD, Peer, Peers
-from rollbook.config import Config, http_url
+from rollbook.config import Config
+from rollbook.durable import sync_directory
+from rollbook.host.etcd_command import bootstrap_flags, environment, standing_flags
 from rollbook.host.etcd_seats import LOOK_S, Seats
-from rollbook.host.machine import sync_dir
 from rollbook.host.process import child
 from rollbook.protocol.ports import ControlUnavailable
 
@@ -46,22 +46,6 @@ ELECTION_WAIT_S = 3.0
 CATCH_UP_LIMIT_S = 20.0
 REMINDER_S = 10.0
 STOP_GRACE_S = 1.0
-
-TUNING = [
-    "--heartbeat-interval=30",
-    "--election-timeout=300",  # Each member draws its own timeout, from this to twice this.
-    "--pre-vote=true",
-    "--auto-compaction-mode=periodic",
-    "--auto-compaction-retention=5m",
-    "--snapshot-count=10000",
-    "--max-txn-ops=4096",
-    "--max-request-bytes=8388608",
-    # This check wants five seconds of calm before each change. Ours commit only with the others' quorum.
-    "--strict-reconfig-check=false",
-    "--logger=zap",
-    "--log-level=error",
-    "--log-outputs=stderr",
-]
 
 
 def has_data(config: Config, host: str) -> bool:
@@ -107,10 +91,8 @@ class Member:
                     await self._seats.wait_for_one(peers)
                 self._joining.touch()
                 flags = await self._choose_start(peers)
-            command = self._command(flags)
-            async with child(
-                command, grace_s=STOP_GRACE_S, pass_fds=[self._lock], env=_environment()
-            ) as etcd:
+            command = [self._program, *standing_flags(self._config, self._host, self._data), *flags]
+            async with child(command, grace_s=STOP_GRACE_S, pass_fds=[self._lock], env=environment()) as etcd:
                 log.info("etcd has pid %d", etcd.pid)
                 if not await self._become_voter(peers, etcd):
                     with suppress(ProcessLookupError):
@@ -163,11 +145,11 @@ class Member:
     def _from_disk(self) -> list[str]:
         log.info("etcd starts from its disk: the other members have no quorum")
         # Ignored if the data is whole. If it is not, "existing" forbids a new cluster.
-        flags = self._bootstrap_flags("existing", {self._host: self._peer_url})
+        flags = bootstrap_flags("existing", {self._host: self._peer_url})
         if (marker := survivor_marker(self._config, self._host)).exists():
             log.warning("etcd forgets the other members, as `rollbook recover` asked")
             marker.unlink()
-            sync_dir(self._data)
+            sync_directory(self._data)
             flags.append("--force-new-cluster")
         return flags
 
@@ -178,8 +160,8 @@ class Member:
         log.info("etcd founds a new cluster: no member has any data")
         self._wipe()
         self._founding.touch()
-        sync_dir(self._data)
-        flags = self._bootstrap_flags("new", {self._host: self._peer_url})
+        sync_directory(self._data)
+        flags = bootstrap_flags("new", {self._host: self._peer_url})
         return [*flags, f"--initial-cluster-token={secrets.token_hex(8)}"]
 
     async def _has_turn(self, peers: Peers, url: str) -> bool:
@@ -196,7 +178,7 @@ class Member:
             member.get("name") or names.get(member["peerURLs"][0], member["ID"]): member["peerURLs"][0]
             for member in added["members"]
         }
-        return self._bootstrap_flags("existing", cluster)
+        return bootstrap_flags("existing", cluster)
 
     async def _leave(self, peers: Peers, url: str) -> None:
         for member in await peers.members(url):
@@ -214,7 +196,7 @@ class Member:
         with suppress(FileNotFoundError):
             self._data.rename(discarded)
         self._data.mkdir(mode=0o700)
-        sync_dir(self._data.parent)
+        sync_directory(self._data.parent)
         shutil.rmtree(discarded, ignore_errors=True)
 
     async def _become_voter(self, peers: Peers, etcd: asyncio.subprocess.Process) -> bool:
@@ -251,7 +233,7 @@ class Member:
         complete = self._is_founder and voters >= len(self._members)
         if complete:
             self._founding.unlink(missing_ok=True)
-            sync_dir(self._data)
+            sync_directory(self._data)
         store = EtcdStore([self._client_url], self._config.etcd_prefix, initialize=complete, tls=self._tls)
         async with aclosing(store):
             await store.read()
@@ -282,47 +264,6 @@ class Member:
         finally:
             await runner.cleanup()
 
-    @staticmethod
-    def _bootstrap_flags(state: str, cluster: dict[str, str]) -> list[str]:
-        members = ",".join(f"{name}={url}" for name, url in cluster.items())
-        return [f"--initial-cluster-state={state}", f"--initial-cluster={members}"]
-
-    def _command(self, bootstrap_flags: list[str]) -> list[str]:
-        def listen(url: str) -> str:
-            return http_url((self._config.listen, urlsplit(url).port or 0), tls=bool(self._tls))
-
-        return [
-            self._program,
-            f"--name={self._host}",
-            f"--data-dir={self._data}",
-            f"--listen-client-urls={listen(self._client_url)}",
-            f"--advertise-client-urls={self._client_url}",
-            f"--listen-peer-urls={listen(self._peer_url)}",
-            f"--initial-advertise-peer-urls={self._peer_url}",
-            *bootstrap_flags,
-            *(_mutual_tls(Path(self._config.certificates)) if self._config.certificates else ()),
-            *TUNING,
-        ]
-
-
-def _mutual_tls(folder: Path) -> list[str]:
-    flags = [
-        f"cert-file={folder / tls.CERTIFICATE}",
-        f"key-file={folder / tls.KEY}",
-        f"trusted-ca-file={folder / tls.CA}",
-        "client-cert-auth=true",
-    ]
-    return [
-        *(f"--{port}{flag}" for port in ("", "peer-") for flag in flags),
-        # A host with several addresses may connect from one that its certificate does not name.
-        "--experimental-peer-skip-client-san-verification=true",
-    ]
-
 
 def _voters(members: list[Json]) -> int:
     return sum(not member.get("isLearner") for member in members)
-
-
-def _environment() -> dict[str, str]:
-    """Leaves out ours, from which etcd would take proxies and settings of its own."""
-    return {"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {}

@@ -5,9 +5,10 @@ from contextlib import aclosing
 from rollbook import tls
 from rollbook.adapters.etcd_peers import Peer, Peers
 from rollbook.config import Config, ConfigError
+from rollbook.durable import write_private
 from rollbook.host.etcd_member import has_data, survivor_marker
 from rollbook.host.etcd_seats import Seats
-from rollbook.host.machine import claim_dir, write_private
+from rollbook.host.machine import claim_dir
 
 
 async def recover_etcd(config: Config, host: str, *, accept_loss: bool) -> None:

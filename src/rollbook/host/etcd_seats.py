@@ -24,7 +24,7 @@ from rollbook.adapters.etcd_gateway import Json
 from rollbook.adapters.etcd_peers import Peers
 from rollbook.config import Config, Site
 from rollbook.core.cluster import hosts
-from rollbook.host.machine import write_private
+from rollbook.durable import write_private
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.view import View
 

@@ -3,26 +3,26 @@
 import asyncio
 import importlib.metadata
 import signal
-import ssl
 import time
 from collections.abc import Callable, Sequence
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
 
-import aiohttp
 import msgspec
 from msgspec.structs import replace
 
 from rollbook import tls
-from rollbook.adapters.control import control_copy_ready, open_control
+from rollbook.adapters.control import open_control
 from rollbook.adapters.rendering import load_format
 from rollbook.config import Config, ConfigError, http_url, load, public_url
+from rollbook.durable import open_private, sync_directory, write_private
 from rollbook.host import certificates, machine
 from rollbook.host.local_config import CONFIG_NAME, LOOPBACK, Plan, Wishes, plan, store
 from rollbook.host.node import ONE_COPY
 from rollbook.host.process import child, describe_exit, run_until_signalled, send
+from rollbook.host.readiness import listens, readiness
 from rollbook.protocol.ports import ControlUnavailable
 
 STOP_GRACE_S = 8.0
@@ -149,7 +149,7 @@ class _Cluster:
         started, said = time.monotonic(), False
         for name, node in nodes.items():
             for index in range(self._config.workers):
-                while node.returncode is None and await _listens(self._config.http_endpoint(name, index)):
+                while node.returncode is None and await listens(self._config.http_endpoint(name, index)):
                     waited = time.monotonic() - started
                     if self._hurried or waited > DRAIN_S:
                         for each in nodes.values():
@@ -163,8 +163,8 @@ class _Cluster:
     async def _run_part(self, part: _Part) -> None:
         """A part that dies stays dead."""
         part.log.parent.mkdir(mode=0o700, exist_ok=True)
-        machine.sync_dir(self._directory)
-        with open(part.log, "ab", opener=machine.open_private) as log:
+        sync_directory(self._directory)
+        with open(part.log, "ab", opener=open_private) as log:
             offset = log.tell()
             async with child(
                 part.command, grace_s=STOP_GRACE_S, own_group=True, stdout=log, stderr=log
@@ -177,35 +177,15 @@ class _Cluster:
         self._say(f"{part.name} {outcome}. Its log is {part.log}.")
 
     async def _wait_until_healthy(self) -> None:
-        config = self._config
-        health_urls = {f"{url}/healthz": host for host in self._hosts for url in config.worker_urls(host)}
         reminded = time.monotonic()
-        trust = ssl.create_default_context(cafile=tls.https_ca(config))
-        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=5)) as session:
-
-            async def status(url: str) -> int | None:
-                with suppress(aiohttp.ClientError, TimeoutError):
-                    async with session.get(url, ssl=trust) as response:
-                        return response.status
-                return None
-
-            async def on_its_way_out(host: str) -> bool:
-                """Such a host is never healthy."""
-                url, key = config.worker_urls(host)[0], {"Authorization": f"Bearer {config.token}"}
-                with suppress(aiohttp.ClientError, TimeoutError):
-                    async with session.get(f"{url}/v1/hosts", ssl=trust, headers=key) as response:
-                        states = {h["name"]: h["state"] for h in (await response.json()).get("hosts", ())}
-                        return bool(states) and states.get(host) != "active"
-                return False
+        async with readiness(self._config) as ready:
 
             async def late_part() -> _Part | None:
-                if self._stub_port and await status(http_url((LOOPBACK, self._stub_port))) is None:
+                if self._stub_port and await ready.status(http_url((LOOPBACK, self._stub_port))) is None:
                     return self._parts[0]
-                for url, host in health_urls.items():  # Stops at the first, to spare a busy machine.
-                    if not control_copy_ready(config, host):
-                        return self._hosts[host]
-                    if await status(url) != 200 and not await on_its_way_out(host):
-                        return self._hosts[host]
+                for host, part in self._hosts.items():  # Stops at the first, to spare a busy machine.
+                    if not await ready.host(host):
+                        return part
                 return None
 
             while late := await late_part():
@@ -229,7 +209,7 @@ class _Cluster:
         path = self._directory / "cluster.json"
         ca = {"ca": tls.https_ca(config)} if config.https else {}
         description = msgspec.json.encode({"format": 1, "token": config.token, **ca, "hosts": hosts})
-        machine.write_private(path, msgspec.json.format(description) + b"\n")
+        write_private(path, msgspec.json.format(description) + b"\n")
         return path
 
     def _announce(self, took_s: float) -> None:
@@ -249,22 +229,13 @@ async def _retire(node: asyncio.subprocess.Process, config: Config, host: str) -
     """It may have had a SIGTERM already, and a second one would cut its open calls short."""
     send(node, signal.SIGUSR1)
     for index in range(config.workers):
-        while node.returncode is None and await _listens(config.http_endpoint(host, index)):
+        while node.returncode is None and await listens(config.http_endpoint(host, index)):
             await asyncio.sleep(POLL_S)
     send(node, signal.SIGTERM)
 
 
 def _model_servers(config: Config) -> str:
     return ", ".join(map(public_url, config.upstreams))
-
-
-async def _listens(endpoint: tuple[str, int]) -> bool:
-    try:
-        _, writer = await asyncio.wait_for(asyncio.open_connection(*endpoint), 1)
-    except OSError as error:
-        return isinstance(error, TimeoutError)
-    writer.close()
-    return True
 
 
 @cache

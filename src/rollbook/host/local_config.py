@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from rollbook.config import HOST_NAME, HOST_NAME_RULE, Config, ConfigError, Engine, Host, http_url, load
-from rollbook.host.machine import write_private
+from rollbook.durable import write_private
 
 LOOPBACK = "127.0.0.1"
 CONFIG_NAME = "rollbook.toml"

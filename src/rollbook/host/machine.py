@@ -11,6 +11,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from rollbook.config import Config, ConfigError
+from rollbook.durable import sync_directory
 
 LOCK_WAIT_S = 2.0
 
@@ -22,7 +23,7 @@ def claim_dir(path: Path, command: str) -> Iterator[int]:
         created = [folder for folder in (path, *path.parents) if not folder.exists()]
         path.mkdir(mode=0o700, parents=True, exist_ok=True)
         for folder in created:
-            sync_dir(folder.parent)
+            sync_directory(folder.parent)
         descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
     except OSError as error:
         raise ConfigError(f"Cannot use the directory {path}: {error.strerror}.") from error
@@ -57,30 +58,6 @@ def _try_lock(descriptor: int) -> bool:
     return True
 
 
-def sync_dir(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
-def open_private(path: str, flags: int) -> int:
-    return os.open(path, flags, 0o600)
-
-
-def write_private(path: Path, data: bytes) -> None:
-    """Replaces the file atomically and durably, with mode 0600."""
-    draft = path.with_name(f".{path.name}.new")
-    draft.unlink(missing_ok=True)
-    with open(draft, "xb", opener=open_private) as file:
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
-    sync_dir(path.parent)
-
-
 def host_ports(config: Config, host: str) -> range:
     first = config.http_endpoint(host, 0)[1]
     unused = 0 if config.etcd_members() else 2
@@ -93,6 +70,11 @@ def try_port(address: str, port: int) -> None:
     ).close()
 
 
+def cause(error: OSError) -> str:
+    """Without the address that `socket` adds to its message."""
+    return os.strerror(error.errno) if error.errno and error.errno > 0 else error.strerror or "no answer"
+
+
 def require_free_ports(address: str, ports: Iterable[int], advice: str) -> None:
     deadline = time.monotonic() + LOCK_WAIT_S
     for port in ports:
@@ -102,9 +84,8 @@ def require_free_ports(address: str, ports: Iterable[int], advice: str) -> None:
                 break
             except OSError as error:
                 if time.monotonic() > deadline:
-                    cause = os.strerror(error.errno) if error.errno and error.errno > 0 else error
                     raise ConfigError(
-                        f"Cannot listen on port {port} of {address}: {cause}. {advice}"
+                        f"Cannot listen on port {port} of {address}: {cause(error)}. {advice}"
                     ) from error
                 time.sleep(0.02)
 

@@ -1,0 +1,57 @@
+"""Whether a host has started, or has stopped, as seen from outside it."""
+
+import asyncio
+import ssl
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+
+import aiohttp
+
+from rollbook import tls
+from rollbook.adapters.control import control_copy_ready
+from rollbook.config import Config
+
+
+class Readiness:
+    def __init__(self, config: Config, session: aiohttp.ClientSession) -> None:
+        self._config = config
+        self._session = session
+
+    async def status(self, url: str) -> int | None:
+        with suppress(aiohttp.ClientError, TimeoutError):
+            async with self._session.get(url) as response:
+                return response.status
+        return None
+
+    async def host(self, host: str) -> bool:
+        if not control_copy_ready(self._config, host):
+            return False
+        for url in self._config.worker_urls(host):
+            if await self.status(f"{url}/healthz") != 200:
+                return await self._on_its_way_out(host)
+        return True
+
+    async def _on_its_way_out(self, host: str) -> bool:
+        """Such a host is never healthy."""
+        url, key = self._config.worker_urls(host)[0], {"Authorization": f"Bearer {self._config.token}"}
+        with suppress(aiohttp.ClientError, TimeoutError):
+            async with self._session.get(f"{url}/v1/hosts", headers=key) as response:
+                states = {h["name"]: h["state"] for h in (await response.json()).get("hosts", ())}
+                return bool(states) and states.get(host) != "active"
+        return False
+
+
+@asynccontextmanager
+async def readiness(config: Config) -> AsyncIterator[Readiness]:
+    connector = aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=tls.https_ca(config)))
+    async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(total=5)) as session:
+        yield Readiness(config, session)
+
+
+async def listens(endpoint: tuple[str, int]) -> bool:
+    try:
+        _, writer = await asyncio.wait_for(asyncio.open_connection(*endpoint), 1)
+    except OSError as error:
+        return isinstance(error, TimeoutError)
+    writer.close()
+    return True
