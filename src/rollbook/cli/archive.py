@@ -10,14 +10,7 @@ import typer
 from typer import Argument, Option
 
 from rollbook.cli.checkpoint import Name, print_checkpoint
-from rollbook.cli.connect import (
-    DEFAULT_TIMEOUT_S,
-    Exit,
-    Json,
-    Target,
-    fail,
-    with_target,
-)
+from rollbook.cli.connect import DEFAULT_TIMEOUT_S, Exit, Json, Target, fail, with_target
 from rollbook.cli.output import plain, print_json, print_table, working
 
 if TYPE_CHECKING:

@@ -6,12 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from typer import Argument, Option
 
-from rollbook.cli.connect import (
-    Exit,
-    Json,
-    Target,
-    with_target,
-)
+from rollbook.cli.connect import Exit, Json, Target, with_target
 from rollbook.cli.output import plain, print_json, print_table
 
 if TYPE_CHECKING:

@@ -6,12 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from typer import Option
 
-from rollbook.cli.connect import (
-    Exit,
-    Json,
-    Target,
-    with_target,
-)
+from rollbook.cli.connect import Exit, Json, Target, with_target
 from rollbook.cli.output import FIRST_SIGN_S, NEXT_SIGN_S, plain, print_json
 
 if TYPE_CHECKING:
