@@ -6,6 +6,7 @@ import uuid
 from base64 import b64encode
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import lru_cache
 from typing import Any
 
 import msgspec
@@ -95,14 +96,26 @@ class Engine:
                 "reasoning_content": message.pop("reasoning", None),
             }
         entries = [
-            {"token": piece.decode(), "logprob": logprob, "bytes": [*piece], "top_logprobs": ()}
-            for piece, logprob in zip(sampled.pieces, sampled.logprobs, strict=True)
+            _Logprob(token, logprob, numbers)
+            for (token, numbers), logprob in zip(map(_spelled, sampled.pieces), sampled.logprobs, strict=True)
         ]
         if request.return_tokens_as_token_ids:
             for entry, token in zip(entries, sampled.token_ids, strict=True):
-                entry["token"] = f"token_id:{token}"
+                entry.token = f"token_id:{token}"
         logprobs = {"content": entries} if request.logprobs else None
         return {"message": message, "logprobs": logprobs, "finish_reason": sampled.finish_reason}
+
+
+class _Logprob(msgspec.Struct, gc=False):
+    token: str
+    logprob: float
+    bytes: msgspec.Raw
+    top_logprobs: tuple[()] = ()
+
+
+@lru_cache(4096)
+def _spelled(piece: bytes) -> tuple[str, msgspec.Raw]:
+    return piece.decode(), msgspec.Raw(msgspec.json.encode([*piece]))
 
 
 def _text(request: Request, sampled: Sampled) -> dict[str, Any]:

@@ -110,10 +110,10 @@ async def _answer(model: Model, engine: Engine, updates: Updates, http: web.Requ
         return error(503, "Generation is paused.")
 
     version, generation = updates.version, model.generate(request)
+    sampled = engine.vocabulary.sample(request, generation)  # Now, while the prompt is in the CPU's cache.
     finished = await updates.generate(generation.latency_s)
     if request.stub and request.stub.status != 200:
         return error(request.stub.status, f"The request asked the stub for status {request.stub.status}.")
-    sampled = engine.vocabulary.sample(request, generation)
     if not finished:
         sampled = sampled._replace(finish_reason="abort")
     late_s = max(0.0, time.monotonic() - received - generation.latency_s)
