@@ -7,10 +7,10 @@ from statistics import fmean
 
 from rollbook.drill.checks import History
 from rollbook.drill.figures import Spread, stall_s
-from rollbook.drill.record import Attempt, Pause, Usage
+from rollbook.drill.record import Attempt, Pause, Record, Usage
 
 SETTLING_S = 5.0
-"""Calls sent this soon after a start, a reopening or a restore meet the crowd that was waiting for it."""
+"""Calls sent this soon after a reopening or a restore meet the crowd that was waiting for it."""
 Figures = Iterator[tuple[str, float]]
 
 
@@ -37,11 +37,15 @@ def measure(history: History) -> Figures:
     yield "clock_error_ms", 1000 * max((clock.error_s for clock in record.clocks), default=0)
 
 
-def _rate_and_cost(history: History) -> Figures:
-    """Over the second half of the time before the first pause, when the load is steady."""
-    record = history.record
+def _warmed_up(record: Record) -> tuple[float, float]:
+    """The second half of the time before the first pause. In the first, each agent stores a whole history."""
     until = record.pauses[0].began if record.pauses else record.attempts[-1].sent
-    since = (record.start.at + until) / 2
+    return (record.start.at + until) / 2, until
+
+
+def _rate_and_cost(history: History) -> Figures:
+    record = history.record
+    since, until = _warmed_up(record)
     rate = sum(each.taken and since < each.arrived < until for each in record.attempts) / (until - since)
     yield "calls_per_s", rate
     steady: dict[str, dict[str, list[Usage]]] = defaultdict(lambda: defaultdict(list))
@@ -119,13 +123,14 @@ def _latencies(history: History) -> Figures:
     record = history.record
     crowds = [each[0].sent for each in history.attempts.values() if each]
     crowds = sorted(crowds + [pause.ended for pause in record.pauses])
-    steady: list[Attempt] = []
-    crowded: list[Attempt] = []
+    warm, _ = _warmed_up(record)
+    phases: dict[str, list[Attempt]] = {"steady": [], "crowded": [], "starting": []}
     for attempt in record.attempts:
         if attempt.taken and not history.may_be_replay(attempt) and not history.meets_pause(attempt):
             since_s = attempt.sent - crowds[bisect(crowds, attempt.sent) - 1]
-            (crowded if since_s < SETTLING_S else steady).append(attempt)
-    for name, calls in (("steady", steady), ("crowded", crowded)):
+            phase = "starting" if attempt.sent < warm else "crowded" if since_s < SETTLING_S else "steady"
+            phases[phase].append(attempt)
+    for name, calls in phases.items():
         yield from _spread(f"{name}_added", [*map(added_s, calls)])
         yield from _spread(f"{name}_stub_late", [attempt.stub_late_s for attempt in calls])
         slowest = sorted(calls, key=added_s)[int(0.99 * len(calls)) :]

@@ -13,13 +13,15 @@ SNAPSHOT_AFTER_S = 4.0
 """The agents save their state this long after the prepare that is to be restored is due."""
 RESTORE_LIMIT_S = 3.0
 """They go on this long after the restore is due."""
+REWARM_S = 30.0
+"""Restored rollouts are in the ledger already, so their first calls store little."""
 LEAVING_PER_S = 0.01
 """The share of waiting clients that give up in each second of a pause."""
 
 
 class Plan(Struct, frozen=True):
     """Calls flow for `warm_s`. With a restore there follow a checkpoint, a stop of `audit_s` in which the
-    ledger is read, the restore, and `warm_s` more. Then come the checkpoints that are timed."""
+    ledger is read, the restore, and up to 30 s more. Then come the checkpoints that are timed."""
 
     name: str
     settings: Settings
@@ -57,7 +59,8 @@ class Plan(Struct, frozen=True):
 
     @property
     def pauses(self) -> list[float]:
-        first = (self.resume if self.settings.restores else self.start) + self.warm_s
+        restores = self.settings.restores
+        first = self.resume + min(self.warm_s, REWARM_S) if restores else self.start + self.warm_s
         return [first + number * self._period_s for number in range(self.settings.checkpoints)]
 
     @property
