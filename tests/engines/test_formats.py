@@ -1,6 +1,5 @@
 """The join between a parent's tokens and new turns, judged against a full render."""
 
-import json
 import sys
 import threading
 
@@ -11,6 +10,7 @@ from rollbook.adapters.rendering import load_format
 from rollbook.config import ConfigError
 from rollbook.wire.engine import Generation
 from rollbook.wire.engine_tokens import Conversation, Parsed, ToolCall
+from rollbook.wire.jsontext import dumps_for_tokenizer
 from tests.engines.support import SMOL
 from tests.wire.samples import assistant, call, result, user
 
@@ -77,7 +77,7 @@ def test_other_threads_run_while_a_long_prompt_is_tokenised(formats, name):
 
 
 def talk(*messages, **fields):
-    return Conversation(json.dumps({"messages": messages, **fields}).encode())
+    return Conversation(dumps_for_tokenizer({"messages": messages, **fields})[1])
 
 
 @pytest.mark.parametrize("name", ["smol", "template", "family"])

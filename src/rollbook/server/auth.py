@@ -5,10 +5,11 @@ import hmac
 from aiohttp import web
 
 from rollbook.core.errors import ApiError
+from rollbook.text import utf8
 
 
 def rollout_key(token: str, rollout: str) -> str:
-    return hmac.new(_bytes(token), _bytes(rollout), "sha256").hexdigest()
+    return hmac.digest(utf8(token), utf8(rollout), "sha256").hex()
 
 
 def require_token(request: web.BaseRequest, token: str) -> None:
@@ -29,8 +30,4 @@ def require_rollout_key(request: web.BaseRequest, token: str, rollout: str) -> N
 def _presents(request: web.BaseRequest, secret: str) -> bool:
     scheme, _, bearer = request.headers.get("Authorization", "").partition(" ")
     offers = (bearer if scheme.lower() == "bearer" else "", request.headers.get("x-api-key", ""))
-    return any(offer and hmac.compare_digest(_bytes(offer.strip()), _bytes(secret)) for offer in offers)
-
-
-def _bytes(text: str) -> bytes:
-    return text.encode("utf-8", "surrogatepass")
+    return any(offer and hmac.compare_digest(utf8(offer.strip()), utf8(secret)) for offer in offers)

@@ -19,6 +19,7 @@ from rollbook.server import intake, meters
 from rollbook.server.auth import require_rollout_key
 from rollbook.server.caller import HttpCaller
 from rollbook.server.intake import Intake, Seat
+from rollbook.text import utf8
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.chat_dialect import Chat
 from rollbook.wire.dialect import Dialect, engine_error
@@ -33,7 +34,7 @@ KEEP_ALIVE_S = 30.0
 
 _DIALECTS: dict[str, type[Dialect]] = {"chat/completions": Chat, "responses": Responses, "messages": Messages}
 _CLIENT_GONE = 499
-_POSITIVE = re.compile(r"0*[1-9][0-9]{0,17}")
+_NUMBER = re.compile(r"0*(0|[1-9][0-9]{0,17})")
 
 _Answer = Callable[[web.Request, str, int | None], Awaitable[web.StreamResponse]]
 
@@ -104,10 +105,10 @@ def add_routes(
         kind: type[Dialect], http: web.Request, rollout: str, timeline: int | None
     ) -> web.StreamResponse:
         key = http.headers.get("Idempotency-Key")
-        retry = _retry_count(http.headers.get("x-stainless-retry-count", ""))
+        retry = _whole_number(http.headers.get("x-stainless-retry-count", ""))
         with room.seat(rollout, retry=bool(retry or key)) as seat:
             dialect, chat = await understand(kind, http, rollout, seat)
-            digest = sha256(key.encode("utf-8", "surrogatepass")).digest()[:16] if key else None
+            digest = sha256(utf8(key)).digest()[:16] if key else None
             request = CallRequest(rollout, chat.fingerprint, digest, retry, timeline, kind.id_prefix)
             caller = HttpCaller(http, rollout, dialect, chat, upstreams, seat.add)
             return await answer(http, request, caller, seat.waited_s)
@@ -196,12 +197,10 @@ def _timeline(http: web.Request) -> int | None:
     text = http.match_info.get("timeline")
     if text is None:
         return None
-    if not _POSITIVE.fullmatch(text):
+    if not (timeline := _whole_number(text)):
         raise ApiError(400, "invalid_timeline", "The timeline after /t/ must be a whole number from 1 up.")
-    return int(text.lstrip("0"))
+    return timeline
 
 
-def _retry_count(text: str) -> int | None:
-    if text == "0":
-        return 0
-    return int(text.lstrip("0")) if _POSITIVE.fullmatch(text) else None
+def _whole_number(text: str) -> int | None:
+    return int(found[1]) if (found := _NUMBER.fullmatch(text)) else None

@@ -12,6 +12,7 @@ from typing import Any
 from msgspec import Struct
 
 from rollbook.core.lineage import STEP_BYTES, Fingerprint, Mark, step
+from rollbook.text import utf8
 from rollbook.wire.jsontext import dumps, loads, respell
 
 _VERSION = b"rollbook canonical form 1"
@@ -55,10 +56,6 @@ def spelling(value: Any) -> bytes:
     return respell(dumps(value))
 
 
-def _utf8(text: str) -> bytes:
-    return text.encode("utf-8", "surrogatepass")
-
-
 def _field(tag: bytes, data: bytes) -> bytes:
     return b"%b%d:%b" % (tag, len(data), data)
 
@@ -72,23 +69,23 @@ def _arguments(text: str, defaults: Mapping[str, bytes] | None) -> bytes:
             spelled = spelling({k: v for k, v in given if k not in defaults or spelling(v) != defaults[k]})
         return _field(b"J", spelled)
     except (ValueError, RecursionError):
-        return _field(b"X", _utf8(text))  # Models do write arguments that are not JSON.
+        return _field(b"X", utf8(text))  # Models do write arguments that are not JSON.
 
 
 def _content(parts: Sequence[str | Attachment]) -> bytes:
     """Adjacent pieces of text count as one."""
     if len(parts) == 1 and isinstance(parts[0], str):
-        return _field(b"T", _utf8(parts[0]))
+        return _field(b"T", utf8(parts[0]))
     fields: list[bytes] = []
     text: list[str] = []
     for part in parts:
         if isinstance(part, str):
             text.append(part)
         else:
-            fields += _field(b"T", _utf8("".join(text))), _field(b"K", _utf8(part.kind))
+            fields += _field(b"T", utf8("".join(text))), _field(b"K", utf8(part.kind))
             fields.append(_field(b"V", spelling(part.value)))
             text = []
-    return b"".join([*fields, _field(b"T", _utf8("".join(text)))])
+    return b"".join([*fields, _field(b"T", utf8("".join(text)))])
 
 
 class History:
@@ -125,7 +122,7 @@ class History:
         end = self._ending_with()
         digests = end._chain.digest() + end._ids.digest() + end._thoughts.digest()
         if follows:  # Requests that go on from two equal replies are not repeats of each other.
-            settings += _field(b"F", _utf8(follows))
+            settings += _field(b"F", utf8(follows))
         return Fingerprint(sha256(digests + settings).digest(), end._quote, bytes(end._steps), follows)
 
     def mark(self, reply: Turn) -> Mark:
@@ -164,25 +161,25 @@ class History:
                 tuple(call for piece in pieces for call in piece.calls),
             )
         self._feed(turn)
-        reasoning = sha256(_utf8(turn.reasoning)).digest()[:_TIE_BREAK_BYTES] if turn.reasoning else b""
+        reasoning = sha256(utf8(turn.reasoning)).digest()[:_TIE_BREAK_BYTES] if turn.reasoning else b""
         self._thoughts.update(_field(b"%d/" % self._turn_count, reasoning))
         self._quote = Mark(self._chain.digest(), self._ids.digest()[:_TIE_BREAK_BYTES], reasoning)
 
     def _feed(self, turn: Turn) -> None:
         feed = self._chain.update
         self._turn_count += 1
-        feed(_field(b"R", _utf8(turn.role)))
+        feed(_field(b"R", utf8(turn.role)))
         if turn.speaker:
-            feed(_field(b"N", _utf8(turn.speaker)))
+            feed(_field(b"N", utf8(turn.speaker)))
         if turn.answers is not None:
             position = self._positions.get(turn.answers)
-            feed(_field(b"U", _utf8(turn.answers)) if position is None else _field(b"P", b"%d" % position))
+            feed(_field(b"U", utf8(turn.answers)) if position is None else _field(b"P", b"%d" % position))
         # Models may write blank lines before a tool call, and Anthropic's clients drop such a block.
         blank = turn.calls and all(isinstance(part, str) and not part.strip() for part in turn.parts)
         feed(_content(() if blank else turn.parts))
         for call in turn.calls:
-            feed(_field(b"C", _utf8(call.name)) + _arguments(call.arguments, self._defaults.get(call.name)))
-            self._ids.update(_field(b"I", _utf8(call.id)))
+            feed(_field(b"C", utf8(call.name)) + _arguments(call.arguments, self._defaults.get(call.name)))
+            self._ids.update(_field(b"I", utf8(call.id)))
             self._positions[call.id] = self._call_count
             self._call_count += 1
             self.size += _ENTRY_BYTES + 4 * len(call.id)

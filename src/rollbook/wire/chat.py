@@ -12,7 +12,7 @@ from rollbook.wire.bounds import too_complex, too_large
 from rollbook.wire.canonical import Tools, spelling
 from rollbook.wire.chat_turns import tools_of, turn_of
 from rollbook.wire.engine import ASK_FOR, NOT_THE_CLIENTS, Generation, unusable
-from rollbook.wire.fields import Json, Malformed, flag, invalid, without_blanks
+from rollbook.wire.fields import Json, Malformed, flag, invalid, unsupported, without_blanks
 from rollbook.wire.jsontext import dumps, dumps_for_tokenizer, loads
 from rollbook.wire.transcript import Place
 
@@ -47,9 +47,8 @@ class ChatRequest:
         self._wants_logprobs = flag(body, "logprobs")
         self._wants_token_ids = flag(body, "return_token_ids")
         if body.get("n") not in (None, 1):
-            raise invalid(
-                "`n` must be 1, because a call is recorded with one reply. Send a request for each sample.",
-                "unsupported_parameter",
+            raise unsupported(
+                "`n` must be 1, because a call is recorded with one reply. Send a request for each sample."
             )
         read = transcript.read(body.pop("messages", None), _tools(body), place)
         self._history = read.history

@@ -41,7 +41,9 @@ class Conversation:
     """A chat completion's body, in the terms that a chat template takes."""
 
     def __init__(self, text: bytes) -> None:
-        self._body = body = _without_surrogates(text)
+        """`text` is a request's `for_engine`, which has no lone surrogates."""
+        self._body: dict[str, Any] = loads(text)
+        body = self._body
         self._messages: list[Message] = body["messages"]
         self.tools: list[dict[str, Any]] | None = body.get("tools") or None
         self.may_call = bool(self.tools) and body.get("tool_choice") != "none"
@@ -110,15 +112,6 @@ def check_vocabulary(generation: Generation, decoded: str) -> None:
     if len(words) >= 4 and 2 * sum(word in decoded for word in words) < len(words):
         why = "its text is not what its token ids mean to the configured tokenizer. Name the model's own"
         raise unusable(why, "wrong_tokenizer")
-
-
-def _without_surrogates(text: bytes) -> dict[str, Any]:
-    """No tokenizer takes a lone surrogate, so it becomes U+FFFD."""
-    try:
-        return msgspec.json.decode(text, type=dict[str, Any])
-    except ValueError:
-        spelled = json.dumps(loads(text), ensure_ascii=False).encode("utf-16", "surrogatepass")
-        return dict(json.loads(spelled.decode("utf-16", "replace")))
 
 
 def _has_media(content: Any) -> bool:

@@ -4,6 +4,7 @@ from base64 import b64decode, b64encode
 from functools import partial
 from itertools import chain
 
+from rollbook.text import utf8
 from rollbook.wire.fields import (
     Json,
     Malformed,
@@ -76,7 +77,7 @@ def includes(body: Json, name: str) -> bool:
 
 def sealed(reasoning: str) -> str:
     """`encrypted_content`, which is all that some clients echo of reasoning. It is encoded, and no secret."""
-    return _SEAL + b64encode(reasoning.encode("utf-8", "surrogatepass")).decode()
+    return _SEAL + b64encode(utf8(reasoning)).decode()
 
 
 def _reasoning(item: Json) -> str:

@@ -7,6 +7,7 @@ a name, and a custom (free-form) tool becomes a function with one string argumen
 from typing import Any, NamedTuple
 
 from rollbook.core import limits
+from rollbook.text import utf8
 from rollbook.wire.bounds import too_large
 from rollbook.wire.canonical import ToolCall
 from rollbook.wire.fields import Json, Malformed, mapping, objects, string, unsupported
@@ -87,7 +88,7 @@ def _flat_name(namespace: str, name: str) -> str:
 
 def _free_form(arguments: str) -> str | None:
     try:
-        value = loads(arguments.encode("utf-8", "surrogatepass"))
+        value = loads(utf8(arguments))
     except (ValueError, RecursionError):
         return None
     match value:
