@@ -45,14 +45,6 @@ def _until_heartbeat() -> float:
     return least + -(now() + least) % timing.HEARTBEAT
 
 
-def _next(last: float, gap_s: float) -> float:
-    """On a grid, so that a keeper's shards have their rounds together."""
-    if gap_s < 0.004 or last < 0:
-        return last + gap_s
-    step = timing.WIDEST_GAP / 2.0 ** round(math.log2(timing.WIDEST_GAP / gap_s))
-    return ((last + 0.002) // step + 1) * step
-
-
 class Quorum:
     def __init__(self, process: Process, shard: int, term: int, log: Log) -> None:
         self._process = process
@@ -153,12 +145,12 @@ class Quorum:
         self, reply: Reply, gap_s: float = 0, earliest: float = -math.inf
     ) -> asyncio.Future[Reply]:
         """To share a sync with later entries, it waits until `earliest`, and `gap_s` after the last sync."""
-        return self._synced.hold(reply, self._log.end, max(_next(self._synced.last, gap_s), earliest))
+        return self._synced.hold(reply, self._log.end, max(self._synced.last + gap_s, earliest))
 
     def _once_seen(self, reply: Reply, gap_s: float) -> asyncio.Future[Reply]:
         """A lone copy would not outlive a crash, so must have it on disk."""
         beat = self._seen if self._needed > 1 else self._synced
-        return beat.hold(reply, self._log.end, _next(max(self._seen.last, self._synced.last), gap_s))
+        return beat.hold(reply, self._log.end, max(self._seen.last, self._synced.last) + gap_s)
 
     # Pushing
 

@@ -70,8 +70,6 @@ class Ledger:
         """Raises `ApiError` for a refusal. If cancelled, the command may still take effect."""
         view = self._process.view
         began, backoff, with_run = now(), 0.002, False
-        if not view.run.pause and (turn := self._slack.turn()):
-            await turn
         while True:
             term, host, run = self._terms[shard], self._targets[shard], view.run
             if not run.enrols(self._sender):

@@ -11,7 +11,7 @@ import asyncio
 from collections.abc import Callable
 
 from rollbook.protocol import timing
-from rollbook.protocol.waiting import now, resolve
+from rollbook.protocol.waiting import now
 
 _WEIGHT = 1 / 8
 """Of the latest sample, so that one long turn of the loop changes little."""
@@ -25,7 +25,6 @@ class Slack:
         self._gap_s = self._for_lag_s = self._busy = 0.0
         self._sampled = now(), cpu_s()
         self._sampling = False
-        self._waiting: list[asyncio.Future[None]] = []
 
     def gap_s(self) -> float:
         if not self._sampling:
@@ -33,20 +32,6 @@ class Slack:
             due = now() + timing.LAG_SAMPLE
             asyncio.get_running_loop().call_at(due, self._sample, due)
         return self._gap_s
-
-    def turn(self) -> asyncio.Future[None] | None:
-        """Commands leave together, a fifth of a gap apart."""
-        if (wait_s := self.gap_s() / 5) < 0.001:
-            return None
-        if not self._waiting:
-            asyncio.get_running_loop().call_later(wait_s, self._go)
-        self._waiting.append(turn := asyncio.get_running_loop().create_future())
-        return turn
-
-    def _go(self) -> None:
-        waiting, self._waiting = self._waiting, []
-        for turn in waiting:
-            resolve(turn)
 
     def _sample(self, due: float) -> None:
         self._sampling = False
