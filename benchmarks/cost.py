@@ -30,6 +30,7 @@ from rollbook.drill import bench, processes
 from rollbook.drill.cluster import free_ports
 from rollbook.drill.errors import DrillError
 from rollbook.drill.record import Attempt, read
+from rollbook.drill.scenarios import Scenario
 from rollbook.drill.session import perform
 from rollbook.drill.settings import Settings
 from rollbook.drill.traffic.fleet import open_fleet
@@ -45,7 +46,9 @@ LOAD_PROCESSES = 12
 """Of the stub, which takes more CPU a call than rollbook does."""
 SATURATED = 0.85
 HOSTS = 3
-WARM_UP_S = 1
+SAMPLES = 40
+"""Rollouts whose samples are checked, which is slow. Every call's fate and reply is checked."""
+WARM_UP_S = 0.5
 """And then until each caller has had a reply. Rollbook gets the drill's."""
 
 
@@ -71,7 +74,9 @@ class Started(NamedTuple):
 def rollbook_cost(load: Profile, callers: int, options: argparse.Namespace) -> bench.Cost:
     cost = bench.Cost(lap=callers * HOSTS * options.workers)
     base = Settings(hosts=HOSTS, workers=options.workers, processes=LOAD_PROCESSES * options.workers)
-    report = perform(bench.saturation(base, options.seconds, cost, replace(load, rollouts=callers)))
+    scenario = bench.saturation(base, options.seconds, cost, replace(load, rollouts=callers))
+    settings = replace(scenario.settings, most_samples=SAMPLES)
+    report = perform(Scenario(scenario.name, scenario.script, settings))
     if not report.passed:
         raise DrillError("\n".join(report.verdict_lines()))
     return cost
@@ -220,7 +225,7 @@ def main() -> None:
     add("--loads", nargs="+", choices=LOADS, default=list(LOADS))
     add("--against", nargs="*", choices=kinds, default=list(kinds))
     add("--rounds", type=int, default=3)
-    add("--seconds", type=float, default=3, help="the least for which each is timed")
+    add("--seconds", type=float, default=2, help="the least for which each is timed")
     add("--workers", type=int, default=1, help="on each of rollbook's three hosts")
     add("--callers", nargs="+", type=int, default=[4, 64, 256], help="for each process that serves calls")
     add("--environments", type=Path, default=Path(".tools/peers"), help="where the peers are installed")

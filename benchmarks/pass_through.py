@@ -24,5 +24,10 @@ async def make_app(upstream: str) -> web.Application:
 if __name__ == "__main__":
     _, port, upstream = sys.argv
     web.run_app(
-        make_app(upstream), host="127.0.0.1", port=int(port), access_log=None, loop=uvloop.new_event_loop()
+        make_app(upstream),
+        host="127.0.0.1",
+        port=int(port),
+        access_log=None,
+        backlog=2048,
+        loop=uvloop.new_event_loop(),
     )

@@ -1,6 +1,7 @@
 """Copies the cluster's samples into the record, as digests. It reads only the fields that every client may
 rely on, so the check does not lean on what the cluster says about its own spans."""
 
+import math
 import time
 from collections import Counter
 from functools import partial
@@ -20,7 +21,8 @@ async def read_samples(
 ) -> Samples:
     calls = Counter(row.rollout for row in rows)
     total_kb = len(rows) * (settings.profile.first_kb + settings.profile.last_kb) / 2
-    chosen = sorted(calls)[:: 1 if settings.all_samples else 1 + int(total_kb / most_kb)]
+    too_many = max(total_kb / most_kb, len(calls) / (settings.most_samples or math.inf))
+    chosen = sorted(calls)[:: 1 if settings.all_samples else 1 + int(too_many)]
     found = Samples(timeline, time.time(), {}, unread=len(calls) - len(chosen))
 
     async def read(rollout: str) -> None:

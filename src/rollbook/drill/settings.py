@@ -52,6 +52,8 @@ class Settings(Struct, frozen=True):
     outside_faults: bool = False
     all_samples: bool = False
     """Check every rollout's samples, however long that takes."""
+    most_samples: int | None = None
+    """Otherwise, check the samples of at most this many rollouts."""
     phases: tuple[Phase, ...] = PHASES
     """When a scenario of the fault matrix strikes."""
 
