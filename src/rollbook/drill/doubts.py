@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from typing import NoReturn
 
 from rollbook.client import AsyncRollbook, RollbookError
@@ -16,7 +17,15 @@ GRACE_S = 1.0
 
 
 class Doubts:
-    def __init__(self, run: str, book: AsyncRollbook, fleet: Fleet, writer: Writer) -> None:
+    def __init__(
+        self,
+        run: str,
+        book: AsyncRollbook,
+        fleet: Fleet,
+        writer: Writer,
+        played_here: Callable[[str], bool] = lambda _: True,
+    ) -> None:
+        self._played_here = played_here
         self._prefix, self._book, self._fleet, self._writer = f"{run}-", book, fleet, writer
         self._open: dict[str, Doubt] = {}
         self._turn = asyncio.Lock()
@@ -25,6 +34,13 @@ class Doubts:
         while True:
             await self.settle()
             await asyncio.sleep(POLL_S)
+
+    async def clear(self) -> None:
+        """Rounds until none is left."""
+        await self.settle()
+        while self._open:
+            await asyncio.sleep(POLL_S)
+            await self.settle()
 
     async def settle(self) -> None:
         """One round. Whatever the cluster does not answer is left for the next."""
@@ -46,7 +62,7 @@ class Doubts:
             self._open[call].gone = now
             self._writer.write(self._open.pop(call))
         for call, rollout in listed.items():
-            if rollout.startswith(self._prefix):
+            if rollout.startswith(self._prefix) and self._played_here(rollout):
                 self._open.setdefault(call, Doubt(rollout, call, now, now, "itself"))
 
     async def _settle_rollout(self, rollout: str, doubts: list[Doubt]) -> None:

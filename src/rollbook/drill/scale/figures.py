@@ -26,6 +26,7 @@ def measure(history: History) -> Figures:
     yield "errors", errors.total()
     for error, count in errors.most_common():
         yield f"errors_{error.lower().replace(' ', '_')}", count
+    yield "doubts", len(record.doubts)
     if not attempts:
         return
     yield "request_kb", fmean(attempt.size for attempt in attempts) / 1000
@@ -115,7 +116,7 @@ def _restore(history: History) -> Figures:
             )
             yield "restore_request_ms", 1000 * (restore.ended - restore.began)
             yield "restore_until_admitted_ms", 1000 * (restore.ended - restore.began + last - min(sent))
-            yield "restore_sending_ms", 1000 * (max(sent) - min(sent))
+            yield "restore_sending_ms", 1000 * (Spread.of(sent).p99 - min(sent))
 
 
 def _latencies(history: History) -> Figures:

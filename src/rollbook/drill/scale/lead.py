@@ -184,9 +184,10 @@ class _Run:
 
     async def _read_back(self) -> None:
         trainer, timeline, began = self._trainer, self._trainer.timeline, time.monotonic()
-        rows = (await self._readings.audit(timeline)).rows
-        trainer.say(f"Read the ledger's {len(rows):,} rows in {time.monotonic() - began:.1f} s")
-        await self._readings.checkpoints(trainer.committed)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._readings.checkpoints(trainer.committed))
+            rows = (await self._readings.audit(timeline)).rows
+            trainer.say(f"Read the ledger's {len(rows):,} rows in {time.monotonic() - began:.1f} s")
         trainer.say(f"Read {len(trainer.committed)} checkpoints")
         chosen = sorted({row.rollout for row in rows})[:: 1 + len(rows) // REPLIES_READ]
         await few_at_a_time([partial(trainer.readings.replies, timeline, each) for each in chosen], 16)

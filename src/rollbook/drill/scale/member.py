@@ -13,8 +13,9 @@ from msgspec.structs import replace
 
 from rollbook.client.cluster import Cluster
 from rollbook.drill import record, runner
+from rollbook.drill.doubts import Doubts
 from rollbook.drill.errors import DrillError
-from rollbook.drill.record import Attempt, Clock, Lag, Usage, Writer
+from rollbook.drill.record import Attempt, Clock, Doubt, Lag, Usage, Writer
 from rollbook.drill.scale.clock import Asker
 from rollbook.drill.scale.plan import LEAVING_PER_S, SNAPSHOT_AFTER_S, SNAPSHOT_HOLD_S, Plan
 from rollbook.drill.scale.usage import note_usage
@@ -22,6 +23,7 @@ from rollbook.drill.traffic.fleet import Fleet, open_fleet
 
 PART = "ROLLBOOK_DRILL_PART"
 """Where the trainer of a run on one machine puts this module's arguments. They include the token."""
+DOUBTS_S = 3.0
 Part = tuple[Plan, str, list[str], str, str]
 
 
@@ -32,8 +34,12 @@ async def take_part(
     settings, players, clock = plan.settings, plan.machines[1:], Asker(plan.run, me)
     first = settings.processes * players.index(me) if me in players else 0
     indexes = range(first, first + settings.processes * (me in players))
+
+    def played_here(rollout: str) -> bool:
+        return int(rollout.split("-")[-2]) % (settings.processes * len(players)) in indexes
+
     async with (
-        runner.stage(settings, directory, print, target) as (setup, _, _),
+        runner.stage(settings, directory, print, target) as (setup, book, _),
         asyncio.TaskGroup() as tasks,
     ):
         setup = replace(setup, run=plan.run, processes=settings.processes * len(players))
@@ -41,7 +47,8 @@ async def take_part(
             async with open_fleet(setup, indexes) as fleet:
                 asking = tasks.create_task(clock.keep_asking(plan.machines[0], plan.port))
                 noting = tasks.create_task(note_usage(me, writer, ancestor))
-                await _Agents(plan, fleet, clock).play(setup.timeline)
+                doubts = Doubts(plan.run, book, fleet, writer, played_here) if indexes else None
+                await _Agents(plan, fleet, clock, doubts).play(setup.timeline)
             asking.cancel()
             noting.cancel()
     url = f"http://{plan.machines[0]}:{plan.port}/{plan.run}"
@@ -54,8 +61,8 @@ async def take_part(
 
 
 class _Agents:
-    def __init__(self, plan: Plan, fleet: Fleet, clock: Asker) -> None:
-        self._plan, self._fleet, self._clock = plan, fleet, clock
+    def __init__(self, plan: Plan, fleet: Fleet, clock: Asker, doubts: Doubts | None) -> None:
+        self._plan, self._fleet, self._clock, self._doubts = plan, fleet, clock, doubts
 
     async def play(self, timeline: int) -> None:
         plan, fleet = self._plan, self._fleet
@@ -72,6 +79,7 @@ class _Agents:
             await fleet.snapshot("restored")
             await self._until(plan.first_stop)
             await fleet.stop()
+            await self._settle_doubts()
             await self._until(plan.resume)
             await fleet.restore("restored", timeline + 1)
             await fleet.start(within_s=0)
@@ -79,10 +87,20 @@ class _Agents:
             await self._leave(due, plan.settings.hold_s)
         await self._until(plan.end)
         await fleet.stop()
+        await self._settle_doubts()
+
+    async def _settle_doubts(self) -> None:
+        """A crowd can lose a client's acknowledgement, and only the agent's machine knows what it took."""
+        if self._doubts:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(DOUBTS_S):
+                    await self._doubts.clear()
 
     async def _leave(self, due: float, hold_s: float) -> None:
         """Some give up all through the pause, and a little beyond, to race the reopening."""
         ways, span_s = [way for way in self._plan.settings.profile.ways if way != "deaf"], hold_s + 0.5
+        await self._until(due - DOUBTS_S)
+        await self._settle_doubts()
         await self._until(due)
         await self._fleet.leave(LEAVING_PER_S * span_s, span_s, ways)
 
@@ -103,6 +121,8 @@ def _converted(event: record.Event, convert: Callable[[float], float]) -> record
     if isinstance(event, Attempt):
         times = event.sent, event.ended, event.gave_up, event.arrived
         event.sent, event.ended, event.gave_up, event.arrived = map(convert, times)
+    elif isinstance(event, Doubt):
+        event.seen, event.gone = convert(event.seen), convert(event.gone)
     elif isinstance(event, Lag | Usage):
         event.at = convert(event.at)
     return event

@@ -14,7 +14,7 @@ from rollbook.client.cluster import Cluster
 from rollbook.drill.readings import SETTLING_S, few_at_a_time, insist
 from rollbook.drill.record import Listing, Pause, Row, Writer
 
-LISTINGS_AT_ONCE = 12
+LISTINGS_AT_ONCE = 24
 
 
 class _End(msgspec.Struct):
