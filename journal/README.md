@@ -39,6 +39,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 ## Running it
 
 - [Changing hosts](changing-hosts.md)
+- [A first start with many workers](first-start.md)
 - [Security](security.md)
 - [Limits](limits.md)
 - [The status page and `explain`](status-page.md)
@@ -50,6 +51,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [A worker's cost of a call](cost-of-a-call.md)
 - [aiohttp against uvloop and httptools](http-server.md)
 - [Timed runs](timed-runs.md)
+- [The widest gaps between interfaces](width.md)
 
 ## Testing
 

@@ -117,5 +117,4 @@ The later runs spread first calls over half of `--warm`, which `--ramp` now asks
 With 64 workers on each of 16 hosts, all started at once, etcd was not founded in 85 s. It is the second run's failure again. Each
 supervisor that stood in for a member used a whole core and 1.5 GB on about 1,100 connections, and the members' questions to one another went unanswered.
 A process rests only after it has been told to wait, and here most were told nothing.
-Starting the three members' hosts 25 s before the others did not help: 192 workers were enough. So the barrier at 1,024 workers has
-no figure from separate machines.
+Starting the three members' hosts 25 s before the others did not help: 192 workers were enough. It has since been [fixed](first-start.md).
