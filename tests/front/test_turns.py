@@ -1,6 +1,7 @@
 """A crowd must not make one turn of a worker's loop long."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
@@ -33,6 +34,23 @@ async def test_a_crowd_goes_a_few_to_a_turn_and_replies_go_first(full):
         await asyncio.sleep(0)
         assert len(order) - before <= turns.WOKEN_PER_TURN
     assert order == ["request"] + 20 * ["reply"] + 20 * ["retry"] + 18 * ["request"]
+
+
+@pytest.mark.parametrize(("cost_s", "each_turn"), [(0.001, turns.MOST_PER_TURN), (0.004, 8), (0.05, 4)])
+async def test_a_turn_takes_as_many_of_a_crowd_as_it_has_time_for(monkeypatch, cost_s, each_turn):
+    order, sizes, shared = [], [], Turns()
+    monkeypatch.setattr(turns, "time", SimpleNamespace(monotonic=lambda: cost_s * len(order)))
+
+    async def take(number):
+        await shared.for_request(retry=False)
+        order.append(number)
+
+    tasks = [asyncio.create_task(take(number)) for number in range(200)]
+    while (before := len(order)) < len(tasks):
+        await asyncio.sleep(0)
+        sizes.append(len(order) - before)
+    assert set([size for size in sizes if size][1:-1]) == {each_turn}
+    assert order == list(range(200))
 
 
 async def test_a_request_that_waits_too_long_is_refused_and_a_reply_never(full, monkeypatch):

@@ -6,7 +6,9 @@ no ping for seconds, and be taken for lost.
 
 import asyncio
 import time
+from bisect import insort
 from collections import deque
+from itertools import count
 
 from rollbook.core.errors import ApiError
 from rollbook.protocol.waiting import resolve
@@ -14,9 +16,12 @@ from rollbook.protocol.waiting import resolve
 TURN_S = 0.03
 """Once a turn has spent this long, the rest wait for later turns."""
 WOKEN_PER_TURN = 4
+"""These go on however long the turn is."""
+MOST_PER_TURN = 24
+"""And these while it has time left, since calls that take a step together cost less."""
 PATIENCE_S = 20.0
 
-_Queue = deque[tuple[float, asyncio.Future[None]]]
+_Queue = deque[tuple[float, int, asyncio.Future[None]]]
 
 
 class Turns:
@@ -27,6 +32,7 @@ class Turns:
 
     def __init__(self) -> None:
         self._began: float | None = None
+        self._passed, self._places = 0, count()
         self._replies: _Queue = deque()
         self._retries: _Queue = deque()
         self._requests: _Queue = deque()
@@ -37,44 +43,53 @@ class Turns:
 
     async def for_reply(self) -> None:
         if self._is_full():
-            await _join(self._replies)
+            await self._wait(self._replies, time.monotonic())
 
     async def for_request(self, *, retry: bool) -> float:
         """Returns how long it waited. Raises a 503 once that is too long."""
         if not self._is_full():
             return 0.0
         asked = time.monotonic()
-        await _join(self._retries if retry else self._requests)
+        await self._wait(self._retries if retry else self._requests, asked)
         if (waited_s := time.monotonic() - asked) > PATIENCE_S:
             raise ApiError(503, "worker_busy", "This worker cannot keep up. Try again, or try another.")
         return waited_s
+
+    async def _wait(self, queue: _Queue, asked: float) -> None:
+        place = next(self._places)
+        while True:
+            turn = asyncio.get_running_loop().create_future()
+            insort(queue, (asked, place, turn))
+            await turn
+            self._passed += 1
+            overdue = queue is not self._replies and time.monotonic() - asked > PATIENCE_S
+            if self._passed <= WOKEN_PER_TURN or overdue or not self._spent:
+                return
+
+    @property
+    def _spent(self) -> bool:
+        return self._began is not None and time.monotonic() - self._began > TURN_S
 
     def _is_full(self) -> bool:
         if self._began is None:
             self._begin()
             return False
-        return bool(self._first) or time.monotonic() - self._began > TURN_S
+        return bool(self._first) or self._spent
 
     def _begin(self) -> None:
-        self._began = time.monotonic()
+        self._began, self._passed = time.monotonic(), 0
         asyncio.get_running_loop().call_soon(self._next)
 
     def _next(self) -> None:
         self._began = None
         if not self._first:
             return
-        oldest, places = time.monotonic() - PATIENCE_S, WOKEN_PER_TURN
+        oldest, places = time.monotonic() - PATIENCE_S, MOST_PER_TURN
         for queue in (self._retries, self._requests):
             while queue and queue[0][0] < oldest:
-                resolve(queue.popleft()[1])
+                resolve(queue.popleft()[-1])
         while places and self._first:
-            _, turn = self._first.popleft()
+            turn = self._first.popleft()[-1]
             places -= not turn.done()
             resolve(turn)
         self._begin()
-
-
-def _join(queue: _Queue) -> asyncio.Future[None]:
-    turn = asyncio.get_running_loop().create_future()
-    queue.append((time.monotonic(), turn))
-    return turn
