@@ -6,6 +6,7 @@ from dataclasses import replace
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control.coordinator import Coordinator, NotReached
 from rollbook.sim.agents import Fleet
+from rollbook.sim.books import check_rest
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.faults import Faults
 from rollbook.sim.oracle.verdict import judge
@@ -43,6 +44,7 @@ class Stage:
         await self.health()
         await script(self)
         judge(self.world)
+        await check_rest(self.world, self.cluster)
         self.world.scheduler.stopped = True
 
     async def until(self, holds):

@@ -1,5 +1,6 @@
 """Each copy's book, however it came to be, against a fold of the whole log from its first byte."""
 
+import asyncio
 from collections.abc import Iterator
 from zlib import crc32
 
@@ -13,6 +14,8 @@ from rollbook.sim.cluster import Cluster
 from rollbook.sim.world import World
 
 _ALL = 10**9
+_STILL_S = 2
+_REST_S = 60
 
 
 class Fold:
@@ -105,3 +108,15 @@ def check_books(world: World, cluster: Cluster) -> None:
         world.counts["book.compared"] += 1
         world.counts["book.compared_after_snapshot"] += file.resumed
         world.counts["book.compared_from_the_middle"] += file.began_in_the_middle
+
+
+async def check_rest(world: World, cluster: Cluster) -> None:
+    """A long log may mean only a busy run. If so, it stands still once nothing more is asked of it."""
+    if not any(drive.long_log for drive in cluster.drives.values()):
+        return
+    deadline, ends = world.now + _REST_S, None
+    while ends != (ends := [log.end for *_, log in copies(cluster)]):
+        if world.now > deadline:
+            world.fail("leak", "With no traffic, a log grows without end.")
+        await asyncio.sleep(_STILL_S)
+    world.counts["book.long_log_rested"] += 1

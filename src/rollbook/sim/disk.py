@@ -17,10 +17,12 @@ from rollbook.protocol.waiting import resolve
 from rollbook.sim.loop import Loop
 from rollbook.sim.world import World
 
-# More than this is compaction that moves the same rows round and round.
-_LOG_BYTES = 500_000
-_LOG_BYTES_PER_REQUEST = 10_000
-_LOG_BYTES_PER_SECOND = 20_000
+# More than this may be compaction that moves the same rows round and round, so the log must be seen to rest.
+_LOG_BYTES = 125_000
+_LOG_BYTES_PER_REQUEST = 2_500
+_LOG_BYTES_PER_SECOND = 5_000
+_RUNAWAY = 80
+"""At so many times that length, the run may never reach its end."""
 
 
 @dataclass(eq=False)
@@ -99,6 +101,7 @@ class Drive:
         self.slowness_s = 0.0
         self.error = 0
         self.ever_faulty = False
+        self.long_log = False
         self._confirmed = confirmed
 
     def synced(self, row: bytes, *, deleted: bool = False) -> bool:
@@ -215,8 +218,9 @@ class OpenFile:
         self._world.moment("disk write", f"{self._drive.host}/k")
         if segment:
             calls = len(self._world.history.exchanges) + self._world.counts["archive.calls_to_load"]
-            earned = _LOG_BYTES_PER_REQUEST * calls
-            if start > _LOG_BYTES + earned + _LOG_BYTES_PER_SECOND * self._world.now:
+            usual = _LOG_BYTES + _LOG_BYTES_PER_REQUEST * calls + _LOG_BYTES_PER_SECOND * self._world.now
+            self._drive.long_log |= start > usual
+            if start > _RUNAWAY * usual:
                 self._world.fail("leak", f"The log of shard {self._shard} grows without end.")
             self._world.moment("new segment", f"{self._drive.host}/k")
             if not self._file.segments:

@@ -5,7 +5,7 @@ import asyncio
 from rollbook.core.cluster.placement import host_of
 from rollbook.sim.agents import Fleet
 from rollbook.sim.archives import Archives
-from rollbook.sim.books import Fold, check_books, copies
+from rollbook.sim.books import Fold, check_books, check_rest, copies
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.faults import Faults
 from rollbook.sim.history import NEVER, Listing
@@ -76,8 +76,9 @@ class Story:
         await self._audit()
         judge(world)
         check_books(world, self._cluster)
+        deadline.cancel()
+        await check_rest(world, self._cluster)
         if shape.churns and shape.purges:
-            deadline.cancel()
             world.loop.call_later(2 * _RECOVERY_S, self._give_up)
             self._goal = "a deletion is not answered"
             await Purge(world, self._cluster, self._requests, self._fleet).run()
