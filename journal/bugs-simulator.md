@@ -223,3 +223,17 @@ Seed 50017550 at `452ee8e`, `error`. Two forks had sent equal requests, one with
 with no key asked first and was given the other's call, which kept its key. So the keyed request counted as its retry, and it got 410.
 Letting a request prefer calls without a key would mend that run, but not one where only the keyed call is owed. A call now takes the key of
 whoever replays it, even if that is none, as it already did for another key.
+
+## Two limits that a million seeds would have passed
+
+To see what a longer sweep would meet, we measured how near each run came to the simulator's limits.
+
+**The bound on a log's length** failed seeds 60802253 at `2854a68` and 50022133 at `2d37c8b`. Of 1,100 more that churn on one shard, most
+of them long, two passed it, by up to 2.3 times. With the bound lifted they all ended soundly. Each restore adds a branch to a rollout's
+record, which the simulator shelves five times a second, and its snapshots alone are as much waste as compaction allows. We tried credits for restores
+and for the square of a rollout's length: the worst run still needed 0.85 to 2 times the bound. No formula tells a busy log from a runaway one, so the run now
+does. A log that passes a quarter of the old bound must stand still once the traffic stops. In 404 runs forced to show that, all did within 8 s.
+A run fails at once if a log grows by the whole old bound with no new call, or reaches 20 times it. With only that last guard, planted runaways took minutes.
+
+**The scrub** reads 700 bytes at a time with small buffers, so one lap of a 250 KB log takes the 90 s that recovery is given (seed 909 just
+before `e56b61d`). While a disk has flipped bits, the limit is now at least 30 s and two laps.

@@ -121,6 +121,19 @@ async def a_shard_that_was_busy_at_its_last_snapshot_gives_its_disk_back(stage):
     assert log.first > busy, "It keeps its waste."
 
 
+@script(Plant(Janitor._roll, "run.pause and", "run.pause and False and"), "in the pause")
+async def a_segment_that_fills_in_a_pause_ends_after_it(stage):
+    log = log_on(stage, stage.leader)
+    with patch.object(janitor, "SEGMENT_BYTES", 5000):
+        epoch, last = (await stage.requests.prepare("c", 0, 28, "refuse")).epoch, log.segments[-1]
+        while log.end - last < janitor.SEGMENT_BYTES:
+            await stage.requests.pad_logs(20)
+        await asyncio.sleep(1)
+        assert log.segments[-1] == last, "It took a snapshot in the pause."
+        await stage.requests.commit("c", epoch)
+        await stage.until(lambda: log.segments[-1] > last)
+
+
 async def pinned_rollout(stage):
     """Returns a deleted rollout on the shelf, and the checkpoint that keeps it."""
     [exchange] = await some_calls(stage, 1)

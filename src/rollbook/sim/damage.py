@@ -1,5 +1,7 @@
 """Damage to what disks hold, rationed to what the design tolerates: one bad disk until it has caught up."""
 
+from rollbook.protocol import timing
+from rollbook.protocol.keepers import reading
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.disk import File
 from rollbook.sim.world import World
@@ -31,6 +33,14 @@ class Vandal:
 
     def may_damage(self, host: str) -> bool:
         return len(self._cluster.hosts) > 1 and not self._wrecked and self._still_bad() in ([], [host])
+
+    def scrub_s(self) -> float:
+        """How long a keeper needs to read back a disk that has flipped bits, at a full chunk each time."""
+        laps = [0.0]
+        for drive in self._cluster.drives.values():
+            damaged = (len(file.data) - file.first for file in drive.files.values() if file.flips)
+            laps += (size / reading.CHUNK_BYTES * timing.SCRUB * len(drive.files) for size in damaged)
+        return max(laps)
 
     def excuses_stall(self) -> bool:
         """Whether some shard has two copies that a keeper cannot tell from lost ones."""

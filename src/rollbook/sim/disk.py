@@ -23,6 +23,8 @@ _LOG_BYTES_PER_REQUEST = 2_500
 _LOG_BYTES_PER_SECOND = 5_000
 _RUNAWAY = 80
 """At so many times that length, the run may never reach its end."""
+_RUNAWAY_UNASKED = 4
+"""The same, of what it has grown since the last new call."""
 
 
 @dataclass(eq=False)
@@ -109,6 +111,9 @@ class Drive:
         files = (file.data for file in (*self.files.values(), *self.destroyed))
         return any(row in data for data in (*files, *(self.dropped if deleted else ())))
 
+    def confirmed_end(self, shard: int) -> int:
+        return len(self._confirmed.get(shard, b""))
+
     def swap_for(self, files: dict[int, File]) -> None:
         self.destroyed += self.files.values()
         self.files = files
@@ -181,6 +186,7 @@ class OpenFile:
         self._world = mount.drive.world
         self._shard = shard
         self._file = file
+        self._calls = self._last_call_at = -1
 
     def segments(self) -> list[int]:
         return list(self._file.segments)
@@ -220,7 +226,11 @@ class OpenFile:
             calls = len(self._world.history.exchanges) + self._world.counts["archive.calls_to_load"]
             usual = _LOG_BYTES + _LOG_BYTES_PER_REQUEST * calls + _LOG_BYTES_PER_SECOND * self._world.now
             self._drive.long_log |= start > usual
-            if start > _RUNAWAY * usual:
+            if calls != self._calls or start < self._drive.confirmed_end(
+                self._shard
+            ):  # Or it is catching up.
+                self._calls, self._last_call_at = calls, start
+            if start > _RUNAWAY * usual or start - self._last_call_at > _RUNAWAY_UNASKED * usual:
                 self._world.fail("leak", f"The log of shard {self._shard} grows without end.")
             self._world.moment("new segment", f"{self._drive.host}/k")
             if not self._file.segments:

@@ -10,6 +10,7 @@ from rollbook.sim.cluster import Cluster
 from rollbook.sim.faults import Faults
 from rollbook.sim.history import NEVER, Listing
 from rollbook.sim.inspector import Inspector
+from rollbook.sim.loop import Timer
 from rollbook.sim.operator import Operator
 from rollbook.sim.oracle.moves import imbalance
 from rollbook.sim.oracle.verdict import judge
@@ -40,7 +41,7 @@ class Story:
         for name in self._cluster.processes:
             world.scheduler.after(world.about(0.02), self._cluster.start, name)
         if shape.weather == "calm" or world.chance(0.9):
-            deadline = world.loop.call_later(_RECOVERY_S, self._give_up)
+            deadline = self._deadline()
             await self._health()
             deadline.cancel()
 
@@ -57,7 +58,7 @@ class Story:
         self._faults.heal()
 
         world.loop.call_later(_STALL_S, self._accept_stall)
-        deadline = world.loop.call_later(_RECOVERY_S, self._give_up)
+        deadline = self._deadline()
         self._goal = "the trainer is not answered"
         await self._trainer.stop()
         # With small buffers, a copy catches up more slowly than busy agents make the log grow.
@@ -66,11 +67,11 @@ class Story:
         quiet.cancel()
         if shape.changes_hosts:
             deadline.cancel()
-            deadline = world.loop.call_later(_RECOVERY_S, self._give_up)
+            deadline = self._deadline()
             await self._balance()
         if shape.loses_host:
             deadline.cancel()
-            deadline = world.loop.call_later(_RECOVERY_S, self._give_up)
+            deadline = self._deadline()
             await self._lose_host()
         await self._progress()
         await self._audit()
@@ -87,6 +88,11 @@ class Story:
             logs = filter(None, self._cluster.confirmed.values())
             world.counts["book.relocated"] += sum(Fold(bytes(log)).relocations for log in logs)
         world.scheduler.stopped = True
+
+    def _deadline(self) -> Timer:
+        """With tiny chunks, one lap of the scrub over a long log can outlast everything else."""
+        seconds = max(_RECOVERY_S, _RECOVERY_S / 3 + 2 * self._faults.vandal.scrub_s())
+        return self._world.loop.call_later(seconds, self._give_up)
 
     def _accept_stall(self) -> None:
         counts = self._world.counts

@@ -118,8 +118,10 @@ class Janitor:
 
     async def _roll(self) -> None:
         """Start a new segment, if the last is long enough."""
-        log = self._log
-        if log.end - log.segments[-1] >= self._segment_bytes or self._slow_to_fold:
+        log, fullness = self._log, (self._log.end - self._log.segments[-1]) / self._segment_bytes
+        if self._process.view.run.pause and fullness < 2:
+            return  # A snapshot stops every copy's keeper for a moment, which a pause would wait for.
+        if fullness >= 1 or self._slow_to_fold:
             decision = _only(log, facts.Snapshot(list(log.terms)))
             decision.attach(log.book.snapshot())
             self._leader.append(decision)
