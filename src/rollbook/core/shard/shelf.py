@@ -44,6 +44,8 @@ class Shelf:
         self._changes: deque[tuple[int, Changes]] = deque()
         """Those that the index lacks, each with its log position."""
         self._recent: Changes = {}
+        self._oldest = _BY_AGE
+        """The index's earlier keys of this kind are all out of date. Compaction leaves thousands so."""
         self.watchers: list[Callable[[Card | None, Card | None], None]] = []
 
     def replace(self, was: Card | None, card: Card | None, position: int) -> None:
@@ -63,6 +65,7 @@ class Shelf:
         """The index now has the changes before `position`."""
         while self._changes and self._changes[0][0] < position:
             self._changes.popleft()
+        self._oldest = _BY_AGE
         self._recent = {key: value for _, each in self._changes for key, value in each.items()}
 
     def card(self, rollout: str) -> Card | None:
@@ -120,11 +123,11 @@ class Shelf:
         """The first items from `start` on that are of its kind."""
         end = bytes([start[0] + 1])
         found = [(key, value) for key, value in self._recent.items() if value and start <= key < end]
-        wanted = len(found) + most
-        while self._index and len(found) < wanted:
-            page = self._index.scan(start, end, max(most, len(self._recent) // 4))
-            if not page:
-                break
-            found += (item for item in page if item[0] not in self._recent)
-            start = page[-1][0] + b"\0"
-        return sorted(found)[:most]
+        stored: list[tuple[bytes, bytes]] = []
+        start, size = max(start, self._oldest) if start[:1] == _BY_AGE else start, most
+        while self._index and len(stored) < most and (page := self._index.scan(start, end, size)):
+            stored += (item for item in page if item[0] not in self._recent)
+            start, size = page[-1][0] + b"\0", 2 * size
+        if stored and start[:1] == _BY_AGE:
+            self._oldest = stored[0][0]
+        return sorted(found + stored)[:most]

@@ -1,0 +1,44 @@
+"""The shelf's orders, while its latest changes lie over the index."""
+
+from random import Random
+
+from msgspec.structs import replace
+
+from rollbook.adapters.index import Database
+from rollbook.core.call import Stored
+from rollbook.core.facts import Card
+from rollbook.core.shard.shelf import Shelf
+
+
+class Counting(Database):
+    read = 0
+
+    def scan(self, start, end, most):
+        found = super().scan(start, end, most)
+        self.read += len(found)
+        return found
+
+
+def test_compaction_finds_the_oldest_without_reading_again_past_those_that_it_moved(tmp_path):
+    shelf, random, cards = Shelf(index := Counting(tmp_path / "i")), Random(0), {}
+
+    def put(card, position):
+        shelf.replace(cards.get(card.rollout), card, position)
+        cards[card.rollout] = card
+
+    def write(position):
+        index.write(shelf.changes_before(position))
+        shelf.indexed(position)
+
+    for n in range(500):
+        put(Card(f"r{n}", n, Stored(n, 1, 0), 1000 + n, 1, 1, (), 1, 1, None), n)
+    write(500)
+    for step in range(500, 1100):
+        oldest = shelf.by_age(4)
+        assert oldest == sorted((card.oldest, id) for id, card in cards.items())[:4]
+        # One that was revived and shelved again keeps its early rows.
+        position = 1100 - step if random.random() < 0.05 else 2000 + step
+        put(replace(cards[oldest[0][1]], oldest=position), step)
+        if step % 250 == 0:
+            write(step)
+    assert index.read < 600 * 20
