@@ -1,7 +1,8 @@
 """Small tools for waiting. They schedule in a fixed order, so that a simulation repeats from its seed."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
+from contextlib import contextmanager
 from typing import Any, TypeVar
 
 from rollbook.protocol.ports import Network, Unreachable
@@ -47,6 +48,17 @@ async def every(jobs: Iterable[Awaitable[T]]) -> list[T]:
             raise result
         results.append(result)
     return results
+
+
+@contextmanager
+def beside(work: Coroutine[Any, Any, T]) -> Iterator[asyncio.Task[T]]:
+    """Start work whose result may be wanted. At the block's end it is cancelled, and any failure dropped."""
+    task = asyncio.get_running_loop().create_task(work)
+    task.add_done_callback(lambda _: task.cancelled() or task.exception())
+    try:
+        yield task
+    finally:
+        task.cancel()
 
 
 class Signal:

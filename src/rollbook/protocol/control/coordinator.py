@@ -22,7 +22,7 @@ from rollbook.protocol.fanout import Fanout
 from rollbook.protocol.messages import Alive, Ping, Poll, Polled
 from rollbook.protocol.process import Process
 from rollbook.protocol.view import Reading
-from rollbook.protocol.waiting import every, now
+from rollbook.protocol.waiting import beside, every, now
 from rollbook.protocol.workers.ledger import LedgerUnavailable, TimelineEnded
 from rollbook.protocol.workers.session import Session
 
@@ -54,19 +54,12 @@ class Coordinator:
     async def prepare(
         self, name: str, drain_s: float, limit_s: float, on_doubt: OnDoubt, request_id: str | None = None
     ) -> Checkpoint:
-        session = self._session
-        reading = await self._view.update(
-            lambda run, _: barrier.expire(run, session.expired, session.incarnation.worker), name
+        reading, refusal = await self._look_ahead(name)
+        attempt = Checkpoint(
+            name, "preparing", reading.run.epoch, reading.run.timeline, request_id=request_id
         )
-        run = reading.run
-        attempt = Checkpoint(name, "preparing", run.epoch, run.timeline, request_id=request_id)
-        if not run.pause and not (reading.stored and reading.stored.state == "committed"):
-            try:  # A refusal that needs no pause costs the clients nothing.
-                doubts = self._ask_shards(attempt, commands.ListDoubts(), "refuse", timing.EVIDENCE)
-                await every([self._roll_call(run), doubts])
-            except _Refusal as refusal:
-                if (refusal.reason, on_doubt) != ("in_doubt", "cancel"):
-                    attempt = refusal.of(attempt)
+        if refusal and (refusal.reason, on_doubt) != ("in_doubt", "cancel"):
+            attempt = refusal.of(attempt)
         pause = Pause(attempt, limit_s, on_doubt)
         reading = await self._view.update(
             lambda run, stored: barrier.begin(run, stored, pause), name, reading
@@ -81,12 +74,17 @@ class Coordinator:
         return await self._drive(attempt, reading, "prepared", lambda run: self._close(run, drained))
 
     async def commit(self, name: str, epoch: int | None, metadata: bytes) -> Checkpoint:
-        attempt = _attempt(reading := await self._view.read(name), name, epoch)
-        if attempt.state == "committed":
-            return attempt
-        if attempt.state != "prepared":
-            raise NotReached(attempt)
-        return await self._drive(attempt, reading, "committed", lambda run: self._release(run, metadata))
+        pause = self._view.run.pause if self._view.run.epoch == epoch else None
+        with beside(self._view.read(name)) as reading:
+            if pause and (pause.checkpoint.name, pause.checkpoint.state) == (name, "prepared"):
+                attempt = pause.checkpoint  # It is still prepared, or it is over. A release suits both.
+            else:
+                attempt = _attempt(await reading, name, epoch)
+            if attempt.state == "committed":
+                return attempt
+            if attempt.state != "prepared":
+                raise NotReached(attempt)
+            return await self._drive(attempt, reading, "committed", lambda run: self._release(run, metadata))
 
     async def abort(self, name: str, epoch: int | None) -> Checkpoint:
         attempt = _attempt(reading := await self._view.read(name), name, epoch)
@@ -102,7 +100,11 @@ class Coordinator:
         return attempt
 
     async def _drive(
-        self, attempt: Checkpoint, reading: Reading, goal: str, phase: Callable[[Run], Awaitable[Checkpoint]]
+        self,
+        attempt: Checkpoint,
+        reading: Reading | Awaitable[Reading],
+        goal: str,
+        phase: Callable[[Run], Awaitable[Checkpoint]],
     ) -> Checkpoint:
         """Run a phase and write its outcome. A worker that joins meanwhile makes the phase run again."""
         while True:
@@ -120,13 +122,38 @@ class Coordinator:
                 complete = outcome.state == "refused" or run.roster == polled.roster
                 return barrier.advance(run, outcome) if complete else None
 
-            reading = await self._view.update(write, attempt.name, reading)
+            last = reading if isinstance(reading, Reading) else await reading
+            reading = await self._view.update(write, attempt.name, last)
             latest = reading.latest(attempt.name)
             if (latest.state, latest.epoch) == (goal, attempt.epoch):
                 return latest
             if not reading.run.pause_in(attempt.epoch):
                 await announce(self._process)
                 raise NotReached(latest)
+
+    async def _look_ahead(self, name: str) -> tuple[Reading, _Refusal | None]:
+        """A refusal that needs no pause costs the clients nothing. No promise rests on finding it here."""
+        session, known, began = self._session, self._view.run, now()
+        with beside(self._objection(name, known)) as early:
+            reading = await self._view.update(
+                lambda run, _: barrier.expire(run, session.expired, session.incarnation.worker), name
+            )
+            if reading.stored and reading.stored.state == "committed":
+                return reading, None
+            if reading.run.serial == known.serial and now() - began < timing.PING:
+                return reading, await early
+        return reading, await self._objection(name, reading.run)
+
+    async def _objection(self, name: str, run: Run) -> _Refusal | None:
+        if run.pause:
+            return None
+        attempt = Checkpoint(name, "preparing", run.epoch, run.timeline)
+        try:
+            doubts = self._ask_shards(attempt, commands.ListDoubts(), "refuse", timing.EVIDENCE)
+            await every([self._roll_call(run), doubts])
+        except _Refusal as refusal:
+            return refusal
+        return None
 
     async def _roll_call(self, run: Run) -> None:
         deadline = now() + timing.REPORT

@@ -24,6 +24,10 @@ class Beat:
         self._waiters: deque[tuple[int, asyncio.Future[Reply], Reply]] = deque()
 
     @property
+    def awaited(self) -> bool:
+        return bool(self._waiters)
+
+    @property
     def outstanding(self) -> bool:
         return bool(self._waiters) and self._waiters[0][0] <= self.pushed
 

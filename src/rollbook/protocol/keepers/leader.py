@@ -44,6 +44,9 @@ class Leader(Quorum):
         self._lost_sends = 0
         """A new leader cannot tell how long ago a send was lost, so it takes them all to be recent."""
         self._straggling_until = now()
+        self._members: object = None
+        self._fenced_at = 0
+        """Where the log ended when the roster, the timeline or the placement last changed."""
 
         decision = Decision(log.book, log.end)
         decision.add(facts.Elected(process.view.run.cluster))
@@ -56,11 +59,16 @@ class Leader(Quorum):
         if self.deposed:
             return
         self._match_followers()
-        decision = Decision(self._log.book, self._log.end)
-        decision.align(self._process.view.run)
+        decision, run = Decision(self._log.book, self._log.end), self._process.view.run
+        decision.align(run)
         if decision.facts:
             self.append(decision)
-        self.confirm_by(now())
+        # A checkpoint's own changes fence nobody, and its next step would have to wait for their sync.
+        if (members := (run.roster, run.timeline, self.placement)) != self._members:
+            self._members, self._fenced_at = members, self._log.end
+            self.confirm_by(now())
+        elif run.pause and (self._seen.awaited or self._synced.awaited):
+            self.confirm_by(now())
 
     def answer(self, asked: Ask) -> Awaitable[Reply]:
         command, reply = asked.command, self._begin(asked)
@@ -95,7 +103,10 @@ class Leader(Quorum):
         if not isinstance(answer, commands.Answer) or isinstance(answer, commands.Wait):
             return _ready(answer)
         self.append(decision)
-        return self._complete(asked.command, decision, self._once_confirmed(answer, self._gap_s(asked)))
+        # Only the seal decides what a checkpoint holds. A prepare needs no more on disk than the fences.
+        unsynced = isinstance(asked.command, commands.ListDoubts) and self.confirmed >= self._fenced_at
+        once = self._once_seen if unsynced else self._once_confirmed
+        return self._complete(asked.command, decision, once(answer, self._gap_s(asked)))
 
     def _enough_for(self, asked: Ask, answer: Reply) -> Awaitable[Reply]:
         """If an arrival is lost, its row is refused and nothing is sent. So it need not be on disk yet."""
