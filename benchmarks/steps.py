@@ -18,7 +18,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 from statistics import median
 
-AFTER_S = 1.5
+AFTER_S = 0.9
 
 
 def probe(directory):

@@ -4,6 +4,8 @@ import asyncio
 import socket
 import ssl
 from base64 import b64encode
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from functools import cache
 from typing import Any, NamedTuple, cast
 
@@ -17,6 +19,7 @@ from rollbook.wire.codings import DECODERS, UNDECODABLE
 from rollbook.wire.engine import unusable
 
 _IDLE_S = 3  # vLLM and SGLang close idle connections after 5 s.
+_TOP_UP_S = 0.25
 _CONNECT_S = 5
 _NEXT_ADDRESS_S = 0.25
 _RESOLVED_S = 10
@@ -143,6 +146,29 @@ class Server:
         self._sweep: asyncio.TimerHandle | None = None
         self._addresses: asyncio.Future[Any] | None = None
         self._resolved_at = 0.0
+        self._expected = 0
+        self._topping_up: asyncio.Task[None] | None = None
+
+    @contextmanager
+    def expecting(self) -> Iterator[None]:
+        """Keeps a connection ready meanwhile, so that a reopening need not make thousands at once."""
+        self._expected += 1
+        if not self._topping_up or self._topping_up.done():
+            self._topping_up = asyncio.create_task(self._top_up())
+        try:
+            yield
+        finally:
+            self._expected -= 1
+
+    async def _top_up(self) -> None:
+        while self._expected:
+            await asyncio.sleep(_TOP_UP_S)
+            oldest = asyncio.get_running_loop().time() - _IDLE_S + 2 * _TOP_UP_S
+            ready = sum(connection.idle_since > oldest for connection in self._idle)
+            with suppress(Unreached):  # The call itself will find that out, and try another server.
+                while ready < self._expected:
+                    self._put(await self._connect())
+                    ready += 1
 
     async def exchange(self, path: bytes, body: bytes | None) -> Answer:
         """A POST of `body`, or a GET. Cancelling it closes the connection, which stops the engine."""
@@ -154,13 +180,18 @@ class Server:
         except BaseException:
             connection.abort()
             raise
+        self._put(connection)
+        return _decoded(answer)
+
+    def _put(self, connection: _Connection) -> None:
         loop = asyncio.get_running_loop()
         connection.idle_since = loop.time()
         self._idle.append(connection)
         self._sweep = self._sweep or loop.call_later(_IDLE_S, self._close_idle)
-        return _decoded(answer)
 
     def close(self) -> None:
+        if self._topping_up:
+            self._topping_up.cancel()
         if self._sweep:
             self._sweep.cancel()
         while self._idle:

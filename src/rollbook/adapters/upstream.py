@@ -4,6 +4,7 @@ import asyncio
 import logging
 import random
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from contextlib import AbstractContextManager
 from functools import lru_cache
 from hashlib import sha256
 from typing import Self, TypeVar
@@ -75,6 +76,9 @@ class Upstreams:
     def _ranking(self, rollout: str) -> list[str]:
         """Rendezvous hashing: the same in every process, and a lost server moves only its own rollouts."""
         return sorted(self._urls, key=lambda url: sha256(f"{rollout} {url}".encode()).digest())
+
+    def expecting(self, rollout: str) -> AbstractContextManager[None]:
+        return self._servers[self.ranking(rollout)[0]].expecting()
 
     async def generate(
         self, rollout: str, body: bytes, call: str = "", basis: bytes | None = None

@@ -5,6 +5,7 @@ Time comes from the running event loop and randomness from a `random.Random` tha
 
 import asyncio
 from collections.abc import Mapping, Sequence
+from contextlib import AbstractContextManager
 from enum import Enum, auto
 from typing import Any, NamedTuple, Protocol
 
@@ -141,6 +142,9 @@ class Progress(NamedTuple):
 
 class Caller(Protocol):
     """One model request: the engine that answers it and the connection that it came on."""
+
+    def standing_by(self) -> AbstractContextManager[None]:
+        """Goes around a wait at the gate, in which it may connect to the engine but must send it nothing."""
 
     async def generate(self, call: str, basis: bytes | None) -> Draft:
         """Get a reply with the id `call` and keep it for `write`. `basis` is the verified parent's.

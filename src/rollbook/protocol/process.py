@@ -8,6 +8,7 @@ from rollbook.core.cluster.placement import host_of
 from rollbook.core.cluster.space import Room
 from rollbook.protocol.pace import Pace
 from rollbook.protocol.ports import Network
+from rollbook.protocol.precedence import Precedence
 from rollbook.protocol.routes import Routes
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import Crew
@@ -23,6 +24,7 @@ class Process:
     pace: Pace = field(default_factory=Pace)
     cpu_s: Callable[[], float] = lambda: 0.0
     """The CPU time that its event loop has taken."""
+    precedence: Precedence = field(default_factory=Precedence)
     routes: Routes = field(init=False)
     room: Room | None = None
     """The tightest bound on a keeper's disk, as last measured."""

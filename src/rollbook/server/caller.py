@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager
 
 from aiohttp import HttpVersion11, web
 from prometheus_client import Histogram
@@ -59,6 +60,9 @@ class HttpCaller:
         self._waits_since = time.monotonic()
         self._reply = self._body = b""
         self._timer: asyncio.TimerHandle | None = None
+
+    def standing_by(self) -> AbstractContextManager[None]:
+        return self._upstreams.expecting(self._rollout)
 
     async def generate(self, call: str, basis: bytes | None) -> Draft:
         self._call = call

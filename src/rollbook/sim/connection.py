@@ -5,6 +5,7 @@ The worker's end learns of the client's end only after a delay, or not at all.
 
 import asyncio
 from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 from hashlib import blake2b
 
 from rollbook.core.cluster.placement import host_of
@@ -154,6 +155,9 @@ class Connection:
         self.exchange.admitted_by = session.incarnation if session else None
         self._note("is replayed" if replay else "reaches the model")
         self._step("admitted")
+
+    def standing_by(self) -> AbstractContextManager[None]:
+        return nullcontext()
 
     async def generate(self, call: str, basis: bytes | None) -> Draft:
         world, prompt = self._world, self.exchange.prompt

@@ -123,7 +123,9 @@ class Attempt:
             if isinstance(step, commands.Generate):
                 self.unresolved, self._told = step.unresolved, commands.Generate(step.basis)
                 await self._let_ledger_catch_up(large=not step.basis)
-            await self.gate_moved.until(lambda: self._gate.phase(self.id) is not Phase.QUEUED)
+            if self._gate.phase(self.id) is Phase.QUEUED:
+                with self._caller.standing_by():
+                    await self.gate_moved.until(lambda: self._gate.phase(self.id) is not Phase.QUEUED)
             self._gate.start(self.id)
             self._started.fire()
             return step

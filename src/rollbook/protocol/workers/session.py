@@ -1,6 +1,7 @@
 """One incarnation of a worker: its gate, its pause timer and its open calls."""
 
 import asyncio
+import os
 from collections import Counter, deque
 
 from rollbook.core.call import TAKEN, Incarnation
@@ -20,8 +21,6 @@ from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.ledger import Fenced, Ledger, TimelineEnded
 
 _ROLLOUTS_SHOWN = 4
-_STARTS_PER_TURN = 4
-"""Of the event loop, which reads its sockets between turns."""
 
 
 class Session:
@@ -103,7 +102,16 @@ class Session:
         """Report on the pause of `epoch`, after a short wait for its sends to be settled."""
         if release and self._reopen(epoch, "commit"):
             self._start_timer(epoch, timing.DECISION)
-        await self.settled.until(lambda: not self.gate.unsettled(epoch), timing.REPORT_REPLY)
+            held = [a for a in self.attempts.values() if self.gate.stamp(a.id)]
+            limit = now() + 0.1
+            self._process.precedence.halted = [
+                lambda: False,
+                lambda: now() < limit and not all(a.answered.done() for a in held),
+                lambda: now() < limit and self.gate.unsettled(epoch),
+                lambda: now() < limit and self.view.run.epoch == epoch,
+            ][int(os.environ.get("V", 0))]
+        with self._process.precedence.claim():
+            await self.settled.until(lambda: not self.gate.unsettled(epoch), timing.REPORT_REPLY)
         report = self.gate.report(epoch)
         report.closed_s = max(0.0, self._opened_at - self._closed_at)
         return report
@@ -128,18 +136,12 @@ class Session:
         return reopened
 
     def _wake(self, attempts: list[str]) -> None:
-        """The commit waits for the held replies and not for the queue, so that starts a few at a time."""
-        woken = [self.attempts[id] for id in attempts]
-        for attempt in woken:
-            if self.gate.stamp(attempt.id):
-                attempt.gate_moved.fire()
-        self._start_some([attempt for attempt in woken if not self.gate.stamp(attempt.id)])
-
-    def _start_some(self, queue: list[Attempt]) -> None:
-        for attempt in queue[:_STARTS_PER_TURN]:
-            attempt.gate_moved.fire()
-        if rest := queue[_STARTS_PER_TURN:]:
-            asyncio.get_running_loop().call_soon(self._start_some, rest)
+        """The commit waits for the held replies and not for the queue."""
+        for id in attempts:
+            if self.gate.stamp(id):
+                self.attempts[id].gate_moved.fire()
+            else:
+                self._process.precedence.line_up(self.attempts[id].gate_moved.fire)
 
     def _start_timer(self, epoch: int, seconds: float) -> None:
         if self._timer:

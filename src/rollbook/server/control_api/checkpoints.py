@@ -13,14 +13,16 @@ from rollbook.server.control_api.request import Request
 
 async def prepare(request: Request) -> Checkpoint:
     body, coordinator = await request.body(forms.Prepare), await request.coordinator()
-    return await coordinator.prepare(
-        request.checkpoint, body.drain_s, body.pause_limit_s, body.on_doubt, body.request_id
-    )
+    with request.worker.process.precedence.claim():
+        return await coordinator.prepare(
+            request.checkpoint, body.drain_s, body.pause_limit_s, body.on_doubt, body.request_id
+        )
 
 
 async def commit(request: Request) -> Checkpoint:
     body, coordinator = await request.body(forms.Commit), await request.coordinator()
-    return await coordinator.commit(request.checkpoint, body.epoch, forms.one_line(body.metadata))
+    with request.worker.process.precedence.claim():
+        return await coordinator.commit(request.checkpoint, body.epoch, forms.one_line(body.metadata))
 
 
 async def abort(request: Request) -> Checkpoint:
