@@ -96,3 +96,14 @@ async def test_https_needs_a_trusted_certificate(tmp_path, monkeypatch):
         trusting = ssl.create_default_context(cafile=f"{folder}/{tls.CA}")
         monkeypatch.setattr(engine_http, "_trusting", lambda: trusting)
         assert (await server.exchange(b"/x", bytes(2**20))).body == b"reply"
+
+
+async def test_calls_that_wait_at_the_gate_get_connections_and_send_nothing():
+    async with scripted(PLAIN, PLAIN) as (server, seen):
+        with server.expecting(), server.expecting():
+            async with asyncio.timeout(10):
+                while len(server._idle) < 2:
+                    await asyncio.sleep(0.01)
+            assert not seen.heads
+        answers = await asyncio.gather(server.exchange(b"/x", b"{}"), server.exchange(b"/x", b"{}"))
+        assert ([answer.body for answer in answers], seen.connections) == ([b"reply"] * 2, 2)

@@ -245,13 +245,41 @@ async def a_rival_under_the_same_name_is_busy(stage):
     assert (await stage.requests.commit("c", winners[0].epoch)).state == "committed"
 
 
-@script(Plant(Coordinator.prepare, "self._roll_call(run), ", ""), "gate was closed")
+@script(Plant(Coordinator._objection, "self._roll_call(run), ", ""), "gate was closed")
 async def the_roll_call_refuses_with_the_gate_open(stage):
     stage.faults.freeze(stage.workers[2])
     refused = await stage.prepare(stage.workers[0], "c")
     assert refused.reason == "worker_unreachable"
     assert not stage.world.history.pauses, "The gate was closed."
     assert (await stage.prepare(stage.workers[0], "c")).state == "prepared"
+
+
+@script(Plant(Coordinator.commit, "self._view.run.epoch == epoch", "True"), "later attempt")
+async def a_late_commit_does_not_release_a_later_attempt(stage):
+    name, worker = stage.workers[0], stage.program(stage.workers[0])
+    coordinator = Coordinator(worker.process, worker.session)
+    first = await stage.prepare(name, "c")
+    await stage.start(name, coordinator.abort("c", first.epoch))
+    await stage.prepare(name, "c")
+    await stage.start(name, coordinator.commit("c", first.epoch, b"{}"))
+    assert worker.session.gate.closed, "It released the later attempt."
+
+
+@script(Plant(Leader._carry_out, "self.confirmed >= self._fenced_at", "True"), "only in memory", workers=2)
+async def a_prepare_waits_until_a_fence_is_on_disk(stage):
+    async def slowly(write, *args, **options):
+        await asyncio.sleep(1)
+        await write(*args, **options)
+
+    for host in stage.cluster.hosts:
+        file = stage.program(keeper_name(host)).replicas[0].log._file
+        file.write = partial(slowly, file.write)
+    await stage.start(stage.workers[1], stage.program(stage.workers[1]).stop())
+    replica, serial = stage.program(keeper_name(stage.leader)).replicas[0], stage.cluster.store.run.serial
+    await stage.until(lambda: replica.log.book.summary.serial >= serial)
+    fence = replica.log.end
+    assert (await stage.prepare(stage.workers[0], "c")).state == "prepared"
+    assert replica.leader.confirmed >= fence, "The fence was only in memory."
 
 
 @script(Plant(Coordinator._release, "run.pause.on_doubt", '"refuse"'), "are in doubt", generate_s=3)

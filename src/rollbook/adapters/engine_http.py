@@ -163,12 +163,10 @@ class Server:
     async def _top_up(self) -> None:
         while self._expected:
             await asyncio.sleep(_TOP_UP_S)
-            oldest = asyncio.get_running_loop().time() - _IDLE_S + 2 * _TOP_UP_S
-            ready = sum(connection.idle_since > oldest for connection in self._idle)
+            self._close_older(_IDLE_S - 2 * _TOP_UP_S)
             with suppress(Unreached):  # The call itself will find that out, and try another server.
-                while ready < self._expected:
+                while len(self._idle) < self._expected:
                     self._put(await self._connect())
-                    ready += 1
 
     async def exchange(self, path: bytes, body: bytes | None) -> Answer:
         """A POST of `body`, or a GET. Cancelling it closes the connection, which stops the engine."""
@@ -205,13 +203,15 @@ class Server:
         return None
 
     def _close_idle(self) -> None:
-        loop = asyncio.get_running_loop()
-        oldest = loop.time() - _IDLE_S
+        self._close_older(_IDLE_S)
+        self._sweep = asyncio.get_running_loop().call_later(_IDLE_S, self._close_idle) if self._idle else None
+
+    def _close_older(self, seconds: float) -> None:
+        oldest = asyncio.get_running_loop().time() - seconds
         stale = [connection for connection in self._idle if connection.idle_since <= oldest]
         del self._idle[: len(stale)]
         for connection in stale:
             connection.abort()
-        self._sweep = loop.call_later(_IDLE_S, self._close_idle) if self._idle else None
 
     async def _connect(self) -> _Connection:
         loop, host, tls = asyncio.get_running_loop(), self._url.raw_host, self._url.scheme == "https"
