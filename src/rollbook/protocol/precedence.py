@@ -19,7 +19,6 @@ class Precedence:
         self._starts: deque[Callable[[], None]] = deque()
         self._lined_up = False
         """Stays so for a turn after the last start, so that a newcomer cannot pass that call."""
-        self.halted: Callable[[], object] = lambda: False
 
     @contextmanager
     def claim(self) -> Iterator[None]:
@@ -45,9 +44,6 @@ class Precedence:
     def _start_next(self) -> None:
         if not self._starts:
             self._lined_up = False
-            return
-        if self.halted():
-            asyncio.get_running_loop().call_later(0.002, self._start_next)
             return
         for _ in range(1 if self._claims else len(self._starts)):
             self._starts.popleft()()

@@ -1,7 +1,6 @@
 """One incarnation of a worker: its gate, its pause timer and its open calls."""
 
 import asyncio
-import os
 from collections import Counter, deque
 
 from rollbook.core.call import TAKEN, Incarnation
@@ -102,14 +101,6 @@ class Session:
         """Report on the pause of `epoch`, after a short wait for its sends to be settled."""
         if release and self._reopen(epoch, "commit"):
             self._start_timer(epoch, timing.DECISION)
-            held = [a for a in self.attempts.values() if self.gate.stamp(a.id)]
-            limit = now() + 0.1
-            self._process.precedence.halted = [
-                lambda: False,
-                lambda: now() < limit and not all(a.answered.done() for a in held),
-                lambda: now() < limit and self.gate.unsettled(epoch),
-                lambda: now() < limit and self.view.run.epoch == epoch,
-            ][int(os.environ.get("V", 0))]
         with self._process.precedence.claim():
             await self.settled.until(lambda: not self.gate.unsettled(epoch), timing.REPORT_REPLY)
         report = self.gate.report(epoch)
