@@ -21,7 +21,7 @@ WATCH_LIMIT_S = 60.0
 FIRST_HEDGE_S = 0.15
 RETRY_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 1.0
-FRESH_S = 0.1
+FRESH_S = 0.3
 """A member that answered this recently is taken to work."""
 
 
@@ -122,6 +122,8 @@ class EtcdStore:
             raise ControlUnavailable(
                 f"etcd at {public_url(url)}: no answer in {self._limit_s:g} s"
             ) from error
+        if url == self._urls[0]:
+            self._answered_at = time.monotonic()
         return int(answer["header"]["revision"]) if answer.get("succeeded") else None
 
     async def wait(self, prefix: str, after: int) -> None:

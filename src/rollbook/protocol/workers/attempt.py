@@ -219,7 +219,7 @@ class Attempt:
             if now() > deadline or self._error:
                 break
             await asyncio.sleep(delay)
-            delay = min(2 * delay, 0.016)
+            delay = min((1.25 if awaited else 2) * delay, 0.016)
         withheld = self._caller.release(reset=bool(progress.unacknowledged))
         return TAKEN if not progress.unacknowledged else CUT if progress.closed or withheld else UNKNOWN
 
