@@ -268,7 +268,7 @@ async def a_late_commit_does_not_release_a_later_attempt(stage):
 @script(Plant(Leader._carry_out, "self.confirmed >= self._fenced_at", "True"), "only in memory", workers=2)
 async def a_prepare_waits_until_a_fence_is_on_disk(stage):
     async def slowly(write, *args, **options):
-        await asyncio.sleep(1)
+        await asyncio.sleep(5)
         await write(*args, **options)
 
     for host in stage.cluster.hosts:

@@ -21,7 +21,7 @@ WATCH_LIMIT_S = 60.0
 FIRST_HEDGE_S = 0.15
 RETRY_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 1.0
-FRESH_S = 0.3
+FRESH_S = 0.1
 """A member that answered this recently is taken to work."""
 
 
