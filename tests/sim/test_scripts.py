@@ -265,6 +265,41 @@ async def a_late_commit_does_not_release_a_later_attempt(stage):
     assert worker.session.gate.closed, "It released the later attempt."
 
 
+@script(Plant(Coordinator._conclude, "and answer.sending", "and False"), "counted")
+async def a_prepare_waits_for_an_outcome_that_is_late(stage):
+    delay_outcomes(stage)
+    await stage.call(stage.workers[1])
+    assert (await stage.prepare(stage.workers[0], "c")).counts.delivered == 1, "It was not counted."
+
+
+@script(
+    Plant(Coordinator._conclude, "if any(report.settling", "if False and any(report.settling"), "cancelled"
+)
+async def a_commit_does_not_doubt_an_outcome_that_is_late(stage):
+    async def end_in_the_pause(generate, *args):
+        draft = await generate(*args)
+        await stage.until(lambda: stage.program(stage.workers[1]).session.gate.closed)
+        return draft
+
+    delay_outcomes(stage)
+    held = stage.send(stage.workers[1])
+    held.generate = partial(end_in_the_pause, held.generate)
+    await stage.until(lambda: held.exchange.call)
+    prepared = await stage.requests.prepare("c", 0, 28, "cancel")
+    await stage.until(lambda: held.exchange.ready_at < NEVER)
+    committed = await stage.requests.commit("c", prepared.epoch)
+    assert (committed.counts.held, committed.doubted) == (1, ()), "Its rollout was cancelled."
+
+
+def delay_outcomes(stage):
+    async def late(insist, *args):
+        await asyncio.sleep(2 * timing.EVIDENCE)
+        await insist(*args)
+
+    ledger = stage.program(stage.workers[1]).session.ledger
+    ledger.insist = partial(late, ledger.insist)
+
+
 @script(Plant(Leader._carry_out, "self.confirmed >= self._fenced_at", "True"), "only in memory", workers=2)
 async def a_prepare_waits_until_a_fence_is_on_disk(stage):
     async def slowly(write, *args, **options):

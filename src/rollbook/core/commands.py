@@ -151,6 +151,8 @@ class Doubts(Message):
     """The calls delivered so far."""
     straggling_s: float = 0.0
     """For this long, a fenced worker may still send a reply, even one whose doubt has been settled."""
+    sending: int = 0
+    """How many sends have permission and no outcome."""
 
 
 class Cut(Message):

@@ -299,6 +299,8 @@ class Poll(Message):
 
     run: Run
     release: bool
+    early: bool = False
+    """Do not wait for the ledger to confirm the outcome of a reply that the client has taken."""
 
 
 class Polled(Message):

@@ -17,7 +17,8 @@ PAGE_BYTES = 2**21
 
 def answer(book: Book, query: commands.Query) -> Answer:
     if isinstance(query, commands.ListDoubts):
-        return commands.Doubts(in_doubt(book), sum(book.present.tallies.values(), Tally()))
+        sending = sum(bool(call.sending) for call in book.unsettled.values())
+        return commands.Doubts(in_doubt(book), sum(book.present.tallies.values(), Tally()), sending=sending)
     if isinstance(query, commands.ListEndings):
         return _endings(book, query)
     if isinstance(query, commands.ReadAncestry):

@@ -41,6 +41,8 @@ class Report(Message):
     carried: int
     closed_s: float = 0.0
     """How long the gate was closed, once it has reopened."""
+    settling: int = 0
+    """The sends that an early report leaves out of `unsettled`, because their clients have taken them."""
 
 
 @dataclass(slots=True)
@@ -58,6 +60,7 @@ class Gate:
         self._phases: dict[str, Phase] = {}
         self._stamps: dict[str, Stamp] = {}
         self._unstarted: set[str] = set()
+        self._taken: set[str] = set()
         self._in_line: set[str] = set()
         self._ballot: _Ballot | None = None
         """The latest pause. It is kept after the reopening, so that a repeated commit gets the same vote."""
@@ -103,10 +106,15 @@ class Gate:
         else:
             self._send(attempt, Stamp(self.epoch))
 
+    def taken(self, attempt: str) -> None:
+        """The client has the whole reply, and the shard is about to be told."""
+        self._taken.add(attempt)
+
     def leave(self, attempt: str, outcome: Event | None) -> None:
         """`outcome` is None for a request that the ledger turned away, which never was a call."""
         del self._phases[attempt]
         self._unstarted.discard(attempt)
+        self._taken.discard(attempt)
         self._in_line.discard(attempt)
         self.outcomes[outcome] += 1
         stamp = self._stamps.pop(attempt, None)
@@ -146,20 +154,25 @@ class Gate:
         self.epoch = max(self.epoch, epoch)
         return freed
 
-    def report(self, epoch: int) -> Report:
+    def report(self, epoch: int, *, early: bool = False) -> Report:
         ballot = self._ballot if self._ballot and self._ballot.epoch == epoch else _Ballot(epoch, "decided")
         census = self.census()
         return Report(
             reopened=ballot.reopened,
-            unsettled=self.unsettled(epoch),
+            unsettled=self.unsettled(epoch, early=early),
             generating=census[Phase.ADMITTED] - len(self._in_line),
             held=census[Phase.HELD] + len(self._in_line),
             abandoned=ballot.abandoned,
             carried=ballot.carried,
+            settling=self._settling(epoch) if early else 0,
         )
 
-    def unsettled(self, epoch: int) -> int:
+    def _settling(self, epoch: int) -> int:
+        return sum(self._stamps[attempt].epoch <= epoch for attempt in self._taken)
+
+    def unsettled(self, epoch: int, *, early: bool = False) -> int:
         sends = sum(stamp.epoch <= epoch for stamp in self._stamps.values())
+        sends -= self._settling(epoch) if early else 0
         if not self.closed or epoch != self.epoch:
             return sends
         return sends + sum(self._phases[attempt] is Phase.ADMITTED for attempt in self._unstarted)

@@ -175,14 +175,14 @@ class Coordinator:
         assert run.pause
         began = now()
         while True:
-            reports = await self._poll_workers(run, release=False)
+            reports = await self._poll_workers(Poll(run, release=False, early=True))
             if any(report.reopened == "commit" for report in reports):
                 raise ApiError(503, "committing", "This checkpoint is being committed.")
             if now() >= drained or not any(report.generating for report in reports):
                 break
             await asyncio.sleep(min(timing.HEARTBEAT, drained - now()))
         # Asking also makes every shard fence the workers that are not in this roster.
-        answers = await self._ask_shards(run.pause.checkpoint, commands.ListDoubts(), run.pause.on_doubt, 0)
+        reports, answers = await self._conclude(run, reports, commands.ListDoubts(), run.pause.on_doubt, 0)
         counts = Counts(
             delivered=sum(answer.tally.rows for answer in answers),
             held=sum(report.held for report in reports),
@@ -194,9 +194,9 @@ class Coordinator:
         """The votes come after the release, so no client can leave after its call has been counted."""
         assert run.pause
         began = now()
-        votes = await self._poll_workers(run, release=True)
+        votes = await self._poll_workers(Poll(run, release=True, early=True))
         seal = commands.Seal(run.epoch)
-        answers = await self._ask_shards(run.pause.checkpoint, seal, run.pause.on_doubt, timing.EVIDENCE)
+        votes, answers = await self._conclude(run, votes, seal, run.pause.on_doubt, timing.EVIDENCE)
         cuts = tuple(answer for answer in answers if isinstance(answer, commands.Cut))
         total = sum((cut.tally for cut in cuts), Tally())
         counts = Counts(
@@ -210,9 +210,34 @@ class Coordinator:
         stall = replace(attempt.stall, closed_s=closed_s, commit_s=now() - began)
         return replace(attempt, state="committed", counts=counts, metadata=metadata, cuts=cuts, stall=stall)
 
-    async def _poll_workers(self, run: Run, *, release: bool) -> list[Report]:
+    async def _conclude(
+        self,
+        run: Run,
+        reports: list[Report],
+        command: commands.ListDoubts | commands.Seal,
+        on_doubt: OnDoubt,
+        wait_s: float,
+    ) -> tuple[list[Report], list[commands.Doubts | commands.Cut]]:
+        """Ask the shards after early reports. The last outcomes have a head start, and share their round.
+
+        A shard knows which it lacks, since it permitted those sends. Then we wait for the workers.
+        """
+        assert run.pause
+        if any(report.settling for report in reports):
+            try:
+                answers = await self._ask_shards(run.pause.checkpoint, command, "refuse", 0)
+                if not any(isinstance(answer, commands.Doubts) and answer.sending for answer in answers):
+                    return reports, answers
+            except _Refusal as refusal:
+                if refusal.reason != "in_doubt":
+                    raise
+            reports = await self._poll_workers(Poll(run, release=isinstance(command, commands.Seal)))
+        return reports, await self._ask_shards(run.pause.checkpoint, command, on_doubt, wait_s)
+
+    async def _poll_workers(self, request: Poll) -> list[Report]:
         """Every worker's report, once it has no send left to settle. Silence is never an empty report."""
-        polls = Fanout(self._process, run.roster, Poll(run, release), timing.PING_REPLY)
+        run = request.run
+        polls = Fanout(self._process, run.roster, request, timing.PING_REPLY)
 
         async def poll(worker: str) -> Report | None:
             report, left, deadline = None, math.inf, now() + timing.REPORT

@@ -5,7 +5,7 @@ from functools import partial
 from typing import TypeVar
 
 from rollbook.core import commands, facts
-from rollbook.core.call import Stored
+from rollbook.core.call import TAKEN, Stored
 from rollbook.core.errors import ensure
 from rollbook.core.shard.lookup import Wanted
 from rollbook.core.shard.rules import Decision
@@ -113,7 +113,9 @@ class Leader(Quorum):
         gap_s, kind = self._gap_s(asked), type(asked.command)
         if type(answer) is commands.Generate:
             return self._once_seen(answer, gap_s)
-        if self._process.view.run.pause:
+        # No checkpoint waits for the answer about a reply that was taken. Its own round confirms that.
+        taken = isinstance(asked.command, commands.Settle) and asked.command.event is TAKEN
+        if self._process.view.run.pause and not taken:
             return self._once_confirmed(answer)
         if kind is commands.Settle:
             return self._once_confirmed(answer, gap_s, now() + timing.SETTLE_DELAY)

@@ -37,7 +37,7 @@ class Attempt:
         gate: Gate,
         ledger: Ledger,
         timeline: int,
-        started: Signal,
+        progressed: Signal,
     ) -> None:
         self.id = id
         self.timeline = timeline
@@ -49,7 +49,7 @@ class Attempt:
         self._request = request
         self._caller = caller
         self._gate = gate
-        self._started = started
+        self._progressed = progressed
         self._ledger = ledger
         self._shard = ledger.shard_of(request.rollout)
         self._error: ApiError | None = None
@@ -86,6 +86,9 @@ class Attempt:
         cause = self._error.code if self._error else _CAUSES[outcome]
         if outcome is TAKEN and self._held_up:
             cause = TAKEN_SLOWLY
+        if outcome is TAKEN:
+            self._gate.taken(self.id)
+            self._progressed.fire()
         settle = commands.Settle(self._request.rollout, self.id, outcome, cause)
         with suppress(Fenced, TimelineEnded):  # The shard settles it then, without us.
             await self._ledger.insist(self._shard, settle, self.timeline)
@@ -127,7 +130,7 @@ class Attempt:
                 with self._caller.standing_by():
                     await self.gate_moved.until(lambda: self._gate.phase(self.id) is not Phase.QUEUED)
             self._gate.start(self.id)
-            self._started.fire()
+            self._progressed.fire()
             return step
         finally:
             timer.cancel()
@@ -136,7 +139,7 @@ class Attempt:
         """It steps out of the gate's way meanwhile, or a prepare would wait for it to start."""
         if line := self._ledger.jammed_line(self._shard, large=large):
             self._gate.start(self.id)
-            self._started.fire()
+            self._progressed.fire()
             self._delayed_s = await line.delay()
             self._gate.enter(self.id)
 

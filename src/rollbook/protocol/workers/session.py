@@ -97,13 +97,13 @@ class Session:
         del self.attempts[attempt.id]
         self.settled.fire()
 
-    async def poll(self, epoch: int, *, release: bool) -> Report:
+    async def poll(self, epoch: int, *, release: bool, early: bool) -> Report:
         """Report on the pause of `epoch`, after a short wait for its sends to be settled."""
         if release and self._reopen(epoch, "commit"):
             self._start_timer(epoch, timing.DECISION)
         with self._process.precedence.claim():
-            await self.settled.until(lambda: not self.gate.unsettled(epoch), timing.REPORT_REPLY)
-        report = self.gate.report(epoch)
+            await self.settled.until(lambda: not self.gate.unsettled(epoch, early=early), timing.REPORT_REPLY)
+        report = self.gate.report(epoch, early=early)
         report.closed_s = max(0.0, self._opened_at - self._closed_at)
         return report
 

@@ -195,7 +195,9 @@ class Worker:
             return WorkerState(number)
         if isinstance(request, Look):
             return session.vitals(request.seconds)
-        return Polled(number, await session.poll(request.run.epoch, release=request.release))
+        return Polled(
+            number, await session.poll(request.run.epoch, release=request.release, early=request.early)
+        )
 
 
 def _stopping() -> ApiError:
