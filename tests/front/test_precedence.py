@@ -1,24 +1,32 @@
-"""New calls give way to a checkpoint's steps."""
+"""Calls give way to a checkpoint's steps."""
 
 import asyncio
+from functools import partial
 
+from rollbook.adapters.turns import Turns
 from rollbook.protocol.precedence import Precedence
 
 
-async def test_calls_start_one_a_turn_and_in_order_until_the_claim_ends():
-    precedence, started = Precedence(), []
-
-    async def call(number):
-        await precedence.give_way()
-        started.append(number)
-
-    with precedence.claim():
-        calls = [asyncio.create_task(call(number)) for number in range(100)]
-        for _ in range(10):
-            await asyncio.sleep(0)
-        assert 0 < len(started) < 10
-    calls.pop(50).cancel()
-    calls.append(asyncio.create_task(call(100)))
-    for _ in range(4):
+async def pass_turns(count):
+    for _ in range(count):
         await asyncio.sleep(0)
-    assert started == [number for number in range(101) if number != 50]
+
+
+async def test_queued_calls_start_in_order_and_one_a_turn_until_the_claim_ends():
+    precedence, started = Precedence(), []
+    with precedence.claim():
+        for number in range(50):
+            precedence.line_up(partial(started.append, number))
+        await pass_turns(10)
+        assert len(started) == 10
+    await pass_turns(10)
+    assert started == [*range(50)]
+
+
+async def test_new_requests_are_parsed_one_a_turn_during_a_claim():
+    turns = Turns()
+    with turns.precedence.claim():
+        requests = [asyncio.create_task(turns.for_request(retry=False)) for _ in range(50)]
+        await pass_turns(10)
+        assert 0 < sum(request.done() for request in requests) <= 10
+        await asyncio.gather(*requests)

@@ -11,6 +11,7 @@ from collections import deque
 from itertools import count
 
 from rollbook.core.errors import ApiError
+from rollbook.protocol.precedence import Precedence
 from rollbook.protocol.waiting import resolve
 
 TURN_S = 0.03
@@ -31,6 +32,7 @@ class Turns:
     """
 
     def __init__(self) -> None:
+        self.precedence = Precedence()
         self._began: float | None = None
         self._passed, self._places = 0, count()
         self._replies: _Queue = deque()
@@ -74,7 +76,7 @@ class Turns:
         if self._began is None:
             self._begin()
             return False
-        return bool(self._first) or self._spent
+        return bool(self._first) or self.precedence.claimed or self._spent
 
     def _begin(self) -> None:
         self._began, self._passed = time.monotonic(), 0
@@ -84,7 +86,7 @@ class Turns:
         self._began = None
         if not self._first:
             return
-        oldest, places = time.monotonic() - PATIENCE_S, MOST_PER_TURN
+        oldest, places = time.monotonic() - PATIENCE_S, 1 if self.precedence.claimed else MOST_PER_TURN
         for queue in (self._retries, self._requests):
             while queue and queue[0][0] < oldest:
                 resolve(queue.popleft()[-1])

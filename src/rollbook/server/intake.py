@@ -16,7 +16,6 @@ from aiohttp.http import HttpProcessingError
 
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
-from rollbook.protocol.precedence import Precedence
 from rollbook.wire.bounds import too_large
 from rollbook.wire.codings import DECODERS, UNDECODABLE
 
@@ -41,7 +40,6 @@ class Intake:
     def __init__(self, most_bytes: int = limits.WORKER_BYTES, most_requests: int = limits.WORKER_REQUESTS):
         self.most = Usage(most_requests, most_bytes)
         self.used = Usage()
-        self.precedence = Precedence()
         self._rollouts: dict[str, Usage] = {}
 
     @contextmanager
@@ -84,9 +82,6 @@ class Seat:
     @asynccontextmanager
     async def turn(self) -> AsyncIterator[None]:
         """Goes around parsing, which must not `await`. A rollout gets at most half of the loop's time."""
-        asked = time.monotonic()
-        await self._intake.precedence.give_way()
-        self.waited_s += time.monotonic() - asked
         while (rest := self._rollout.resting_until - (asked := time.monotonic())) > 0:
             if self.waited_s + rest > limits.TURN_PATIENCE_S:
                 raise _rollout_busy("requests waiting to be parsed")

@@ -58,7 +58,7 @@ async def serve(config: Config, host: str, index: int) -> None:
         app = web.Application(client_max_size=limits.BODY_BYTES, handler_args=intake.HANDLER_ARGS)
         app.router.add_get("/healthz", health)
         room = intake.Intake((config.worker_buffer_mib or 0) * limits.MIB or intake.default_bytes())
-        room.precedence = process.precedence
+        upstreams.turns.precedence = process.precedence
         probes.add_routes(app, config.token)
         model_api.add_routes(app, worker, upstreams, config.token, room=room)
         control_api.add_routes(app, worker, config)
