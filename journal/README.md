@@ -50,6 +50,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [The baseline](baseline.md)
 - [A worker's cost of a call](cost-of-a-call.md)
 - [aiohttp against uvloop and httptools](http-server.md)
+- [Sharing each step among more calls](sharing-steps.md)
 - [Timed runs](timed-runs.md)
 - [The widest gaps between interfaces](width.md)
 
