@@ -48,13 +48,14 @@ def make_app(
 ) -> web.Application:
     """Run it with `handler_cancellation=True`, or it will not notice a client leaving."""
     counts, engine, updates = counters or Counters(), engine or Engine(), updates or Updates()
+    turn = asyncio.Lock()
 
     async def complete(http: web.Request) -> web.Response:
         counts.add("requests")
         counts.add("in_flight")
         outcome = "failed"
         try:
-            response = await _answer(model, engine, updates, http)
+            response = await _answer(model, engine, updates, http, turn)
             if response.status == 200:
                 outcome = "completed"
             return response
@@ -85,13 +86,18 @@ def make_app(
     return app
 
 
-async def _answer(model: Model, engine: Engine, updates: Updates, http: web.Request) -> web.Response:
+async def _answer(
+    model: Model, engine: Engine, updates: Updates, http: web.Request, turn: asyncio.Lock
+) -> web.Response:
     def error(status: int, message: str) -> web.Response:
         return _json(engine.error(status, message), status)
 
     received = time.monotonic() - _unread_s(http)
+    body = await http.read()
+    async with turn:  # A crowd is read first, or its wait for this process would seem to be the sender's.
+        await asyncio.sleep(0)
     try:
-        request = _request_decoder.decode(await http.read())
+        request = _request_decoder.decode(body)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as problem:
         return error(400, str(problem))
     if (http.path == "/v1/completions") != bool(request.prompt):
