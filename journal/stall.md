@@ -3,7 +3,7 @@
 At 16 hosts of 4 workers a commit took 234 to 300 ms, and clients stalled for about 1 s beyond the drain. The targets are
 150 ms for prepare and commit, 500 ms of stall, and 1 s for the barrier alone at 1,024 workers.
 
-**Every wall time here is from a 32-core machine that others kept at a load of 27 to 85.** Pairs ran at the same moment, so
+[The second round](#second-round-the-steps) has the latest figures. **Before it, every wall time is from a 32-core machine that others kept at a load of 27 to 85.** Pairs ran at the same moment, so
 their ratios mean more than their values. None of them shows that the first two targets are met.
 
 ## What a checkpoint cost
@@ -78,3 +78,90 @@ commits took 359 and 481 ms by the clock. So on this machine most of the stall i
     python benchmarks/barrier.py --workers 64 --worker-processes 16 --keeper-processes 16      # or one large, idle machine
 
 The stall under load, and the restore until every first call is admitted, come from [`rollbook drill scale`](timed-runs.md).
+
+## Second round: the steps
+
+With a 20 s hold, the stall was 685 ms on one machine. With no hold, prepare and commit took 180 to 279 ms on separate ones.
+`benchmarks/steps.py` times each step. Wall times from here on are from VMs that ran nothing else.
+
+### On separate machines, it is the rounds
+
+16 hosts of 4 workers, 4,000 rollouts, no hold, and a bare round trip of 2.2 to 2.8 ms. These are medians in ms, of one run
+each. Half an hour of other changes also lies between the runs.
+
+| Step | Before (`7b7180a`) | Now | What it waits for now |
+| --- | --- | --- | --- |
+| Read the run | 14 | Beside the next | |
+| Roll call, and doubts | 22 | 13 | etcd; two copies in memory |
+| Write the pause | 13 | 12 | etcd |
+| Close | 50 | 21 | The sends under way: a sync, and the client's acknowledgement |
+| Doubts | 19 | 11 | Two copies in memory |
+| Write `prepared` | 28 | 12 | etcd |
+| Read the run | 14 | Beside the next | |
+| Release | 49 | 25 | The permissions' sync, and the clients' acknowledgements |
+| Seal | 20 | 13 | One sync, shared with the outcomes |
+| Write `committed` | 16 | 13 | etcd |
+| As the trainer saw it: median, worst | 279, 296 (of 6) | 141, 153 (of 8) | It connects twice |
+
+So five requests to etcd in a row became four, and at least seven syncs of the shards became three. On one machine with 1 ms added to each
+message, 4 hosts of 2 workers and only this round's changes between them, the median of 16 went from 160 to 118 ms.
+
+### Why each change keeps the promises
+
+| Change | Why it is safe |
+| --- | --- |
+| The roll call runs beside the first read | It only spares the clients a pause that would be refused. It is repeated if the read shows a newer run, or is slow |
+| A commit releases without waiting for its read | Only if it names the epoch, and this worker knows that epoch to be `prepared`. That pause is still prepared or is over, and a release for a past epoch reaches no later one. The compare-and-set still decides |
+| A change of the run is synced at once only if the roster, timeline or placement changed | The other changes fence nobody. They reach the disk with the next entry, or within 0.1 s |
+| A list of doubts is answered once two copies have it in memory | That shows that the leader is not deposed. It still waits for the disk if a fence is not on it. A doubt that came back after two crashes would stop the seal, which is synced |
+| A worker reports once a reply is taken, before its outcome is confirmed | Every such send has a confirmed permission, so its shard will not seal without the outcome. Nor does a prepare go on while a shard has a send open. In both cases the coordinator waits for the workers as before, and only then doubts or cancels anything. Every other outcome is still waited for |
+| Calls take one turn of the loop each while a checkpoint waits | It changes only the order of work, and never leaves the loop idle |
+| Queued calls connect to the model during the hold | They send nothing. Idle connections are renewed within 3 s |
+
+Scripts in `tests/sim/test_scripts.py` undo the guards of the second, fourth and fifth. Of 6,001 simulated seeds, one failed: a planted
+bit flip lay further into a log than the scrub could get within the simulator's limit.
+
+### After a hold, it was mostly the stub
+
+At full size, the workers had handed their last queued call to the kernel 224 ms into a commit of 248 ms, yet the stall was 802 ms. Each stub
+process worked on a request before it read the next, and its `stub_late` missed that wait, because a large request's last bytes
+arrive only once its first are read. The stub now reads a crowd first. **That changes the measurement, and makes no call faster.**
+
+8 hosts of 4 workers and 2,000 rollouts on 16 cores, with 3 stub processes and a 20 s hold, which ends with about 1,090 held replies.
+Before and now ran side by side. Median and worst of three, in ms:
+
+| | Old stub, before (`97a1a72`) | Old stub, now | New stub, before | New stub, now |
+| --- | --- | --- | --- | --- |
+| Prepare + commit | 243, 295 | 221, 242 | 245, 332 | 217, 272 |
+| Last queued call leaves its worker, after the commit began | 154, 159 | 54, 161 | 139, 142 | 49, 55 |
+| Stall | 1,228, 1,244 | 947, 953 | 248, 332 | 217, 272 |
+| Stall, with the stub's own lateness | 1,214, 1,338 | 1,111, 1,146 | 1,286, 1,382 | 1,123, 1,357 |
+| Added latency after the reopening, p99 | 899 | 939 | 38 | 42 |
+
+At full size with the old stub, prepare and commit went from 366 ms (worst of two) to 291 (worst of three). The stall rose from 802 to 1,246 ms,
+though the last queued call left at 120 ms. In between, the stub had begun to tokenise a prompt on arrival. Full size was not run with the new stub.
+
+### The floor
+
+**Prepare and commit after a long hold still miss 150 ms on one machine.** Of the 217 ms above, the prepare takes 33, the permissions and writes
+137, the acknowledgements and votes 13, and the seal and its record 24. The cores are all busy meanwhile. In a commit with 440 held replies on 3 hosts,
+each keeper's loop took 40 to 51 ms of CPU and each worker's 25 to 50, the new calls included, and both profiles are flat. A keeper decides, logs and folds a permission
+and an outcome for each held call. One entry that permits all of a shard's held calls would cut that. We did not build it.
+
+At saturation, with 4 hosts of 2 workers, the median of six went from 480 to 411 ms, and the worst from 591 to 487. Most of it is waiting for busy workers.
+
+### What lost
+
+**Holding the queue back** for up to 0.1 s (`8ea203a`, chosen there by the variable `V`) can shorten the commit, and lengthens the stall. With 4 hosts
+of 4 workers on 8 cores, 585 held replies and the old stub, as medians of four:
+
+| The queue starts | Prepare + commit | Stall |
+| --- | --- | --- |
+| Before this round | 216 | 485 |
+| At once, one call a turn (chosen) | 197 | 339 |
+| Once the held replies are written | 184 | 503 |
+| Once the checkpoint is decided | 145 | 460 |
+
+- **Trusting an etcd member for 0.3 s** without a probe failed the test that loses one just before a swap. It stays at 0.1 s.
+- **Sending all but a queued request's last byte during the hold** was not built. A model server that acts on headers would see the call in the pause.
+- **Answering a prepare before writing `prepared`** was not built. A commit on another worker would find it still preparing.
