@@ -109,5 +109,6 @@ REPORT_REPLY = 0.5
 REPORT = 8.0
 EVIDENCE = 2.0
 """How long a checkpoint waits, with the gate open, for a quote, replay or ack to settle a doubt."""
-DECISION = 15.0
-"""How long after the release a commit may stay undecided before the workers refuse it."""
+DECISION = 30.0
+"""How long after the release a commit may stay undecided before the workers refuse it. It is above `STORED`,
+since a commit waits for the held replies that are in line."""
