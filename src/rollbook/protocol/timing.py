@@ -76,6 +76,8 @@ JOIN_PATIENCE = 1.0
 LEDGER_PATIENCE = 12.0
 OFFER = 8.0
 """How long a large row waits for its shard to call it in. It then goes anyway."""
+SLOW_ROW = 0.4
+"""A leader calls in fewer while one has taken this long, since its other commands take as long."""
 BEHIND = 2.0
 """Once rows wait this long for a shard, the calls that would join them are delayed before they generate."""
 TRICKLE = 0.5

@@ -1,6 +1,7 @@
 """The keeper process."""
 
 import asyncio
+import gc
 from pathlib import Path
 
 from rollbook.adapters.disk import Directory
@@ -30,6 +31,8 @@ async def _register(process: Process, keeper: Keeper, config: Config) -> None:
 
 
 async def serve(config: Config, host: str) -> None:
+    # Most of what it allocates lives on, so a large young generation only makes each pause longer.
+    gc.set_threshold(2000, 5, 100)
     async with open_process(config, keeper_name(host)) as process:
         hosts = tuple(each.name for each in config.hosts)
         keeper = Keeper(process, Directory(config.host_dir(host) / "ledger"), hosts, config.rebuild_after_s)

@@ -10,15 +10,16 @@ from collections import OrderedDict
 from rollbook.core.commands import Done
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Offer, Reply
+from rollbook.protocol.waiting import now
 
 DOCK_BYTES = 2**22
-"""How much may have been called in and not be confirmed yet."""
+"""How much may have been called in and not be confirmed yet. While that is slow, a quarter of this."""
 
 
 class Dock:
     def __init__(self) -> None:
         self._offers: OrderedDict[str, tuple[int, asyncio.Future[Reply]]] = OrderedDict()
-        self._called: dict[str, int] = {}
+        self._called: dict[str, tuple[int, float]] = {}
         self._timers: dict[str, asyncio.TimerHandle] = {}
 
     def __contains__(self, attempt: str) -> bool:
@@ -42,12 +43,16 @@ class Dock:
             self._call_in()
 
     def _call_in(self) -> None:
-        while self._offers and sum(self._called.values()) < DOCK_BYTES:
+        while self._offers and self._has_room():
             attempt, (size, answer) = self._offers.popitem(last=False)
-            self._called[attempt] = size
+            self._called[attempt] = size, now()
             self._timers[attempt].cancel()
             self._expire(attempt, timing.PEER + size / timing.BYTES_PER_SECOND)
             answer.set_result(Done())
+
+    def _has_room(self) -> bool:
+        slow = any(now() - at > timing.SLOW_ROW for _, at in self._called.values())
+        return sum(size for size, _ in self._called.values()) < (DOCK_BYTES / 4 if slow else DOCK_BYTES)
 
     def _expire(self, attempt: str, seconds: float) -> None:
         self._timers[attempt] = asyncio.get_running_loop().call_later(seconds, self.clear, attempt)
