@@ -7,6 +7,7 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
+from rollbook.core import commands
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol import timing
@@ -17,8 +18,10 @@ from rollbook.protocol.keepers.watchdog import Watchdog
 from rollbook.protocol.workers import line
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.line import Line
+from rollbook.sim import world
 from rollbook.sim.connection import Connection
 from rollbook.sim.history import NEVER, Generated
+from rollbook.sim.loop import Scheduler
 from rollbook.sim.network import Network
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
@@ -36,7 +39,7 @@ SIZES = [
     (log, "SENT_BYTES"),
     (timing, "BYTES_PER_SECOND"),
 ]
-SHAPE = {"shards": 3, "workers": 2, "latency_s": 0.001, "sync_s": 0.002, "clock_skew": 0, "lag_s": 0}
+SHAPE = {"shards": 3, "workers": 2, "latency_s": 0.001, "sync_s": 0.002, "clock_skew": 0}
 SHAPE |= {"small_buffers": False, "churns": False}
 
 
@@ -84,6 +87,8 @@ def large_rows_and_slow_keepers(monkeypatch):
 
     for module, name in SIZES:
         monkeypatch.setattr(module, name, getattr(module, name) // SCALE)
+    # A late timer would slow a reader by a different amount in each seed.
+    monkeypatch.setattr(world, "Scheduler", lambda _: Scheduler(0))
     monkeypatch.setattr(Connection, "generate", generate_large)
     monkeypatch.setattr(Network, "_deliver", deliver_slowly)
 
@@ -106,7 +111,7 @@ def places(stage):
 async def a_crowd_is_served_at_the_keepers_pace(stage):
     before, began = places(stage), stage.world.now
     assert await outcomes(crowd(stage, 10 * ROWS_PER_S)) == {None: 10 * ROWS_PER_S}, "Calls failed."
-    assert stage.world.now - began < 16  # The rows alone take 10 s.
+    assert stage.world.now - began < 14  # The rows alone take 10 s.
     assert places(stage) == before
 
 
@@ -115,7 +120,7 @@ async def a_checkpoint_holds_the_replies_that_are_in_line(stage):
     await asyncio.sleep(1)
     began = stage.world.now
     prepared = await stage.prepare(stage.workers[0], "c")
-    assert stage.world.now - began < 6, "The prepare waited for the line."
+    assert stage.world.now - began < 3, "The prepare waited for the line."
     committed = await stage.requests.commit("c", prepared.epoch)
     assert committed.counts.delivered + committed.counts.held == len(connections), "Replies were left out."
     assert await outcomes(connections) == {None: len(connections)}
@@ -127,7 +132,7 @@ async def too_many_calls_are_refused_before_they_generate(stage):
         connections += crowd(stage, 3 * ROWS_PER_S)
         await asyncio.sleep(1)
     ended = await outcomes(connections)
-    assert ended.keys() == {None, "ledger_busy"} and ended[None] > 20 * ROWS_PER_S
+    assert ended.keys() == {None, "ledger_busy"} and ended[None] > 25 * ROWS_PER_S
     assert all(each.exchange.admitted_at == NEVER for each in connections if each.exchange.error), "Wasted."
     began = stage.world.now
     await stage.call(stage.workers[0])
@@ -182,8 +187,15 @@ SCRIPTS = {
 
 
 async def a_row_from_each_of_many_workers(stage):
-    before = places(stage)
-    assert await outcomes(crowd(stage, 8 * ROWS_PER_S)) == {None: 8 * ROWS_PER_S}, "It was swamped."
+    before, worker, connections = places(stage), stage.workers[0], crowd(stage, 10 * ROWS_PER_S)
+    ledger, waits_s = stage.program(worker).session.ledger, []
+    while not all(each.over.done() for each in connections):
+        began = stage.world.now
+        await stage.start(worker, ledger.ask(0, commands.Declare("small", 1), 1))
+        waits_s.append(stage.world.now - began)
+        await asyncio.sleep(0.1)
+    assert max(waits_s) < 1.5 * timing.PEER, "It was swamped."
+    assert await outcomes(connections) == {None: len(connections)}, "It was swamped."
     assert places(stage) == before, "It was swamped."
 
 

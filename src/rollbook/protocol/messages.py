@@ -47,7 +47,7 @@ class Superseded(Message):
 
 
 class Offer(Message):
-    """A large row is ready. Answered by `Done` once the shard's leader has room for it."""
+    """A large row is ready. Answered by `Done` once the shard's leader has room for it, or else by `Wait`."""
 
     shard: int
     attempt: str

@@ -39,6 +39,8 @@ SPACE = 0.5
 """How often a keeper measures its free space."""
 BYTES_PER_SECOND = 5e6
 """The slowest transfer that is not taken for silence."""
+CROWDING = 8
+"""Entries get this many times as long, since they share the network and sending them again only fills it."""
 
 # Upkeep
 UPKEEP = 0.5
@@ -74,10 +76,8 @@ DRAIN_IN_PAUSE = 30.0
 # Calls
 JOIN_PATIENCE = 1.0
 LEDGER_PATIENCE = 12.0
-OFFER = 8.0
-"""How long a large row waits for its shard to call it in. It then goes anyway."""
 SLOW_ROW = 0.4
-"""A leader calls in fewer while one has taken this long, since its other commands take as long."""
+"""A leader calls in fewer large rows while one has taken this long, since its other commands take as long."""
 BEHIND = 2.0
 """Once rows wait this long for a shard, the calls that would join them are delayed before they generate."""
 TRICKLE = 0.5

@@ -4,55 +4,67 @@ Sent all at once, they would share the network with replication and starve it. T
 that comes without being called is stored all the same.
 """
 
-import asyncio
-from collections import OrderedDict
+import math
+from collections.abc import Awaitable
+from dataclasses import dataclass, field
 
-from rollbook.core.commands import Done
+from rollbook.core.commands import Done, Wait
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Offer, Reply
-from rollbook.protocol.waiting import now
+from rollbook.protocol.waiting import Signal, now
 
 DOCK_BYTES = 2**22
 """How much may have been called in and not be confirmed yet. While that is slow, a quarter of this."""
 
 
+@dataclass(slots=True)
+class _Row:
+    size: int
+    expires: float = math.inf
+    """Its worker may have died or given up. It is infinite once the row has come."""
+    called_at: float = math.inf
+    called: Signal = field(default_factory=Signal)
+
+
 class Dock:
     def __init__(self) -> None:
-        self._offers: OrderedDict[str, tuple[int, asyncio.Future[Reply]]] = OrderedDict()
-        self._called: dict[str, tuple[int, float]] = {}
-        self._timers: dict[str, asyncio.TimerHandle] = {}
+        self._offered: dict[str, _Row] = {}
+        self._called: dict[str, _Row] = {}
 
     def __contains__(self, attempt: str) -> bool:
-        return attempt in self._timers
+        return attempt in self._called
 
-    def offer(self, offer: Offer) -> asyncio.Future[Reply]:
-        self.clear(offer.attempt)
-        answer: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
-        self._offers[offer.attempt] = offer.size, answer
-        self._expire(offer.attempt, timing.OFFER)
+    async def offer(self, offer: Offer) -> Reply:
+        """A row that is told to wait keeps its place if it is offered again."""
+        row = self._called.get(offer.attempt)
+        if not row:
+            row = self._offered.setdefault(offer.attempt, _Row(offer.size))
+            row.expires = now() + timing.PEER
+            self._call_in()
+        go = await row.called.until(lambda: row.called_at < row.expires < math.inf, timing.PEER / 4)
+        return Done() if go else Wait()
+
+    def receive(self, attempt: str, reply: Awaitable[Reply]) -> Awaitable[Reply]:
+        self._called[attempt].expires = math.inf
+        return self._clear(attempt, reply)
+
+    async def _clear(self, attempt: str, reply: Awaitable[Reply]) -> Reply:
+        answer = await reply
+        self._called.pop(attempt, None)
         self._call_in()
         return answer
 
-    def clear(self, attempt: str) -> None:
-        """Its row has been answered, or is no longer expected."""
-        if timer := self._timers.pop(attempt, None):
-            timer.cancel()
-            self._called.pop(attempt, None)
-            if waiting := self._offers.pop(attempt, None):
-                waiting[1].set_result(Done())
-            self._call_in()
-
     def _call_in(self) -> None:
-        while self._offers and self._has_room():
-            attempt, (size, answer) = self._offers.popitem(last=False)
-            self._called[attempt] = size, now()
-            self._timers[attempt].cancel()
-            self._expire(attempt, timing.PEER + size / timing.BYTES_PER_SECOND)
-            answer.set_result(Done())
+        moment = now()
+        self._called = {attempt: row for attempt, row in self._called.items() if row.expires > moment}
+        while self._offered and self._has_room():
+            row = self._offered.pop(attempt := next(iter(self._offered)))
+            if row.expires > moment:
+                row.called_at = moment
+                row.expires = moment + 2 * timing.PEER + row.size / timing.BYTES_PER_SECOND
+                self._called[attempt] = row
+                row.called.fire()
 
     def _has_room(self) -> bool:
-        slow = any(now() - at > timing.SLOW_ROW for _, at in self._called.values())
-        return sum(size for size, _ in self._called.values()) < (DOCK_BYTES / 4 if slow else DOCK_BYTES)
-
-    def _expire(self, attempt: str, seconds: float) -> None:
-        self._timers[attempt] = asyncio.get_running_loop().call_later(seconds, self.clear, attempt)
+        slow = any(now() - row.called_at > timing.SLOW_ROW for row in self._called.values())
+        return sum(row.size for row in self._called.values()) < (DOCK_BYTES / 4 if slow else DOCK_BYTES)

@@ -199,7 +199,8 @@ class Keeper:
             return NotLeader()
         replica = self.replicas.get(request.shard)
         if isinstance(request, Offer):
-            return await replica.leading.dock.offer(request) if replica and replica.leading else NotLeader()
+            leader = replica.leading if replica else None
+            return await leader.dock.offer(request) if leader and leader.working else NotLeader()
         if isinstance(request, Verifying):
             return await self._verify(request, replica) if replica else Declined()
         return await replica.handle(request) if replica else Declined()

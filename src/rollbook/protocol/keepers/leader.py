@@ -73,13 +73,8 @@ class Leader(Quorum):
     def answer(self, asked: Ask) -> Awaitable[Reply]:
         command, reply = asked.command, self._begin(asked)
         if isinstance(command, commands.Record | commands.Settle) and command.attempt in self.dock:
-            return self._clear_dock(command.attempt, reply)
+            return self.dock.receive(command.attempt, reply)
         return reply
-
-    async def _clear_dock(self, attempt: str, reply: Awaitable[Reply]) -> Reply:
-        answer = await reply
-        self.dock.clear(attempt)
-        return answer
 
     def _begin(self, asked: Ask) -> Awaitable[Reply]:
         """A call's usual commands are decided here and now, and get a future, so that they need no task."""

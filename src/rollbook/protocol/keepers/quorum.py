@@ -248,7 +248,8 @@ class Quorum:
         return not self.deposed and self._followers.get(host) is follower
 
     async def _tell(self, host: str, message: Follow | Append) -> Reply | None:
-        transfer = len(message.data) / timing.BYTES_PER_SECOND if isinstance(message, Append) else 0
+        size = len(message.data) if isinstance(message, Append) else 0
+        transfer = timing.CROWDING * size / timing.BYTES_PER_SECOND
         reply: Reply | None = await ask(
             self._process.network, keeper_name(host), message, timing.PEER + transfer
         )

@@ -152,9 +152,7 @@ class Attempt:
         if not first:
             await line.wait(self.id, timing.IN_LINE - self._delayed_s)
         if not line.fits(size):
-            await self._ledger.offer(
-                self._shard, self.id, size, min(timing.OFFER, began + timing.IN_LINE - now())
-            )
+            await self._ledger.offer(self._shard, self.id, size, began + timing.IN_LINE - now())
         self._delayed_s = now() - began
         await self._check_presence()
 

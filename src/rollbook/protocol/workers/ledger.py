@@ -2,19 +2,17 @@
 
 import asyncio
 import math
-from contextlib import suppress
 from typing import Any
 
 from rollbook.core.call import Incarnation
 from rollbook.core.cluster.placement import keeper_name, shard_of
-from rollbook.core.commands import Answer, Command, Record, Refused
+from rollbook.core.commands import Answer, Command, Done, Record, Refused, Wait
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Ask, Declined, NotLeader, Offer, Outdated, Reply, Superseded
-from rollbook.protocol.ports import Unreachable
 from rollbook.protocol.process import Process
-from rollbook.protocol.waiting import now, within
-from rollbook.protocol.workers.line import Line, is_large
+from rollbook.protocol.waiting import now
+from rollbook.protocol.workers.line import LedgerBusy, Line, is_large
 from rollbook.protocol.workers.slack import Slack
 
 MAX_OVERDUE = 16
@@ -70,6 +68,7 @@ class Ledger:
         """Raises `ApiError` for a refusal. If cancelled, the command may still take effect."""
         view = self._process.view
         began, backoff, with_run = now(), 0.002, False
+        size = len(command.draft.row) if isinstance(command, Record) and command.draft else 0
         while True:
             term, host, run = self._terms[shard], self._targets[shard], view.run
             if not run.enrols(self._sender):
@@ -80,7 +79,7 @@ class Ledger:
                 raise LedgerUnavailable(shard)
             told, gap_s = run if with_run else None, self._slack.gap_s()
             asked = Ask(shard, self._sender, timeline, run.serial, command, told, gap_s)
-            reply = await self._try(host, asked)
+            reply = await self._try(host, asked, size)
             if isinstance(reply, Refused):
                 raise reply.error()
             if isinstance(reply, Superseded):
@@ -90,10 +89,12 @@ class Ledger:
             elif reply and not isinstance(reply, NotLeader | Declined):
                 return reply  # type: ignore[return-value]
             elif term == self._terms[shard]:
-                if host == self._targets[shard]:
-                    self._targets[shard] = self._after(shard, host)
+                self._give_up_on(shard, host)
                 backoff = min(2 * backoff, timing.HEARTBEAT / 2)
                 await view.changed.wait(backoff)
+            failed = not isinstance(reply, Superseded | Outdated)
+            if failed and isinstance(command, Record) and not self.line(shard, size).fits(size):
+                await self.offer(shard, command.attempt, size, began + patience - now())
 
     async def insist(self, shard: int, command: Command, timeline: int) -> None:
         """Like `ask`, for as long as it takes."""
@@ -120,16 +121,22 @@ class Ledger:
         small_rows, large_rows = self._lines[shard]
         return large_rows if large and large_rows.jammed else small_rows if small_rows.jammed else None
 
-    async def offer(self, shard: int, attempt: str, size: int, seconds: float) -> None:
-        """Returns once the row may be sent, or there is nobody to say."""
-        keeper = keeper_name(self._targets[shard])
-        answer = self._process.routes.send(keeper, Offer(shard, attempt, size), seconds)
-        self._in_flight[shard][answer] = None
-        try:
-            with suppress(Unreachable):
-                await within(seconds, answer)
-        finally:
-            del self._in_flight[shard][answer]
+    async def offer(self, shard: int, attempt: str, size: int, patience: float) -> None:
+        """Returns once the shard's leader has called the row in."""
+        began = heard = now()
+        while now() - heard < timing.LEDGER_PATIENCE:
+            if now() - began > patience:
+                raise LedgerBusy
+            host = self._targets[shard]
+            reply = await self._try(host, Offer(shard, attempt, size))
+            if isinstance(reply, Done):
+                return
+            if isinstance(reply, Wait):
+                heard = now()
+            else:
+                self._give_up_on(shard, host)
+                await self._process.view.changed.wait(timing.HEARTBEAT / 2)
+        raise LedgerUnavailable(shard)
 
     def _workers(self) -> int:
         return len(self._process.view.run.roster)
@@ -143,10 +150,12 @@ class Ledger:
         hosts = placement.members
         return hosts[(hosts.index(host) + 1) % len(hosts)] if host in hosts else hosts[0]
 
-    async def _try(self, host: str, asked: Ask) -> Reply | None:
-        draft = asked.command.draft if isinstance(asked.command, Record) else None
-        size = len(draft.row) if draft else 0
-        # Every other worker may have a row ahead of it, and sending it again would only add to those.
+    def _give_up_on(self, shard: int, host: str) -> None:
+        if host == self._targets[shard]:
+            self._targets[shard] = self._after(shard, host)
+
+    async def _try(self, host: str, asked: Ask | Offer, size: int = 0) -> Reply | None:
+        # Other workers' rows may be ahead of it, and sending it again would only add to those.
         ahead = min(size * self._workers() / timing.BYTES_PER_SECOND, timing.PEER)
         transfer = max(size / timing.BYTES_PER_SECOND, ahead)
         routes, keeper, seconds = self._process.routes, keeper_name(host), timing.PEER + transfer
