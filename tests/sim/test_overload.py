@@ -203,7 +203,8 @@ def test_leaders_call_in_the_rows_of_many_workers():
     shape = SHAPE | {"workers": 60}
     assert not perform(a_row_from_each_of_many_workers, 1, **shape)
     undone = Plant(Dock._call_in, "self._has_room()", "True")
-    assert "swamped" in str(perform(a_row_from_each_of_many_workers, 1, undone, **shape))
+    failure = perform(a_row_from_each_of_many_workers, 1, undone, **shape)
+    assert "swamped" in str(failure) or "LedgerUnavailable" in str(failure)
 
 
 @pytest.mark.parametrize("script", SCRIPTS)

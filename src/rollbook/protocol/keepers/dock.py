@@ -14,7 +14,7 @@ from rollbook.protocol.messages import Offer, Reply
 from rollbook.protocol.waiting import Signal, now
 
 DOCK_BYTES = 2**22
-"""How much may have been called in and not be confirmed yet. While that is slow, a quarter of this."""
+"""The most that may have been called in and not be confirmed yet. A quarter of it always may."""
 
 
 @dataclass(slots=True)
@@ -22,7 +22,6 @@ class _Row:
     size: int
     expires: float = math.inf
     """Its worker may have died or given up. It is infinite once the row has come."""
-    called_at: float = math.inf
     called: Signal = field(default_factory=Signal)
 
 
@@ -30,6 +29,8 @@ class Dock:
     def __init__(self) -> None:
         self._offered: dict[str, _Row] = {}
         self._called: dict[str, _Row] = {}
+        self._cleared, self._at = 0.0, now()
+        """About how many bytes were confirmed in the last `DOCK_ROUND`."""
 
     def __contains__(self, attempt: str) -> bool:
         return attempt in self._called
@@ -41,7 +42,7 @@ class Dock:
             row = self._offered.setdefault(offer.attempt, _Row(offer.size))
             row.expires = now() + timing.PEER
             self._call_in()
-        go = await row.called.until(lambda: row.called_at < row.expires < math.inf, timing.PEER / 4)
+        go = await row.called.until(lambda: offer.attempt in self and row.expires < math.inf, timing.PEER / 4)
         return Done() if go else Wait()
 
     def receive(self, attempt: str, reply: Awaitable[Reply]) -> Awaitable[Reply]:
@@ -50,21 +51,23 @@ class Dock:
 
     async def _clear(self, attempt: str, reply: Awaitable[Reply]) -> Reply:
         answer = await reply
-        self._called.pop(attempt, None)
-        self._call_in()
+        if row := self._called.pop(attempt, None):
+            self._call_in(row.size)
         return answer
 
-    def _call_in(self) -> None:
+    def _call_in(self, cleared: int = 0) -> None:
         moment = now()
+        self._cleared = cleared + self._cleared * math.exp((self._at - moment) / timing.DOCK_ROUND)
+        self._at = moment
         self._called = {attempt: row for attempt, row in self._called.items() if row.expires > moment}
         while self._offered and self._has_room():
             row = self._offered.pop(attempt := next(iter(self._offered)))
             if row.expires > moment:
-                row.called_at = moment
                 row.expires = moment + 2 * timing.PEER + row.size / timing.BYTES_PER_SECOND
                 self._called[attempt] = row
                 row.called.fire()
 
     def _has_room(self) -> bool:
-        slow = any(now() - row.called_at > timing.SLOW_ROW for row in self._called.values())
-        return sum(row.size for row in self._called.values()) < (DOCK_BYTES / 4 if slow else DOCK_BYTES)
+        return sum(row.size for row in self._called.values()) < min(
+            DOCK_BYTES / 4 + self._cleared, DOCK_BYTES
+        )
