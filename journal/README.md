@@ -17,6 +17,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [A ledger that does not age](storage.md)
 - [What age costs](age.md)
 - [What the keepers spend on a call](keeper-cost.md)
+- [Overload](overload.md)
 - [The control store](control-store.md)
 - [How long a failover takes](failover-times.md)
 - [Full disks and deletion](full-disks.md)

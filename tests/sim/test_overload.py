@@ -194,12 +194,13 @@ async def a_row_from_each_of_many_workers(stage):
         await stage.start(worker, ledger.ask(0, commands.Declare("small", 1), 1))
         waits_s.append(stage.world.now - began)
         await asyncio.sleep(0.1)
-    assert max(waits_s) < 2 * timing.PEER, "It was swamped."
+    assert max(waits_s) < 1.5 * timing.PEER, "It was swamped."
     assert await outcomes(connections) == {None: len(connections)}, "It was swamped."
     assert places(stage) == before, "It was swamped."
 
 
-def test_leaders_call_in_the_rows_of_many_workers():
+def test_leaders_call_in_the_rows_of_many_workers(monkeypatch):
+    monkeypatch.setitem(globals(), "ROWS_PER_S", 2 * ROWS_PER_S)
     shape = SHAPE | {"workers": 60}
     assert not perform(a_row_from_each_of_many_workers, 1, **shape)
     undone = Plant(Dock._call_in, "self._has_room()", "True")

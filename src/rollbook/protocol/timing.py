@@ -76,7 +76,7 @@ DRAIN_IN_PAUSE = 30.0
 # Calls
 JOIN_PATIENCE = 1.0
 LEDGER_PATIENCE = 12.0
-DOCK_ROUND = 0.25
+DOCK_ROUND = 0.6
 """A leader calls in about as many large rows as it stores in this long. Its other commands wait for them."""
 BEHIND = 2.0
 """Once rows wait this long for a shard, the calls that would join them are delayed before they generate."""

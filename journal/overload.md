@@ -1,0 +1,101 @@
+# Overload
+
+A run starts with all of its rollouts at once, and each first call stores a whole history, about 330 KB. On
+[separate machines](separate-machines.md#what-breaks-first-a-crowd-of-first-calls) such a crowd cost live shards their leaders, and the cluster did not recover.
+
+**Figures are single runs on a 32-core virtual machine that others kept at a load of 40 to 130,** unless they say otherwise.
+
+## Two collapses
+
+Both come from `rollbook drill scale today --hosts 3 --workers 2 --rollouts 3000 --restores 0 --checkpoints 3 --play 12`, with some processes
+pinned beside busy loops. The load is about 390 calls/s once it is steady.
+
+| Starved | Code | Replies | 503s | Checkpoints | Takeovers | Evictions |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 keepers and 12 loops on one core, first calls in 4 s | `85cd057` | 5,533 | 2,366 | 1 of 3 | 10 | 0 |
+| | `e80dcdb` | 14,048 | 0 | 3 of 3 | 0 | 0 |
+| The same with 25 loops, all at once, for 68 s | after `e80dcdb` | 23,449 | 0 | 3 of 3 | 1, and its return | 0 |
+| 6 workers and 6 loops on two cores, all at once | `c21d4d6` | 524 | 14,594 | 0 of 3 | 0 | 24 |
+| | `8405cd0` | 8,779 | 152 | 3 of 3 | not counted | 0 |
+
+In the first, replies stopped altogether for two spans of 4 s. In the second they never passed 42 a second.
+
+**Keepers.** Nothing was slow by itself. Each delay made more work:
+
+- A row that had no answer in 2 s was sent again, whole, and through a third keeper, which then carried that worker's rows for 10 s.
+  On separate machines one host sent 7.5 GB to store 2.5 GB.
+- A leader that had heard no follower for 2 s answered `NotLeader`, and each row came again every 50 ms.
+- An `Append` held all that the follower lacked, so the follower heard nothing until its end, and nor did the other shards on that connection.
+- A follower over 1 MiB behind was fed from the file, so being behind made a shard slower.
+- A permission that took 2 s was stale, so once every answer took that long no reply could leave.
+
+**Workers.** An event loop runs all that is ready before it reads again, so 500 requests made one turn last for seconds. A ping's answer
+was thrown away after 1 s, so the worker was evicted, all its calls failed, and they came back as a new crowd.
+
+## What holds it now
+
+| Where | Rule |
+| --- | --- |
+| `workers/line.py` | A worker has its share of 1 MiB under way to a shard, and at least one row. The rest wait there. Rows over 32 KiB have their own line |
+| | Once rows wait 2 s, calls that would join them wait before generating, and start as rows leave. After 12 s they get 503 `ledger_busy` |
+| `keepers/dock.py` | A row above a worker's share is offered first, and again before it is sent again. The leader calls in 1 MiB, plus what it stored in the last 0.25 s, up to 4 MiB |
+| `keepers/log.py` | An `Append` has about 2 MiB at most, and a leader keeps up to 16 MiB in memory for a follower |
+| `keepers/replica.py` | A follower waits longer for a leader that has lately been late, up to 2 s. So a failover under such load is that much slower |
+| `routes.py` | No detour around a keeper that answers other requests |
+| `adapters/turns.py` | After 30 ms of one turn, parsing waits for later turns: engines' replies first, then retries, then new requests |
+| `keepers/watchdog.py` | A late answer to a ping counts |
+
+## Options
+
+These ran in the simulator, under `tests/sim/test_overload.py`'s slow keepers.
+
+| Choice | Options | Result |
+| --- | --- | --- |
+| A reply that is in line during a pause | Carry it, so that no commit waits for the line (`1f866e5`) | The drill's checker and seed 271 both failed it: a reply that is ready is held |
+| | **Hold it.** The prepare does not wait for it, and the commit does | A commit in the crowd took 13 to 16 s, so its limit rose from 15 to 30 s |
+| When a delayed call starts | At a random moment when the line is short (`866a0fa`) | At three times capacity they came in waves, and rows were refused after generating |
+| | **As rows leave** | Of 6,750 calls, 4,379 were refused before generating and 27 after. Replies held at 31 to 42 a second |
+| One large row from each of many workers | Send it (`c21d4d6`) | On separate machines 64 rows were 21 MB, or 2 s of a shard, and were sent again |
+| | Rest after a slow row (`8405cd0`) | Better at 63 workers, but the first wave has no bound. It ran only under the first, wrong, model of the network |
+| | **The leader calls them in** | With 192 workers and 20 MB/s: 2,000 rows in 11.3 s, where 10 is the least. Small commands waited 0.7 s at most |
+| How many it calls in | Always 4 MiB | Small commands waited 0.9 s. At 5 MB/s the first wave could outlast the timeouts |
+| | **What it has lately stored** | No error and no takeover at 5 MB/s, with 180 workers, in 8 seeds |
+
+A second connection for small messages was not built. A checkpoint's entries are confirmed in the log behind the rows, so only a bound on those shortens its wait.
+
+## What is still wrong
+
+- A commit waits for the held replies that are in line, up to 26 s. A hold as long as the line hides that.
+- A crowd that takes over 22 s to store has its last rows refused after they were generated. It is admitted before any row shows the jam.
+- A keeper that stops for about 0.9 s, with no lateness before, is deposed. Nothing tells that from death.
+- The third copy can fall 100 MB behind in a crowd, since nothing waits for it.
+
+## A keeper's capacity
+
+`benchmarks/keepers.py`, with rows of 9 KB. Each figure is for one call, over three keepers, in two runs.
+
+| Calls/s | CPU | Syncs | Wait, p50 | One keeper's share of a core |
+| --- | --- | --- | --- | --- |
+| 100 | 5.5, 6.2 ms | 4.0 | 6.1, 5.4 ms | 20% |
+| 900, the tenfold load | 2.2, 2.4 ms | 1.8 | 12, 10 ms | 70% |
+| 3,000 | 0.89, 0.92 ms | 0.55 | 40, 44 ms | 90% |
+
+So a keeper at 70% of a core is at under a third of its capacity: rounds grow as it gets busier. Its price is latency. **The cost of a call was not cut.**
+The kernel has 44% of it (synced writes 17), and no line of Python has over 3% but the socket's write. Rows of 120 KB add about 1 ms.
+
+| Tried | Result |
+| --- | --- |
+| Ask the third copy after three usual syncs, and not after 10 ms. **Kept** | About 5% fewer syncs in one pair of runs, and nothing in another. It is for hosts where every round takes over 10 ms |
+| Wider gaps when the keeper's own loop is late | Nothing |
+| Switching threads every 0.2 ms | Nothing |
+| A smaller young generation for the collector. **Kept** | With 7,000 rollouts its pauses were 6 to 12 ms, and 90 ms for the middle one. They now cover a fifth and a tenth as many objects |
+| Writing over zeros, so that a sync changes no metadata | Alone, a synced 10 KB write falls from 0.9 to 0.2 ms, and its CPU from 0.24 to 0.06 ms. Not built: a segment's size would no longer be its end |
+
+The last is the largest saving in sight, about 15%. The rest is the floor of this design: each round wakes two loops and two threads, and a call has two rounds.
+A follower has one `Append` in flight, so on a busy shard an arrival also waits for the sync ahead of it.
+
+## Wrong guesses
+
+- That only keepers could collapse. The workers' collapse was worse.
+- That a keeper at 89% of a core was full.
+- Twice, that the simulator had found a collapse when the test's model of the network had made it. The second look did find the rows that came every 50 ms.
