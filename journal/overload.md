@@ -12,11 +12,11 @@ pinned beside busy loops. The load is about 390 calls/s once it is steady.
 
 | Starved | Code | Replies | 503s | Checkpoints | Takeovers | Evictions |
 | --- | --- | --- | --- | --- | --- | --- |
-| 3 keepers and 12 loops on one core, first calls in 4 s | `85cd057` | 5,533 | 2,366 | 1 of 3 | 10 | 0 |
+| 3 keepers and 12 loops on one core, first calls in 4 s | `85cd057` | 5,533 | 2,366 | 1 of 3 | 8 | 0 |
 | | `e80dcdb` | 14,048 | 0 | 3 of 3 | 0 | 0 |
-| The same with 25 loops, all at once, for 68 s | after `e80dcdb` | 23,449 | 0 | 3 of 3 | 1, and its return | 0 |
+| The same with 25 loops, all at once, for 68 s | after `e80dcdb` | 23,449 | 0 | 3 of 3 | 0 | 0 |
 | 6 workers and 6 loops on two cores, all at once | `c21d4d6` | 524 | 14,594 | 0 of 3 | 0 | 24 |
-| | `8405cd0` | 8,779 | 152 | 3 of 3 | not counted | 0 |
+| | `8405cd0` | 8,779 | 152 | 3 of 3 | 0 | 0 |
 
 In the first, replies stopped altogether for two spans of 4 s. In the second they never passed 42 a second.
 
@@ -24,7 +24,7 @@ In the first, replies stopped altogether for two spans of 4 s. In the second the
 
 - A row that had no answer in 2 s was sent again, whole, and through a third keeper, which then carried that worker's rows for 10 s.
   On separate machines one host sent 7.5 GB to store 2.5 GB.
-- A leader that had heard no follower for 2 s answered `NotLeader`, and each row came again every 50 ms.
+- A leader that had heard no follower for 2 s answered `NotLeader`, after which each row is sent again every 50 ms.
 - An `Append` held all that the follower lacked, so the follower heard nothing until its end, and nor did the other shards on that connection.
 - A follower over 1 MiB behind was fed from the file, so being behind made a shard slower.
 - A permission that took 2 s was stale, so once every answer took that long no reply could leave.
@@ -38,7 +38,7 @@ was thrown away after 1 s, so the worker was evicted, all its calls failed, and 
 | --- | --- |
 | `workers/line.py` | A worker has its share of 1 MiB under way to a shard, and at least one row. The rest wait there. Rows over 32 KiB have their own line |
 | | Once rows wait 2 s, calls that would join them wait before generating, and start as rows leave. After 12 s they get 503 `ledger_busy` |
-| `keepers/dock.py` | A row above a worker's share is offered first, and again before it is sent again. The leader calls in 1 MiB, plus what it stored in the last 0.25 s, up to 4 MiB |
+| `keepers/dock.py` | A row above a worker's share is offered first, and again before it is sent again. The leader calls in 1 MiB, plus what it stored in the last 0.6 s, up to 4 MiB |
 | `keepers/log.py` | An `Append` has about 2 MiB at most, and a leader keeps up to 16 MiB in memory for a follower |
 | `keepers/replica.py` | A follower waits longer for a leader that has lately been late, up to 2 s. So a failover under such load is that much slower |
 | `routes.py` | No detour around a keeper that answers other requests |
@@ -57,9 +57,10 @@ These ran in the simulator, under `tests/sim/test_overload.py`'s slow keepers.
 | | **As rows leave** | Of 6,750 calls, 4,379 were refused before generating and 27 after. Replies held at 31 to 42 a second |
 | One large row from each of many workers | Send it (`c21d4d6`) | On separate machines 64 rows were 21 MB, or 2 s of a shard, and were sent again |
 | | Rest after a slow row (`8405cd0`) | Better at 63 workers, but the first wave has no bound. It ran only under the first, wrong, model of the network |
-| | **The leader calls them in** | With 192 workers and 20 MB/s: 2,000 rows in 11.3 s, where 10 is the least. Small commands waited 0.7 s at most |
-| How many it calls in | Always 4 MiB | Small commands waited 0.9 s. At 5 MB/s the first wave could outlast the timeouts |
-| | **What it has lately stored** | No error and no takeover at 5 MB/s, with 180 workers, in 8 seeds |
+| | **The leader calls them in** | With 192 workers and 20 MB/s: 2,000 rows in 11.3 s, where 10 is the least. Small commands waited 0.9 s at most |
+| How many it calls in | Always 4 MiB | At 5 MB/s the first wave could outlast the timeouts |
+| | A quarter of that while any row is slow | On separate machines, with 100,000 rollouts, 5 of 64 shards stayed at 4 MB/s, and never caught up |
+| | **What it stored in the last 0.6 s** | No error and no takeover at 10 MB/s, with 180 workers, in 8 seeds. With 0.25 s that held at 5 MB/s too, but busy hosts could be held back as above |
 
 A second connection for small messages was not built. A checkpoint's entries are confirmed in the log behind the rows, so only a bound on those shortens its wait.
 
@@ -97,5 +98,6 @@ A follower has one `Append` in flight, so on a busy shard an arrival also waits 
 ## Wrong guesses
 
 - That only keepers could collapse. The workers' collapse was worse.
+- That the takeovers in two late runs came from the load. They were shards going home, before it began.
 - That a keeper at 89% of a core was full.
-- Twice, that the simulator had found a collapse when the test's model of the network had made it. The second look did find the rows that came every 50 ms.
+- Twice, that the simulator had found a collapse when the test's model of the network had made it. The second look did lead to the rows that can come every 50 ms.
