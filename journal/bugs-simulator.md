@@ -234,6 +234,10 @@ record, which the simulator shelves five times a second, and its snapshots alone
 and for the square of a rollout's length: the worst run still needed 0.85 to 2 times the bound. No formula tells a busy log from a runaway one, so the run now
 does. A log that passes a quarter of the old bound must stand still once the traffic stops. In 404 runs forced to show that, all did within 8 s.
 A run fails at once if a log grows by the whole old bound with no new call, or reaches 20 times it. With only that last guard, planted runaways took minutes.
+Of 60 runs with a planted runaway, the old bound caught 10. The new checks catch those and two more.
 
 **The scrub** reads 700 bytes at a time with small buffers, so one lap of a 250 KB log takes the 90 s that recovery is given (seed 909 just
 before `e56b61d`). While a disk has flipped bits, the limit is now at least 30 s and two laps.
+
+We also looked for a cheap way to make a seed faster. A sampled profile of 100 seeds is flat: the largest parts are the event loop itself (11%), decoding
+frames (6%) and the collector (4%). Nothing was changed.
