@@ -241,3 +241,9 @@ before `e56b61d`). While a disk has flipped bits, the limit is now at least 30 s
 
 We also looked for a cheap way to make a seed faster. A sampled profile of 100 seeds is flat: the largest parts are the event loop itself (11%), decoding
 frames (6%) and the collector (4%). Nothing was changed.
+
+## Discarded rollouts kept their rows for two minutes
+
+The outside check found this, and no seed could: the simulator shelves an idle rollout after 0.2 s. A rollout that a restore discarded has not
+ended, so it stayed in memory for 120 s, where no sweep looks. Deleting the checkpoints before that restore gave nothing back meanwhile. It now leaves memory as an
+ended one does. Shelving whatever the new timeline has not touched would be simpler, but the restored agents would then all have to be read back.

@@ -134,6 +134,19 @@ async def a_segment_that_fills_in_a_pause_ends_after_it(stage):
         await stage.until(lambda: log.segments[-1] > last)
 
 
+@script(Plant(Janitor._shelve_idle, "upkeep.left_behind(book, rollout)", "False"), "still in memory")
+async def a_rollout_that_a_restore_discarded_is_freed_without_waiting_to_be_idle(stage):
+    with patch.object(timing, "SHELVE_IDLE", 120):
+        [kept], pause = await some_calls(stage, 1), await checkpoint(stage, "c")
+        [discarded] = await some_calls(stage, 1)
+        await stage.requests.restore("c")
+        await stage.requests.delete_checkpoint(pause)
+        await asyncio.sleep(3)
+        book = log_on(stage, stage.leader).book
+        assert list(book.rollouts) == [kept.prompt.rollout], "It is still in memory."
+        assert not book.shelf.card(discarded.prompt.rollout)
+
+
 async def pinned_rollout(stage):
     """Returns a deleted rollout on the shelf, and the checkpoint that keeps it."""
     [exchange] = await some_calls(stage, 1)

@@ -46,6 +46,19 @@ def suspect(book: Book, card: Card) -> bool:
     return not seen or timeline != card.timeline
 
 
+def left_behind(book: Book, rollout: Rollout) -> bool:
+    """Whether a restore has discarded all of its calls. Deriving its branch would copy them."""
+    timelines, timeline, epoch = book.summary.timelines, book.summary.timeline, None
+    while timeline not in rollout.branches and (base := timelines[timeline].base):
+        timeline, epoch = base.base_timeline, base.base_epoch
+    calls = rollout.branches[timeline].calls.values() if timeline in rollout.branches else ()
+    return not any(epoch is None or call.in_checkpoint(epoch) for call in calls) and _has_run(book, rollout)
+
+
+def _has_run(book: Book, rollout: Rollout) -> bool:
+    return any(b.calls and not book.summary.timelines[t].dormant for t, b in rollout.branches.items())
+
+
 def shelve(decision: Entry, ids: list[str], decided: int, moves: dict[int, int] | None = None) -> None:
     """Take these rollouts out of memory, or look again at them on the shelf, and drop what nothing needs.
 
@@ -139,7 +152,7 @@ def _pin(book: Book, rollout: Rollout, *, discarded: bool) -> Seal | None:
     every checkpoint from before that restore.
     """
     shard = book.summary
-    discarded &= any(b.calls and not shard.timelines[t].dormant for t, b in rollout.branches.items())
+    discarded &= _has_run(book, rollout)
     spans: dict[int, tuple[float, float]] = {}
     for timeline, epoch in seals(book):
         if discarded and timeline != shard.timeline and not shard.timelines[timeline].dormant:

@@ -149,7 +149,10 @@ class Janitor:
             change = self._idle[id] = (
                 change if change and change[0] == rollout.touched else (rollout.touched, moment)
             )
-            if moment - change[1] >= (timing.SHELVE_ENDED if rollout.resting else timing.SHELVE_IDLE):
+            idle_s = moment - change[1]
+            if idle_s >= timing.SHELVE_ENDED and (
+                rollout.resting or idle_s >= timing.SHELVE_IDLE or upkeep.left_behind(book, rollout)
+            ):
                 due.append(id)
 
         def shelve(ids: list[str], decision: Decision) -> None:
