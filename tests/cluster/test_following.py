@@ -102,6 +102,9 @@ def test_chosen_rollouts_come_in_order_with_what_is_known_of_each(scene):
     states = [(each["rollout"], each["state"]) for each in end["rollouts"]]
     assert states == [(name, "finished") for name in names[:-1]] + [("never-called", "live")]
     assert scene.cluster.get("/v1/samples?rollouts=a,,b").error == (400, "invalid_rollout")
+    longest = ",".join(f"{number:03}" + "%3A" * 197 for number in range(MOST_CHOSEN))
+    end = json.loads(scene.cluster.get(f"/v1/samples?rollouts={longest}").body)
+    assert len(end["rollouts"]) == MOST_CHOSEN
     too_many = ",".join(map(str, range(MOST_CHOSEN + 1)))
     assert scene.cluster.get(f"/v1/samples?rollouts={too_many}").error == (400, "invalid_request")
 

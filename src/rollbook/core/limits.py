@@ -7,6 +7,8 @@ BODY_BYTES = 64 * MIB
 """As sent, once decompressed, and with the history that `previous_response_id` stands for."""
 CONTROL_BODY_BYTES = MIB
 """A checkpoint's metadata is kept in the control store, and etcd takes no more than 1.5 MiB at a time."""
+URL_BYTES = 2**16
+"""Room for the most rollouts that a query may name, at their longest and percent-encoded."""
 DELETIONS = 1000
 """Of the rollouts or checkpoints that one request names."""
 COMMAS = 2_000_000

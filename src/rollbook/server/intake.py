@@ -19,7 +19,7 @@ from rollbook.core.errors import ApiError
 from rollbook.wire.bounds import too_large
 from rollbook.wire.codings import DECODERS, UNDECODABLE
 
-HANDLER_ARGS = {"auto_decompress": False}
+HANDLER_ARGS = {"auto_decompress": False, "max_line_size": limits.URL_BYTES}
 """For the app. aiohttp would go on inflating a body that we have refused, even one with no valid key."""
 
 
