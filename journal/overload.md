@@ -13,7 +13,7 @@ pinned beside busy loops. The load is about 390 calls/s once it is steady.
 | Starved | Code | Replies | 503s | Checkpoints | Takeovers | Evictions |
 | --- | --- | --- | --- | --- | --- | --- |
 | 3 keepers and 12 loops on one core, first calls in 4 s | `85cd057` | 5,533 | 2,366 | 1 of 3 | 8 | 0 |
-| | `e80dcdb` | 14,048 | 0 | 3 of 3 | 0 | 0 |
+| | `448e8fb` | 14,105 | 0 | 3 of 3 | 0 | 0 |
 | The same with 25 loops, all at once, for 68 s | after `e80dcdb` | 23,449 | 0 | 3 of 3 | 0 | 0 |
 | 6 workers and 6 loops on two cores, all at once | `c21d4d6` | 524 | 14,594 | 0 of 3 | 0 | 24 |
 | | `8405cd0` | 8,779 | 152 | 3 of 3 | 0 | 0 |
@@ -52,7 +52,7 @@ These ran in the simulator, under `tests/sim/test_overload.py`'s slow keepers.
 | Choice | Options | Result |
 | --- | --- | --- |
 | A reply that is in line during a pause | Carry it, so that no commit waits for the line (`1f866e5`) | The drill's checker and seed 271 both failed it: a reply that is ready is held |
-| | **Hold it.** The prepare does not wait for it, and the commit does | A commit in the crowd took 13 to 16 s, so its limit rose from 15 to 30 s |
+| | **Hold it.** The prepare does not wait for it, and the commit does | A commit in the crowd took 12 to 16 s with its prepare, so its limit rose from 15 to 30 s |
 | When a delayed call starts | At a random moment when the line is short (`866a0fa`) | At three times capacity they came in waves, and rows were refused after generating |
 | | **As rows leave** | Of 6,750 calls, 4,379 were refused before generating and 27 after. Replies held at 31 to 42 a second |
 | One large row from each of many workers | Send it (`c21d4d6`) | On separate machines 64 rows were 21 MB, or 2 s of a shard, and were sent again |
@@ -69,6 +69,8 @@ A second connection for small messages was not built. A checkpoint's entries are
 - A commit waits for the held replies that are in line, up to 26 s. A hold as long as the line hides that.
 - A crowd that takes over 22 s to store has its last rows refused after they were generated. It is admitted before any row shows the jam.
 - A keeper that stops for about 0.9 s, with no lateness before, is deposed. Nothing tells that from death.
+- At the tenfold load on separate machines, prepare and commit still took 0.9 to 5.0 s, the slow ones about every 28 s. A snapshot stops a keeper for 0.1 s, and
+  shards may take theirs together. That is a guess.
 - The third copy can fall 100 MB behind in a crowd, since nothing waits for it.
 
 ## A keeper's capacity
