@@ -1,6 +1,6 @@
 """Builds a large ledger, and compares it with a new one that has the same live rollouts.
 
-    python benchmarks/age.py --dir DIR                    every step, with 10 million calls: 40 GB of disk
+    python benchmarks/age.py --dir DIR                    every step, with 10 million calls: 30 GB of disk
     python benchmarks/age.py --dir DIR --calls 1000000 --steps build save load --whole
 
 A later run goes on with the ledger in DIR. Each figure is a line of JSON, and a wrong answer stops the run.
@@ -363,6 +363,6 @@ if __name__ == "__main__":
     parser.add_argument("--dir", type=Path, required=True)
     parser.add_argument("--calls", type=int, default=10_000_000)
     parser.add_argument("--rounds", type=int, default=5)
-    parser.add_argument("--whole", action="store_true", help="Let the load finish. It takes 20 GB more.")
+    parser.add_argument("--whole", action="store_true", help="Let the load finish. It takes 5 GB more.")
     parser.add_argument("--steps", nargs="+", choices=STEPS, default=STEPS)
     uvloop.run(main(parser.parse_args()))

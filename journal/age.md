@@ -1,7 +1,7 @@
 # What age costs
 
-**Decision:** keep [the storage engine](storage.md) as it is, apart from the listing of rollouts to resume. Do not share a
-group's first prompt between rollouts.
+**Decision:** keep [the storage engine](storage.md). Let each seal note its unended rollouts, and delete and load ended rollouts without
+bringing them into memory. Do not share a group's first prompt between rollouts.
 
 Every figure is from a 32-core VM that other work kept at a load of 18 to 90, so times vary twofold between rounds.
 
@@ -25,24 +25,23 @@ small. The rest is unexplained. The checkpoints took 82 to 828 ms with no trend:
 
 Each round starts the cluster, feeds 4,000 live rollouts of 1 to 32 turns, measures, and ends them. The *new* ledger is under a minute old and has
 never filled a segment. The *young* one has 297,000 calls more. Rounds leave their calls behind, so each finds the segments at another point
-of their cycle. The table pools three runs, across which the fixes below landed. Times are in ms, as the median and range.
+of their cycle. Times are in ms, as the median and range of five rounds at `70a532e`, on the ledger that `85cd057` had built. The last column is what we
+had measured before the changes below.
 
-| | New, 5 rounds | Young, 3 | Old, 5 | Old / new |
-| --- | --- | --- | --- | --- |
-| Call, p50 | 7.6 (5.6-8.4) | 8.4 (7.8-8.4) | 7.9 (3.8-10.9) | 1.04 |
-| Call, p99 | 18 (14-21) | 21 (19-30) | 26 (10-50) | 1.43 |
-| A rollout's first call, p50 | 6.9 (5.9-9.8) | 7.5 (5.2-9.6) | 8.1 (3.8-9.9) | 1.17 |
-| Prepare and commit | 37 (32-47) | 51 (48-53) | 37 (21-83) | 1.01 |
-| Restore, and a call to each shard | 72 (55-87) | 81 (64-90) | 74 (45-92) | 1.02 |
-| Host killed, until each shard answers | 269 (243-282) | 284 (231-285) | 266 (250-306) | 0.99 |
-| Host started, until all is well | 1,627 (1,351-1,901) | 2,440 (1,830-2,639) | 1,404 (1,125-2,177) | 0.86 |
-| Its keeper's CPU for that | 1,210 (950-1,460) | 1,940 (1,120-2,190) | 920 (850-1,510) | 0.76 |
-| Whole cluster started, before the feeding | 1,794 (1,582-1,887) | 3,701 (3,254-4,274) | 2,587 (1,883-3,595) | 1.44 |
-| A keeper's memory, MB | 105 (104-105) | 119 (118-120) | 125 (121-134) | 1.19 |
-| Listing the rollouts to resume | 85 (61-106) | 260 (212-565) | 383 (274-498) | **4.5** |
+| | New | Young | Old | Old / new | Before |
+| --- | --- | --- | --- | --- | --- |
+| Call, p50 | 9.9 (9.1-13.0) | 11.2 (8.5-12.3) | 10.6 (9.5-12.5) | 1.07 | 1.04 |
+| Call, p99 | 21 (19-31) | 23 (17-29) | 41 (33-42) | **1.90** | 1.43 |
+| A rollout's first call, p50 | 9.6 (9.0-11.6) | 10.9 (10.2-11.7) | 10.3 (8.6-11.1) | 1.07 | 1.17 |
+| Prepare and commit | 65 (59-86) | 73 (50-97) | 71 (57-76) | 1.09 | 1.01 |
+| Restore, and a call to each shard | 80 (77-94) | 108 (87-110) | 84 (78-106) | 1.06 | 1.02 |
+| Host killed, until each shard answers | 279 (273-293) | 268 (211-288) | 268 (255-311) | 0.96 | 0.99 |
+| Host started, until all is well | 1,937 (1,798-2,042) | 2,065 (1,778-2,211) | 1,762 (1,647-2,006) | 0.91 | 0.86 |
+| Whole cluster started, before the feeding | 2,248 (1,884-2,552) | 2,156 (2,096-3,172) | 2,407 (2,100-3,067) | 1.07 | 1.44 |
+| A keeper's memory, MB | 106 (105-107) | 113 (107-116) | 117 (111-118) | 1.11 | 1.19 |
+| Listing the rollouts to resume | 108 (87-114) | 102 (93-138) | 106 (89-123) | 0.98 | **4.5** |
 
-The young ledger restarts slowest, at 1.5 times the new one for a host and 2.1 for the cluster. A restart follows the length of the last
-segment and not the ledger's, and the young one's were probably nearly full.
+The old ledger's p99 misses the target of 1.5. That ledger is always at its mark for waste, so the feeding sets off compaction.
 
 On the old ledger, 500 random rollouts had the calls, links, tokens and samples that they were fed, and a further call got 410. The
 first checkpoint listed its 297,000 calls and matched its digests.
@@ -51,32 +50,61 @@ first checkpoint listed its 297,000 calls and matched its digests.
 
 | What | Seen as | Now |
 | --- | --- | --- |
-| Listing the rollouts to resume read every record | 10.3 s at 594,000 calls | Ended blocks are passed over |
-| It asked one shard after another | 442 ms on a new ledger | All at once: 85 ms |
-| It read each ended neighbour of a live rollout, and for ever each rollout that had lived through a restore | 284 ms, then 437 after one more round | Their cards say that they have ended |
-| An index scan read a page of items past its range | About 2.3 ms for an empty page of that listing | It stops. Not timed since |
-| That listing still looks at blocks whose endings are near a restore | The last row above | Open. It follows the restores, not the calls |
-| Listing an early checkpoint's calls reads all later rollouts too | 197 s for the first, against 8.4 s when it was the latest | Open. A seal could note how many rollouts the shard had seen |
+| Listing the rollouts to resume asked one shard after another | 442 ms on a new ledger | All at once |
+| It read rollouts that had ended | 383 ms against 85 | Each seal notes the others. See below |
+| Listing an early checkpoint's calls read all later rollouts too | 197 s for the first, against 8.4 s when it was the latest | 8.4 s. The worker stops at the sealed count, and still checks the digest |
+| A restart folds the last segment, which holds 27,000 or so tiny calls | The young ledger started in 2.1 times the new one's time | 0.96 times, and 1.7 at worst, straight after a burst. A segment also ends when it has twice the calls that memory has |
+| Each step of compaction read past every index entry that it had outdated | 26% of a keeper's CPU after a large deletion | It remembers how far that went |
+| An id that only `abandon` had named stayed for ever | Found by reading | It is forgotten like a tombstone |
+| Saving an early checkpoint for the first time reads all later rollouts too | Found by reading | Open |
 | A keeper lists its ledger's folder once for each shard as it starts | 0.55 s of CPU for 48,000 empty files, about six days' worth | Open |
 
-## Moving and deleting
+## The rollouts to resume
 
-One run each. The checkpoint has 4,000 live rollouts, and goes from 6 hosts to an empty cluster of 3.
-
-| Ended calls | 1.2 million | 10.1 million |
+| Option | Listing, old / new | Against |
 | --- | --- | --- |
-| First save | 24 s, 220 MB | 197 s, 1,767 MB |
-| Load, restore, and list the rollouts to resume | 2.6, 0.1 and 0.6 s | 3.2, 0.1 and 0.8 s |
-| Then a reply to all 4,000, through one worker and one stub | 5.7 s | 8.3 s |
-| The whole load | 58 s, with keepers at 321 MB | Stopped early, for lack of disk |
+| Read every record | 10.3 s at only 594,000 calls | |
+| Each block and card says in which epochs its rollouts ended (at `85cd057`) | 4.5 | Every restore leaves blocks that can never be passed over. Their discarded rollouts, and those that ended in the next epoch, are read at every listing |
+| The fold keeps the numbers of the unended rollouts, and each seal packs them (chosen) | 0.98 | About a byte for each live rollout and kept checkpoint, in every snapshot. An older snapshot has to be upgraded from its blocks |
 
-Deleting every other rollout of the smaller ledger took 25 s for 18,000. The disk first *rose* from 2,795 to 3,659 MB, since a deletion writes
-the rollout's record again. It was at 1,490 MB within 16 s of deleting the checkpoints, and 500 of the other rollouts were intact. A ledger of
-297,000 calls gave back only 5%, because each shard may waste a segment.
+## Loading
 
-On the large ledger, deleting 153,000 rollouts took 249 s, and the disk rose from 24.6 to 39.5 GB. It fell to 12.6 GB in the 160 s after the
-checkpoints were deleted, and 500 of the other rollouts were intact. Single calls took 13 to 393 ms during that compaction, and 8 ms after it.
-Both the rise and the slow calls are open. Real rows are far larger than records, so the rise should be a much smaller share there.
+The checkpoint has 4,000 live rollouts, and goes from 6 hosts to an empty cluster of 3, with one worker each.
+
+The first run took 4.0 s to be ready and 8.3 s more to answer them all, through one worker. Spread over the three, that was 4.8 and 6.3 s
+while the ended rollouts came in, and 3.1 and 2.4 s afterwards. The keepers spent 11 s of CPU in the first case and under 4 in the second, so the
+difference was the load itself. Every copy folded each ended call into memory, only for the leader to write it out again 2 s later.
+Now the leader writes an ended rollout's record at once, and the other copies fold only its card.
+
+| Ended calls | 0.6 million, folded (two runs) | 0.6 million, as records | 10.1 million, as records |
+| --- | --- | --- | --- |
+| Load, restore, and list the rollouts to resume | 4.3 s | 3.4 s | 2.8 s |
+| Then a reply to all 4,000 | 4.8 and 6.3 s | 3.9 s | 2.8 and 3.0 s |
+| CPU for that: keepers, workers, stub, client | 11.7, 7.1, 1.9, 1.8 s | 7.6, 6.3, 1.6, 1.6 s | 6.4, 6.1, 1.5, 1.5 s |
+| The whole load, until a checkpoint can be taken | 33 and 35 s | 21 s | 303 s |
+| The keepers' CPU for it | 66 s | 35 s | 573 s |
+| Calls meanwhile, p50 and p99 | 42, 100 ms | 30, 191 ms | 30, 183 ms |
+| A keeper's memory, and the disk of all copies | 280 MB, 1.8 GB | 196 MB, 1.2 GB | 237 MB, 18.4 GB |
+| The machine's load | 75 to 120 | 54 | 33 to 46 |
+
+The loads differ, so trust the CPU more than the times. The next checkpoint took 141 ms and had every call, and 500 ended rollouts were intact.
+The first save of the large one took 186 s for 1,778 MB.
+
+The wait for a checkpoint still follows the calls that the run has kept: 33,000 tiny ones a second on three hosts, or 20 million in ten
+minutes. A run that keeps more, or has large rows, misses checkpoints after a move. Ending that needs a checkpoint whose digest is completed later.
+
+## Deleting
+
+Deleting every other rollout of the large ledger first took the disk from 24.6 to 39.5 GB. Any change to a rollout on the shelf wrote its record
+twice, once to bring it into memory and once to put it back. Its rows stayed for the checkpoints, and compaction waits until a third is waste.
+
+| 153,000 deletions | Time | Disk before, and at most | After the checkpoints went |
+| --- | --- | --- | --- |
+| Through memory (at `85cd057`) | 249 s | 24.6 and 39.5 GB | 12.6 GB in 160 s |
+| Noted on the card, and applied whenever the record is read (chosen) | 103 s | 24.5 and 24.8 GB | 13.3 GB in 155 s |
+
+A deletion in a pause still goes through memory, since the seal that will need the rollout is not there yet. The simulator catches the
+shortcut within 34 seeds. Single calls took up to 612 ms while the space came back. That was before the fix to compaction's reading, and has not been timed since.
 
 ## Stored bytes
 
@@ -110,5 +138,7 @@ shares is another matter, since each shard would then need it once. The drill ha
 - That the old ledger would restart slowest. The young one did.
 - That the old ledger's first p99 of 50 ms was the price of its index. The next round's was 10 ms. It had probably been compacting what the build left.
 - That unread cards would bring the listing level with a new ledger's. With the noise, the gain does not show at all.
+- That the slow start after a load was the one worker's doing. Three workers still took twice as long as they did once the load was over.
+- That an id with no calls could simply get a tombstone. Its empty branch hid what a load brought later, which the simulator found.
 - That byte planes would be the cheap way to smaller rows. Nearly all of their gain came from giving the tokens their own Huffman table.
 - That a connection which broke in one round had timed out. More likely, a restore had reset it, as its last reply was not yet acknowledged. The rounds now wait.

@@ -46,7 +46,7 @@ The trouble with serving early is that a shard cannot tell a new rollout from an
 | Put each ended rollout's 8-byte digest in the manifest, and tell the shards first (chosen) | The manifest grows by 8 bytes a rollout |
 
 A checkpoint's digest covers the ended rollouts, and their share of it in each new shard is not known until they are read.
-So no checkpoint can be taken until they are in. A damaged pack among them is found only after the restore, which is why a
+So no checkpoint can be taken until they are in, which [took 303 s for 10 million calls](age.md#loading). A damaged pack among them is found only after the restore, which is why a
 small archive is still loaded whole or not at all.
 
 ## What failed

@@ -23,7 +23,7 @@ These were argued, not built. The figures for the one that was are in [What age 
 ## What followed from it
 
 - **Folding never reads.** To change a rollout that is on the shelf, the leader first appends its whole record. That costs
-  about 400 bytes a call, rarely, and keeps followers and restarts synchronous.
+  about 400 bytes a call, rarely, and keeps followers and restarts synchronous. Deleting is not rare, so it [changes only the card](age.md#deleting).
 - **"Not in memory" cannot pass for "unknown".** A lookup that finds a card raises `Wanted`, and the leader reads the record
   and runs the command again. The first sketch had a function that listed what each command would need. It would have
   stood beside every query, and one omission would have been a wrong answer.
@@ -50,8 +50,8 @@ most a twelfth of the log, which keeps a ledger with no deletions below that mar
   the log to the worker, and rows now move. The leader no longer sends it.
 - A claim had a field that only the leader set. Once calls were written into snapshots, it would have reached other hosts'
   books, with another clock's reading. A test that compares the leader's book with a follower's caught it.
-- Listing a checkpoint's unended rollouts read every record: 650 ms for 86 among 5,000, up from 190 ms. Each block of 128
-  rollouts now counts those that have ended, and the epochs in which they did, so whole blocks are passed over.
+- Listing a checkpoint's unended rollouts read every record: 650 ms for 86 among 5,000, up from 190 ms. Each seal now
+  [notes them](age.md#the-rollouts-to-resume).
 - Tombstones were first kept for 10,000 rollouts, on the guess that 200 bytes each could not matter. In the first hour's soak a
   keeper's memory rose steadily, from 94 MiB at 5 minutes to 136 at 35. Compaction moves every tombstone each time that it goes
   round the log, which there was once a minute, and each move waits in memory for the next snapshot. SQLite's caches grew with
