@@ -221,6 +221,13 @@ def ignores_a_cancel(run):
 
 
 @lie("Exact", "sent after it was called off")
+def answers_a_cancel_only_after_the_hold(run):
+    run.record.faults.clear()
+    held = run.of_kind("held")
+    held.left, held.taken, held.gave_up, held.cancel_s = "cancel", False, held.arrived - 60, None
+
+
+@lie("Exact", "sent after it was called off")
 def ignores_a_retry(run):
     run.add_stale_try(run.after_the_pause(), listed_first=True)
 
@@ -537,6 +544,17 @@ def test_an_unmarked_first_try_that_came_after_its_retry_may_be_served(real_run,
     run = Run(records.load(real_run))
     run.add_stale_try(retry(run), at_the_model_s=20)
     assert not {"sent after it was called off", "not replayed"} & run.violations()
+
+
+@pytest.mark.parametrize(("cancel_s", "wrong"), [(0.01, True), (59.9, False), (None, False)])
+def test_a_cancel_counts_from_its_answer(real_run, cancel_s, wrong):
+    run = Run(records.load(real_run))
+    run.record.faults.clear()
+    late = run.after_the_pause()
+    late.left, late.taken, late.cancel_s = "cancel", False, cancel_s
+    late.gave_up, late.arrived = late.arrived, late.arrived + 60
+    run.refused.released = None
+    assert ("sent after it was called off" in run.violations()) == wrong
 
 
 def test_a_restore_or_the_trainer_may_turn_a_waiting_client_away(real_run):

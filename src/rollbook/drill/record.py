@@ -69,6 +69,8 @@ class Attempt(Struct, tag=True, omit_defaults=True):
     """It had an `Idempotency-Key`."""
     upload_s: float | None = 0.0
     """From `sent` until its last byte was given to the kernel, if it ever was."""
+    cancel_s: float | None = 0.0
+    """From `gave_up` until its rollout's cancel was answered. None if its own answer came first."""
 
 
 class Lag(Struct, tag=True):

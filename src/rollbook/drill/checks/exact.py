@@ -288,7 +288,11 @@ def _beside_its_retry(history: History, attempt: Attempt) -> bool:
 
 def _long_after(history: History, attempt: Attempt, slack_s: float) -> bool:
     if attempt.left == "cancel":
-        return attempt.arrived > attempt.gave_up + slack_s
+        # A cancel may have to wait for a busy ledger, but never for the trainer to end a hold.
+        due = attempt.gave_up + slack_s
+        if any(due < (pause.released or 0) < attempt.arrived for pause in history.record.pauses):
+            return True
+        return attempt.cancel_s is not None and attempt.arrived > due + attempt.cancel_s
     tries = history.tries[attempt.timeline, attempt.request]
     # A request that is given up at once may never arrive, and the ledger does not say which row is whose.
     if not all(each.call or (each.gave_up or each.ended) - each.sent > slack_s / 4 for each in tries):

@@ -5,7 +5,7 @@ import random
 import time
 from dataclasses import replace
 
-from rollbook.drill.record import Way
+from rollbook.drill.record import Attempt, Way
 from rollbook.drill.traffic.episode import Episode, Request
 from rollbook.drill.traffic.exchange import Exchange, Harness
 
@@ -25,6 +25,7 @@ class Agent:
         self._wake = asyncio.Event()
         self._rest_s = 0.0
         self._last_slow = ""
+        self._cancelling: Attempt | None = None
         self.waiting: Exchange | None = None
         self.episode = harness.script.begin(index, 0)
 
@@ -126,6 +127,7 @@ class Agent:
             exchange.leave()
         if way == "cancel":
             self.episode = replace(self.episode, ending="cancel")
+            self._cancelling, exchange.attempt.cancel_s = exchange.attempt, None
         elif way in ("close", "reset", "silent") and self._rng.random() < 0.3:
             # Stopped for good. Only its socket tells the cluster.
             self.episode = self._harness.script.begin(self._index, self.episode.number + 1)
@@ -151,6 +153,8 @@ class Agent:
             if call:
                 await self._tell(f"{path}/ack", {"call": call})
         await self._tell(f"{path}/{episode.ending}", {"last_call": episode.parent} if finished else {})
+        if attempt := self._cancelling:
+            self._cancelling, attempt.cancel_s = None, time.time() - attempt.gave_up
         self.episode = self._harness.script.begin(self._index, episode.number + 1)
 
     async def _tell(self, path: str, body: dict[str, str | None]) -> None:
