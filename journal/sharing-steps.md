@@ -60,3 +60,28 @@ none of ours has more than 4% of its process. [What is left](cost-of-a-call.md#t
 `benchmarks/cost.py` had given the peers 4 callers and rollbook 64 a worker. It now gives each 4, 64 and 256, in a fresh process. A gateway with
 256 callers takes up to 7 s to serve each once, so whole laps are timed. To fit nine minutes, each is timed for only 2 s or a little more, and
 the samples of 40 rollouts are checked.
+
+**Both ratios are still missed, each at its best: 4.7 against 5, and 1.97 against 2. So is 1.6 ms.** From `benchmarks/cost.py` at `1d9dc77`, on Python 3.13 and an otherwise
+idle 32-core AMD EPYC VM whose host was busy. It took 514 s. In ms a call; medians of three rounds, with ranges.
+
+| 128 KB | 4 callers | 64 | 256 |
+| --- | --- | --- | --- |
+| Rollbook | 4.55 (4.33 to 4.88), not saturated | 2.53 (2.49 to 2.56) | **2.44** (2.23 to 2.47) |
+| Agent Lightning | **10.96** (10.51 to 13.93) | 11.96 (11.32 to 12.08) | 20.68 (16.35 to 20.73) |
+| NeMo Gym | 22.42 (20.29 to 23.30) | **22.30** (21.56 to 24.26) | 34.41 (27.11 to 35.04) |
+| Pass-through | 0.97 (0.83 to 1.17) | **0.75** (0.73 to 0.97) | 0.79 (0.79 to 0.89) |
+| The faster peer over rollbook | 2.53 (2.15 to 3.06) | 4.67 (4.54 to 4.77) | 8.37 (7.32 to 8.50) |
+| The same, with the peer at its best | 2.53 (2.15 to 3.06) | 4.40 (4.15 to 5.45) | **4.71** (4.44 to 5.71) |
+
+| 4 KB | 4 callers | 64 | 256 |
+| --- | --- | --- | --- |
+| Rollbook | 3.78 (3.76 to 4.44), not saturated | 1.84 (1.77 to 2.21) | **1.54** (1.39 to 1.70) |
+| Agent Lightning | **2.74** (2.70 to 3.08) | 3.91 (3.55 to 4.41) | 4.78 (3.62 to 6.67) |
+| NeMo Gym | **9.44** (8.57 to 9.47) | 11.61 (10.47 to 12.26) | 12.09 (10.98 to 12.40) |
+| Pass-through | 0.46 (0.45 to 0.47) | **0.37** (0.36 to 0.47) | 0.43 (0.38 to 0.46) |
+| The faster peer over rollbook | 0.71 (0.62 to 0.82) | 2.00 (1.77 to 2.40) | 2.81 (2.35 to 4.79) |
+| The same, with the peer at its best | 0.71 (0.62 to 0.82) | 1.52 (1.24 to 1.68) | **1.97** (1.59 to 2.00) |
+
+Times do not compare with [the earlier run](timed-runs.md#every-run-of-the-last-round), on another machine, where the pass-through took 0.42 and 0.19 ms.
+At its best, rollbook's workers take 1.85 ms and its keepers 0.58 at 128 KB, and 1.10 and 0.44 at 4 KB. A worker is then 2.5 and 3 times a
+pass-through that parses and records nothing. With 4 callers no round is shared, and at 4 KB Agent Lightning is the cheaper.
