@@ -546,13 +546,16 @@ def test_an_unmarked_first_try_that_came_after_its_retry_may_be_served(real_run,
     assert not {"sent after it was called off", "not replayed"} & run.violations()
 
 
-@pytest.mark.parametrize(("cancel_s", "wrong"), [(0.01, True), (59.9, False), (None, False)])
-def test_a_cancel_counts_from_its_answer(real_run, cancel_s, wrong):
+@pytest.mark.parametrize(
+    ("after_s", "cancel_s", "wrong"),
+    [(14, 0.01, True), (14, 13.9, False), (14, None, False), (60, 59.9, True), (60, None, True)],
+)
+def test_a_cancel_counts_from_its_answer(real_run, after_s, cancel_s, wrong):
     run = Run(records.load(real_run))
     run.record.faults.clear()
     late = run.after_the_pause()
     late.left, late.taken, late.cancel_s = "cancel", False, cancel_s
-    late.gave_up, late.arrived = late.arrived, late.arrived + 60
+    late.gave_up, late.arrived = late.arrived, late.arrived + after_s
     run.refused.released = None
     assert ("sent after it was called off" in run.violations()) == wrong
 

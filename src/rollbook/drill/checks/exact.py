@@ -15,6 +15,9 @@ from rollbook.drill.record import Attempt, Pause, Row
 _ON_THE_EDGE = "left out on the edge of the pause, not judged"
 _NEAR_A_FAULT = "left out near a fault, not judged"
 
+_LONGEST_CANCEL_S = 15
+"""With no fault, a cancel that takes longer is no excuse."""
+
 
 def check(history: History) -> Verdict:
     verdict = Verdict("Exact", needs="held rows")
@@ -292,7 +295,8 @@ def _long_after(history: History, attempt: Attempt, slack_s: float) -> bool:
         due = attempt.gave_up + slack_s
         if any(due < (pause.released or 0) < attempt.arrived for pause in history.record.pauses):
             return True
-        return attempt.cancel_s is not None and attempt.arrived > due + attempt.cancel_s
+        cancel_s = math.inf if attempt.cancel_s is None else attempt.cancel_s
+        return attempt.arrived > due + min(cancel_s, _LONGEST_CANCEL_S)
     tries = history.tries[attempt.timeline, attempt.request]
     # A request that is given up at once may never arrive, and the ledger does not say which row is whose.
     if not all(each.call or (each.gave_up or each.ended) - each.sent > slack_s / 4 for each in tries):
