@@ -8,7 +8,7 @@ import json
 import sys
 from collections import defaultdict
 from pathlib import Path
-from statistics import median
+from statistics import fmean
 
 from matplotlib import rcParams
 from matplotlib.figure import Figure
@@ -24,12 +24,13 @@ def stall(axes, runs: list[dict]) -> None:
 
 
 def throughput(axes, runs: list[dict]) -> None:
+    """Machines differ in speed, so give it runs that use every machine once at each size."""
     rates = defaultdict(list)
     for run in sorted(runs, key=lambda run: run["hosts"]):
         rates[run["hosts"]].append(run["calls_per_s"])
-    hosts, medians = list(rates), [median(each) for each in rates.values()]
-    axes.plot(hosts, [medians[0] * count / hosts[0] for count in hosts], ":", color="grey", label="linear")
-    axes.plot(hosts, medians, "o-", label="measured")
+    hosts, means = list(rates), [fmean(each) for each in rates.values()]
+    axes.plot(hosts, [means[0] * count / hosts[0] for count in hosts], ":", color="grey", label="linear")
+    axes.plot(hosts, means, "o-", label="measured")
     axes.set(title="Throughput at saturation", xlabel="hosts", ylabel="calls a second", xticks=hosts)
 
 
