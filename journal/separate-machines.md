@@ -118,3 +118,77 @@ With 64 workers on each of 16 hosts, all started at once, etcd was not founded i
 supervisor that stood in for a member used a whole core and 1.5 GB on about 1,100 connections, and the members' questions to one another went unanswered.
 A process rests only after it has been told to wait, and here most were told nothing.
 Starting the three members' hosts 25 s before the others did not help: 192 workers were enough. It has since been [fixed](first-start.md).
+
+## Sixteen hosts with enough agents
+
+These runs had 16 hosts, a trainer and six machines of agents, or 32 hosts and 12 or 13, all with 8 cores. They were for finding where the time goes, so
+most were short, and most had timers in the workers and keepers. From `6223cdc` on they used an optimised Python 3.13, and the stub ran at `nice` 10.
+All but the first two at tenfold and the first at today's load used TCP cubic, where the VMs default to BBR. We saw no clear difference.
+
+### Where 33 ms of added latency goes
+
+Medians in ms at 4,000 rollouts, at `7b7180a`. No worker's loop was late by more than 0.3 ms at the median, so none of it is queueing.
+
+| Step | ms |
+| --- | --- |
+| Connecting, the request's head and the reply's way back (what the rest leave) | about 8 |
+| The body, after its head | 3.8 |
+| Parsing, and packing the row | 2.4 |
+| The arrival: worker to leader to follower, and back | 6.3 |
+| The hop to the stub and reading its answer, less the stub's own 3.3 | 2.9 |
+| The row: the same two round trips, and a sync of 1.5 | 8.5 |
+
+A bare round trip took 2.2 to 2.8 ms. With the same traffic, but none of it streamed, `benchmarks/pass_through.py` added **12 ms at the median and 27 at p99**,
+once it dropped the token ids from its answer as rollbook does, and 22 and 59 if it did not. So this network cannot show the target of 5 and 20.
+Rollbook's 17 to 21 ms above that floor are mostly its four round trips.
+
+### The runs
+
+| Load | Source | Calls/s | Checkpoints, hold | Prepare + commit: median, worst | Restore until admitted | Added p50, p99 | Checks |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4,000 | `7b7180a` | 541 | 6, 0 s | 279, 296 ms | | 33, 93 ms | Passed |
+| 4,000 | With [fewer rounds](stall.md) | 555 | 8, 0 s | 141, 153 ms | 1.2 s | 29, 54 ms | Passed |
+| 40,000, over 28 s | `7b7180a` | | | Refused | | | None: it collapsed |
+| 40,000, over 28 s | `70a532e` | | | The prepare took over 3.5 s | | | None |
+| 40,000, over 28 s | `e1da9f1` | 4,970 | 3, 0 s | 2.3, 2.5 s | | | Passed |
+| 40,000 | `6223cdc` | 5,117 | 3, 0 s | Refused for two doubts | 14.1 s | | **Failed** |
+| 40,000 | With fewer rounds | 5,113 | 20, 0 s | 2.7, 5.0 s | 10.4 s | 131, 600 ms | Passed |
+| 40,000 | With the wider window | 5,113 | 2, 20 s | Worst 2.8 s | | 164, 486 ms | **Failed** |
+| 100,000, 32 hosts | With fewer rounds | 11,526 | 1, 0 s | 24.8 s | | 280 ms, 2.4 s | **Failed** |
+| 100,000, 32 hosts | With the wider window | 11,940 | 2, 0 s | Worst 3.8 s | | 364 ms, 2.1 s | Passed |
+
+The barrier alone, with 64 workers on each of 16 hosts at `452ee8e`, took 230 ms at the median of 20 and 281 ms at worst. The cluster was up in 16 s.
+A short fault run at `1d9dc77`, with a power cut, a partition and a freeze, passed.
+
+Two more runs are left out. A probe of ours raised inside the keepers and crashed them, which we first took for rollbook's doing.
+
+**At tenfold the hosts are 60 to 90% busy,** and a call costs 6.9 ms in workers, 2.4 in keepers and 5.4 in the stub. The tunnels take about another core.
+An echo between hosts took 4 ms, and 15 at p99, while an append took 100 to 170 ms at p99, so that tail is ours. Nearly half of one keeper's long turns were
+snapshots, of about 100 ms each. Slow checkpoints came about 28 s apart, and every round in them was slow. We guess that all shards snapshot at once, and did not confirm it.
+
+**At 100,000, five shards of 64 never recovered from the start.** Their leaders called in only 1 MiB of large rows while rows were slow, which on a busy host
+they always were. Refused first calls kept coming back, and a commit waited 23 s for those lines. A [wider window](overload.md) cured it.
+
+### The failed runs
+
+- **Two calls in doubt.** In the crowd after the restore, two agents took their replies but no acknowledgement came back in 3 s. Each reply had an equal twin, so the
+  next request settled nothing. That is the trainer's duty, which timed runs left out. Each machine now does it for its own agents.
+- **Three replies after a cancel,** at 100,000. Each came 1.0 to 1.3 s after its agent gave up, and 10 to 30 ms before the agent's next rollout began. The check now
+  times a cancel from its answer. That record was not checked again.
+- **One reply after a retry,** with 20 s holds. It was sent during a reopening, given up 30 ms later, and answered after 3.2 s. We lost the record before reading
+  the retry or the ledger, so **this is unexplained**.
+
+### A fair slope
+
+The VMs differ twofold in speed, so each size now uses all 16 once: four clusters of 4 run side by side, and are summed. They made 3,003, 3,084, 3,661 and
+4,230 calls/s, or 13,978, and one cluster of 16 made 11,943, which is **85%**. Agents pick workers at random, so a cluster goes at its slowest host's pace, and
+11,943 is 99% of four times the slowest. We did not scale by a measured speed, since a machine's speed changes with its neighbours' load.
+
+### The stub and the generator
+
+The stub is no cheaper. Its profile is flat: escaping is 12%, copying 8%, writing ids 11% and decoding 7%. Escaping the raw JSON and writing ids with numpy were
+both slower. Sampling while the prompt is in cache and spelling each token once made no difference that we could measure. A cache of prompts would seldom hit, since
+a rollout meets a given process once in 64 calls.
+
+Six machines sent 99% of 40,000 first calls within 2 s of a restore. The rest first had to end a rollout, or to connect again, which is not the generator's delay.
+`restore_sending_ms` had counted them.

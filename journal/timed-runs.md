@@ -31,7 +31,7 @@ The drill's trainer gives its generators orders over pipes. Across machines, tha
 what it is told. Instead every machine works out the same timetable from the same options, and only the time and the
 finished records cross the network. The price is fixed windows: the agents snapshot 4 s after a prepare is due and go on
 3 s after the restore is due, and a run that misses either says so and fails. The trainer also cannot ask an agent about
-a call in doubt, so these runs have no faults.
+a call in doubt, so each machine settles its own before each pause, and these runs have no faults.
 
 The checks compare a reply's arrival with the trainer's requests, and machines' clocks may differ by tens of
 milliseconds. Widening every margin by that would hide a reply that leaks at the edge of a pause. So each machine asks
@@ -43,7 +43,7 @@ most half a round trip, and every pair of events that a check orders is at least
 | what | before | now |
 | --- | --- | --- |
 | the ledger | With every reply: about 1,000 rows/s on separate machines | Without: 29,000 to 50,000 rows/s here. Replies for a sample of rollouts |
-| checkpoints | Each twice, during the run, stored whole | Once the agents stop, 12 at a time. A line is parsed once, and a listing is stored as changes |
+| checkpoints | Each twice, during the run, stored whole | Once the agents stop, 24 at a time. A line is parsed once, and a listing is stored as changes |
 
 Twenty checkpoints of a run of 76,000 calls list 715,000 rows. On a busy machine, listing them cost the keepers 28 µs a
 row and the reader 5 µs, and the checks took 14 s of CPU. We thought of checking each machine's rollouts apart, but the
