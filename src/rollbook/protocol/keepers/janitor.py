@@ -122,10 +122,13 @@ class Janitor:
         if self._process.view.run.pause and fullness < 2:
             return  # A snapshot stops every copy's keeper for a moment, which a pause would wait for.
         if fullness >= 1 or self._slow_to_fold:
-            decision = _only(log, facts.Snapshot(list(log.terms)))
+            began, decision = now(), _only(log, facts.Snapshot(list(log.terms)))
             decision.attach(log.book.snapshot())
-            self._leader.append(decision)
+            size = self._leader.append(decision)
             await self._vouch()
+            if (took_s := now() - began) > timing.SLOW_SNAPSHOT:
+                shard = self._leader.shard
+                logger.info("Shard %d waited %.2f s for a snapshot of %d KiB.", shard, took_s, size >> 10)
 
     async def _vouch(self) -> None:
         """A copy acts on an entry once a later one says that it was confirmed, and there may be no calls."""
