@@ -247,3 +247,8 @@ frames (6%) and the collector (4%). Nothing was changed.
 The outside check found this, and no seed could: the simulator shelves an idle rollout after 0.2 s. A rollout that a restore discarded has not
 ended, so it stayed in memory for 120 s, where no sweep looks. Deleting the checkpoints before that restore gave nothing back meanwhile. It now leaves memory as an
 ended one does. Shelving whatever the new timeline has not touched would be simpler, but the restored agents would then all have to be read back.
+
+## An emptied copy kept its index
+
+Seed 50044692 at `365ba27`, `book`. A restart reads the index's snapshot twice, and a bit flipped between the reads. The copy was then empty, and
+was filled from a later start over the old index, whose stale keys nothing removed. A copy that does not reach its index's snapshot now clears the index.

@@ -4,6 +4,7 @@ import asyncio
 from unittest.mock import patch
 
 import pytest
+from msgspec import msgpack
 
 from rollbook.core.cluster import retention, run
 from rollbook.core.cluster.placement import host_of, keeper_name
@@ -22,6 +23,7 @@ from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.messages import Append, Follow
 from rollbook.protocol.view import View
 from rollbook.sim.books import check_books
+from rollbook.sim.disk import Mount
 from rollbook.sim.history import Prompt
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
@@ -145,6 +147,29 @@ async def a_rollout_that_a_restore_discarded_is_freed_without_waiting_to_be_idle
         book = log_on(stage, stage.leader).book
         assert list(book.rollouts) == [kept.prompt.rollout], "It is still in memory."
         assert not book.shelf.card(discarded.prompt.rollout)
+
+
+@script(Plant(Log.load, " or self.end < self.indexed", ""), "kept its index")
+async def a_snapshot_goes_bad_between_two_reads_of_a_restart(stage):
+    async def then_rot(log, size):
+        position = await marked(log, size)
+        file.flips[position + frames.HEADER_SIZE] = 1
+        return position
+
+    await some_calls(stage, 3)
+    host, marked = followers(stage)[0], Log._marked
+    file = stage.cluster.drives[host].files[0]
+    await trim_past(stage, log_on(stage, stage.leader).end)
+    await asyncio.sleep(3)
+    stage.cluster.kill(keeper_name(host))
+    stage.cluster.drives[host].ever_faulty = True
+    while file.first < msgpack.decode(file.index[b"@"])[0]:
+        file.drop_first()
+    with patch.object(Log, "_marked", then_rot):
+        log = Log(*await Mount(stage.cluster.drives[host], stage.world.loop).open(0), None)
+        await log.load()
+    assert not log.end
+    assert not file.index, "An empty copy kept its index."
 
 
 async def pinned_rollout(stage):

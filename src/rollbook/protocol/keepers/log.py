@@ -144,7 +144,7 @@ class Log:
                 await self._settle()
         except BadFrame:
             self.floor = await confirmed_beyond(self._file, at, size)
-        if not self.whole:
+        if not self.whole or self.end < self.indexed:  # The index's snapshot may have gone bad just now.
             self.floor = max(self.floor, self._confirmed)
             await self._index.clear()
             self._forget()
