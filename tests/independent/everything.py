@@ -26,7 +26,7 @@ def run(arguments):
 
 def main(seed=1):
     parts = [["tests.independent", "--seed", str(int(seed) + n), *part] for n, part in enumerate(PARTS)]
-    parts.append(["pytest", "-q", "tests/independent", "-k", "before_segments"])
+    parts.append(["pytest", "-q", "tests/independent", "-k", "older"])
     with ThreadPoolExecutor(len(parts)) as pool:
         failed = sum(map(bool, pool.map(run, parts)))
     print(f"{failed} of {len(parts)} parts failed")
