@@ -58,6 +58,10 @@ def line_by_line(options, folder):
         "archives",
         "retention",
         "disks",
+        "overtaking",
+        "batches",
+        "barrier",
+        "crowds",
     ):
         importlib.import_module(f"tests.independent.probe_{module}")
     with running(options, folder / "probes") as (cluster, model):

@@ -22,6 +22,15 @@ def blames(checkpoint, worker):
     return checkpoint.get("reason") == "worker_unreachable" and worker in checkpoint["detail"]
 
 
+def count(attempt):
+    return attempt["headers"].get("x-stainless-retry-count", 0)
+
+
+def replaces(retry, attempt):
+    """Is it marked, and no earlier a try? An agent sends a key or a count, and never both."""
+    return "Idempotency-Key" in retry["headers"] or count(retry) >= max(1, count(attempt))
+
+
 class History:
     """The record, indexed. Every time in it is from one machine's clock."""
 
@@ -46,6 +55,11 @@ class History:
 
     def tag(self, row):
         return (self.generation(row) or {}).get("tag")
+
+    def rivals(self, a):
+        """The other tries of its request that had been sent when it was answered."""
+        tries = self.by_tag[a["tag"]]
+        return [b for b in tries if b is not a and b["timeline"] == a["timeline"] and b["began"] < a["at"]]
 
     def inherited(self, timeline):
         source = self.timelines[timeline - 1]["from"]
@@ -338,12 +352,24 @@ def errors(h):
     ended = {e["rollout"] for e in h.endings}
     ended |= {r for c in h.checkpoints for k in ("prepare", "final") for r in c.get(k, {}).get("doubted", [])}
     for a in h.attempts:
-        if a["status"] == 410 and a["code"] == "rollout_cancelled":
-            yield h.requests[a["tag"]]["rollout"] in ended, ("cancelled, and the trainer was never told", a)
-        elif a["status"] == 410:
-            yield a["code"] not in ("discarded_history", "timeline_ended"), a
+        if a["status"] == 410:
+            given_up = h.requests[a["tag"]]["rollout"] in ended
+            replaced = a["code"] == "call_abandoned" and any(replaces(b, a) for b in h.rivals(a))
+            fine = (given_up or replaced) and a["code"] not in ("discarded_history", "timeline_ended")
+            yield fine, ("no ending or retry explains it", a, h.rivals(a))
         elif a["status"] not in (None, 200):
             yield a["status"] == 503 and a["retry_after"], a
+            if a["code"] == "overtaken":
+                yield any(count(b) > count(a) > 0 for b in h.rivals(a)), ("by no later retry", a)
+
+
+@check("stall: a checkpoint's own figures agree with the trainer's clock")
+def stall(h):
+    for c in h.committed:
+        told, outer = c["final"]["stall"], c["c1"] - c["p0"]
+        if not any(f["began"] < c["c1"] and c["p0"] < f.get("mended", c["c1"]) for f in h.faults):
+            fine = c["c0"] - c["p1"] <= told["closed_s"] + 0.001 <= outer + 0.002
+            yield fine and told["prepare_s"] <= c["p1"] - c["p0"] + 0.001, (c["name"], told, outer)
 
 
 @check("recovery: the cluster serves and commits again after each fault")

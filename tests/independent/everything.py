@@ -10,10 +10,20 @@ PARTS = [
     [*CHURN, "--control", "sqlite"],
     [*CHURN, "--control", "etcd"],
     ["--only", "faults", "--duration", "150", "--control", "etcd", "--tls"],
-    ["--only", "api", "--control", "etcd", "--probes", "^(?!(retention|disks|hosts|verify|archives):)"],
+    [
+        "--only",
+        "api",
+        "--control",
+        "etcd",
+        "--probes",
+        "^(?!(retention|disks|hosts|verify|archives|overtaking|batches|barrier|crowds):)",
+    ],
     ["--only", "api", "--control", "etcd", "--probes", "^(retention|hosts|verify|archives):"],
     ["--only", "api", "--control", "sqlite", "--probes", "^(retention|hosts|disks):"],
+    ["--only", "api", "--control", "etcd", "--probes", "^(overtaking|batches|barrier):"],
 ]
+# These take all the machine that they can get, so they run after the rest.
+CROWDS = ["--only", "api", "--control", "etcd", "--probes", "^crowds:"]
 
 
 def run(arguments):
@@ -29,7 +39,8 @@ def main(seed=1):
     parts.append(["pytest", "-q", "tests/independent", "-k", "older"])
     with ThreadPoolExecutor(len(parts)) as pool:
         failed = sum(map(bool, pool.map(run, parts)))
-    print(f"{failed} of {len(parts)} parts failed")
+    failed += bool(run(["tests.independent", *CROWDS]))
+    print(f"{failed} of {len(parts) + 1} parts failed")
     return bool(failed)
 
 

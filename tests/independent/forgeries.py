@@ -328,6 +328,27 @@ def find_damage(h):
     h.verifications.append(("forged", 1, ""))
 
 
+def only_try(h):
+    ended = {e["rollout"] for e in h.endings} | {r for c in h.checkpoints for r in c["final"]["doubted"]}
+    return next(a for a in h.receipts if not h.rivals(a) and h.requests[a["tag"]]["rollout"] not in ended)
+
+
+@forges("errors")
+def end_a_call_that_nobody_retried(h):
+    only_try(h).update(status=410, code="call_abandoned")
+
+
+@forges("errors")
+def overtake_an_only_try(h):
+    only_try(h).update(status=503, code="overtaken", retry_after="1")
+
+
+@forges("stall")
+def understate_the_stall(h):
+    for c in h.committed:
+        c["final"] = c["final"] | {"stall": c["final"]["stall"] | {"closed_s": -1}}
+
+
 def copy_of(value, depth=4):
     """Down to the rows. What is inside a row is shared, so a forgery replaces it and does not edit it."""
     if isinstance(value, dict):

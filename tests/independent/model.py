@@ -36,7 +36,7 @@ class Model(ThreadingHTTPServer):
     def __init__(self, port):
         super().__init__(("127.0.0.1", port), Handler)
         self.url = f"http://127.0.0.1:{port}/v1"
-        self.generations, self.requests = {}, {}
+        self.generations, self.requests, self.connections = {}, {}, set()
         self.released = collections.defaultdict(threading.Event)
         self.numbers = itertools.count(1)
         threading.Thread(target=self.serve_forever, daemon=True).start()
@@ -90,6 +90,13 @@ class Model(ThreadingHTTPServer):
 class Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
+
+    def handle(self):
+        self.server.connections.add(self.connection)
+        try:
+            super().handle()
+        finally:
+            self.server.connections.remove(self.connection)
 
     def do_GET(self):
         self.answer(200, {"object": "list", "data": [{"id": "m", "object": "model"}]})

@@ -1,0 +1,118 @@
+"""Requests that arrive after their own retries, and keys and counts that are used again."""
+
+import itertools
+import json
+import time
+
+from tests.independent.probe import probe
+from tests.independent.probe_control import ids
+from tests.independent.wire import PATHS, request_body
+
+OVERTAKEN = (503, "overtaken", True)
+
+
+def marks(count, key=None):
+    return {"x-stainless-retry-count": count} | ({"Idempotency-Key": key} if key else {})
+
+
+def verdict(exchange):
+    return exchange.done(20).status, exchange.code, "retry-after" in exchange.headers
+
+
+def slow_upload(b, rollout, turns, headers, dialect="chat", url=None):
+    """Sends all but the last byte, and gives a function that sends that."""
+    body = json.dumps(request_body(dialect, turns)).encode()
+    exchange = b.cluster.call(rollout, body[:-1], dialect, headers | {"Content-Length": len(body)}, url)
+
+    def finish():
+        exchange.sock.sendall(body[-1:])
+        return exchange
+
+    return finish
+
+
+@probe("overtaking: a slow upload never ends its retry, or adds a row once its client has gone on")
+def slow_uploads(b):
+    pairs, near = [(marks(0, "k"), marks(1, "k")), (marks(1), marks(2))], b.cluster.urls[0]
+    for (first, again), url, dialect in itertools.product(pairs, (near, b.cluster.urls[-1]), PATHS):
+        r, what = b.fresh(), f"{first} in {dialect}"
+        turns = [f"{r} hold "]
+        late = [slow_upload(b, r, turns, first, dialect, near) for _ in range(5)]
+        retry = b.generating(r, r, headers=again, dialect=dialect, url=url)
+        b.equal(verdict(late.pop()()), OVERTAKEN, f"{what}, while the retry generates")
+        b.step(r, "prepare")
+        b.release(r, held=1)
+        b.equal(verdict(late.pop()()), OVERTAKEN, f"{what}, while the retry is held")
+        b.equal(b.step(r, "commit"), (200, "committed"), "commit")
+        call, text = retry.done().reply
+        b.equal(ids(b, r).get(call), "held", f"{what}: the retry's row")
+        b.equal(late.pop()().done().reply, (call, text), f"{what}, once the retry is delivered")
+        child, _ = b.say(r, [*turns, text, "on"], dialect=dialect)
+        b.equal(verdict(late.pop()()), OVERTAKEN, f"{what}, once it has a child, after a replay")
+        b.checkpoint()
+        b.equal(verdict(late.pop()()), OVERTAKEN, f"{what}, an epoch later")
+        b.equal((b.fates(r), len(b.model.seen(r))), (["delivered"] * 2, 1), f"{what}: rows and generations")
+        b.equal(b.row(r, child)["parent"]["id"], call, f"{what}: the link")
+
+
+@probe("overtaking: an unmarked first try that comes late is a second sample")
+def second_sample(b):
+    for options in ("", "twin"):
+        r = b.fresh()
+        turns = [f"{r} hold {options}"]
+        late = slow_upload(b, r, turns, marks(0))
+        retry = b.generating(r, r, options, headers=marks(1))
+        first = late()
+        b.await_fates(r, "open", "open")
+        b.release(r)
+        (call, text), (spare, _) = retry.done().reply, first.done().reply
+        b.equal({call, spare} <= ids(b, b.checkpoint()).keys() and call != spare, True, "two rows")
+        child, _ = b.say(r, [*turns, text, "on"])
+        parent = b.row(r, child)["parent"]
+        b.equal(parent["id"] or parent["reason"], "ambiguous" if options else call, "the next link")
+        if not options:
+            b.equal([s["calls"] for s in b.rows(f"rollouts/{r}/samples")], [[call, child]], "the samples")
+
+
+@probe("overtaking: counts, through a loop that reuses a key, a restart and a restore")
+def counts(b):
+    old = b.generating(r := b.fresh(), r, headers=marks(2, "k"))
+    turns = [f"{r} hold "]
+    b.equal([verdict(b.send(r, turns, marks(n, "k"))) for n in (0, 1)], [OVERTAKEN] * 2, "lower counts")
+    new = b.generating(r, r, headers=marks(2, "k"))
+    b.equal(verdict(old)[:2], (410, "call_abandoned"), "once the count has caught up")
+    new.close()
+    b.await_fates(r, "abandoned", "abandoned")
+    b.release(r)
+    b.equal(b.send(r, turns, marks(0, "k")).done().status, 200, "count 0 once nobody waits")
+
+    call, text = b.say(r := b.fresh(), [r], marks(2, "k"))
+    b.say(r, [r, text, "on"])
+    name = b.checkpoint()
+    b.cluster.stop()
+    b.cluster.start()
+    b.equal(verdict(b.send(r, [r], marks(0, "k"))), OVERTAKEN, "after every host was killed")
+    b.step(name, "restore")
+    b.equal(b.say(r, [r], marks(0, "k"))[0] == call, False, "after a restore, a new call")
+
+
+@probe("overtaking: a retry ends its own earlier try and no other")
+def own_try(b):
+    first = b.generating(r := b.fresh(), r, headers=marks(1))
+    sample = b.generating(r, r, headers=marks(0))
+    second = b.generating(r, r, headers=marks(2))
+    b.release(r)
+    b.equal([x.done().status for x in (first, sample, second)], [410, 200, 200], "beside a later sample")
+
+    turns, call = b.in_doubt(r := b.fresh(), headers={"Idempotency-Key": "k"})
+    b.equal(b.say(r, turns)[0], call, "a replay to a request without the key")
+    b.equal(b.say(r, turns, {"Idempotency-Key": "k"})[0] == call, False, "the key, after that replay")
+
+    call, _ = b.say(r := b.fresh(), [r], {"Idempotency-Key": "k"})
+    b.step(r, "prepare")
+    other = b.send(r, [r], marks(1))
+    time.sleep(1)  # A replay that waits has no row to watch for.
+    keyed = b.send(r, [r], {"Idempotency-Key": "k"})
+    b.equal(other.wait(1), False, "another client's replay, when the key comes again")
+    b.step(r, "commit")
+    b.equal([x.done().status for x in (other, keyed)], [200, 200], "both clients")
