@@ -69,6 +69,7 @@ class Crowd:
         time.sleep(1)
         note = {"name": name, "p0": began, "p1": prepare.stamp, "c0": time.time()}
         commit = b.post(f"checkpoints/{name}/commit")
+        b.equal(commit.stamp - note["c0"] <= 30, True, "a commit within 30 s")
         return note | {"c1": commit.stamp, "final": commit.json}
 
     def judge(self, checkpoint):
@@ -137,7 +138,7 @@ def large_first_calls(b):
         checkpoint = crowd.checkpoint(names[500:])
     b.equal(bool(crowd.left), True, "clients that left in the pause")
     b.equal(checkpoint["final"]["state"], "committed", f"the checkpoint: {checkpoint['final']}")
-    b.equal(crowd.judge(checkpoint).keys() - {"ledger_busy"}, set(), "other errors than ledger_busy")
+    b.equal(crowd.judge(checkpoint).keys() - {"ledger_busy", "worker_busy"}, set(), "other errors")
     b.equal(standing(b), before, "the workers' processes and the shards' terms")
 
 

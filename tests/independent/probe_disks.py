@@ -7,7 +7,8 @@ import subprocess
 import time
 from pathlib import Path
 
-from tests.independent.cluster import until
+from tests.independent.churn import EMPTY_MIB
+from tests.independent.cluster import Stuck, until
 from tests.independent.model import noise
 from tests.independent.probe import probe
 from tests.independent.probe_retention import commit, restart
@@ -175,3 +176,21 @@ def verify(b):
             whole or (answer.status != 200 and r in named), True, f"{r}: {answer.status} {answer.body[:200]}"
         )
     cluster.replace((3, 1))
+
+
+@probe("disks: what a restore discarded is given back once the checkpoints from before it are deleted")
+def discarded(b):
+    b.cluster.replace(b.cluster.size)
+    early = b.checkpoint()
+    for _ in range(300):
+        b.say(r := b.fresh(), [f"{r} padded {noise(r, 1 << 20)}"])
+    b.step(early, "restore")
+    b.checkpoint()
+    b.post("checkpoints/delete", keep_last=1)
+
+    def most():
+        return max(map(b.cluster.ledger_bytes, b.cluster.hosts)) >> 20
+
+    with contextlib.suppress(Stuck):
+        until(lambda: most() <= 6 * EMPTY_MIB, "the disk coming back", 30)
+    b.equal(most() <= 6 * EMPTY_MIB, True, f"{most()} MiB for a host's six copies")
