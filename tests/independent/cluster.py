@@ -85,6 +85,8 @@ class Cluster:
     def replace(self, size):
         """Lose every machine and its disk, and start a cluster that knows nothing of this one."""
         self.stop()
+        for log in self.dir.glob("*/node.log"):
+            log.rename(self.folder / f"{log.parent.name}-until-{time.strftime('%H%M%S')}.log")
         shutil.rmtree(self.dir)
         self.size = size
         self.start()

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import os
+import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -178,19 +179,30 @@ def slow_ledger(b):
     b.equal("ledger_busy" in crowd.judge(checkpoint), True, "ledger_busy among the errors")
 
 
+@contextlib.contextmanager
+def on_one_core(b, size):
+    usual = b.cluster.size
+    b.cluster.wrapper = ["taskset", "-c", random.choice(list(os.sched_getaffinity(0)))]
+    try:
+        b.cluster.replace(size)
+        b.cluster.await_health()
+        yield
+    finally:
+        b.cluster.wrapper = []
+        b.cluster.replace(usual)
+
+
+@probe("crowds: the same 900 calls, with the whole cluster on one core")
+def starved(b):
+    with on_one_core(b, (3, 2)):
+        large_first_calls(b)
+
+
 @probe("crowds: a first start with 45 workers on one core")
 def many_workers(b):
-    cluster, size, began = b.cluster, b.cluster.size, time.time()
-    cluster.wrapper = ["taskset", "-c", max(os.sched_getaffinity(0))]
-    try:
-        cluster.replace((3, 15))
-        print(f"{'':9}ready in {time.time() - began:.0f} s")
-        cluster.await_health()
+    with on_one_core(b, (3, 15)):
         b.step(name := b.fresh(), "prepare")
-        calls = [b.send(b.fresh(), ["many"], url=url) for url in cluster.urls]
+        calls = [b.send(b.fresh(), ["many"], url=url) for url in b.cluster.urls]
         b.equal(b.step(name, "commit"), (200, "committed"), "a checkpoint")
         replies = {x.done().reply[0] for x in calls}
         b.equal((len(replies), ids(b, name), ids(b, b.checkpoint()).keys()), (45, {}, replies), "the calls")
-    finally:
-        cluster.wrapper = []
-        cluster.replace(size)
