@@ -131,6 +131,8 @@ def standing(b):
 
 @probe("crowds: 900 first calls of 1 MiB at once cost only time, and a checkpoint among them is exact")
 def large_first_calls(b):
+    # A host that was slow to start takes its leads a few seconds later.
+    until(lambda: len({host["leads"] for host in b.get("hosts").json["hosts"]}) == 1, "even leads")
     before, crowd = standing(b), Crowd(b)
     names = crowd.gather(600)
     with ThreadPoolExecutor() as pool:
