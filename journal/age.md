@@ -41,7 +41,21 @@ had measured before the changes below.
 | A keeper's memory, MB | 106 (105-107) | 113 (107-116) | 117 (111-118) | 1.11 | 1.19 |
 | Listing the rollouts to resume | 108 (87-114) | 102 (93-138) | 106 (89-123) | 0.98 | **4.5** |
 
-The old ledger's p99 misses the target of 1.5. That ledger is always at its mark for waste, so the feeding sets off compaction.
+The old ledger's p99 missed the target of 1.5 in that run. We suspected compaction, since that ledger is always near its mark for waste, and fixed
+its reading (below). The ledger had been halved by then, so we fed it back to 10.5 million calls and ran three rounds at `553c7cd`, at a load of 24 to 55.
+Three noisy rounds do not prove that the fix was the cause.
+
+| Medians, ms | New | Young | Old | Old / new |
+| --- | --- | --- | --- | --- |
+| Call, p50 | 10.4 | 9.4 | 10.4 | 1.00 |
+| Call, p99 | 21 (17-32) | 25 (17-52) | 22 (21-38) | 1.03 |
+| Prepare and commit | 36 | 35 | 45 | 1.24 |
+| Restore | 70 | 69 | 70 | 1.01 |
+| Takeover | 275 | 254 | 250 | 0.91 |
+| Restart of a host | 1,818 | 1,817 | 2,178 | 1.20 |
+| Start of the cluster | 2,044 | 2,509 | 2,205 | 1.08 |
+| A keeper's memory, MB | 107 | 115 | 113 | 1.05 |
+| Listing the rollouts to resume | 81 | 82 | 89 | 1.10 |
 
 On the old ledger, 500 random rollouts had the calls, links, tokens and samples that they were fed, and a further call got 410. The
 first checkpoint listed its 297,000 calls and matched its digests.
@@ -53,7 +67,7 @@ first checkpoint listed its 297,000 calls and matched its digests.
 | Listing the rollouts to resume asked one shard after another | 442 ms on a new ledger | All at once |
 | It read rollouts that had ended | 383 ms against 85 | Each seal notes the others. See below |
 | Listing an early checkpoint's calls read all later rollouts too | 197 s for the first, against 8.4 s when it was the latest | 8.4 s. The worker stops at the sealed count, and still checks the digest |
-| A restart folds the last segment, which holds 27,000 or so tiny calls | The young ledger started in 2.1 times the new one's time | 0.96 times, and 1.7 at worst, straight after a burst. A segment also ends when it has twice the calls that memory has |
+| A restart folds the last segment, which holds 27,000 or so tiny calls | The young ledger started in 2.1 times the new one's time | 0.96 and 1.23 times in the two runs, and 1.7 in the worst round, straight after a burst. A segment also ends when it has twice the calls that memory has |
 | Each step of compaction read past every index entry that it had outdated | 26% of a keeper's CPU after a large deletion | It remembers how far that went |
 | An id that only `abandon` had named stayed for ever | Found by reading | It is forgotten like a tombstone |
 | Saving an early checkpoint for the first time reads all later rollouts too | Found by reading | Open |
