@@ -128,8 +128,8 @@ class Loop:
     def create_future(self) -> asyncio.Future[Any]:
         return asyncio.Future(loop=self._self)
 
-    def create_task(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
-        task = asyncio.Task(work, loop=self._self)
+    def create_task(self, work: Coroutine[Any, Any, T], name: str | None = None) -> asyncio.Task[T]:
+        task = asyncio.Task(work, loop=self._self, name=name)
         self._tasks.append(task)
         return task
 
