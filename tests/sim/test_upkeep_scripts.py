@@ -17,11 +17,12 @@ from rollbook.core.lineage import Link
 from rollbook.core.shard import transfer, upkeep
 from rollbook.core.shard.census import Recount, Roll
 from rollbook.core.tally import Tally
+from rollbook.protocol import timing
 from rollbook.protocol.control.harvest import Harvest
 from rollbook.protocol.control.retention import CheckpointDeleter
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.control.verification import Verification
-from rollbook.protocol.keepers import examination
+from rollbook.protocol.keepers import examination, janitor
 from rollbook.protocol.keepers.examination import Examiner
 from rollbook.protocol.keepers.log import Log
 from rollbook.sim.archives import Archives
@@ -179,6 +180,24 @@ async def an_index_has_an_old_card_whose_checksum_is_sound(stage):
     card = msgpack.decode(index[key], type=Card)
     index[key] = msgpack.encode(structs.replace(card, size=card.size - 1))
     assert await verify(stage) == [(host, "index", "repaired", ())]
+
+
+@script(Plant(examination._Examination.report, "list(wounds)", "[]"), "AssertionError", churns=True)
+async def a_keeper_stops_just_after_a_verification_has_mended_its_log(stage):
+    stage.patch(timing, "SCRUB", 1000)
+    stage.patch(janitor, "WASTE", 1)
+    await some_calls(stage, 3)
+    host = followers(stage)[0]
+    log, drive = log_on(stage, host), stage.cluster.drives[host]
+    while log.indexed <= log.first:
+        await stage.requests.pad_logs(50)
+        await asyncio.sleep(1)
+    drive.ever_faulty, drive.files[0].flips = True, {log.first: 1}
+    verifying = verify(stage, bytes_per_s=log.end)
+    await stage.until(lambda: not drive.files[0].flips)
+    await asyncio.sleep(0.1)
+    stage.faults.crash(keeper_name(host))()
+    assert await verifying == [(host, "log", "repaired", ())]
 
 
 @script(

@@ -56,6 +56,7 @@ class Verification:
         self._checkpoints: list[Checkpoint] = []
         self._latest: dict[tuple[int, str], Examined] = {}
         self._findings: list[Finding] = []
+        self._mended: set[Finding] = set()
         self._restarting = asyncio.Lock()
 
     async def run(self) -> AsyncGenerator[Progress, None]:
@@ -135,6 +136,9 @@ class Verification:
             reply = await self._ask(host, request)
             if isinstance(reply, Examined):
                 self._latest[shard, host], heard, request.plan = reply, now(), None
+                mended = [each for each in _wounds(shard, host, reply, "mended") if each not in self._mended]
+                self._mended.update(mended)
+                self._findings += mended
                 if reply.state == "done":
                     return reply
                 if reply.state == "running":
@@ -163,14 +167,12 @@ class Verification:
 
     async def _settle(self, shard: int, host: str, plan: Plan, copies: dict[str, Examined]) -> None:
         """Report on one copy, after making it again if that is needed and safe."""
-        self._findings += _wounds(shard, host, copies[host], "mended")
         if fault := _fault(shard, host, copies):
             why = _why_not_remake(fault, host, copies) or await self._remake(shard, host, fault)
             if not why:
                 if again := await self._examine(shard, host, plan):
                     copies[host] = again
                     await self._forget_deleted(copies)
-                    self._findings += _wounds(shard, host, again, "mended")
                 if not again or _fault(shard, host, copies):
                     why = "Its keeper was restarted to make it again, but it is not seen to be sound."
             how = "from its log" if fault.kind == "index" else "from the other copies"

@@ -46,9 +46,7 @@ class Examiner:
             self._crew.spawn(self._jobs[key].run())
         if not (job := self._jobs.get(key)):
             return Declined()
-        job.asked = now()
-        await job.ended.until(lambda: job.result, timing.VERIFY_POLL)
-        return job.result or Examined("running", job.progress)
+        return await job.report()
 
     async def spend(self, seconds: float) -> None:
         self._busy_until = max(self._busy_until, now()) + seconds
@@ -67,17 +65,21 @@ class _Examination:
         self._harmed: dict[str, None] = {}
         self._counted = True
         self._read = self._rolled = 0.0
-        self.asked = now()
-        self.ended = Signal()
-        self.result: Reply | None = None
+        self._asked = now()
+        self._news = Signal()
+        self._wounds_told = 0
+        self._result: Reply | None = None
 
     @property
     def wanted(self) -> bool:
-        return now() - self.asked < timing.VERIFY_PATIENCE
+        return now() - self._asked < timing.VERIFY_PATIENCE
 
-    @property
-    def progress(self) -> float:
-        return 0.8 * self._read + 0.2 * self._rolled
+    async def report(self) -> Reply:
+        """A wound is told at once, since the keeper may stop for other damage and forget it."""
+        self._asked, wounds = now(), self._found.wounds
+        await self._news.until(lambda: self._result or len(wounds) > self._wounds_told, timing.VERIFY_POLL)
+        self._wounds_told = len(wounds)
+        return self._result or Examined("running", 0.8 * self._read + 0.2 * self._rolled, wounds=list(wounds))
 
     async def run(self) -> None:
         found = self._found
@@ -90,10 +92,10 @@ class _Examination:
                     await self._read_log()
                     await self._read_book()
             found.lost, found.harmed = list(self._lost)[:MOST_NAMES], list(self._harmed)
-            self.result = found
+            self._result = found
         except _Changed:
-            self.result = Declined()
-        self.ended.fire()
+            self._result = Declined()
+        self._news.fire()
 
     async def _caught_up(self) -> bool:
         log, plan = self._log, self._plan
@@ -167,6 +169,7 @@ class _Examination:
         self._require_same()
         if all((each.segment, each.state) != (segment, state) for each in self._found.wounds):
             self._found.wounds.append(Wound(segment, at, state))
+            self._news.fire()
 
     # The book
 
