@@ -1,6 +1,8 @@
 import os
 import subprocess
 import sys
+from itertools import count, islice
+from random import Random
 
 import pytest
 
@@ -13,6 +15,7 @@ from rollbook.sim.shape import (
     HABITS,
     NETWORK_FAULTS,
     PROCESS_FAULTS,
+    Shape,
 )
 
 # The test runners share these out, and there is one runner for every few cores.
@@ -41,13 +44,22 @@ def test_a_few_seeds_reach_every_kind_of_trouble():
         *("call.replayed", "send.cut", "send.unknown", "parent.ambiguous", "trainer.cancel"),
         *("trainer.delete.in_a_pause", "trainer.delete.rollout_live", "checkpoint.deleted", "call.reused_id"),
         *("trainer.ending_followed", "trainer.purge", "gone.checkpoint_deleted", "book.relocated"),
-        *("disk.mended", "disk.began_in_the_middle", "disk.segment_dropped"),
+        *("disk.began_in_the_middle", "disk.segment_dropped"),
         *("book.compared_after_snapshot", "book.compared_from_the_middle"),
         *("archive.loaded_whole", "archive.loaded_live_first", "archive.compared", "archive.inherited"),
         *("archive.restored", "archive.saved_a_loaded_one", "verify.ended"),
     ]
     assert not summary.failures
     assert [name for name in expected if not summary.counts[name]] == []
+
+
+def test_seeds_that_flip_bits_in_short_segments_reach_mending():
+    """Only one seed in fifty mends a segment in place, which is too few for the test above."""
+    shapes = ((seed, Shape.draw(Random(seed))) for seed in count(1))
+    chosen = (seed for seed, shape in shapes if shape.churns and "flipped_bit" in shape.faults)
+    outcomes = [simulate(seed) for seed in islice(chosen, 100)]
+    assert not any(outcome.failure for outcome in outcomes)
+    assert any(outcome.counts["disk.mended"] for outcome in outcomes)
 
 
 def test_neither_tracing_nor_an_earlier_run_changes_a_run():
