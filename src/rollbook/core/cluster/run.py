@@ -253,7 +253,8 @@ def expire(run: Run, epoch: int, worker: str) -> Change | None:
     pause = run.pause_in(epoch)
     if not pause:
         return None
-    what = f"It was not committed within {pause.limit_s:g} s, so worker {worker} reopened."
+    late = f"It was not committed within {pause.limit_s:g} s, or its commit never ended"
+    what = f"{late}, so worker {worker} reopened."
     return _end_epoch(run, pause.checkpoint.refused("pause_limit", what))
 
 
