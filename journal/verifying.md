@@ -27,3 +27,13 @@ These were reasoned about, and only the chosen ones were built.
   deleting the restored checkpoint while it loads. Scripts now hold a load open for those.
 - **A second cluster cannot know a call that the checkpoint lacks.** The oracle first demanded 410 for a quote of an abandoned
   call, and `unresolved` is the right answer.
+
+## A keeper that stops during a verification
+
+The `verify` drill damages old segments and garbles an index at once. If the keeper meets the index first, it restarts in the middle. Two runs did.
+
+- **In one, 32 frames were mended and the report said that nothing was.** Wounds came only with an examination's result, which died with the keeper.
+  Each is now sent as it is found. One that is mended in the keeper's last moment can still be missing from the report, though not from its log.
+- **In the other, a deleted segment came back inside the file before it,** since a keeper that starts without it cannot know where it began. Every byte
+  matched the other copies. The drill had compared files, and now compares the log's positions. Splitting the file again was not built: it only lets
+  compaction drop the first half sooner.

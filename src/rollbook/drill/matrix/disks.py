@@ -5,6 +5,7 @@ import fcntl
 import os
 import shutil
 from contextlib import suppress
+from itertools import pairwise
 from pathlib import Path
 from random import Random
 from typing import NamedTuple
@@ -26,10 +27,26 @@ def _start(log: Path) -> int:
     return int(log.stem.partition(".")[2] or 0)
 
 
+def _siblings(log: Path) -> list[Path]:
+    return sorted(log.parent.glob(f"{log.name.partition('.')[0]}.*log"), key=_start)
+
+
 def dropped(log: Path) -> bool:
     """Whether compaction has moved its shard's start past this segment."""
-    shard = log.name.partition(".")[0]
-    return min(map(_start, log.parent.glob(f"{shard}.*log")), default=0) > _start(log)
+    return min(map(_start, _siblings(log)), default=0) > _start(log)
+
+
+def holds(log: Path, data: bytes) -> bool:
+    """Whether the shard has `data` where this older segment was, in a file that ends where the next starts.
+
+    A keeper that starts with a segment missing cannot know where it began, and mends it into the one before.
+    """
+    for holder, after in pairwise(_siblings(log)):
+        if _start(holder) <= _start(log) < _start(after):
+            found = holder.read_bytes()
+            whole = len(found) == _start(after) - _start(holder)
+            return whole and found.startswith(data, _start(log) - _start(holder))
+    return False
 
 
 class Flip(NamedTuple):
