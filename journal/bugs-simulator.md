@@ -252,3 +252,11 @@ ended one does. Shelving whatever the new timeline has not touched would be simp
 
 Seed 50044692 at `365ba27`, `book`. A restart reads the index's snapshot twice, and a bit flipped between the reads. The copy was then empty, and
 was filled from a later start over the old index, whose stale keys nothing removed. A copy that does not reach its index's snapshot now clears the index.
+
+## What a million seeds found
+
+**Seed 100423025 at `498cab7`, `parent`: the oracle was wrong.** A restore discarded a rollout, and the trainer deleted the only earlier checkpoint at 7.39 s.
+A probe in `upkeep._card` showed the shard dropping the rollout at 7.61 s, with no seal left, as it should. After a second restore an agent quoted one of
+those calls, and its link was `unresolved`. The oracle asked only whether the latest restore's checkpoint had been deleted. It now also excuses a call
+if an earlier timeline lacked it and outlived every older checkpoint. Asking only about that timeline's own base would be simpler, but would
+excuse a shard that forgets while an older checkpoint is kept. `tests/sim/test_retention.py` plants that. The reference had promised the 410 with no end, and now says how long it lasts.

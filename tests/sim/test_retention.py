@@ -9,11 +9,14 @@ from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.cluster.retention import Target
 from rollbook.core.cluster.space import Marks, Room
 from rollbook.core.errors import ApiError
+from rollbook.core.shard import upkeep
 from rollbook.protocol.control.restoring import _leave_timeline, restore
 from rollbook.protocol.control.retention import CheckpointDeleter
 from rollbook.protocol.keepers.space import watch_space
+from rollbook.sim.history import Start
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
+from tests.sim.test_storage_scripts import checkpoint
 
 SEEDS = range(1, 41)
 
@@ -55,6 +58,53 @@ def test_a_restore_that_races_a_deletion_comes_first_or_not_at_all():
     unchecked = Plant(_leave_timeline, "if not stored or", "if False and")
     failures = (perform(restore_against_delete(Counter()), seed, unchecked) for seed in SEEDS)
     assert any("restored after it was deleted" in str(failure) for failure in failures)
+
+
+def stale_after_two_restores(early, late, outcomes):
+    """`b` is restored, then `c`. The checkpoints in `early` are deleted before the second restore."""
+
+    async def script(stage):
+        async def go_back(name):
+            await stage.requests.read_checkpoint(pauses[name])
+            timeline = await stage.requests.restore(name)
+            stage.world.history.starts[timeline] = Start(pauses[name], stage.world.now)
+
+        async def delete(names):
+            for name in names:
+                await stage.requests.delete_checkpoint(pauses[name])
+            await asyncio.sleep(3)
+
+        pauses = {name: await checkpoint(stage, name) for name in "ab"}
+        discarded = await stage.call(stage.workers[0])
+        await go_back("b")
+        await delete(early)
+        pauses["c"] = await checkpoint(stage, "c")
+        await go_back("c")
+        await delete(late)
+        prompt = stage.fleet.next_prompt(discarded)
+        stale = stage.fleet.send(prompt, 3, stage.workers[0], marked=False, pinned=False)
+        await stale.over
+        await stage.requests.calls(None)
+        outcomes.append(stale.exchange.error)
+
+    return script
+
+
+@pytest.mark.parametrize("seed", SEEDS[:3])
+def test_a_forgotten_call_stays_forgotten_after_another_restore(seed):
+    outcomes = []
+    assert perform(stale_after_two_restores("ab", "", outcomes), seed, churns=True) is None
+    assert outcomes == [None]
+
+
+@pytest.mark.parametrize(("early", "late"), [("", ""), ("a", ""), ("b", ""), ("", "ab"), ("b", "a")])
+def test_a_discarded_call_is_remembered_while_any_older_checkpoint_is_kept(early, late):
+    outcomes = []
+    script = stale_after_two_restores(early, late, outcomes)
+    assert perform(script, 1, churns=True) is None
+    assert outcomes == ["discarded_history"]
+    forgetful = Plant(upkeep._pin, "if discarded and", "if False and")
+    assert perform(script, 1, forgetful, churns=True).check == "parent"
 
 
 class FakeSpace:

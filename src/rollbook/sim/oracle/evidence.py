@@ -109,7 +109,19 @@ class Evidence:
         made, start = self.history.calls[call].exchange, self.history.starts.get(timeline)
         deleted = any(word.rollout == made.prompt.rollout for word in self.history.deletions)
         gone = deleted or made.sent_at < self.history.founded_at
+        gone |= self._forgotten_earlier(call, timeline)
         return not self.belongs(call, timeline) and (gone or not start or start.base.deleted_at < NEVER)
+
+    def _forgotten_earlier(self, call: str, timeline: int) -> bool:
+        """An earlier timeline lacked the call and outlived every older checkpoint. None has had it since."""
+        history = self.history
+        committed = [pause for pause in history.pauses.values() if pause.committed]
+        for earlier in range(timeline - 1, history.calls[call].exchange.timeline, -1):
+            if call in (self.inherited(earlier) or {}) or not (end := history.starts.get(earlier + 1)):
+                return False
+            if all(pause.deleted_at < end.answered_at for pause in committed if pause.timeline < earlier):
+                return True
+        return False
 
     def unsure(self, exchange: Exchange, by: float) -> bool:
         """The ledger may never have learnt how this send ended."""
