@@ -200,12 +200,12 @@ async def a_row_from_each_of_many_workers(stage):
 
 
 def test_leaders_call_in_the_rows_of_many_workers(monkeypatch):
-    monkeypatch.setitem(globals(), "ROWS_PER_S", 2 * ROWS_PER_S)
     shape = SHAPE | {"workers": 60}
-    assert not perform(a_row_from_each_of_many_workers, 1, **shape)
+    for rate in (ROWS_PER_S, 2 * ROWS_PER_S):
+        monkeypatch.setitem(globals(), "ROWS_PER_S", rate)
+        assert not perform(a_row_from_each_of_many_workers, 1, **shape)
     undone = Plant(Dock._call_in, "self._has_room()", "True")
-    failure = perform(a_row_from_each_of_many_workers, 1, undone, **shape)
-    assert "swamped" in str(failure) or "LedgerUnavailable" in str(failure)
+    assert "swamped" in str(perform(a_row_from_each_of_many_workers, 1, undone, **shape))
 
 
 @pytest.mark.parametrize("script", SCRIPTS)

@@ -80,6 +80,7 @@ def test_the_facts_of_deletion_compaction_and_loading():
 
 
 def test_the_end_of_a_sweep():
+    assert msgpack.decode(bytes.fromhex("921803"), type=facts.Fact) == facts.Swept(released=3, pinned=True)
     assert msgpack.decode(bytes.fromhex("931803c2"), type=facts.Fact) == facts.Swept(released=3, pinned=False)
 
 
