@@ -10,7 +10,7 @@ It prints `kept`, `BROKEN` or `untried` for each check, with counts, and exits 1
 and `record.json`, which `--recheck` judges again. The seed fixes the faults and the agents' choices, but not the timing.
 Restarted processes load the source afresh, so put a copy on `PYTHONPATH` if you will edit it meanwhile.
 
-The results below are for commit `9d81ac4`, unless they name another. None of the five promises was broken, and all four
+[The latest round](#overload-overtaking-and-a-shorter-barrier) is last. The results before it are for commit `9d81ac4`, unless they name another. None of the five promises was broken, and all four
 runs exited 0. Two [known limits](#known-limits) remain, both in the manual. One misleading message, which now and then made a
 whole run exit 1 at `6116253`, did not appear in the one run of its probe.
 
@@ -211,7 +211,7 @@ range of times.
 
 A killed process keeps its page cache, so a missing `fsync` would pass. Nor does this cover partitions, clock skew,
 proxies, full scale, S3, a worker's memory limits, certificates that should be refused, token-in mode, routed experts,
-Parquet's contents, the Python client beyond the README's example, or real engines. Its checkpoints are small, so a fault
+Parquet's contents, the Python client beyond `follow` and the README's example, or real engines. Its checkpoints are small, so a fault
 meets a save or a load that has few files. A run draws only some of the 160 pairs of fault and phase; `--faults REGEX`
 picks them.
 
@@ -230,3 +230,59 @@ A second reader compared the manual with the checks, and found these promises un
 At `3b2d6f4`, seed 8421 ran once and exited 0: 21,007 requests, 45 faults (not counting freezes to copy a disk), 1,328 of 1,328 expectations met, no violations, and 116 of 116 plants noticed.
 The `verify` probe is as strict as before: its expectations are unchanged, and its flip, 512 KiB into the segment, lies well inside the first row, a request of 2 MiB.
 It no longer meets damage between rows on all three copies, which it had met only by chance.
+
+## Overload, overtaking and a shorter barrier
+
+The promises were listed again from the manual, by a reader who had written none of the product. The source was read only to explain a failure.
+The last column shows that a probe can fail: it is the result on `85cd057`, from before these changes.
+
+| Promise | Check | Before |
+| --- | --- | --- |
+| A crowd costs only time, and a checkpoint in it is exact | `probe_crowds.py`: 900 first calls of 1 MiB, with one client in five leaving in the pause. No worker restarts and no term changes | Passed, so it shows little |
+| The same when CPU is short | That crowd with the whole cluster on one core | Refused the checkpoint, and left calls in doubt |
+| `ledger_busy`, and 30 s to the model or an error | Keepers run for 5 ms in every 150 | Not run |
+| A first start with many workers | 45 workers on one core, on etcd | Not ready in 120 s |
+| A late try ends no retry, and adds no row | `probe_overtaking.py`: uploads that lack their last byte, in each dialect and each state of the retry; reused keys; counts through a restart and a restore | 3 of 4 probes failed |
+| Samples in batches | `probe_batches.py`: order, states, 100 long ids, the bound on tokens, and a follower whose worker dies | Not run |
+| A shorter barrier loses nothing | `probe_barrier.py`: every host killed as a commit is answered, and one disk lost; a model server that drops idle connections in the pause. `stall` against the trainer's clock | Not run |
+| Older directories and archives open | `older.py`, also on etcd with the programs of `09acfcb` and `85cd057`: 150 of 150 expectations each | |
+
+By hand, a host of this release got no part in a 0.1.0 cluster, and a 0.1.0 host would not start on this release's settings.
+
+| Commit | Seed | Requests | Faults | Committed | Restores | Expectations met | Plants noticed | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `1d9dc77`, with the earlier checks | 51840 | 17,623 | 27 | 72 | 11 | 1,328 of 1,328 | 111 of 112 | **Failed**: the disk, below |
+| `caa6a70` | 62950 | 20,599 | 34 | 84 | 9 | 2,972 of 2,972 | 126 of 126 | Passed |
+| `4b782e1`, only kills and freezes around `prepare` and `commit` | 70311, 70312 | 67,901 | 35 | 80 | 2 | | 48 of 48 | Passed |
+| **`498cab7`**, whose source is that of `4b782e1` | **84170** | 16,608 | 32 | 82 | 13 | 4,181 of 4,181 | 126 of 126 | **Passed** |
+
+No case of the five promises was broken. Requests and faults leave out the probes, and the freezes to copy a disk. Of the last run's expectations, 2,574 are the
+crowds', about one for each call. It took ten minutes on 32 cores with a load of 20 to 46.
+
+| Finding | Now |
+| --- | --- |
+| A copy had 19 MiB, where 18 is allowed, 30 s after everything was deleted. Rollouts that a restore had discarded never ended, so they were freed only after 120 s idle. Staged alone, 225 MiB a host stayed for 104 s. Earlier runs had passed within the slack of one segment | Fixed, and staged in `probe_disks.py`. The one missed plant spoils that same case, which was already broken |
+| `GET /v1/samples?rollouts=` gave a plain-text 400 for 100 ids of 82 characters | Fixed |
+| `ledger_busy` leaves a row, and agents can get `ledger_unavailable`. The manual said neither | Documented |
+
+The checker was wrong three times.
+
+- It accepted any 410 `call_abandoned`, so it could not have seen a late try end its retry. A 410 now needs an ending, or a marked retry that counts no lower.
+  An `overtaken` needs a try that counts higher.
+- `everything` chose the test of older directories by a name that had since changed, so that part ran nothing.
+- The crowd on one core saw shard 0 change its term in 2 of 4 runs. In the one whose logs were kept, its home had been slow to start, and took the lead
+  5.8 s later. The probe had noted the terms before that. It now waits for even leads, and still allows no change. Four runs since have had none.
+
+With keepers that slow, a `prepare` takes 2 to 9 s, and 2 of 6 were refused, once as `ledger_unavailable` and once as `worker_unreachable`. The probe allows that, so
+the whole runs did not judge a checkpoint there; the other four were exact. The cause of the second refusal is unknown: its logs were gone, and three more runs did not repeat it.
+The longest wait in those six was 27.2 s.
+
+Besides [the earlier list](#not-checked), these are not checked.
+
+| Promise | Why |
+| --- | --- |
+| A checkpoint syncs all that it rests on | A killed process keeps its page cache |
+| `worker_busy` after 20 s unparsed; small rows passing large ones; the 2, 12 and 22 s of `ledger_busy` | No crowd here reached the first, and a client cannot tell which wait it is in. Only the 30 s is judged |
+| The length of the stall, a commit not waiting for a frozen sandbox, and the other figures | They need a quiet machine, and are the benchmarks' |
+| Tokenising stops no other call | The model server here has no token-in mode |
+| An abandoned id with no call is forgotten | It takes 1,000 more rollouts on its shard |

@@ -100,7 +100,7 @@ class Crowd:
             self.exact(checkpoint, got, {row["id"] for row in rows})
         later = ids(b, b.checkpoint())
         b.equal({row["id"] for row in rows} & later.keys(), {call for call, _ in delivered}, "the next one")
-        outcome = checkpoint["final"]["reason"] or checkpoint["final"]["counts"]
+        outcome = checkpoint["final"]["detail"] or checkpoint["final"]["counts"]
         print(f"{'':9}{len(got)} replies, {len(self.left)} left, {len(rows)} rows, errors {dict(errors)}")
         print(f"{'':9}longest wait {longest:.1f} s, checkpoint {outcome}")
         return errors
