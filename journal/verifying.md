@@ -35,5 +35,6 @@ The `verify` drill damages old segments and garbles an index at once. If the kee
 - **In one, 32 frames were mended and the report said that nothing was.** Wounds came only with an examination's result, which died with the keeper.
   Each is now sent as it is found. One that is mended in the keeper's last moment can still be missing from the report, though not from its log.
 - **In the other, a deleted segment came back inside the file before it,** since a keeper that starts without it cannot know where it began. Every byte
-  matched the other copies. The drill had compared files, and now compares the log's positions. Splitting the file again was not built: it only lets
-  compaction drop the first half sooner.
+  matched the other copies. The drill had compared files, and now compares the log's positions. We took the joined file to be harmless.
+- **It was not.** A review mended a third copy from it, and bytes of two segments went into that copy's first file. Reads then skipped the second, so
+  a bit flipped there outlived scrubbing and verifying. A mend now writes each segment's part to its own file. The simulator's disk is flat, and could not show this.

@@ -210,3 +210,21 @@ async def test_removing_a_copy_leaves_no_file(tmp_path):
     await shelved(tmp_path / "a")
     await Directory(tmp_path / "a").remove(0)
     assert not list(tmp_path.glob("a/*"))
+
+
+async def test_mending_from_a_copy_that_has_two_segments_in_one_file(tmp_path):
+    sound = await shelved(tmp_path / "sound")
+    for name in "merged", "damaged":
+        shutil.copytree(tmp_path / "sound", tmp_path / name)
+    segment(tmp_path / "merged", sound.segments[1]).unlink()
+    merged = await opened(tmp_path / "merged", sound)
+    await scrub(merged)
+    assert merged.mended and not segment(tmp_path / "merged", sound.segments[1]).exists()
+
+    files = {
+        (path := segment(tmp_path / "damaged", start)): path.read_bytes() for start in sound.segments[:2]
+    }
+    for path, data in files.items():
+        flip(path, len(data) // 2)
+    await scrub(await opened(tmp_path / "damaged", merged))
+    assert {path: path.read_bytes() for path in files} == files

@@ -6,7 +6,7 @@ import weakref
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from itertools import groupby
+from itertools import groupby, pairwise
 from operator import itemgetter
 from pathlib import Path
 from typing import TypeVar
@@ -116,9 +116,12 @@ class Segments:
         await _unless_stalled(_put, self._last.fd, start - self._starts[-1], data)
 
     async def mend(self, start: int, data: bytes) -> None:
-        holder = self._holder(start)
-        segment = await _unless_stalled(_Open, self._path(holder))
-        await _unless_stalled(_put, segment.fd, start - holder, data)
+        """The copy that `data` came from may have had in one file what this one has in several."""
+        end = start + len(data)
+        for at, until in pairwise([start, *(each for each in self._starts if start < each < end), end]):
+            holder = self._holder(at)
+            segment = await _unless_stalled(_Open, self._path(holder))
+            await _unless_stalled(_put, segment.fd, at - holder, data[at - start : until - start])
 
     async def truncate(self, size: int) -> None:
         while self._starts and self._starts[-1] >= size:
