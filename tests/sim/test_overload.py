@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from rollbook.core import commands
+from rollbook.core.call import UNSENT
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol import timing
@@ -206,6 +207,30 @@ def test_leaders_call_in_the_rows_of_many_workers(monkeypatch):
         assert not perform(a_row_from_each_of_many_workers, 1, **shape)
     undone = Plant(Dock._call_in, "self._has_room()", "True")
     assert "swamped" in str(perform(a_row_from_each_of_many_workers, 1, undone, **shape))
+
+
+async def a_client_leaves_while_its_row_waits_to_be_called_in(stage):
+    docked = stage.program(keeper_name(stage.leader)).replicas[0].leading.dock
+    ledger = stage.program(stage.workers[0]).session.ledger
+    await stage.start(stage.workers[0], ledger.offer(0, "ahead", dock.DOCK_BYTES, 1))
+    leaving = stage.send(stage.workers[1])
+    await stage.until(lambda: docked._offered)
+    leaving.leave("close")
+    await asyncio.sleep(0.2)
+    done = commands.Settle("r", "ahead", UNSENT, "client_left")
+    await stage.start(stage.workers[0], ledger.ask(0, done, 1))
+    began = stage.world.now
+    await stage.call(stage.workers[2])
+    assert stage.world.now - began < timing.PEER, "It waited for a row that never came."
+
+
+def test_a_row_that_was_given_up_is_not_called_in(monkeypatch):
+    monkeypatch.setattr(line, "SHARD_BYTES", 100)
+    monkeypatch.setattr(dock, "DOCK_BYTES", 100)
+    script, shape = a_client_leaves_while_its_row_waits_to_be_called_in, SHAPE | {"shards": 1}
+    assert not perform(script, 1, **shape)
+    undone = Plant(Dock.receive, "self._offered.pop(attempt, None)", "pass")
+    assert "never came" in str(perform(script, 1, undone, **shape))
 
 
 @pytest.mark.parametrize("script", SCRIPTS)

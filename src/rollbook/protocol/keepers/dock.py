@@ -46,6 +46,10 @@ class Dock:
         return Done() if go else Wait()
 
     def receive(self, attempt: str, reply: Awaitable[Reply]) -> Awaitable[Reply]:
+        """The call's row or its outcome has come. One that gave up in line must not be called in later."""
+        self._offered.pop(attempt, None)
+        if attempt not in self:
+            return reply
         self._called[attempt].expires = math.inf
         return self._clear(attempt, reply)
 

@@ -72,7 +72,7 @@ class Leader(Quorum):
 
     def answer(self, asked: Ask) -> Awaitable[Reply]:
         command, reply = asked.command, self._begin(asked)
-        if isinstance(command, commands.Record | commands.Settle) and command.attempt in self.dock:
+        if isinstance(command, commands.Record | commands.Settle):
             return self.dock.receive(command.attempt, reply)
         return reply
 
