@@ -260,3 +260,22 @@ A probe in `upkeep._card` showed the shard dropping the rollout at 7.61 s, with 
 those calls, and its link was `unresolved`. The oracle asked only whether the latest restore's checkpoint had been deleted. It now also excuses a call
 if an earlier timeline lacked it and outlived every older checkpoint. Asking only about that timeline's own base would be simpler, but would
 excuse a shard that forgets while an older checkpoint is kept. `tests/sim/test_retention.py` plants that. The reference had promised the 410 with no end, and now says how long it lasts.
+Seeds 100706987, 100707965, 100761720, 100895030, 100909122 and 100975041 are the same, by the same probe.
+
+**Seed 100098238, `refusal`: the product was wrong.** A large row whose call gave up while it waited at the leader kept its place. It was later called
+in, never came, and held its room for 4 s. Three such rows in turn kept a held reply out for 10 s, and a calm commit was refused after 8 s.
+The simulator's dock holds one row, and the real one at least 1 MiB. A call's outcome or row now withdraws its offer, and that commit takes 1 s.
+The first of the three had another cause, which stays: its outcome overtook its offer. That costs its room for 4 s, as a dead worker's row does. To end
+it the leader would have to remember settled calls. Asking the book would not do, since a takeover loses arrivals and their rows would all come at once.
+
+**Seven seeds, `moves`: the oracle was wrong.** It wanted the last reply on the new voters, after the shard had rightly freed it. The probe showed each release.
+
+- In 100187554, 100548493 and 100591926 a restore had discarded the call, and its checkpoint was deleted, while the trainer still waited for the restore's
+  answer. The oracle knew of restores only from those answers. It now has them from the control store.
+- In 100098233, 100418513, 100700488 and 100979589 a rollout was deleted, a restore from an archive freed its id, and the id was used again. Another restore
+  then went to a checkpoint from after the deletion. The oracle counted no deletion from an earlier timeline. Counting them all would be simpler, but would
+  excuse losing the new rollout while it is live. It counts one only if a later timeline inherits it.
+
+**Two seeds, `progress`: the simulator's limit was wrong.** In 100149330 a move had 447 KB to send at the seed's 5,000 bytes a second, which is 89.4 of the 90 s.
+The limit for balancing is now at least 30 s and one such move. In 100483003 one limit covered the scrub's finding a flipped bit (31 s), the rebuild of that copy
+under traffic (46 s), and another rebuild after a host was lost, which had 4 KB of 1.8 MB to go. The limit now starts again at the loss, if that had to wait for a bad disk.

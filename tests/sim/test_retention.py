@@ -13,7 +13,7 @@ from rollbook.core.shard import upkeep
 from rollbook.protocol.control.restoring import _leave_timeline, restore
 from rollbook.protocol.control.retention import CheckpointDeleter
 from rollbook.protocol.keepers.space import watch_space
-from rollbook.sim.history import Start
+from rollbook.sim.history import Exchange, History, Pause, Prompt, Start, Word
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
 from tests.sim.test_storage_scripts import checkpoint
@@ -105,6 +105,39 @@ def test_a_discarded_call_is_remembered_while_any_older_checkpoint_is_kept(early
     assert outcomes == ["discarded_history"]
     forgetful = Plant(upkeep._pin, "if discarded and", "if False and")
     assert perform(script, 1, forgetful, churns=True).check == "parent"
+
+
+@pytest.mark.parametrize(
+    ("bases", "given_up"),
+    [
+        ({2: "before"}, False),
+        ({2: "after"}, False),  # The id was free again, and nobody has deleted the new rollout.
+        ({2: "before", 3: "before"}, False),
+        ({2: "before", 3: "after"}, True),
+        ({2: "before", 3: "before", 4: "third"}, False),
+        ({2: "after", 3: "second"}, True),
+        ({2: "gone"}, False),
+        ({2: "before", 3: "gone"}, True),
+    ],
+)
+def test_a_reply_is_given_up_only_by_a_restore_that_lets_its_row_go(bases, given_up):
+    """The reply is of timeline 2. Its rollout's id had been deleted in timeline 1."""
+    pauses = {
+        name: Pause(name, timeline, 28, at, {}, prepared_at=at)
+        for name, timeline, at in [
+            ("gone", 1, 0),
+            ("before", 1, 1),
+            ("after", 1, 3),
+            ("second", 2, 5),
+            ("third", 3, 7),
+        ]
+    }
+    pauses["gone"].deleted_at = 8
+    history = History(
+        deletions=[Word("delete", "r", None, 1, 2)],
+        bases={timeline: pauses[name] for timeline, name in bases.items()},
+    )
+    assert history.given_up(Exchange(1, Prompt("r", b"", None), 2, False, "h0/w0", 4)) == given_up
 
 
 class FakeSpace:

@@ -112,6 +112,8 @@ class Store:
                 world.counts["worker.fenced"] += 1
         if old.pause and run.epoch != old.epoch:
             history.pauses[old.epoch].ended_at = world.now
+        if run.timeline != old.timeline and run.origins:
+            history.bases[run.timeline] = history.pauses[run.origins[-1].base.epoch]
         if run.loading or old.loading:
             history.loading_until = NEVER if run.loading else world.now
         history.doubted.update(pause.checkpoint.doubted if pause else ())

@@ -42,6 +42,7 @@ def _history_until(base: Pause, old: History) -> History:
         words=[each for each in old.words if each.timeline <= last],
         deletions=[each for each in old.deletions if each.timeline <= last],
         starts={timeline: start for timeline, start in old.starts.items() if timeline <= last},
+        bases={timeline: each for timeline, each in old.bases.items() if timeline <= last},
         left_roster={_retired(each): when for each, when in old.left_roster.items()},
         pauses={epoch: base},
         snapshots={epoch: old.snapshots[epoch]},

@@ -139,6 +139,8 @@ class History:
     names: int = 0
     """Counts the names that agents have taken."""
     starts: dict[int, Start] = field(default_factory=dict)
+    bases: dict[int, Pause] = field(default_factory=dict)
+    """What each timeline was restored from, as the control store recorded it before any trainer heard."""
     listings: list[Listing] = field(default_factory=list)
     final: Listing | None = None
     """Every row, read once nothing was moving."""
@@ -150,11 +152,19 @@ class History:
 
     def given_up(self, exchange: Exchange) -> bool:
         """Its rollout may be deleted, or the checkpoint whose restore discarded it is."""
-        deletions = (word for word in self.deletions if word.timeline >= exchange.timeline)
-        if any(word.rollout == exchange.prompt.rollout for word in deletions):
-            return True
-        successor = self.starts.get(exchange.timeline + 1)
-        return bool(successor and successor.base.deleted_at < NEVER)
+        later = [timeline for timeline in self.bases if timeline > exchange.timeline]
+        for word in (word for word in self.deletions if word.rollout == exchange.prompt.rollout):
+            if word.timeline >= exchange.timeline or any(self._inherits(each, word) for each in later):
+                return True
+        base = self.bases.get(exchange.timeline + 1)
+        return bool(base and base.deleted_at < NEVER)
+
+    def _inherits(self, timeline: int, word: Word) -> bool:
+        while base := self.bases.get(timeline):
+            if base.timeline == word.timeline:
+                return word.asked_at < base.prepared_at
+            timeline = base.timeline
+        return False
 
     def kept(self) -> list[Pause]:
         """The checkpoints that a trainer has seen committed, and that are still there."""

@@ -35,15 +35,16 @@ class Story:
         self._inspector = Inspector(world, self._cluster, self._requests)
         self._trainer = Trainer(world, self._requests, self._fleet, self._archives)
         self._goal = ""
+        self._deadline: Timer | None = None
 
     async def run(self) -> None:
         world, shape = self._world, self._world.shape
         for name in self._cluster.processes:
             world.scheduler.after(world.about(0.02), self._cluster.start, name)
         if shape.weather == "calm" or world.chance(0.9):
-            deadline = self._deadline()
+            self._set_deadline()
             await self._health()
-            deadline.cancel()
+            self._lift_deadline()
 
         trouble = world.spawn(self._faults.run())
         operating = world.spawn(Operator(world, self._cluster).run()) if shape.changes_hosts else trouble
@@ -58,7 +59,7 @@ class Story:
         self._faults.heal()
 
         world.loop.call_later(_STALL_S, self._accept_stall)
-        deadline = self._deadline()
+        self._set_deadline()
         self._goal = "the trainer is not answered"
         await self._trainer.stop()
         # With small buffers, a copy catches up more slowly than busy agents make the log grow.
@@ -66,18 +67,16 @@ class Story:
         await self._health()
         quiet.cancel()
         if shape.changes_hosts:
-            deadline.cancel()
-            deadline = self._deadline()
+            self._set_deadline(self._moving_s())
             await self._balance()
         if shape.loses_host:
-            deadline.cancel()
-            deadline = self._deadline()
+            self._set_deadline()
             await self._lose_host()
         await self._progress()
         await self._audit()
         judge(world)
         check_books(world, self._cluster)
-        deadline.cancel()
+        self._lift_deadline()
         await check_rest(world, self._cluster)
         if shape.churns and shape.purges:
             world.loop.call_later(2 * _RECOVERY_S, self._give_up)
@@ -89,10 +88,20 @@ class Story:
             world.counts["book.relocated"] += sum(Fold(bytes(log)).relocations for log in logs)
         world.scheduler.stopped = True
 
-    def _deadline(self) -> Timer:
+    def _set_deadline(self, paced_s: float = 0) -> None:
         """With tiny chunks, one lap of the scrub over a long log can outlast everything else."""
-        seconds = max(_RECOVERY_S, _RECOVERY_S / 3 + 2 * self._faults.vandal.scrub_s())
-        return self._world.loop.call_later(seconds, self._give_up)
+        self._lift_deadline()
+        seconds = max(_RECOVERY_S, _RECOVERY_S / 3 + max(paced_s, 2 * self._faults.vandal.scrub_s()))
+        self._deadline = self._world.loop.call_later(seconds, self._give_up)
+
+    def _lift_deadline(self) -> None:
+        if self._deadline:
+            self._deadline.cancel()
+
+    def _moving_s(self) -> float:
+        """How long the pace that the seed has set makes one move of the longest log last."""
+        longest = max((log.end - log.first for *_, log in copies(self._cluster)), default=0)
+        return longest / self._world.shape.move_bytes_per_s
 
     def _accept_stall(self) -> None:
         counts = self._world.counts
@@ -123,10 +132,13 @@ class Story:
         await asyncio.sleep(_STALL_S / 2)  # What the faults delayed has yet to land.
         await self._health()
         host = world.random.choice(self._cluster.hosts)
+        waited = False
         while not self._faults.vandal.may_damage(host):
-            self._goal = "a disk stays bad"
+            self._goal, waited = "a disk stays bad", True
             await asyncio.sleep(0.1)
             await self._health()
+        if waited:  # Mending that disk was a recovery of its own, and the log grew meanwhile.
+            self._set_deadline()
         world.note("fault", "%s is lost for good", host)
         world.counts["fault.host_lost"] += 1
         self._faults.host_off(host)
