@@ -255,6 +255,11 @@ was filled from a later start over the old index, whose stale keys nothing remov
 
 ## What a million seeds found
 
+Seeds 100,000,000 to 100,999,999 ran at `498cab7` with the fix below, on Python 3.13, in 68 core-hours. Seventeen failed.
+
+**The simulator did not run on Python 3.13.** At first 12,567 of 145,750 seeds raised a `TypeError`: `asyncio.create_task` now always passes a name, which
+the simulator's loop did not take. The sweep was begun again. A seed's steps can also differ slightly between 3.11 and 3.13, so replay it on the Python that found it.
+
 **Seed 100423025 at `498cab7`, `parent`: the oracle was wrong.** A restore discarded a rollout, and the trainer deleted the only earlier checkpoint at 7.39 s.
 A probe in `upkeep._card` showed the shard dropping the rollout at 7.61 s, with no seal left, as it should. After a second restore an agent quoted one of
 those calls, and its link was `unresolved`. The oracle asked only whether the latest restore's checkpoint had been deleted. It now also excuses a call

@@ -164,7 +164,7 @@ Two more runs are left out. A probe of ours raised inside the keepers and crashe
 
 **At tenfold the hosts are 60 to 90% busy,** and a call costs 6.9 ms in workers, 2.4 in keepers and 5.4 in the stub. The tunnels take about another core.
 An echo between hosts took 4 ms, and 15 at p99, while an append took 100 to 170 ms at p99, so that tail is ours. Nearly half of one keeper's long turns were
-snapshots, of about 100 ms each. Slow checkpoints came about 28 s apart, and every round in them was slow. We guess that all shards snapshot at once, and did not confirm it.
+snapshots, of about 100 ms each. Slow checkpoints came about 28 s apart, and every round in them was slow. We guessed that all shards snapshot at once: see [below](#snapshots-and-the-slow-checkpoints).
 
 **At 100,000, five shards of 64 never recovered from the start.** Their leaders called in only 1 MiB of large rows while rows were slow, which on a busy host
 they always were. Refused first calls kept coming back, and a commit waited 23 s for those lines. A [wider window](overload.md) cured it.
@@ -192,3 +192,52 @@ a rollout meets a given process once in 64 calls.
 
 Six machines sent 99% of 40,000 first calls within 2 s of a restore. The rest first had to end a rollout, or to connect again, which is not the generator's delay.
 `restore_sending_ms` had counted them.
+
+## The published runs
+
+These are of `498cab7`, on two sets of 16 hosts, each with a trainer and six machines of agents. The run of 100,000 rollouts had both sets. All were 8-core VMs with
+Python 3.13, etcd, TLS and TCP cubic, and each host ran its stub at `nice` 10. Every run was made once, and passed.
+[Timed runs](timed-runs.md#every-run-of-the-last-round) has the commands and figures.
+
+- **At 4,000 rollouts,** prepare and commit took 135 ms at the median and 152 at worst, which just misses 150. After a 20 s hold they took 209 and 275.
+- **At 16,000** they took 243 and 322 ms, with the busiest machine half busy. **At 40,000** it was 88% busy, and they took 2.0 and 4.4 s.
+- **At 100,000** they took 3.1 and 3.9 s, but the stall was 7.9 and 9.3 s. We did not find which calls came so late.
+- **The start is the worst part.** While first calls arrived, p99 was 13 to 14 s at 40,000 and 20 s at 100,000.
+- **The unexplained reply after a retry did not come again** in 20 holds of 20 s at 40,000, with 25,822 calls kept out by a retry. It stays unexplained.
+- **Saturation.** Four clusters of 4 made 13,591 calls/s, two of 8 made 12,748, and one of 16 made 12,507, on the same machines. That is 94% and **92%** of linear,
+  and 12,507 is 98% of four times the slowest cluster of 4.
+- **The barrier alone,** with 64 workers on each of 16 hosts, took 191 ms at the median of 20 and 761 at worst, and a restore 119 ms. The cluster was up in 14 s.
+
+### Snapshots and the slow checkpoints
+
+A keeper logs each snapshot that a shard waits over 0.25 s for. The tenfold run with no hold had 562 such lines, 291 of them in its first 35 s. During the timed
+checkpoints there were 179, from all 32 shards, for snapshots of 7.4 to 9.8 MiB. They took 0.9 s at the median and 2.0 s at worst, and came in waves about 25 s apart.
+
+| Hold | Slow snapshots during the prepare or commit | Checkpoints | Prepare + commit |
+| --- | --- | --- | --- |
+| 0 s | None or one | 12 | 1.1 to 2.4 s |
+| 0 s | 3 to 16 | 8 | 2.6 to 4.4 s |
+| 20 s | None or one | 13 | 1.8 to 2.4 s |
+| 20 s | 2 to 14 | 7 | 2.7 to 3.7 s |
+
+So the shards do snapshot together, and the slow checkpoints are those that meet a wave. A long checkpoint overlaps more of anything, but the waves are not its
+doing: 123 of the 179 touched no checkpoint. We did not run with the snapshots spread out. That alone could not meet the target of 0.5 s, since the checkpoints that
+met none took over 1.1 s.
+
+### Faults
+
+The command is the one at the top of this page. A fault struck one host every 20 to 25 s, and lasted 6 to 8 s.
+
+| | `498cab7` |
+| --- | --- |
+| Power cuts, and those after which the host's directory was erased | 9, 5 |
+| Partitions, and those in one direction | 8, 4 |
+| Freezes | 4 |
+| Faults on an etcd member, and members erased | 8, 2 |
+| Faults under traffic. The rest fell while the ledger was read before the restore | 13 of 21 |
+| Replies, all found again | 109,558, at 485 calls/s |
+| Checkpoints committed, and refused | 12, 5 |
+| Held replies replayed after the restore | 1,629 |
+| Calls in doubt | 19, for 3.6 s at most |
+| Longest wait, on a worker that was cut off | 62 s |
+| Promises | All five held |

@@ -82,6 +82,6 @@ idle 32-core AMD EPYC VM whose host was busy. It took 514 s. In ms a call; media
 | The faster peer over rollbook | 0.71 (0.62 to 0.82) | 2.00 (1.77 to 2.40) | 2.81 (2.35 to 4.79) |
 | The same, with the peer at its best | 0.71 (0.62 to 0.82) | 1.52 (1.24 to 1.68) | **1.97** (1.59 to 2.00) |
 
-Times do not compare with [the earlier run](timed-runs.md#every-run-of-the-last-round), on another machine, where the pass-through took 0.42 and 0.19 ms.
+Times do not compare with [the earlier run](timed-runs.md#an-earlier-round), on another machine, where the pass-through took 0.42 and 0.19 ms.
 At its best, rollbook's workers take 1.85 ms and its keepers 0.58 at 128 KB, and 1.10 and 0.44 at 4 KB. A worker is then 2.5 and 3 times a
 pass-through that parses and records nothing. With 4 callers no round is shared, and at 4 KB Agent Lightning is the cheaper.

@@ -151,7 +151,7 @@ and an outcome for each held call. One entry that permits all of a shard's held 
 At saturation, with 4 hosts of 2 workers, the median of six went from 480 to 411 ms, and the worst from 591 to 487. Most of it is waiting for busy workers.
 
 **At 40,000 rollouts on 16 separate hosts, 20 checkpoints took 0.9 to 5.0 s**, against a target of 0.5 s and a median of 2.3 s in an earlier run of three.
-In the slow ones every round takes 0.5 to 1.1 s, and they recur about every 28 s. We suspect that all shards take their snapshots together, and have not shown it.
+In the slow ones every round takes 0.5 to 1.1 s, and they recur about every 28 s. We suspected that all shards take their snapshots together, and [a later run bears that out](separate-machines.md#snapshots-and-the-slow-checkpoints).
 
 ### What lost
 

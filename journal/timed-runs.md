@@ -64,7 +64,7 @@ before any tuning, in ms of CPU a call at 128 KB and 4 KB:
 The bold rows are the defaults: the cheapest at which each was saturated. Agent Lightning checks no key, and keeps its
 records in memory. Rollbook's hosts are on loopback, where they do not encrypt, and none of the others has a peer to talk to.
 
-## Every run of the last round
+## An earlier round
 
 All of these passed their checks. "Busy" is how many of the one machine's 32 cores were in use just before. Times are in ms. Runs with 64
 rollouts a worker are `saturated`. Where the stub is late or the machine is full, the added latency is not rollbook's alone.
@@ -88,7 +88,7 @@ rollouts a worker are `saturated`. Where the stub is late or the machine is full
 | Separate | 12 x 4 | 30,000 | 3,763 | 8 x 0 s | 2,174, 2,630 | 2,630 |  | 159, 6,618, 14,240 | 62 | 7.0, 2.7 | 86% | 387 |
 | Separate | 12 x 5 | 4,000 | 576 | 2 x 20 s | 255, 255 | 279 | 1,183 | 31, 156, 287 | 8 | 13.2, 8.7 | 31% | 0 |
 
-One more run, of 20,000 rollouts on 12 separate hosts, **failed its checks**: [Performance](../docs/performance.md#tenfold) says how. It had 2,666 calls/s
+One more run, of 20,000 rollouts on 12 separate hosts, **failed its checks**: [Separate machines](separate-machines.md#two-violations-at-20000-rollouts) says how. It had 2,666 calls/s
 and three holds of 20 s. Its worst prepare and commit took 1.37 s, its worst stall 1.48 s and its restore 7.0 s, and it added 50 and 243 ms.
 
 A rehearsal at a load of 57 had a worst checkpoint of 190 ms, a restore of 2.9 s, and added 32 and 122 ms. On one machine, throughput hardly
@@ -130,3 +130,53 @@ An earlier run of `benchmarks/slowest.py`, at `726b925` with 13 or 14 cores busy
 | Deletion and compaction | 13 s | 1,948 | 22 | 86 | 123 | 133 | 0 |
 
 In token-in mode, the drill's 4 MB requests were answered with 400. They probably exceed the stub's context of 2 million tokens, which we did not confirm.
+
+## Every run of the last round
+
+These are of `498cab7`, on [separate machines](separate-machines.md#the-published-runs), with 4 workers a host. Each ran once, and all passed their checks.
+
+    rollbook drill scale today --processes 3 --audit 15
+    rollbook drill scale today --processes 3 --hold 20 --restores 0
+    rollbook drill scale tenfold --rollouts 16000 --warm 40 --checkpoints 5 --restores 0 --play 7
+    rollbook drill scale tenfold --warm 70 --audit 35 --play 7
+    rollbook drill scale tenfold --warm 70 --restores 0 --hold 20 --play 12
+    rollbook drill scale reach --warm 80 --restores 0 --play 10 --checkpoints 5
+    rollbook drill scale saturated --processes 2      # 4 with 8 hosts, and 8 with 16
+
+Times are in ms. Checkpoints give the median and the worst, and added latency p50 and p99. The restore lasts until every first call is admitted.
+"Starting" is the first half of `--warm`, when each rollout stores a whole history. The last seven rows are `saturated`.
+
+| Hosts | Rollouts | Calls/s | Checkpoints, hold | Prepare + commit | Stall | Stall with the stub | Restore | Added, steady | Added, starting |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 16 | 4,000 | 541 | 20 x 0 s | 135, 152 | 135, 152 | 135, 152 | 986 | 28, 54 | 39, 91 |
+| 16 | 4,000 | 541 | 20 x 20 s | 209, 275 | 209, 275 | 227, 275 |  | 27, 52 | 36, 88 |
+| 16 | 16,000 | 2,133 | 5 x 0 s | 243, 322 | 243, 322 | 261, 322 |  | 40, 92 | 68, 344 |
+| 16 | 40,000 | 5,061 | 20 x 0 s | 2,027, 4,382 | 2,027, 4,382 | 3,084, 5,216 | 12,348 | 179, 679 | 554, 14,048 |
+| 16 | 40,000 | 5,105 | 20 x 20 s | 2,293, 3,732 | 2,323, 5,028 | 3,408, 6,707 |  | 156, 712 | 521, 13,148 |
+| 32 | 100,000 | 12,069 | 5 x 0 s | 3,129, 3,899 | 7,883, 9,294 | 8,100, 9,742 |  | 355, 1,574 | 785, 20,186 |
+| 4 | 1,024 | 3,388 | 1 x 1 s | 1,100 | 1,100 | 1,100 |  | 225, 770 | 233, 917 |
+| 4 | 1,024 | 3,189 | 1 x 1 s | 1,131 | 1,131 | 1,131 |  | 254, 775 | 231, 1,011 |
+| 4 | 1,024 | 3,425 | 1 x 1 s | 790 | 790 | 905 |  | 242, 665 | 236, 900 |
+| 4 | 1,024 | 3,589 | 1 x 1 s | 894 | 894 | 894 |  | 237, 620 | 241, 798 |
+| 8 | 2,048 | 6,343 | 1 x 1 s | 962 | 962 | 1,120 |  | 259, 785 | 236, 1,065 |
+| 8 | 2,048 | 6,405 | 1 x 1 s | 1,395 | 1,395 | 1,587 |  | 246, 796 | 253, 965 |
+| 16 | 4,096 | 12,507 | 1 x 1 s | 1,445 | 1,445 | 1,688 |  | 263, 854 | 265, 967 |
+
+| Hosts | Rollouts, hold | Replies | Errors | MB: worker, keeper | CPU a call: workers, keepers, stub | Busiest machine, keeper, generator | Generator lag, p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 16 | 4,000, 0 s | 165,959 | 0 | 134, 157 | 9.3, 7.9, 7.1 | 18%, 35%, 8% | 26 |
+| 16 | 4,000, 20 s | 174,644 | 0 | 125, 156 | 8.9, 7.0, 6.2 | 18%, 30%, 9% | 10 |
+| 16 | 16,000, 0 s | 151,987 | 0 | 172, 205 | 8.1, 4.6, 5.8 | 52%, 72%, 15% | 19 |
+| 16 | 40,000, 0 s | 1,157,187 | 389 | 355, 545 | 7.1, 2.5, 5.8 | 88%, 87%, 24% | 1,513 |
+| 16 | 40,000, 20 s | 1,759,751 | 349 | 352, 533 | 6.9, 2.5, 5.5 | 88%, 89%, 24% | 75 |
+| 32 | 100,000, 0 s | 1,371,477 | 6,338 | 511, 497 | 6.5, 2.1, 5.6 | 93%, 86%, 31% | 86 |
+| 4 | 1,024, 1 s | 110,322 | 0 | 140, 160 | 3.0, 0.8, 2.9 | 96%, 67%, 27% | 57 |
+| 4 | 1,024, 1 s | 105,408 | 0 | 135, 166 | 3.2, 0.8, 3.0 | 95%, 70%, 27% | 55 |
+| 4 | 1,024, 1 s | 111,601 | 0 | 140, 156 | 3.0, 0.8, 2.8 | 95%, 69%, 27% | 71 |
+| 4 | 1,024, 1 s | 116,676 | 0 | 137, 166 | 2.9, 0.7, 2.8 | 94%, 66%, 27% | 62 |
+| 8 | 2,048, 1 s | 209,059 | 0 | 152, 171 | 3.3, 0.8, 2.9 | 95%, 68%, 26% | 40 |
+| 8 | 2,048, 1 s | 207,857 | 0 | 144, 177 | 3.3, 0.8, 2.9 | 96%, 68%, 26% | 46 |
+| 16 | 4,096, 1 s | 405,134 | 0 | 168, 194 | 3.4, 0.8, 2.9 | 94%, 68%, 27% | 32 |
+
+The errors were `ledger_busy`, but for 12 connections that timed out and 4 that a worker closed, all in the tenfold run with the restore. That run also had
+the only calls in doubt: 3, which the agents' machines settled. The saturated clusters of 4 and of 8 ran side by side, and shared the agents' machines.
