@@ -10,7 +10,7 @@ It prints `kept`, `BROKEN` or `untried` for each check, with counts, and exits 1
 and `record.json`, which `--recheck` judges again. The seed fixes the faults and the agents' choices, but not the timing.
 Restarted processes load the source afresh, so put a copy on `PYTHONPATH` if you will edit it meanwhile.
 
-[The latest round](#overload-overtaking-and-a-shorter-barrier) is last. The results before it are for commit `9d81ac4`, unless they name another. None of the five promises was broken, and all four
+[The latest round](#the-whole-check-at-2ec7ae1) is last. The results before it are for commit `9d81ac4`, unless they name another. None of the five promises was broken, and all four
 runs exited 0. Two [known limits](#known-limits) remain, both in the manual. One misleading message, which now and then made a
 whole run exit 1 at `6116253`, did not appear in the one run of its probe.
 
@@ -286,3 +286,60 @@ Besides [the earlier list](#not-checked), these are not checked.
 | The length of the stall, a commit not waiting for a frozen sandbox, and the other figures | They need a quiet machine, and are the benchmarks' |
 | Tokenising stops no other call | The model server here has no token-in mode |
 | An abandoned id with no call is forgotten | It takes 1,000 more rollouts on its shard |
+
+## The whole check at 2ec7ae1
+
+A reader who had written neither the product nor the checks ran `python -m tests.independent.everything 93517` once, unchanged. **It exited 0**,
+after 9 min 25 s on a shared 32-core machine. No case of any promise was broken.
+
+| Part | Requests | Faults | Committed | Restores | Plants noticed |
+| --- | --- | --- | --- | --- | --- |
+| Churn, SQLite | 7,543 | 14 | 43 | 2 | 49 of 49 |
+| Churn, etcd | 8,992 | 10 | 30 | 3 | 49 of 49 |
+| Faults, etcd with TLS | 4,491 | 13 | 29 | 4, of which 2 were moves | 28 of 28 |
+| All | 21,026 | 37 | 102 | 9 | 126 of 126 |
+
+Faults leave out the freezes to copy a disk. The probes met 4,770 of 4,770 expectations, 3,161 of them the crowds'. Both older directories opened.
+The checkpoint with slow keepers committed this time, and was exact. One copy ended at 18 MiB, which is just the limit.
+
+### Promises that are new since 498cab7
+
+The five promises are unchanged. These statements are new in the manual, and are not checked from outside. Other tests may cover them.
+
+| Page | Unchecked |
+| --- | --- |
+| Retention | That `discarded_history` lasts while any checkpoint from before the restore is kept, and that the agent is then served as `unresolved`. The probes ask only for the 410, with nothing deleted |
+| API | `pause_limit` for a commit that is undecided 30 s after the reopening. `ledger_unavailable` for a slow shard: the probe allows any refusal |
+| Trainer | That `follow` gives at most 32 more after a restore, and then raises `TimelineEnded` |
+| Agents | 500 `internal_error`. The checks count any 500 as broken |
+| Monitoring, engines | The log line for a slow snapshot. One idle connection for each queued call: only dropping them is staged |
+| Changelog | That this release's `follow` gets a 400 from 0.1.0 |
+
+Nor does a probe stage the three fixes since then: a mend across segments, a keeper that restarts during `verify`, and a large row's withdrawn offer.
+Older than these, and missing from the lists above: the status page, metrics, `rollbook doctor` and the examples in `deploy/`.
+
+### The simulator's changed checks
+
+Eight of the seeds that raised false alarms were run again, two for each cause. All fail at `498cab7`, and pass on the same product with the simulator of `2ec7ae1`.
+
+| Change | Was the old check wrong? | Is the new one as strict otherwise? |
+| --- | --- | --- |
+| `4e65524`, a forgotten call | Yes, by the rule that the product and the oracle both stated. But the reference had promised the 410 with no end, so the manual was narrowed too | Yes. A plant shows it for five orders of deletion |
+| `2ec7ae1`, restores from the control store | Yes. The restore had taken effect | Yes. It is the same rule, known sooner |
+| `2ec7ae1`, an inherited deletion | Yes | **Not quite.** `given_up` also excuses a reply that the restored checkpoint holds, if its id was deleted and used again. That row is live. `moves` and `durable` both use this |
+| `2ec7ae1`, the limit for a move | Yes. The seed's own pace needed 89.4 of the 90 s | It is longer only if that pace needs over 60 s |
+| `2ec7ae1`, the limit after a bad disk | Arguably. It timed two recoveries as one | No. Each has the old limit, so together they may take twice as long. A stall still fails |
+
+One gap is older. After a restore, `may_be_forgotten` excuses a forgotten call once the restored checkpoint is deleted, though the manual asks for every earlier one.
+With `a` and `b` committed, `b` restored and then deleted, the product answered 410, but a plant that forgets went unnoticed.
+
+A copy of the oracle with both gaps closed passed seeds 0 to 2,500, and six of the seeds that had raised alarms. None of them reached the live row's case. Both gaps remain in the source.
+
+### The changes to this check since 85cd057
+
+By reading, none loosens an earlier check. Waiting for even leads is a fair precondition: the probe still allows no change of term. But only one of the two
+failures that led to it was traced. Two of the new checks are weaker than they sound.
+
+- A 410 `call_abandoned` is excused if its rollout ends at any time, in any timeline, even by a later `finish`. So under faults, a late try that ends its retry
+  shows only in a rollout that never ends. The plant picks such a rollout. `probe_overtaking.py` checks it exactly.
+- With slow keepers, a refusal for any reason passes, and then that checkpoint is not judged.
