@@ -226,18 +226,19 @@ met none took over 1.1 s.
 
 ### Faults
 
-The command is the one at the top of this page. A fault struck one host every 20 to 25 s, and lasted 6 to 8 s.
+The command is the one at the top of this page. A fault struck one host every 15 to 25 s, and lasted 5 to 8 s. The second run, with `--seed 3` and other faults,
+followed the fixes that the simulator's long sweep led to.
 
-| | `498cab7` |
-| --- | --- |
-| Power cuts, and those after which the host's directory was erased | 9, 5 |
-| Partitions, and those in one direction | 8, 4 |
-| Freezes | 4 |
-| Faults on an etcd member, and members erased | 8, 2 |
-| Faults under traffic. The rest fell while the ledger was read before the restore | 13 of 21 |
-| Replies, all found again | 109,558, at 485 calls/s |
-| Checkpoints committed, and refused | 12, 5 |
-| Held replies replayed after the restore | 1,629 |
-| Calls in doubt | 19, for 3.6 s at most |
-| Longest wait, on a worker that was cut off | 62 s |
-| Promises | All five held |
+| | `498cab7` | `2ec7ae1` |
+| --- | --- | --- |
+| Power cuts, and those after which the host's directory was erased | 9, 5 | 8, 5 |
+| Partitions, and those in one direction | 8, 4 | 7, 4 |
+| Freezes | 4 | 3 |
+| Faults on an etcd member, and members erased | 8, 2 | 7, 2 |
+| Faults under traffic. The rest fell while the ledger was read before the restore | 13 of 21 | All 18 |
+| Replies, all found again | 109,558, at 485 calls/s | 120,258, at 489 |
+| Checkpoints committed, and refused | 12, 5 | 12, 7 |
+| Held replies replayed after the restore | 1,629 | 1,774 |
+| Calls in doubt | 19, for 3.6 s at most | 29, for 2.6 s |
+| Longest wait, on a worker that was cut off | 62 s | 55 s |
+| Promises | All five held | All five held |
