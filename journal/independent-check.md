@@ -333,7 +333,7 @@ Eight of the seeds that raised false alarms were run again, two for each cause. 
 One gap is older. After a restore, `may_be_forgotten` excuses a forgotten call once the restored checkpoint is deleted, though the manual asks for every earlier one.
 With `a` and `b` committed, `b` restored and then deleted, the product answered 410, but a plant that forgets went unnoticed.
 
-A copy of the oracle with both gaps closed passed seeds 0 to 2,500, and six of the seeds that had raised alarms. None of them reached the live row's case. Both gaps remain in the source.
+A copy of the oracle with both gaps closed passed seeds 0 to 2,500, and six of the seeds that had raised alarms. None of them reached the live row's case. The first gap has since been closed, and the older one remains.
 
 ### The changes to this check since 85cd057
 

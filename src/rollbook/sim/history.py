@@ -154,13 +154,17 @@ class History:
         """Its rollout may be deleted, or the checkpoint whose restore discarded it is."""
         later = [timeline for timeline in self.bases if timeline > exchange.timeline]
         for word in (word for word in self.deletions if word.rollout == exchange.prompt.rollout):
-            if word.timeline >= exchange.timeline or any(self._inherits(each, word) for each in later):
+            if word.timeline >= exchange.timeline:
+                return True
+            if any(self._inherits(each, word, exchange) for each in later):
                 return True
         base = self.bases.get(exchange.timeline + 1)
         return bool(base and base.deleted_at < NEVER)
 
-    def _inherits(self, timeline: int, word: Word) -> bool:
+    def _inherits(self, timeline: int, word: Word, exchange: Exchange) -> bool:
         while base := self.bases.get(timeline):
+            if exchange.call in (base.rows or {}):
+                return False  # Its id was used again, and this checkpoint has the new call.
             if base.timeline == word.timeline:
                 return word.asked_at < base.prepared_at
             timeline = base.timeline
