@@ -50,3 +50,21 @@ The two commits in turn, with no warm-up, on a fresh 32-core AMD EPYC VM that ra
 
 A call takes 38% less CPU, and the median stall has halved. The added latencies overlap, so no gain there is shown. They include the
 stub's own lateness, which the tag's stub does not report. The whole command now takes 77 s, up from 57.
+
+## After the work on overload
+
+Run the same way. Every run passed its checks.
+
+| | `baseline` | `4f53d6e` |
+| --- | --- | --- |
+| `cpu_ms_per_call`, median | 6.91 | **4.14** |
+| `cpu_ms_per_call` | 7.10, 6.86, 6.91 | 4.14, 3.95, 4.17 |
+| `worker_cpu_ms_per_call` | 4.51, 4.43, 4.46 | 2.95, 2.88, 2.97 |
+| `keeper_cpu_ms_per_call` | 2.58, 2.43, 2.45 | 1.18, 1.06, 1.20 |
+| `saturated_calls_per_s` | 1,173, 1,241, 1,231 | 1,623, 1,702, 1,603 |
+| `added_latency_p50_ms` | 16.2, 17.0, 16.2 | 14.2, 14.0, 13.6 |
+| `added_latency_p99_ms` | 54, 49, 51 | 34, 42, 48 |
+| `stall_median_ms` | 78, 121, 106 | 47, 48, 43 |
+| `stall_worst_ms` | 153, 152, 165 | 55, 102, 67 |
+
+With this benchmark's 16 callers a worker, the ratio is about what it was: 0.60 against 0.62. The keepers are cheaper, and the workers a little dearer.

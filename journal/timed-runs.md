@@ -180,3 +180,21 @@ Times are in ms. Checkpoints give the median and the worst, and added latency p5
 
 The errors were `ledger_busy`, but for 12 connections that timed out and 4 that a worker closed, all in the tenfold run with the restore. That run also had
 the only calls in doubt: 3, which the agents' machines settled. The saturated clusters of 4 and of 8 ran side by side, and shared the agents' machines.
+
+### On one machine
+
+`rollbook drill scale today`, 16 x 4, with 20 checkpoints. Times are in ms, as above. All passed their checks.
+
+| Source, and what else ran | Hold | Prepare + commit | Stall with the stub | Restore | Added, steady | CPU a call: workers, keepers |
+| --- | --- | --- | --- | --- | --- | --- |
+| `2ec7ae1`, nothing | 0 s | 89, 130 | 94, 130 | 3,022 | 19, 43 | 9.2, 8.1 |
+| `2ec7ae1`, nothing | 20 s | 288, 407 | 1,233, 1,532 | | 20, 44 | 9.6, 7.4 |
+| `4f53d6e`, a soak and other checks | 0 s | 120, 261 | 125, 303 | 3,945 | 18, 61 | 9.8, 8.8 |
+| `85cd057`, nothing, 5 checkpoints | 0 s | 122, 128 | 122, 128 | 2,122 | 19, 58 | 9.5, 6.4 |
+| `6a90c53`, just after it, 5 checkpoints | 0 s | 87, 108 | 91, 108 | 2,322 | 18, 45 | 10.1, 7.0 |
+
+The added latency is twice the earlier round's 9 ms. The last two rows suggest that this is the machine's hour and not the code, but they are one pair: two more pairs
+were lost to an `--audit` that was too short. The slowest call during deletion and compaction was 860 ms, against 111 in the earlier round. We have not found out why.
+
+A fourth run, with a hold, is left out. Its own records and old test directories filled the disk, which also ended a soak after 23 minutes.
+Both clusters warned, and then refused calls with `disk_full`.
