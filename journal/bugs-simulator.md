@@ -284,3 +284,13 @@ it the leader would have to remember settled calls. Asking the book would not do
 **Two seeds, `progress`: the simulator's limit was wrong.** In 100149330 a move had 447 KB to send at the seed's 5,000 bytes a second, which is 89.4 of the 90 s.
 The limit for balancing is now at least 30 s and one such move. In 100483003 one limit covered the scrub's finding a flipped bit (31 s), the rebuild of that copy
 under traffic (46 s), and another rebuild after a host was lost, which had 4 KB of 1.8 MB to go. The limit now starts again at the loss, if that had to wait for a bad disk.
+
+## A second million
+
+Seeds 200,000,000 to 200,999,999 ran at `2ec7ae1`, on Python 3.13, in 74 core-hours. No check of the five promises failed. Two seeds failed `progress`, both
+while a copy was still being filled. Neither is fixed.
+
+- **200069967** needs two moves in turn at 5,000 bytes a second, of 53 and 47 s, and the limit allows for one. It passes with a limit of 400 s.
+- **200647266** rebuilds a copy under traffic, in pieces of 700 bytes with 10 ms of latency. The copy gains 17.6 KB a second while the log grows by 15.5, so it needs 169 s.
+  With a limit of 400 s that rebuild and a second one end, but the run then fails its audit: the trainer's request for a checkpoint's rows gets no answer in 4 s.
+  Pages were still being served, so we think that this ledger is too long to list at the simulator's page size. We have not seen this seed pass.
