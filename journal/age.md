@@ -156,3 +156,9 @@ shares is another matter, since each shard would then need it once. The drill ha
 - That an id with no calls could simply get a tombstone. Its empty branch hid what a load brought later, which the simulator found.
 - That byte planes would be the cheap way to smaller rows. Nearly all of their gain came from giving the tokens their own Huffman table.
 - That a connection which broke in one round had timed out. More likely, a restore had reset it, as its last reply was not yet acknowledged. The rounds now wait.
+
+## The hour's soak
+
+It passed at `85cd057`, once workers forgot quiet rollouts. Two later soaks ended early because other runs filled the machine's disk, so neither has a verdict.
+One of `498cab7` had checked 174,746 replies in 10 rounds. One of `2ec7ae1` had checked 281,678 in 16, and after 35 minutes its keepers had 100 to 108 MiB,
+where those of the run that passed had 103 to 107.

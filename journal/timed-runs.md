@@ -194,7 +194,16 @@ the only calls in doubt: 3, which the agents' machines settled. The saturated cl
 | `6a90c53`, just after it, 5 checkpoints | 0 s | 87, 108 | 91, 108 | 2,322 | 18, 45 | 10.1, 7.0 |
 
 The added latency is twice the earlier round's 9 ms. The last two rows suggest that this is the machine's hour and not the code, but they are one pair: two more pairs
-were lost to an `--audit` that was too short. The slowest call during deletion and compaction was 860 ms, against 111 in the earlier round. We have not found out why.
+were lost to an `--audit` that was too short.
+
+**Calls during deletion and compaction have become slower.** `benchmarks/slowest.py --parts compaction`, in turn on an idle VM, in ms:
+
+| | p50 | p99 | Max |
+| --- | --- | --- | --- |
+| `85cd057` | 40, 36, 39 | 255, 131, 231 | 374, 190, 423 |
+| `7a575de` | 52, 47, 53 | 690, 1,166, 764 | 1,449, 1,553, 1,373 |
+
+The cause is not known. Each run writes about 10 GB, so six side by side, to find the commit, filled the disk and showed nothing.
 
 A fourth run, with a hold, is left out. Its own records and old test directories filled the disk, which also ended a soak after 23 minutes.
 Both clusters warned, and then refused calls with `disk_full`.
