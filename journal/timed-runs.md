@@ -203,7 +203,8 @@ were lost to an `--audit` that was too short.
 | `85cd057` | 40, 36, 39 | 255, 131, 231 | 374, 190, 423 |
 | `7a575de` | 52, 47, 53 | 690, 1,166, 764 | 1,449, 1,553, 1,373 |
 
-The cause is not known. Each run writes about 10 GB, so six side by side, to find the commit, filled the disk and showed nothing.
+The cause is not known. Each run writes about 10 GB, so six side by side, to find the commit, filled the disk. Single runs, three at a time on another
+machine, did not settle it: the maximum was 360 ms at `2c83681`, 342 at `c21d4d6` and 723 at `97a1a72`, and then 170 at `e80dcdb`, 255 at `1dc1be1` and 509 at `e45819a`.
 
 A fourth run, with a hold, is left out. Its own records and old test directories filled the disk, which also ended a soak after 23 minutes.
 Both clusters warned, and then refused calls with `disk_full`.
