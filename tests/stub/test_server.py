@@ -3,7 +3,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from rollbook.stub import generate
+from rollbook.stub import draw_of, generate
 from tests.support.cluster import ROLLBOOK
 from tests.support.http import Exchange, fetch
 from tests.support.ports import port_block
@@ -20,10 +20,11 @@ def listening(url):
 
 
 @contextmanager
-def running_stub():
+def running_stub(*options):
     with port_block() as port:
         url = f"http://127.0.0.1:{port}"
-        with subprocess.Popen([ROLLBOOK, "stub", f"--port={port}", "--processes=3", "--seed=7"]) as process:
+        command = [ROLLBOOK, "stub", f"--port={port}", "--processes=3", "--seed=7", *options]
+        with subprocess.Popen(command) as process:
             try:
                 until(lambda: listening(url), "the stub")
                 yield url, process
@@ -51,6 +52,31 @@ def test_it_answers_as_the_pure_function_says_in_vllms_shape(url):
     assert (choice["message"], choice["finish_reason"]) == (expected.message, "stop")
     assert answer["usage"]["completion_tokens"] == len(expected.token_ids)
     assert answer["usage"]["prompt_tokens"] == len(expected.prompt_token_ids)
+
+
+def choices(url, **steering):
+    request = {**REQUEST, "return_token_ids": True, "logprobs": True, "stub": steering}
+    return request, [
+        fetch("POST", f"{url}/v1/chat/completions", request).ok()["choices"][0] for _ in range(12)
+    ]
+
+
+@pytest.mark.parametrize("steering", [{}, {"tokens": 1}, {"tool_calls": 2, "reasoning": True}])
+def test_replies_that_vary_can_each_be_computed_from_their_text(url, steering):
+    request, found = choices(url, vary=True, **steering)
+    assert len({choice["message"]["content"] for choice in found}) == len(found)
+    for choice in found:
+        expected = generate(request, seed=7, draw=draw_of(choice["message"]))
+        assert (choice["message"], choice["token_ids"]) == (expected.message, expected.token_ids)
+        assert [entry["logprob"] for entry in choice["logprobs"]["content"]] == expected.logprobs
+
+
+def test_replies_vary_by_default_only_if_the_stub_was_started_so(url):
+    def distinct(url, **steering):
+        return len({choice["message"]["content"] for choice in choices(url, **steering)[1]})
+
+    with running_stub("--vary") as (varying, _):
+        assert (distinct(url), distinct(varying), distinct(varying, vary=False)) == (1, 12, 1)
 
 
 def test_tokens_come_only_when_asked_for(url):

@@ -29,6 +29,7 @@ def stub(
         float, Option(min=0, max=1, help="Share of replies that call a tool, when tools are offered.")
     ] = 1.0,
     reasoning_rate: Annotated[float, Option(min=0, max=1, help="Share of replies with reasoning.")] = 0.0,
+    vary: Annotated[bool, Option(help="Give equal requests different replies, as a sampler does.")] = False,
     engine: Annotated[Literal["vllm", "sglang"], Option(help="Whose interface to imitate.")] = "vllm",
     routed_experts: Annotated[bool, Option(help="Return the experts that each token went to.")] = False,
     tokenizer: Annotated[
@@ -64,9 +65,8 @@ def stub(
     latency_s = distribution("--latency-p99", latency, latency_p99)
     lengths = distribution("--tokens-p99", tokens, tokens_p99)
     try:
-        model = Model(
-            seed, latency_s, lengths, tool_rate, reasoning_rate, read_script(script) if script else None
-        )
+        replies = read_script(script) if script else None
+        model = Model(seed, latency_s, lengths, tool_rate, reasoning_rate, replies, vary)
     except (OSError, ValueError) as error:
         raise typer.BadParameter(str(error), param_hint="--script") from error
 

@@ -1,4 +1,4 @@
-"""What the stub answers to a request: a pure function of the request and the model's settings."""
+"""What the stub answers to a request: a pure function of the request, the model's settings and a draw."""
 
 import hashlib
 import math
@@ -20,6 +20,7 @@ MAX_REPLY_TOKENS = 1_000_000
 _Z_P99 = NormalDist().inv_cdf(0.99)
 # Three letters and a space: one token a word.
 _WORDS = [f"{a}{b}{c}" for a in "bcdfghjklmnprstvw" for b in "aeiou" for c in "bdgklmnprstx"]
+_DRAW_WORDS = 4
 _ARGUMENT_OF_TYPE: dict[str, Any] = {"integer": 1, "number": 0.5, "boolean": True, "array": [], "object": {}}
 
 
@@ -33,6 +34,7 @@ class Steering(Struct, frozen=True, forbid_unknown_fields=True):
     reasoning: bool | None = None
     status: Annotated[int, Meta(ge=200, le=599)] = 200
     finish_reason: str | None = None
+    vary: bool | None = None
 
 
 class Request(Struct):
@@ -104,9 +106,18 @@ class Model:
     tool_rate: float = 1.0
     reasoning_rate: float = 0.0
     script: Script | None = None
+    vary: bool = False
 
-    def generate(self, request: Request | Mapping[str, Any]) -> Generation:
-        """What a stub with these settings answers. Tokens never depend on latency settings."""
+    def draw(self, request: Request) -> str:
+        """Fresh chance for one generation, as the words that its text opens with. Empty if it takes none."""
+        vary = (request.stub or Steering()).vary
+        if not (self.vary if vary is None else vary):
+            return ""
+        return " ".join(random.SystemRandom().choices(_WORDS, k=_DRAW_WORDS))
+
+    def generate(self, request: Request | Mapping[str, Any], draw: str = "") -> Generation:
+        """What a stub with these settings answers. Tokens never depend on latency settings, nor latency on
+        the draw."""
         if not isinstance(request, Request):
             request = msgspec.convert(request, Request)
         steering = request.stub or Steering()
@@ -114,8 +125,10 @@ class Model:
         digest = hashlib.sha256(msgspec.json.encode(request.prompt) if request.prompt else prompt).hexdigest()
         rng = random.Random(f"{self.seed}/{request.seed}/{digest}")
         latency_s = self.latency_s.draw(random.Random(rng.getrandbits(64)))
+        if draw:
+            rng.seed(f"{rng.getrandbits(64)}/{draw}")
 
-        message = self._compose(request, steering, rng)
+        message = self._compose(request, steering, rng, draw)
         generated = template.render_body(message) + END
         finish_reason = "tool_calls" if message.tool_calls else "stop"
         limit = request.max_completion_tokens or request.max_tokens
@@ -135,9 +148,9 @@ class Model:
             rendered_reply=generated,
         )
 
-    def _compose(self, request: Request, steering: Steering, rng: random.Random) -> Message:
+    def _compose(self, request: Request, steering: Steering, rng: random.Random, draw: str) -> Message:
         tokens = steering.tokens or min(max(2, round(self.tokens.draw(rng))), MAX_REPLY_TOKENS)
-        text = _sentence(rng, tokens - 1) if steering.text is None else steering.text
+        text = _sentence(rng, tokens - 1, draw) if steering.text is None else steering.text
         if self.script and not request.stub:
             offered_names = {str(function.get("name")) for function in _functions(request)}
             # Off the script there is only text: a real agent would run a made-up tool call.
@@ -164,8 +177,17 @@ def draw_logprobs(rng: random.Random, count: int) -> list[float]:
     return [-((draw >> 8) + 1) / 2**22 for draw in struct.unpack(f"<{count}I", rng.randbytes(4 * count))]
 
 
-def _sentence(rng: random.Random, words: int) -> str:
-    return " ".join(rng.choices(_WORDS, k=words)) + "." if words else ""
+def draw_of(message: Mapping[str, Any]) -> str:
+    """The draw that made a varied reply, read from its text."""
+    return " ".join(
+        str(message.get("content") or "").removesuffix(".").split(maxsplit=_DRAW_WORDS)[:_DRAW_WORDS]
+    )
+
+
+def _sentence(rng: random.Random, words: int, opening: str = "") -> str:
+    chosen = opening.split()
+    chosen += rng.choices(_WORDS, k=max(0, words - len(chosen)))
+    return " ".join(chosen) + "." if chosen else ""
 
 
 def _scripted(reply: Reply, rng: random.Random) -> Message:
@@ -219,6 +241,6 @@ def _wire_form(message: Message) -> dict[str, Any]:
     return wire
 
 
-def generate(request: Mapping[str, Any], seed: int = 0) -> Generation:
+def generate(request: Mapping[str, Any], seed: int = 0, draw: str = "") -> Generation:
     """What `rollbook stub --seed SEED` answers to this chat completion body."""
-    return Model(seed).generate(request)
+    return Model(seed).generate(request, draw)
