@@ -12,6 +12,7 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from rollbook.adapters.client_tls import ClientTls
+from rollbook.server.arrival import Timed, note_arrivals
 
 logger = logging.getLogger(__name__)
 
@@ -26,7 +27,8 @@ async def open_port(
     assert runner.server
     logging.getLogger("aiohttp.server").addFilter(_without_the_request)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    door = _Door(sock, partial(ClientTls, tls, runner.server) if tls else runner.server)
+    note_arrivals(runner.server)
+    door = _Door(sock, partial(Timed, partial(ClientTls, tls, runner.server) if tls else runner.server))
     door.open()
     try:
         yield
@@ -38,7 +40,7 @@ class _Door:
     """uvloop's own servers accept one connection in each turn of the loop, so that a crowd at a busy worker,
     as after a restore, would wait for seconds."""
 
-    def __init__(self, listener: socket.socket, protocol: Callable[[], asyncio.Protocol]) -> None:
+    def __init__(self, listener: socket.socket, protocol: Callable[[], Timed]) -> None:
         self._loop = asyncio.get_running_loop()
         self._listener = listener
         self._protocol = protocol

@@ -1,0 +1,112 @@
+"""When each request reached this host, by the kernel's account and on the event loop's clock.
+
+A worker that is busy or frozen leaves requests in its accept queue and its sockets' buffers. So before each
+read it asks the kernel how long the bytes have been there. A request too large for the buffer is kept back
+at its sender meanwhile, and so the waits of all its reads add up.
+"""
+
+import asyncio
+import ctypes
+import math
+import socket
+from collections.abc import Callable
+from contextvars import ContextVar
+from typing import Any, cast
+
+from aiohttp import web
+
+from rollbook.adapters.client_tls import ClientTls
+
+TICK_S = 0.01
+"""The kernel counts in ticks, which are at most this long."""
+_SENDER_IDLE_S = 1.0
+"""A sender that has had room for this long and sent nothing was not being kept back."""
+
+_libc = ctypes.PyDLL(None)  # Keeps the GIL, since the call does not block.
+_info = (ctypes.c_uint32 * 14)()  # Linux's `struct tcp_info`, as far as tcpi_last_data_recv.
+_info_size = ctypes.pointer(ctypes.c_uint(ctypes.sizeof(_info)))
+_received = memoryview(bytearray(2**18))
+"""Shared, since what is read into it is copied at once."""
+_current: ContextVar["Arrival"] = ContextVar("arrival")
+
+
+def current() -> "Arrival":
+    """That of the request which this task is handling."""
+    return _current.get()
+
+
+class Arrival:
+    def __init__(self, connection: "Timed") -> None:
+        self.earliest = connection.reached - TICK_S
+        """The request had not reached the host before this."""
+        self._connection = connection
+        self._reached: float | None = None
+
+    @property
+    def reached(self) -> float:
+        """When its last byte came, or would have if it had been read at once. It grows until then."""
+        return self._connection.reached if self._reached is None else self._reached
+
+    def _end(self) -> None:
+        self._reached = self._connection.end_request()
+
+
+class Timed(asyncio.BufferedProtocol):
+    """Goes between a TCP transport and its protocol. Only a buffered protocol is told before each read."""
+
+    def __init__(self, protocol: Callable[[], asyncio.Protocol]) -> None:
+        self._above = protocol()
+        self._now = asyncio.get_running_loop().time
+        self._descriptor = -1
+        self._read_at = -math.inf
+        self._unread_s = self._kept_back_s = 0.0
+        self.reached = self._now()
+
+    def end_request(self) -> float:
+        self._kept_back_s = 0.0
+        return self.reached
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        failed = _libc.getsockopt(self._descriptor, socket.IPPROTO_TCP, socket.TCP_INFO, _info, _info_size)
+        self._unread_s = 0.0 if failed else _info[-1] / 1000  # The read will fail too.
+        return _received
+
+    def buffer_updated(self, nbytes: int) -> None:
+        now = self._now()
+        came = max(now - self._unread_s, self._read_at)
+        if came > self._read_at + _SENDER_IDLE_S:
+            self._kept_back_s = 0.0
+        self._kept_back_s += now - came
+        self._read_at, self.reached = now, now - self._kept_back_s
+        self._above.data_received(bytes(_received[:nbytes]))
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._descriptor = transport.get_extra_info("socket").fileno()
+        self._above.connection_made(transport)
+
+    def eof_received(self) -> bool | None:
+        return self._above.eof_received()
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._above.connection_lost(error)
+
+    def pause_writing(self) -> None:
+        self._above.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._above.resume_writing()
+
+
+def note_arrivals(server: web.Server) -> None:
+    """Each of the server's connections must be `Timed`."""
+    make = server.request_factory
+
+    def make_request(*parts: Any) -> web.BaseRequest:
+        request = make(*parts)
+        if transport := request.transport:  # Otherwise its client has gone, and it is being cancelled.
+            tcp = transport.tcp if isinstance(transport, ClientTls) else transport
+            _current.set(arrival := Arrival(cast(Timed, tcp.get_protocol())))
+            request.content.on_eof(arrival._end)
+        return request
+
+    server.request_factory = make_request
