@@ -151,15 +151,17 @@ def test_values_that_first_appear_late_in_a_large_file_load_too(load, tmp_path, 
     """`datasets` guesses the types of JSON from its first 10 MB."""
     length = GROUP_TOKENS // 4
     large = SAMPLE | {"token_ids": [150_000] * length, "loss_mask": [0] * length, "logprobs": [0.0] * length}
+    told = {"finish_reason": "length", "model": "m", "media": True, "restarts": 2}
     odd = SAMPLE | {
         "metadata": {"note": "\ud83d"},
         "logprobs": [0.0, -math.inf],
-        "spans": [SAMPLE["spans"][0] | {"weight_version": "3"}],
+        "spans": [SAMPLE["spans"][0] | {"weight_version": "3", "sampling": {"top_k": 5}} | told],
         "left_out": [{"call": "d", "reason": "owed"}],
     }
     with listing([large] * 5 + [odd]) as url:
         export(file := tmp_path / f"out.{suffix}", "--url", url)
     *_, last = load(file)
+    odd["spans"][0]["sampling"] = '{"top_k": 5}'
     if suffix == "jsonl":
         odd["logprobs"] = [0.0, -sys.float_info.max]
     assert [last[column] for column in ("token_ids", "logprobs", "spans")] == [

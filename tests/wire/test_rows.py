@@ -107,7 +107,7 @@ def test_an_aborted_generation_is_no_reply():
 def test_a_row_in_a_later_format_is_refused():
     _, row = record(generation())
     with pytest.raises(ValueError, match="newer rollbook"):
-        rows.reply_of(b"\x02" + row[1:])
+        rows.reply_of(b"\x03" + row[1:])
 
 
 def test_a_child_extends_a_basis_of_the_first_format():
@@ -116,7 +116,8 @@ def test_a_child_extends_a_basis_of_the_first_format():
         "93050ac410c2bb165414e9ebed0e8c14e46c4d3873a0"
     )  # Of the prompt 1, 2, 3 and the reply 4, 5.
     for prompt, shared in ([1, 2, 3, 4, 5, 6], 5), ([1, 2, 3, 9, 5, 6], 3), ([9, 2, 3, 4, 5, 6], 0):
-        assert rows.delta_of(record(generation(None, prompt), basis)[1]).shared == shared
+        _, row = record(generation(None, prompt), basis, [user("Hi"), assistant("Hello."), user("On")])
+        assert rows.delta_of(row).shared == shared
 
 
 DECOY = answer(logprobs=[-7, -8])["choices"][0]["logprobs"]

@@ -1,7 +1,8 @@
 """Writing samples or calls to a file, a few at a time.
 
 Both formats have the same columns, and each column has one type. Readers of JSON Lines guess the types from
-the first lines, so a missing text is "" rather than null, and free-form values are JSON texts.
+the first lines, so a missing text is "" and a missing count is -1 rather than null, and free-form values are
+JSON texts.
 """
 
 import json
@@ -18,7 +19,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from rollbook.client.records import Call
-from rollbook.client.samples import Sample
+from rollbook.client.samples import Sample, Span
 
 Row = dict[str, Any]
 
@@ -33,7 +34,10 @@ def _fields(**types: pa.DataType) -> list["pa.Field[Any]"]:
     return [pa.field(name, kind) for name, kind in types.items()]
 
 
-_SPAN = pa.struct(_fields(call=_TEXT, start=_INT, end=_INT, trained=pa.bool_(), weight_version=_TEXT))
+_SPAN = pa.struct(
+    _fields(call=_TEXT, start=_INT, end=_INT, trained=pa.bool_(), weight_version=_TEXT)
+    + _fields(finish_reason=_TEXT, model=_TEXT, sampling=_TEXT, media=pa.bool_(), restarts=_INT)
+)
 SAMPLES = pa.schema(
     _fields(rollout=_TEXT, state=_TEXT, metadata=_TEXT, calls=pa.list_(_TEXT))
     + _fields(token_ids=_IDS, loss_mask=pa.list_(pa.uint8()), logprobs=_LOGPROBS, spans=pa.list_(_SPAN))
@@ -50,10 +54,15 @@ def sample_row(sample: Sample) -> Row:
     row = {name: getattr(sample, name) for name in SAMPLES.names}
     for name in "metadata", "weight_versions", "split", "left_out":
         row[name] = json.dumps(msgspec.to_builtins(row[name]))
-    row["spans"] = [
-        msgspec.structs.asdict(span) | {"weight_version": span.weight_version or ""} for span in sample.spans
-    ]
-    return row
+    return row | {"spans": [_span_row(span) for span in sample.spans]}
+
+
+def _span_row(span: Span) -> Row:
+    row = {name: "" if value is None else value for name, value in msgspec.structs.asdict(span).items()}
+    return row | {
+        "sampling": json.dumps(span.sampling),
+        "restarts": -1 if span.restarts is None else span.restarts,
+    }
 
 
 def call_row(call: Call) -> Row:

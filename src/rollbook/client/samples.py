@@ -22,6 +22,15 @@ class Span(Struct):
     trained: bool
     weight_version: str | None = None
     """That of the reply's first token."""
+    finish_reason: str | None = None
+    """How the reply ended, such as `stop`, `tool_calls` or `length`."""
+    model: str | None = None
+    sampling: dict[str, Any] = {}
+    """The settings that the engine got. It used its own default for any that is not here."""
+    media: bool = False
+    """The prompt had an image or the like, which token ids do not hold."""
+    restarts: int | None = None
+    """How many generations were begun and lost before this one. None if an earlier release recorded it."""
 
 
 class Weights(Struct):

@@ -14,11 +14,10 @@ from rollbook.wire.chat_turns import tools_of, turn_of
 from rollbook.wire.engine import ASK_FOR, NOT_THE_CLIENTS, Generation, unusable
 from rollbook.wire.fields import Json, Malformed, flag, invalid, unsupported, without_blanks
 from rollbook.wire.jsontext import dumps, dumps_for_tokenizer, loads
+from rollbook.wire.origins import INSTRUCTED
 from rollbook.wire.transcript import Place
 
-_INSTRUCTED = "rollbook_instructions"
-"""A key of the stored request only."""
-_NOT_FOR_ENGINE = ("stream", "stream_options", _INSTRUCTED, *NOT_THE_CLIENTS)
+_NOT_FOR_ENGINE = ("stream", "stream_options", INSTRUCTED, *NOT_THE_CLIENTS)
 _IN_HISTORY = ("tools", "functions")
 _SAME_AS_ABSENT: Json = {
     "n": 1,
@@ -88,7 +87,7 @@ class ChatRequest:
         """The call's own basis and its row. `basis` is the verified parent's."""
         request = self._whole if basis is None else self._since_parent
         if self._instructed:
-            request = b'{"%b":true,%b' % (_INSTRUCTED.encode(), request[1:])
+            request = b'{"%b":true,%b' % (INSTRUCTED.encode(), request[1:])
         return rows.pack(request, reply, generation, basis)
 
 
@@ -104,7 +103,7 @@ def history_in(line: Sequence[bytes]) -> list[Json]:
         request = loads(text)
         reply = loads(rows.completion_of(row))["choices"][0]["message"]
         messages += *request["messages"], {"content": ""} | without_blanks(reply)
-    return messages[1:] if request.get(_INSTRUCTED) else messages
+    return messages[1:] if request.get(INSTRUCTED) else messages
 
 
 def _with_messages(rest: bytes, messages: bytes | Raw) -> bytes:

@@ -60,6 +60,10 @@ class Generation(NamedTuple):
     spans: tuple[Span, ...] = ()
     experts: Experts | None = None
     """They end at the last token but one, and may lack the first tokens."""
+    restarts: int = 0
+    """How many generations of this reply were begun and lost before this one."""
+    added: bytes = b""
+    """JSON of the settings that the worker gave the engine besides the request's, or empty."""
 
     @property
     def weight_version(self) -> str | None:

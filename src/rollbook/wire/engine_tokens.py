@@ -8,6 +8,7 @@ import msgspec
 
 from rollbook.wire.engine import Generation, unusable
 from rollbook.wire.jsontext import dumps, loads
+from rollbook.wire.origins import has_media, text_of
 
 Message = dict[str, Any]
 
@@ -63,7 +64,7 @@ class Conversation:
             or body.get("add_generation_prompt") is False
             or body.get("tool_choice") not in (None, "auto", "none")
             or self._quoted == len(self._messages)
-            or any(_has_media(message.get("content")) for message in self._messages)
+            or any(has_media(message) for message in self._messages)
         )
 
     def everything(self) -> list[Message]:
@@ -114,20 +115,11 @@ def check_vocabulary(generation: Generation, decoded: str) -> None:
         raise unusable(why, "wrong_tokenizer")
 
 
-def _has_media(content: Any) -> bool:
-    return isinstance(content, list) and any(_text_of(part) is None for part in content)
-
-
-def _text_of(part: Any) -> str | None:
-    text = part.get("text", part.get("refusal")) if isinstance(part, dict) else part
-    return text if isinstance(text, str) else None
-
-
 def _for_template(message: Message) -> Message:
     """What engines hand to a template: text as one string, and arguments as an object."""
     content = message.get("content") or ""
     plain = {key: value for key, value in message.items() if value}
-    plain["content"] = "\n".join(_text_of(p) or "" for p in content) if isinstance(content, list) else content
+    plain["content"] = "\n".join(text_of(p) or "" for p in content) if isinstance(content, list) else content
     if plain["role"] == "developer":
         plain["role"] = "system"
     if reasoning := message.get("reasoning") or message.get("reasoning_content"):

@@ -1,7 +1,9 @@
 """A call as the ledger stores it: the reply, and only what the request adds to its parent's.
 
-A row is a version byte and a zstd frame of `_Row` in MessagePack. A basis is a version byte and `_Basis`.
-Its digests are SHA-256 in version 1, and BLAKE3, which takes a quarter of the time, in version 2.
+A row is a version byte and a zstd frame of `_Row` in MessagePack. Version 1 lacks its last two fields.
+
+A basis is a version byte and `_Basis`. Its digests are SHA-256 in version 1, and BLAKE3, which takes a
+quarter of the time, in version 2.
 """
 
 import math
@@ -21,8 +23,9 @@ from rollbook.core.worker.samples import Delta
 from rollbook.wire.engine import Generation, TokenIds, check_usage, unusable
 from rollbook.wire.engine_extras import Experts, Span
 from rollbook.wire.jsontext import dumps, loads, number
+from rollbook.wire.origins import origin
 
-_ROW_VERSION, _BASIS_VERSION = b"\x01", b"\x02"
+_ROW_VERSION, _BASIS_VERSION = b"\x02", b"\x02"
 _HASHES: dict[bytes, Callable[[], Any]] = {b"\x01": sha256, b"\x02": blake3}
 _DIGEST_BYTES = 16
 _PIECE_BYTES = 2**15
@@ -53,6 +56,9 @@ class _Row(Struct, array_like=True, gc=False):
     shared_experts: int = 0
     """How many of the parent's rows of routed experts come before `experts`."""
     experts: Experts | None = None
+    restarts: int | None = None
+    added: bytes = b""
+    """JSON of the settings that the worker gave the engine besides the request's, or empty."""
 
 
 class _Prefix(Struct, array_like=True, gc=False):
@@ -121,6 +127,8 @@ def pack(request: bytes, reply: bytes, generation: Generation, basis: bytes | No
         generation.spans,
         shared_experts,
         experts,
+        generation.restarts,
+        generation.added,
     )
     own_basis = msgpack.encode(_Basis(prefixes, layout))
     return _BASIS_VERSION + own_basis, _compressed(row)
@@ -179,7 +187,8 @@ def delta_of(row: bytes) -> Delta:
     """The tokens as they are stored: still packed, and without those that the parent supplies."""
     stored = _open(row)
     weights = [(span.version, span.start, span.end) for span in stored.spans]
-    return Delta(stored.shared, stored.prompt, stored.token_ids, _logprobs(stored), weights)
+    how = origin(stored.request, stored.reply, stored.added, stored.restarts)
+    return Delta(stored.shared, stored.prompt, stored.token_ids, _logprobs(stored), weights, how)
 
 
 def _logprobs(stored: _Row) -> list[float]:
@@ -238,7 +247,7 @@ def _unversioned(data: bytes, known: Container[bytes]) -> bytes:
 
 
 def _open(row: bytes) -> _Row:
-    return _decode_row(zstandard.decompress(_unversioned(row, [_ROW_VERSION])))
+    return _decode_row(zstandard.decompress(_unversioned(row, (b"\x01", _ROW_VERSION))))
 
 
 def _open_basis(basis: bytes) -> _Basis:

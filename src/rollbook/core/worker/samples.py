@@ -22,6 +22,18 @@ _REPLY_START = range(-16, 4)
 """Where reasoning opens, from a reply's first token: some templates put `<think>` in the prompt."""
 
 
+class Origin(NamedTuple):
+    """How a reply came about. None is for what its row does not say."""
+
+    finish_reason: str | None = None
+    model: str | None = None
+    sampling: bytes = b"{}"
+    """JSON of the settings that the engine got."""
+    media: bool = False
+    """A row has only the messages that its parent lacks, so `Builder` adds the parent's."""
+    restarts: int | None = None
+
+
 class Delta(NamedTuple):
     """A call's tokens as the ledger stores them. Ids are packed, `TOKEN_BYTES` each."""
 
@@ -33,6 +45,7 @@ class Delta(NamedTuple):
     logprobs: Sequence[float]
     weights: Sequence[tuple[str | None, int, int]] = ()
     """Each weight version, with the range of the reply's tokens that it generated."""
+    origin: Origin = Origin()
 
 
 class LeftOut(Struct, frozen=True, omit_defaults=True):
@@ -146,6 +159,8 @@ class Builder:
         parent = self._parents.get(step.parent.id or "")
         ensure(parent or not step.parent.id, "A delivered call's parent is in no sample")
         ensure(delta.shared <= (parent.end if parent else 0), "A row shares more tokens than its parent has")
+        if parent and parent.delta.origin.media:
+            delta = delta._replace(origin=delta.origin._replace(media=True))
         node = _Node(step, delta, parent if delta.shared else None)
         complete = []
         if not parent:

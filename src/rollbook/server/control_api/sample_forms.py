@@ -145,7 +145,8 @@ def _sample_json(sample: Sample) -> dict[str, Any]:
 
 def _span_json(span: Span) -> dict[str, Any]:
     shown = {field: getattr(span, field) for field in ("call", "start", "end", "trained")}
-    return shown | {"weight_version": span.delta.weights[0][0] if span.delta.weights else None}
+    shown["weight_version"] = span.delta.weights[0][0] if span.delta.weights else None
+    return shown | span.delta.origin._asdict() | {"sampling": Raw(span.delta.origin.sampling)}
 
 
 async def ending_lines(shards: Shards, query: FeedQuery, end: dict[str, Any]) -> Lines:

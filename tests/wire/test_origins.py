@@ -1,0 +1,46 @@
+"""Each span says how its reply ended and how it was sampled."""
+
+import json
+
+from rollbook.core.worker.samples import Origin
+from rollbook.wire import rows
+from tests.wire.samples import generation, user
+from tests.wire.test_rows import record
+
+IMAGE = {"type": "image_url", "image_url": {"url": "x"}}
+FORMAT_1 = bytes.fromhex(
+    "0128b52ffd60e000940800b6123929a0254907ff3f6a5715a24a10e26db376cbb21029c96e76136225d93b6902a30bb3d35a"
+    "ad3948f55f182e002c002e008980f4a2a84c4814a2b9d846945b27ffb271e39962b95176fd080c077c726bc4d930d9bf33c7"
+    "af4c96b903a0b110cf193ff08bdb9d03ef8b1b920a6254a3d0771007be355b37fdb873b2f6039f6bf90e02cf52418c25a3ab"
+    "1807a899620c1d7fc033325195d42ee902f049364a4ebfebaaced5309b0c8d964e79a0d8dfd3f189ba13a0f1249ec4134c73"
+    "b18d2cd4db3f81df009e75c32c37ed9778beb4a2b98ed765281959985265f05babe973c3ae9505bfb7060f003905d87e97a8"
+    "1d455e10af65f9b1d94e3323b866857b2cd3dccd3983e0c1645fa05a1994a6c222d30c590100223a357d7d00c40c01000000"
+    "0200000003000000c4080400000005000000c408000080be000080be9000c0"
+)
+
+
+def origin(generated=None, messages=None, **fields):
+    return rows.delta_of(record(generated or generation(), None, messages, **fields)[1]).origin
+
+
+def test_sampling_has_every_setting_that_the_engine_got_and_no_bookkeeping():
+    settings = {"temperature": 0, "top_k": 5, "a_new_sampler": [1], "stop": ["\ud83d"]}
+    made = generation()._replace(added=b'{"max_tokens":9}', restarts=2)
+    found = origin(made, **settings, top_p=None, user="me", logprobs=True, stream=True, model="lora")
+    assert json.loads(found.sampling) == settings | {"stop": ["\ufffd"], "max_tokens": 9}
+    assert found == Origin("stop", "lora", found.sampling, media=False, restarts=2)
+
+
+def test_a_request_that_names_no_model_has_the_one_that_answered():
+    assert origin(model=None).model == "m"
+
+
+def test_only_parts_that_are_not_text_are_media():
+    text = {"type": "text", "text": json.dumps(IMAGE)}
+    assert [origin(messages=[user(parts)]).media for parts in ([text], [text, IMAGE])] == [False, True]
+
+
+def test_a_row_of_the_first_format_has_all_but_its_restarts():
+    delta = rows.delta_of(FORMAT_1)
+    assert delta.origin == Origin("length", "m", b'{"temperature":0.5}', media=True, restarts=None)
+    assert rows.tokens_of(FORMAT_1, None) == ([1, 2, 3], [4, 5], [-0.25, -0.25])
