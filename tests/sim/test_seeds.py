@@ -83,13 +83,3 @@ for seed in range(1, 21):
     )
     assert first == second
     assert len(set(first.splitlines())) == 20
-
-
-def test_a_copy_that_began_in_the_middle_is_not_swapped_in_before_it_is_whole():
-    """This seed failed without that rule. Another change may deal it afresh, and then it only has to pass."""
-    assert simulate(20301111).failure is None
-
-
-def test_a_restore_is_repeated_after_its_checkpoint_was_deleted_and_loaded_again():
-    """As above, this seed got 409 `timeline_changed` for a restore that had happened."""
-    assert simulate(32605159).failure is None

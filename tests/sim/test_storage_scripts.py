@@ -1,6 +1,7 @@
 """Scripts for trimmed logs, deletions and lost arrivals. Each must fail once its fix is undone."""
 
 import asyncio
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
@@ -12,8 +13,8 @@ from rollbook.core.commands import Seal
 from rollbook.core.shard import frames, upkeep
 from rollbook.core.shard.rules import Decision
 from rollbook.protocol import timing
-from rollbook.protocol.control import recovery, restoring
-from rollbook.protocol.keepers import janitor
+from rollbook.protocol.control import hosts, recovery, restoring
+from rollbook.protocol.keepers import janitor, membership
 from rollbook.protocol.keepers.election import Candidate
 from rollbook.protocol.keepers.janitor import Janitor
 from rollbook.protocol.keepers.keeper import Keeper
@@ -281,6 +282,21 @@ async def an_old_append_arrives_while_a_copy_is_emptied(stage):
     check_books(stage.world, stage.cluster)
 
 
+def take_one_append(stage, host):
+    """That host's copy takes no more once it has begun. Returns how to let it go on."""
+    endpoint = stage.cluster.lives[keeper_name(host)].endpoint
+    handle = endpoint.handle
+
+    async def starve(request):
+        keeper = stage.cluster.keeper(host)
+        if isinstance(request, Append) and keeper and keeper.replicas and log_on(stage, host).end:
+            request.data = b""
+        return await handle(request)
+
+    endpoint.handle = starve
+    return lambda: setattr(endpoint, "handle", handle)
+
+
 async def half_a_copy(stage):
     """Returns a host whose copy began in the middle and got no further. The other keepers are down."""
     await some_calls(stage, 12)
@@ -289,22 +305,39 @@ async def half_a_copy(stage):
     cluster.kill(keeper_name(host))
     stage.faults.vandal.empty(host)
     cluster.start(keeper_name(host))
-    endpoint = cluster.lives[keeper_name(host)].endpoint
-    handle = endpoint.handle
-
-    async def take_one_append(request):
-        if isinstance(request, Append) and cluster.keeper(host):
-            request.data = b"" if log_on(stage, host).end else request.data
-        return await handle(request)
-
-    endpoint.handle = take_one_append
+    take_all = take_one_append(stage, host)
     await stage.until(lambda: cluster.keeper(host))
     await stage.until(lambda: log_on(stage, host).durable > log_on(stage, host).first)
     stage.faults.crash(keeper_name(leader), keeper_name(other))
     await asyncio.sleep(2)
-    endpoint.handle = handle
+    take_all()
     assert not log_on(stage, host).whole
     return host
+
+
+@script(
+    Plant(Quorum.is_whole, "host == self._process.host", "True"),
+    "Of the new voters",
+    hosts=4,
+    small_buffers=True,
+)
+async def a_copy_that_began_in_the_middle_is_not_swapped_in_before_it_is_whole(stage):
+    """Compaction moves the rows to the log's end between two of the leader's looks at its learner."""
+    cluster, leader, look_s = stage.cluster, stage.leader, 20
+    [spare] = set(cluster.hosts) - set(cluster.store.placements[0].voters)
+    leaving, link = followers(stage)[0], (keeper_name(leader), keeper_name(spare))
+    await some_calls(stage, 12)
+    await asyncio.sleep(1)
+    take_all = take_one_append(stage, spare)
+    cluster.network.cuts[link] += 1
+    with patch.object(membership, "timing", SimpleNamespace(**vars(timing) | {"HEARTBEAT": look_s / 2})):
+        await stage.start(f"{leader}/w0", hosts.drain(stage.program(f"{leader}/w0").process.view, leaving))
+        await stage.until(lambda: cluster.store.placements[0].learner)
+        await trim_past(stage, log_on(stage, leader).end + 1000)
+        cluster.network.cuts[link] -= 1
+        await asyncio.sleep(look_s)
+    take_all()
+    await stage.until(lambda: leaving not in cluster.store.placements[0].members)
 
 
 @script(

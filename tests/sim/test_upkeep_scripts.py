@@ -18,6 +18,7 @@ from rollbook.core.shard import transfer, upkeep
 from rollbook.core.shard.census import Recount, Roll
 from rollbook.core.tally import Tally
 from rollbook.protocol import timing
+from rollbook.protocol.control import restoring
 from rollbook.protocol.control.harvest import Harvest
 from rollbook.protocol.control.retention import CheckpointDeleter
 from rollbook.protocol.control.shards import Shards
@@ -73,6 +74,29 @@ async def restore_half_loaded(stage):
         assert later.rows.keys() == pause.rows.keys(), "Rows are missing."
 
     return made[0].prompt, finish
+
+
+@script(
+    Plant(restoring.restore, "(await view.read()).run.restore_of(name, start)", "None"),
+    "timeline_changed",
+    **ARCHIVING,
+)
+async def a_restore_is_repeated_after_its_checkpoint_was_deleted_and_loaded_again(stage):
+    requests, worker = stage.requests, stage.program(stage.workers[0])
+    await some_calls(stage, 1)
+    archives, pause = (
+        Archives(stage.world, stage.cluster, requests, stage.fleet),
+        await checkpoint(stage, "c"),
+    )
+    await archives.save(pause)
+    await requests.restore("c")
+    await archives.load(pause)
+    await archives.audit()
+    repeat = partial(restoring.restore, worker.process, worker.session.ledger, "c", 1)
+    try:
+        assert await stage.start(stage.workers[0], repeat()) == 2
+    except ApiError as error:
+        raise AssertionError(error.code) from error
 
 
 @script(Plant(transfer.too_early, "if of_a_checkpoint or", "if True or"), "was admitted", **ARCHIVING)
