@@ -22,6 +22,7 @@ from rollbook.sim.world import World
 _RECOVERY_S = 90.0
 """Room for a pause that a late request began, and for every timeout to run out in turn."""
 _STALL_S = 8.0
+_BUSY_S = 3.0
 
 
 class Story:
@@ -62,12 +63,8 @@ class Story:
         self._set_deadline()
         self._goal = "the trainer is not answered"
         await self._trainer.stop()
-        # With small buffers, a copy catches up more slowly than busy agents make the log grow.
-        quiet = world.loop.call_later(3, self._fleet.stop)
         await self._health()
-        quiet.cancel()
         if shape.changes_hosts:
-            self._set_deadline(self._moving_s())
             await self._balance()
         if shape.loses_host:
             self._set_deadline()
@@ -88,20 +85,20 @@ class Story:
             world.counts["book.relocated"] += sum(Fold(bytes(log)).relocations for log in logs)
         world.scheduler.stopped = True
 
-    def _set_deadline(self, paced_s: float = 0) -> None:
+    def _set_deadline(self, paced_s: float = 0, spent_s: float = 0) -> None:
         """With tiny chunks, one lap of the scrub over a long log can outlast everything else."""
         self._lift_deadline()
         seconds = max(_RECOVERY_S, _RECOVERY_S / 3 + max(paced_s, 2 * self._faults.vandal.scrub_s()))
-        self._deadline = self._world.loop.call_later(seconds, self._give_up)
+        self._deadline = self._world.loop.call_later(seconds - spent_s, self._give_up)
 
     def _lift_deadline(self) -> None:
         if self._deadline:
             self._deadline.cancel()
 
-    def _moving_s(self) -> float:
-        """How long the pace that the seed has set makes one move of the longest log last."""
-        longest = max((log.end - log.first for *_, log in copies(self._cluster)), default=0)
-        return longest / self._world.shape.move_bytes_per_s
+    def _moving_s(self, shard: int) -> float:
+        """The least time in which the operator's pace lets a copy of this shard move."""
+        sizes = (log.end - log.first for _, number, log in copies(self._cluster) if number == shard)
+        return max(sizes, default=0) / self._world.shape.move_bytes_per_s
 
     def _accept_stall(self) -> None:
         counts = self._world.counts
@@ -116,15 +113,25 @@ class Story:
         self._world.fail("progress", f"With every fault healed, {self._goal}.")
 
     async def _health(self) -> None:
+        """With small buffers, busy agents fill a link, and leave a copy nothing to catch up with."""
+        quiet = self._world.loop.call_later(_BUSY_S, self._fleet.stop)
         while problem := self._cluster.problem():
             self._goal = problem
             await asyncio.sleep(0.1)
+        quiet.cancel()
 
     async def _balance(self) -> None:
-        store = self._cluster.store
+        """Each move is allowed its time at the operator's pace once, so one that starts over gains nothing."""
+        store, began_at = self._cluster.store, self._world.now
+        moves: dict[tuple[int, str], float] = {}
         self._fleet.stop()
+        self._set_deadline()
         while problem := self._cluster.problem() or imbalance(store.run, store.placements):
             self._goal = problem
+            for shard, placement in store.placements.items():
+                if placement.learner and (shard, placement.learner) not in moves:
+                    moves[shard, placement.learner] = self._moving_s(shard)
+                    self._set_deadline(sum(moves.values()), self._world.now - began_at)
             await asyncio.sleep(0.1)
 
     async def _lose_host(self) -> None:
