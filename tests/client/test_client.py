@@ -140,6 +140,28 @@ def test_a_block_commits_its_own_attempt_with_its_final_metadata(worker):
     ]
 
 
+def test_a_block_commits_without_the_rollouts_that_it_names(worker):
+    only = worker(checkpoint("prepared"), checkpoint("committed", counts={"unconfirmed": 1, "without": 2}))
+    with Rollbook(only.url, TOKEN).checkpoint("step", on_doubt="keep") as attempt:
+        attempt.without += ["r7", "r9", "r7"]
+    assert (only.requests[0][1]["on_doubt"], only.requests[1][1]["without"]) == ("keep", ["r7", "r9"])
+    assert (attempt.committed.counts.unconfirmed, attempt.committed.counts.without) == (1, 2)
+
+
+@pytest.mark.parametrize(
+    ("without", "answers", "error"),
+    [
+        ("r7", [], TypeError),
+        (["r/7"], [(400, {"error": {"code": "invalid_rollout", "message": "No."}})], RequestRejected),
+    ],
+)
+def test_a_block_whose_commit_is_malformed_ends_its_pause(worker, without, answers, error):
+    only = worker(checkpoint("prepared"), *answers, checkpoint("aborted"))
+    with pytest.raises(error), Rollbook(only.url, TOKEN).checkpoint("step") as attempt:
+        attempt.without = without
+    assert only.requests[-1] == ("/v1/checkpoints/step/abort", {"epoch": 7})
+
+
 @pytest.mark.parametrize("abort", [checkpoint("aborted"), (409, checkpoint("refused"))])
 @pytest.mark.parametrize("error", [OSError("disk full"), KeyboardInterrupt()])
 def test_a_block_that_raises_aborts_and_keeps_its_own_error(worker, abort, error):

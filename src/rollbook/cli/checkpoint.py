@@ -1,6 +1,7 @@
 """`rollbook checkpoint ...`: taking, restoring and reading checkpoints."""
 
 import json
+import sys
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -51,7 +52,10 @@ def prepare(
         float, Option(metavar="SECONDS", help="When the workers reopen by themselves. At most 28.")
     ] = 28,
     on_doubt: Annotated[
-        Literal["refuse", "cancel"], Option(help="If a call is in doubt: refuse, or cancel its rollout.")
+        Literal["refuse", "cancel", "keep"],
+        Option(
+            help="If a lost worker left a call in doubt: refuse, cancel its rollout, or keep it unconfirmed."
+        ),
     ] = "refuse",
     as_json: Json = False,
 ) -> None:
@@ -74,20 +78,29 @@ def commit(
     name: Name,
     epoch: Epoch = None,
     metadata: Annotated[str, Option(metavar="JSON", help="Stored with the checkpoint.")] = "{}",
+    without: Annotated[
+        list[str] | None,
+        Option(
+            metavar="ID", help="A rollout that has no snapshot. Repeat it, or give - to read ids from stdin."
+        ),
+    ] = None,
     as_json: Json = False,
 ) -> None:
     """Reopen, and make a prepared checkpoint durable.
 
+    A rollout named with --without goes on, and is cancelled if this checkpoint is restored.
+
     \b
-    Example:
+    Examples:
       rollbook checkpoint commit step-120 --dir run --metadata '{"snapshots": "s3://runs/120"}'
+      rollbook checkpoint commit step-120 --dir run --without task-7 --without task-9
     """
     try:
         value = json.loads(metadata)
     except ValueError as error:
         raise typer.BadParameter(f"it is not JSON: {error}", param_hint="--metadata") from error
     with target.connect(as_json) as book:
-        print_checkpoint(book.commit(name, epoch=epoch, metadata=value), as_json)
+        print_checkpoint(book.commit(name, epoch=epoch, metadata=value, without=with_stdin(without)), as_json)
 
 
 @app.command()
@@ -217,6 +230,28 @@ def rollouts(target: Target, name: Name, as_json: Json = False) -> None:
                 _print_fields([rollout.rollout, rollout.last_call, ",".join(rollout.held)])
 
 
+@app.command()
+@with_target(STEP_TIMEOUT_S)
+def unconfirmed(target: Target, name: Name, as_json: Json = False) -> None:
+    """Stream the calls that a checkpoint's agents may or may not have: rollout and id, separated by a tab.
+
+    \b
+    Example:
+      rollbook checkpoint unconfirmed step-120 --dir run
+    """
+    with target.connect(as_json) as book:
+        for call in book.checkpoint_unconfirmed(name):
+            if as_json:
+                print_json(call.as_json())
+            else:
+                _print_fields([call.rollout, call.id])
+
+
+def with_stdin(names: list[str] | None) -> list[str]:
+    """The names, with those on stdin in place of a `-`."""
+    return [each for name in names or () for each in (sys.stdin.read().split() if name == "-" else [name])]
+
+
 def _print_fields(fields: Iterable[str | None]) -> None:
     print("\t".join(field or "-" for field in fields))
 
@@ -231,6 +266,8 @@ def print_checkpoint(checkpoint: "Checkpoint", as_json: bool) -> None:
     facts = {
         "calls": f"{counts.delivered:,} delivered, {counts.held:,} held",
         "left out": f"{counts.abandoned:,} abandoned, {counts.carried:,} carried",
+        "apart": counts.unconfirmed and f"{counts.unconfirmed:,} unconfirmed",
+        "without": counts.without and f"{counts.without:,} of the rollouts, which a restore cancels",
         "reason": checkpoint.reason,
         "detail": checkpoint.detail,
         "doubted": ", ".join(checkpoint.doubted),

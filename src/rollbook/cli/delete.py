@@ -1,6 +1,5 @@
 """`rollbook checkpoint delete` and `rollbook rollout delete`."""
 
-import sys
 from collections import Counter
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Annotated
@@ -8,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from typer import Argument, Option
 
-from rollbook.cli.checkpoint import STEP_TIMEOUT_S
+from rollbook.cli.checkpoint import STEP_TIMEOUT_S, with_stdin
 from rollbook.cli.connect import Exit, Json, Target, fail, with_target
 from rollbook.cli.output import plain, print_json
 
@@ -51,7 +50,7 @@ def checkpoints(
         if keep_last:
             outcomes = book.keep_last(keep_last, prefix=prefix, force=force, dry_run=dry_run)
         else:
-            outcomes = book.delete_checkpoints(_expanded(names), force=force, dry_run=dry_run)
+            outcomes = book.delete_checkpoints(with_stdin(names), force=force, dry_run=dry_run)
     _report("checkpoint", outcomes, dry_run, as_json, named=bool(names))
 
 
@@ -82,15 +81,11 @@ def rollouts(
     with target.connect(as_json) as book:
         endings = book.endings() if ended else []
         outcomes = book.delete_rollouts(
-            _expanded(ids) + [each.rollout for each in endings],
+            with_stdin(ids) + [each.rollout for each in endings],
             timeline=endings[0].timeline if endings else None,
             dry_run=dry_run,
         )
     _report("rollout", outcomes, dry_run, as_json, named=bool(ids))
-
-
-def _expanded(names: list[str] | None) -> list[str]:
-    return [each for name in names or () for each in (sys.stdin.read().split() if name == "-" else [name])]
 
 
 def _report(kind: str, outcomes: Sequence["Deletion"], dry_run: bool, as_json: bool, *, named: bool) -> None:

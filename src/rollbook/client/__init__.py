@@ -12,7 +12,16 @@ from rollbook.client.errors import (
 )
 from rollbook.client.hosts import Hosts
 from rollbook.client.inquiries import Explanation, Tree
-from rollbook.client.records import Call, Checkpoint, CheckpointRollout, Deletion, Rollout, Saved, Status
+from rollbook.client.records import (
+    Call,
+    Checkpoint,
+    CheckpointRollout,
+    Deletion,
+    Rollout,
+    Saved,
+    Status,
+    UnconfirmedCall,
+)
 from rollbook.client.samples import EndedRollout, Sample
 from rollbook.client.verification import Verification
 
@@ -38,5 +47,6 @@ __all__ = [
     "TimelineEnded",
     "Tree",
     "Unavailable",
+    "UnconfirmedCall",
     "Verification",
 ]

@@ -26,6 +26,7 @@ from rollbook.client.records import (
     RolloutState,
     Saved,
     Status,
+    UnconfirmedCall,
     WeightVersion,
 )
 from rollbook.client.samples import Ending, Sample
@@ -33,7 +34,7 @@ from rollbook.client.transport import Listing, Transport, parse
 from rollbook.client.verification import Verification
 from rollbook.config import archive_location
 
-OnDoubt = Literal["refuse", "cancel"]
+OnDoubt = Literal["refuse", "cancel", "keep"]
 Location = str | os.PathLike[str]
 MAX_PAUSE_S = 28.0
 TRANSFER_TIMEOUT_S = 3600.0
@@ -77,12 +78,16 @@ class AsyncRollbook(ClientBase):
             self._unanswered[name] = request_id  # Or the next try would find its own pause in the way.
             raise
 
-    async def commit(self, name: str, *, epoch: int | None = None, metadata: Any = None) -> Checkpoint:
-        """Reopen, and make the checkpoint durable. `epoch` is `prepare`'s; by default, the latest."""
+    async def commit(
+        self, name: str, *, epoch: int | None = None, metadata: Any = None, without: Iterable[str] = ()
+    ) -> Checkpoint:
+        """Reopen, and make the checkpoint durable. `epoch` is `prepare`'s; by default, the latest.
+
+        `without` names the rollouts that have no snapshot. They go on, and a restore cancels them.
+        """
+        body = _given(metadata=metadata, without=_distinct(without) or None)
         try:
-            return await self._step(
-                name, "commit", await self._attempt(name, epoch) | _given(metadata=metadata)
-            )
+            return await self._step(name, "commit", await self._attempt(name, epoch) | body)
         except Unavailable as error:
             raise Unavailable(
                 f"{error}\nWhether {name!r} is committed is unknown. Keep its snapshots and the previous "
@@ -149,6 +154,10 @@ class AsyncRollbook(ClientBase):
         """The unended rollouts of a committed checkpoint: those to resume after restoring it."""
         return Listing(self._transport, f"{_checkpoint(name)}/rollouts", CheckpointRollout)
 
+    def checkpoint_unconfirmed(self, name: str) -> Listing[UnconfirmedCall]:
+        """The calls that a committed checkpoint keeps apart from its rows, until a quote or an ack."""
+        return Listing(self._transport, f"{_checkpoint(name)}/unconfirmed", UnconfirmedCall)
+
     def calls(
         self, rollout: str | None = None, *, reply: bool = False, tokens: bool = False
     ) -> Listing[Call]:
@@ -202,9 +211,9 @@ class AsyncRollbook(ClientBase):
         """Declare that the rollout's unsent and in-doubt calls reached no client. It may go on."""
         return await self._tell(rollout, "abandon", {"request_id": request_id or uuid.uuid4().hex})
 
-    async def cancel(self, rollout: str) -> Rollout:
-        """End the rollout. First `ack` any call in doubt that its client did receive."""
-        return await self._tell(rollout, "cancel", {})
+    async def cancel(self, rollout: str, *, last_call: str | None = None) -> Rollout:
+        """End the rollout, after acking `last_call`. First `ack` any other doubted call that did arrive."""
+        return await self._tell(rollout, "cancel", _given(last_call=last_call))
 
     async def finish(self, rollout: str, *, last_call: str | None = None, metadata: Any = None) -> Rollout:
         """End the rollout as complete, after acking `last_call`. `metadata` (the reward) is stored."""
@@ -345,6 +354,8 @@ class Attempt:
         self.name = name
         self.metadata = metadata
         """Any JSON, such as snapshot ids. Its value at the end of the block is stored with the checkpoint."""
+        self.without: list[str] = []
+        """The rollouts that have no snapshot, as of the end of the block. A restore cancels them."""
         self._book = book
         self._options = options
 
@@ -364,7 +375,13 @@ class Attempt:
             unencodable.add_note("A checkpoint's metadata must be JSON.")
             await self._abort_for(unencodable)
             raise
-        self.committed = await self._book.commit(self.name, epoch=self.prepared.epoch, metadata=metadata)
+        try:
+            self.committed = await self._book.commit(
+                self.name, epoch=self.prepared.epoch, metadata=metadata, without=self.without
+            )
+        except (TypeError, RequestRejected) as rejection:  # Or the run would stay paused until the limit.
+            await self._abort_for(rejection)
+            raise
 
     async def _abort_for(self, error: BaseException) -> None:
         """The trainer's own error is the one to raise, so trouble with the abort becomes a note on it."""
@@ -378,10 +395,14 @@ def _checkpoint(name: str) -> str:
     return f"/v1/checkpoints/{_segment(name, 'checkpoint name')}"
 
 
-def _batches(names: Iterable[str]) -> list[list[str]]:
+def _distinct(names: Iterable[str]) -> list[str]:
     if isinstance(names, str):  # Its letters may be names too.
         raise TypeError(f"Give a list of names, such as [{names!r}].")
-    every = list(dict.fromkeys(names))
+    return list(dict.fromkeys(names))
+
+
+def _batches(names: Iterable[str]) -> list[list[str]]:
+    every = _distinct(names)
     return [every[start : start + DELETIONS_AT_ONCE] for start in range(0, len(every), DELETIONS_AT_ONCE)]
 
 

@@ -117,6 +117,7 @@ class Rollbook(ClientBase):
     checkpoints = _iterating(AsyncRollbook.checkpoints)
     checkpoint_calls = _iterating(AsyncRollbook.checkpoint_calls)
     checkpoint_rollouts = _iterating(AsyncRollbook.checkpoint_rollouts)
+    checkpoint_unconfirmed = _iterating(AsyncRollbook.checkpoint_unconfirmed)
     calls = _iterating(AsyncRollbook.calls)
     samples = _blocking(AsyncRollbook.samples)
     all_samples = _iterating(AsyncRollbook.all_samples)

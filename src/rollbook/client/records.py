@@ -27,6 +27,8 @@ class Counts(Struct):
     held: int = 0
     abandoned: int = 0
     carried: int = 0
+    unconfirmed: int = 0
+    without: int = 0
 
 
 class Stall(Struct):
@@ -106,7 +108,16 @@ class Call(Record):
 class CheckpointRollout(Record):
     rollout: str
     last_call: str | None = None
+    """The latest to arrive, which the agent may not have read. None if the checkpoint has no call of it."""
     held: list[str] = []
+    unconfirmed: list[str] = []
+
+
+class UnconfirmedCall(Record):
+    """Its reply was being sent before the close, and nobody knows whether the agent has it."""
+
+    id: str
+    rollout: str
 
 
 class Rollout(Record):
