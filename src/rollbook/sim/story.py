@@ -121,7 +121,7 @@ class Story:
         quiet.cancel()
 
     async def _balance(self) -> None:
-        """Each move is allowed its time at the operator's pace once, so one that starts over gains nothing."""
+        """Each move is allowed its time at the set pace once, so one that starts over gains nothing."""
         store, began_at = self._cluster.store, self._world.now
         moves: dict[tuple[int, str], float] = {}
         self._fleet.stop()
