@@ -108,16 +108,11 @@ class Model:
     script: Script | None = None
     vary: bool = False
 
-    def draw(self, request: Request) -> str:
-        """Fresh chance for one generation, as the words that its text opens with. Empty if it takes none."""
-        vary = (request.stub or Steering()).vary
-        if not (self.vary if vary is None else vary):
-            return ""
-        return " ".join(random.SystemRandom().choices(_WORDS, k=_DRAW_WORDS))
+    def generate(self, request: Request | Mapping[str, Any], draw: str | None = None) -> Generation:
+        """What a stub with these settings answers. Tokens never depend on latency settings.
 
-    def generate(self, request: Request | Mapping[str, Any], draw: str = "") -> Generation:
-        """What a stub with these settings answers. Tokens never depend on latency settings, nor latency on
-        the draw."""
+        A reply that varies takes a fresh draw, unless one is given. Its text opens with the draw's words.
+        """
         if not isinstance(request, Request):
             request = msgspec.convert(request, Request)
         steering = request.stub or Steering()
@@ -125,6 +120,9 @@ class Model:
         digest = hashlib.sha256(msgspec.json.encode(request.prompt) if request.prompt else prompt).hexdigest()
         rng = random.Random(f"{self.seed}/{request.seed}/{digest}")
         latency_s = self.latency_s.draw(random.Random(rng.getrandbits(64)))
+        if draw is None:
+            varies = self.vary if steering.vary is None else steering.vary
+            draw = " ".join(random.SystemRandom().choices(_WORDS, k=_DRAW_WORDS * varies))
         if draw:
             rng.seed(f"{rng.getrandbits(64)}/{draw}")
 
@@ -241,6 +239,6 @@ def _wire_form(message: Message) -> dict[str, Any]:
     return wire
 
 
-def generate(request: Mapping[str, Any], seed: int = 0, draw: str = "") -> Generation:
+def generate(request: Mapping[str, Any], seed: int = 0, draw: str | None = None) -> Generation:
     """What `rollbook stub --seed SEED` answers to this chat completion body."""
     return Model(seed).generate(request, draw)

@@ -115,7 +115,7 @@ async def _answer(
     if not await updates.admit():
         return error(503, "Generation is paused.")
 
-    version, generation = updates.version, model.generate(request, model.draw(request))
+    version, generation = updates.version, model.generate(request)
     sampled = engine.vocabulary.sample(request, generation)  # Now, while the prompt is in the CPU's cache.
     finished = await updates.generate(generation.latency_s)
     if request.stub and request.stub.status != 200:
