@@ -13,6 +13,8 @@ import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from rollbook import paths
+
 S3_URL = re.compile(r"s3://([A-Za-z0-9._-]+)(?:/([^?#\x00-\x1f]*))?")
 Port = Annotated[int, Meta(ge=1, le=65535)]
 HOST_NAME = r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z"
@@ -285,6 +287,9 @@ def load(path: Path) -> Config:
     if config.archive and "://" not in config.archive:
         config = replace(config, archive=anchored(config.archive))
     engine = config.engine
-    if engine.tokenizer and Path(anchored(engine.tokenizer)).is_dir():
-        engine = replace(engine, tokenizer=anchored(engine.tokenizer))
+    try:
+        if engine.tokenizer and paths.is_directory(Path(anchored(engine.tokenizer))):
+            engine = replace(engine, tokenizer=anchored(engine.tokenizer))
+    except OSError as error:
+        raise ConfigError(f"{path}: {error}") from error
     return replace(config, hosts=hosts, dir=anchored(config.dir), sqlite=sqlite, engine=engine)

@@ -3,6 +3,8 @@
 import os
 from pathlib import Path
 
+from rollbook import paths
+
 
 def sync_directory(path: Path) -> None:
     fd = os.open(path, os.O_RDONLY)
@@ -10,6 +12,19 @@ def sync_directory(path: Path) -> None:
         os.fsync(fd)
     finally:
         os.close(fd)
+
+
+def make_directory(path: Path) -> None:
+    """It is private, as is each parent that it lacked."""
+    if paths.is_directory(path):
+        return
+    make_directory(path.parent)
+    path.mkdir(mode=0o700, exist_ok=True)
+    try:
+        sync_directory(path.parent)
+    except OSError:
+        path.rmdir()  # Or the next try would find it, and take it to be durable.
+        raise
 
 
 def open_private(path: str, flags: int) -> int:

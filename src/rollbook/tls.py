@@ -4,6 +4,7 @@ import ssl
 from functools import cache
 from pathlib import Path
 
+from rollbook import paths
 from rollbook.config import Config, ConfigError
 
 CA, CERTIFICATE, KEY = "ca.pem", "cert.pem", "key.pem"
@@ -34,7 +35,7 @@ def for_agents(config: Config) -> ssl.SSLContext | None:
 
 def https_ca(config: Config) -> str | None:
     """What clients must trust. A certificate of the user's own may need only the system's CAs."""
-    if config.https_folder and (ca := Path(config.https_folder, CA)).exists():
+    if config.https_folder and paths.exists(ca := Path(config.https_folder, CA)):
         return str(ca)
     return None
 

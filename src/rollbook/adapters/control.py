@@ -6,7 +6,7 @@ from contextlib import aclosing, asynccontextmanager
 from pathlib import Path
 from typing import NoReturn
 
-from rollbook import tls
+from rollbook import paths, tls
 from rollbook.adapters.etcd import EtcdStore
 from rollbook.adapters.etcd_peers import Peers
 from rollbook.adapters.sqlite import SqliteStore
@@ -63,4 +63,4 @@ def joining_marker(config: Config, host: str) -> Path:
 
 def control_copy_ready(config: Config, host: str) -> bool:
     """False while this host's etcd member is catching up, so that the cluster cannot lose another host."""
-    return not config.etcd_members() or not joining_marker(config, host).exists()
+    return not config.etcd_members() or not paths.exists(joining_marker(config, host))

@@ -11,6 +11,7 @@ from operator import itemgetter
 from pathlib import Path
 from typing import TypeVar
 
+from rollbook import paths
 from rollbook.adapters.index import Database, remove_index, uncache
 from rollbook.adapters.threads import Threads
 from rollbook.core.shard.shelf import Changes
@@ -52,6 +53,14 @@ def _put(fd: int, offset: int, data: bytes) -> None:
         written += os.pwrite(fd, memoryview(data)[written:], offset + written)
 
 
+def _get(fd: int, offset: int, length: int) -> bytes:
+    """Short only at the file's end. A read that meets a bad block is short too, and the next one fails."""
+    data = os.pread(fd, length, offset)
+    while 0 < len(data) < length and (more := os.pread(fd, length - len(data), offset + len(data))):
+        data += more
+    return data
+
+
 class _Open:
     """A segment that is open for writing, until nothing refers to it.
 
@@ -73,7 +82,7 @@ class Segments:
     def __init__(self, stem: Path) -> None:
         self._stem = stem
         self._starts = sorted(
-            int(p.stem.partition(".")[2] or 0) for p in stem.parent.glob(f"{stem.name}.*log")
+            int(p.stem.partition(".")[2] or 0) for p in paths.inside(stem.parent, f"{stem.name}.*log")
         )
         self._last = _Open(self._path(self._starts[-1])) if self._starts else None
 
@@ -101,7 +110,7 @@ class Segments:
         for holder, inside in groupby(sorted(enumerate(spans), key=itemgetter(1)), lambda each: each[1][0]):
             with suppress(FileNotFoundError), self._path(holder).open("rb", buffering=0) as file:
                 for at, (_, start, length) in inside:
-                    found[at] = os.pread(file.fileno(), length, start - holder) if start >= holder else b""
+                    found[at] = _get(file.fileno(), start - holder, length) if start >= holder else b""
         return found
 
     async def uncache(self, position: int) -> None:
@@ -167,7 +176,9 @@ class Directory:
         return self._path / f"shard-{shard:04}"
 
     def shards(self) -> list[int]:
-        return list({int(file.name[6:10]) for file in self._path.glob("shard-[0-9][0-9][0-9][0-9].*")})
+        return list(
+            {int(file.name[6:10]) for file in paths.inside(self._path, "shard-[0-9][0-9][0-9][0-9].*")}
+        )
 
     async def open(self, shard: int) -> tuple[Segments, IndexFile]:
         return await _in_thread(self._open, self._stem(shard))

@@ -1,11 +1,12 @@
 """Measuring a host's free space."""
 
 import asyncio
-import os
 import shutil
+import stat
 from contextlib import suppress
 from pathlib import Path
 
+from rollbook import paths
 from rollbook.core.cluster.space import Room
 
 
@@ -28,8 +29,8 @@ class LedgerSpace:
 
 def bytes_under(directory: Path) -> int:
     total = 0
-    for folder, _, names in os.walk(directory):
-        for name in names:
-            with suppress(FileNotFoundError):  # Compaction has just removed it.
-                total += os.lstat(os.path.join(folder, name)).st_blocks * 512
+    for path in paths.inside(directory):
+        with suppress(FileNotFoundError):  # Compaction has just removed it.
+            status = path.lstat()
+            total += bytes_under(path) if stat.S_ISDIR(status.st_mode) else status.st_blocks * 512
     return total

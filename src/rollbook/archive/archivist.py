@@ -11,6 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from rollbook.archive import files
+from rollbook.archive.doomed import doomed_files
 from rollbook.archive.errands import Errands
 from rollbook.archive.files import Archive, Damaged, Manifest, Part
 from rollbook.archive.parts import SavePart
@@ -20,6 +21,9 @@ from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.errors import ApiError
 from rollbook.protocol.waiting import every
 from rollbook.protocol.workers.worker import Worker
+
+_ROUNDS = 4
+"""A save usually takes two: one writes, and the next finds nothing to do."""
 
 
 class Saved(NamedTuple):
@@ -34,29 +38,31 @@ class Archivist:
         self._view = worker.process.view
 
     async def save(self, checkpoint: Checkpoint, location: str) -> Saved:
-        archive, cluster = Archive(location), self._view.run.cluster
-        file = files.manifest_file(checkpoint.name)
+        """It answers only from what it reads back, and in the order that `doomed.py` explains."""
+        archive, written = Archive(location), 0
         async with turn(archive.store, "save"):
-            sizes = await archive.sizes()
-            try:
-                present = await self._own_manifest(archive, checkpoint)
+            for _ in range(_ROUNDS):
+                try:
+                    present = await self._own_manifest(archive, checkpoint)
+                    repairing = present is not None
+                except Damaged:
+                    present, repairing = None, True
+                doomed = await doomed_files(archive)
+                sizes = {file: size for file, size in (await archive.sizes()).items() if file not in doomed}
                 if present and present.files.items() <= sizes.items():
-                    return Saved(sum(present.files.values()), 0)
-                repairing = present is not None
-            except Damaged:
-                repairing = True
-            kept, jobs = await self._plan(archive, checkpoint, sizes)
-            moved = await Errands(self._worker).share(jobs)
-            manifest = Manifest(checkpoint, cluster, time.time(), kept + [each.part for each in moved])
-            manifest.parts.sort(key=lambda part: (part.block, part.shard))
-            if files.total(manifest.parts) != replace(files.total(checkpoint.cuts), held=0):
-                message = f"The ledger no longer matches the digests of {checkpoint.name}."
-                raise ApiError(500, "checkpoint_lost", message)
-            await archive.require_files(manifest)
-            data = await asyncio.to_thread(files.encode, manifest)
-            if not await archive.store.write(file, data, replace=repairing):
-                await self._own_manifest(archive, checkpoint)
-        return Saved(sum(manifest.files.values()), sum(each.written for each in moved))
+                    for folder in (files.DATA, files.MANIFESTS):
+                        await archive.store.flush(folder)
+                    return Saved(sum(present.files.values()), written)
+                kept, jobs = await self._plan(archive, checkpoint, sizes, doomed)
+                moved = await Errands(self._worker).share(jobs)
+                written += sum(each.written for each in moved)
+                saved_at = present.saved_at if present else time.time()
+                parts = kept + [each.part for each in moved]
+                parts.sort(key=lambda part: (part.block, part.shard))
+                manifest = Manifest(checkpoint, self._view.run.cluster, saved_at, parts)
+                await _publish(archive, manifest, repairing=repairing)
+        message = f"The files of {checkpoint.name} keep going from {location} as they are saved. Try again."
+        raise ApiError(503, "archive_busy", message)
 
     async def _own_manifest(self, archive: Archive, checkpoint: Checkpoint) -> Manifest | None:
         present = await archive.find(checkpoint.name)
@@ -70,7 +76,7 @@ class Archivist:
         return present
 
     async def _plan(
-        self, archive: Archive, checkpoint: Checkpoint, sizes: dict[str, int]
+        self, archive: Archive, checkpoint: Checkpoint, sizes: dict[str, int], doomed: frozenset[str]
     ) -> tuple[list[Part], list[SavePart]]:
         """The parts that an earlier save has written, and the jobs for the rest."""
         base = await self._base(archive, checkpoint)
@@ -88,7 +94,7 @@ class Archivist:
                 if part and since and not changed and part.files.items() <= sizes.items():
                     kept.append(part)
                 else:
-                    jobs.append(SavePart(archive.location, checkpoint.scope, shard, block, part))
+                    jobs.append(SavePart(archive.location, checkpoint.scope, shard, block, part, doomed))
         return kept, sorted(jobs, key=lambda job: job.block)  # So that all shards are read at once.
 
     async def _base(self, archive: Archive, checkpoint: Checkpoint) -> Manifest | None:
@@ -101,6 +107,17 @@ class Archivist:
                 if manifest and manifest.writer == self._view.run.cluster:
                     return manifest
         return None
+
+
+async def _publish(archive: Archive, manifest: Manifest, *, repairing: bool) -> None:
+    """Unless it is repairing, this leaves alone a manifest that another save has written meanwhile."""
+    checkpoint = manifest.checkpoint
+    if files.total(manifest.parts) != replace(files.total(checkpoint.cuts), held=0):
+        message = f"The ledger no longer matches the digests of {checkpoint.name}."
+        raise ApiError(500, "checkpoint_lost", message)
+    await archive.require_files(manifest)
+    data = await asyncio.to_thread(files.encode, manifest)
+    await archive.store.write(files.manifest_file(checkpoint.name), data, replace=repairing)
 
 
 def _precedes(earlier: Checkpoint, later: Checkpoint) -> bool:

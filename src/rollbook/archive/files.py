@@ -9,8 +9,9 @@ by its content and never changes, so checkpoints share them. The index has each 
 """
 
 import asyncio
+import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from hashlib import sha256
 from typing import Annotated, TypeVar
 from zlib import crc32
@@ -29,6 +30,8 @@ from rollbook.core.tally import Tally
 FORMAT = 1
 MANIFESTS, DATA = "checkpoints", "data"
 _MAGIC = b"RBA"
+_PADDING = bytes.fromhex("502a4d18 00000000")
+"""An empty zstd frame of the kind that readers skip."""
 _BODY = len(_MAGIC) + sha256().digest_size
 
 T = TypeVar("T")
@@ -52,6 +55,7 @@ class Manifest(Struct, frozen=True):
     writer: str
     """The cluster that saved it, whose shards and blocks the parts follow."""
     saved_at: float
+    """When it was first saved. A repair keeps this."""
     parts: list[Part]
 
     @property
@@ -88,9 +92,39 @@ def index_file(data: bytes) -> str:
     return f"{DATA}/{digest_of(data)}.index"
 
 
-def encode(value: object) -> bytes:
-    body = bytes([FORMAT]) + zstandard.compress(msgpack.encode(value))
+def encode(value: object, padding: int = 0) -> bytes:
+    body = bytes([FORMAT]) + zstandard.compress(msgpack.encode(value)) + _PADDING * padding
     return _MAGIC + sha256(body).digest() + body
+
+
+def pack_digest(pack: bytes, avoiding: Container[str]) -> str:
+    digest = digest_of(pack)
+    while pack_file(digest) in avoiding:
+        digest = digest_of(digest.encode())
+    return digest
+
+
+def encode_index(rollouts: list[SavedRollout], avoiding: Container[str]) -> bytes:
+    """A reader checks an index against its name, so another name takes other bytes."""
+    padding = 0
+    while index_file(index := encode(rollouts, padding)) in avoiding:
+        padding += 1
+    return index
+
+
+def oldest_first(manifests: Iterable[Manifest]) -> list[Manifest]:
+    """Epochs order the checkpoints of one cluster, however they were saved. Only clocks order clusters.
+
+    So a checkpoint is dated by the earliest save of itself or of a later one, of the cluster that committed
+    it or of one that loaded it and saved it.
+    """
+    earliest: dict[str, float] = defaultdict(lambda: math.inf)
+    dated = []
+    for manifest in sorted(manifests, key=lambda each: each.checkpoint.epoch, reverse=True):
+        cluster, epoch = manifest.identity
+        earliest[cluster] = min(manifest.saved_at, earliest[cluster], earliest[manifest.writer])
+        dated.append(((earliest[cluster], epoch), manifest))
+    return [manifest for _, manifest in sorted(dated, key=lambda each: each[0])]
 
 
 class Archive:
@@ -133,9 +167,9 @@ class Archive:
         raise ApiError(404, "unknown_checkpoint", message)
 
     async def manifests(self, leaving_out: Iterable[str] = ()) -> list[Manifest]:
-        """In the order that they were saved."""
+        """The oldest first."""
         found = [await self.find(name) for name in set(await self.names()).difference(leaving_out)]
-        return sorted(filter(None, found), key=lambda manifest: manifest.saved_at)
+        return oldest_first(filter(None, found))
 
     async def sizes(self) -> dict[str, int]:
         return {name: entry.size for name, entry in (await self.store.entries(DATA)).items()}

@@ -36,6 +36,8 @@ class SavePart(Struct, tag=True):
     block: int
     earlier: Part | None
     """The same block in another checkpoint, which says where most of its rows are already."""
+    doomed: frozenset[str] = frozenset()
+    """Files that a prune may yet delete. They are not used, and nothing is written under their names."""
 
 
 class LoadPart(Struct, tag=True):
@@ -62,13 +64,13 @@ async def save_part(ledger: Ledger, job: SavePart) -> Moved:
     archive = Archive(job.location)
     rollouts, tally = await _read_block(ledger, job)
     calls = calls_of(rollouts)
-    places, sizes = await _archived(archive, job.earlier, calls)
+    places, sizes = await _archived(archive, job, calls)
     written = 0
     for batch in batches(
         [each for each in calls if each[1].id not in places], _row_size, PACK_BYTES, len(calls)
     ):
         pack = await _read_rows(ledger, job, batch)
-        digest, offset = await asyncio.to_thread(files.digest_of, pack), 0
+        digest, offset = await asyncio.to_thread(files.pack_digest, pack, job.doomed), 0
         await archive.store.write(files.pack_file(digest), pack)
         sizes[files.pack_file(digest)] = len(pack)
         written += len(pack)
@@ -76,7 +78,7 @@ async def save_part(ledger: Ledger, job: SavePart) -> Moved:
             places[call.id] = Place(digest, offset)
             offset += call.size
     placed = [replace(r, calls=[replace(call, place=places[call.id]) for call in r.calls]) for r in rollouts]
-    index = await asyncio.to_thread(files.encode, placed)
+    index = await asyncio.to_thread(files.encode_index, placed, job.doomed)
     name = files.index_file(index)
     if await archive.store.read(name) != index:
         await archive.store.write(name, index)
@@ -98,19 +100,19 @@ async def _read_block(ledger: Ledger, job: SavePart) -> tuple[list[SavedRollout]
 
 
 async def _archived(
-    archive: Archive, earlier: Part | None, calls: list[Owned]
+    archive: Archive, job: SavePart, calls: list[Owned]
 ) -> tuple[dict[str, Place], dict[str, int]]:
     """The places of the rows that the archive has, and the sizes of the packs that they are in.
 
     A loaded call remembers its place, so a cluster's first save adds nothing to its predecessor's rows.
     """
     saved: dict[str, Place | None] = {}
-    if earlier:
+    if earlier := job.earlier:
         with suppress(Damaged):
             saved = {call.id: call.place for _, call in calls_of(await archive.rollouts(earlier))}
     by_pack: dict[str, list[tuple[SavedCall, Place]]] = defaultdict(list)
     for _, call in calls:
-        if place := saved.get(call.id) or call.place:
+        if (place := saved.get(call.id) or call.place) and files.pack_file(place.pack) not in job.doomed:
             by_pack[files.pack_file(place.pack)].append((call, place))
     places, sizes = dict[str, Place](), dict[str, int]()
     for pack, inside in by_pack.items():

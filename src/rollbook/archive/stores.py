@@ -3,6 +3,7 @@
 import asyncio
 import os
 import re
+import time
 import uuid
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -15,11 +16,16 @@ from urllib.parse import unquote
 from obstore import exceptions
 from obstore.store import S3Store
 
+from rollbook import paths
 from rollbook.config import S3_URL
 from rollbook.core.errors import ApiError
-from rollbook.durable import sync_directory
+from rollbook.durable import make_directory, sync_directory
 
 T = TypeVar("T")
+
+RETRY_S = 20
+"""How long one request to a bucket is tried again."""
+_FIRST_BACKOFF_S, _LONGEST_BACKOFF_S = 0.1, 2
 
 
 class Entry(NamedTuple):
@@ -45,6 +51,9 @@ class Store(Protocol):
     async def entries(self, folder: str) -> dict[str, Entry]: ...
 
     async def delete(self, name: str) -> None: ...
+
+    async def flush(self, folder: str) -> None:
+        """Makes durable each file that can be seen in it, even if its own write failed or is not over."""
 
 
 def open_store(location: str) -> Store:
@@ -92,41 +101,44 @@ class Directory:
             # In one piece: a system call for each row would take the interpreter's lock each time.
             first, last = min(ranges)[0], max(start + length for start, length in ranges)
             with path.open("rb") as file:
-                data = os.pread(file.fileno(), last - first, first)
+                file.seek(first)
+                data = file.read(last - first)
             return [data[start - first : start - first + length] for start, length in ranges]
 
         return await self._do(name, read)
 
     async def size(self, name: str) -> int:
-        return await self._do(name, lambda path: path.stat().st_size if path.exists() else 0)
+        return await self._do(name, lambda path: found.st_size if (found := paths.status(path)) else 0)
 
     async def write(self, name: str, data: bytes, *, replace: bool = True) -> bool:
         def write(path: Path) -> bool:
-            _make_directory(path.parent)
+            make_directory(path.parent)
             partial = path.with_name(f"{uuid.uuid4().hex}.partial")
             try:
                 with open(os.open(partial, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
                     file.write(data)
                     file.flush()
                     os.fsync(file.fileno())
-                (os.replace if replace else os.link)(partial, path)
-            except FileExistsError:
+                if replace:
+                    os.replace(partial, path)
+                    return True
+                with suppress(FileExistsError):
+                    os.link(partial, path)
+                    return True
                 return False
             finally:
                 partial.unlink(missing_ok=True)
                 sync_directory(path.parent)
-            return True
 
         return await self._do(name, write)
 
     async def entries(self, folder: str) -> dict[str, Entry]:
         def scan(path: Path) -> dict[str, Entry]:
-            found = {}
-            for file in path.iterdir() if path.exists() else ():
-                with suppress(FileNotFoundError):
-                    status = file.stat()
-                    found[f"{folder}/{file.name}"] = Entry(status.st_size, status.st_mtime)
-            return found
+            return {
+                f"{folder}/{file.name}": Entry(status.st_size, status.st_mtime)
+                for file in paths.inside(path)
+                if (status := paths.status(file))
+            }
 
         return await self._do(folder, scan)
 
@@ -137,12 +149,26 @@ class Directory:
 
         await self._do(name, delete)
 
+    async def flush(self, folder: str) -> None:
+        def flush(path: Path) -> None:
+            with suppress(FileNotFoundError):
+                sync_directory(path)
 
-def _make_directory(path: Path) -> None:
-    if not path.is_dir():
-        _make_directory(path.parent)
-        path.mkdir(mode=0o700, exist_ok=True)
-        sync_directory(path.parent)
+        await self._do(folder, flush)
+
+
+def _s3_code(error: Exception) -> str | None:
+    return code[1] if (code := re.search(r"<Code>([A-Za-z]{1,40})</Code>", str(error))) else None
+
+
+@contextmanager
+def _unless_absent() -> Iterator[None]:
+    """A 404 may also be about the bucket. An answer to HEAD has no code, and so cannot say."""
+    try:
+        yield
+    except (FileNotFoundError, exceptions.NotFoundError) as error:
+        if _s3_code(error) not in (None, "NoSuchKey"):
+            raise
 
 
 class Bucket:
@@ -153,7 +179,14 @@ class Bucket:
                 bucket,
                 prefix=prefix or None,
                 client_options={"allow_http": True},  # Only an endpoint that the operator gave can be HTTP.
-                retry_config={"max_retries": 6, "retry_timeout": timedelta(seconds=20)},
+                retry_config={
+                    "retry_timeout": timedelta(seconds=RETRY_S),
+                    "max_retries": round(RETRY_S / _FIRST_BACKOFF_S),  # So that the time runs out first.
+                    "backoff": {
+                        "init_backoff": timedelta(seconds=_FIRST_BACKOFF_S),
+                        "max_backoff": timedelta(seconds=_LONGEST_BACKOFF_S),
+                    },
+                },
             )
 
     # The library's own async calls run on threads that can abort the interpreter as it exits, so we use ours.
@@ -164,15 +197,15 @@ class Bucket:
         try:
             yield
         except (exceptions.BaseError, OSError, ValueError) as error:
-            if code := re.search(r"<Code>([A-Za-z]{1,40})</Code>", str(error)):
-                why = f"the server answered {code[1]}"
+            if code := _s3_code(error):
+                why = f"the server answered {code}"
             else:
                 why = f"the request failed ({type(error).__name__})"
             advice = "Check the bucket, and AWS_ENDPOINT_URL, AWS_REGION and the credentials on every host"
             raise _unusable(f"{self._url}/{name}", f"{why}. {advice}") from None
 
     async def read(self, name: str) -> bytes | None:
-        with self._errors(name), suppress(FileNotFoundError, exceptions.NotFoundError):
+        with self._errors(name), _unless_absent():
             return await asyncio.to_thread(lambda: bytes(self._store.get(name).bytes()))
         return None
 
@@ -183,16 +216,26 @@ class Bucket:
             return list(map(bytes, parts))
 
     async def size(self, name: str) -> int:
-        with self._errors(name), suppress(FileNotFoundError, exceptions.NotFoundError):
+        with self._errors(name), _unless_absent():
             return (await asyncio.to_thread(self._store.head, name))["size"]
         return 0
 
     async def write(self, name: str, data: bytes, *, replace: bool = True) -> bool:
-        with self._errors(name), suppress(exceptions.AlreadyExistsError):
-            mode = "overwrite" if replace else "create"
-            await asyncio.to_thread(self._store.put, name, data, mode=mode, use_multipart=False)  # type: ignore[arg-type]
-            return True
-        return False
+        """The library says "already exists" for a 409 too, by which S3 means "not written, try again"."""
+        mode = "overwrite" if replace else "create"
+        deadline, backoff_s = time.monotonic() + RETRY_S, _FIRST_BACKOFF_S
+        with self._errors(name):
+            while True:
+                try:
+                    await asyncio.to_thread(self._store.put, name, data, mode=mode, use_multipart=False)  # type: ignore[arg-type]
+                    return True
+                except exceptions.AlreadyExistsError:
+                    if not replace and await self.read(name) is not None:
+                        return False
+                    if time.monotonic() > deadline:
+                        raise
+                await asyncio.sleep(backoff_s)
+                backoff_s = min(2 * backoff_s, _LONGEST_BACKOFF_S)
 
     async def entries(self, folder: str) -> dict[str, Entry]:
         with self._errors(folder):
@@ -200,8 +243,11 @@ class Bucket:
         return {each["path"]: Entry(each["size"], each["last_modified"].timestamp()) for each in listed}
 
     async def delete(self, name: str) -> None:
-        with self._errors(name), suppress(FileNotFoundError, exceptions.NotFoundError):
+        with self._errors(name), _unless_absent():
             await asyncio.to_thread(self._store.delete, name)
+
+    async def flush(self, folder: str) -> None:
+        """An object that can be seen is durable."""
 
 
 _bucket = lru_cache(maxsize=8)(Bucket)

@@ -1,16 +1,20 @@
 """Keeping a prune from deleting files that a save under way is about to name.
 
 Each leaves a marker and then looks for the other's, so at least one of the two sees the other.
+A marker lapses, so this only saves work. It is `doomed.py` that keeps a saved checkpoint whole.
 """
 
 import asyncio
+import logging
 import uuid
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, contextmanager
 from typing import Literal
 
 from rollbook.archive.stores import Store
 from rollbook.core.errors import ApiError
+
+logger = logging.getLogger(__name__)
 
 _FOLDER = "busy"
 _RENEW_S = 10
@@ -24,6 +28,14 @@ class Busy(ApiError):
         super().__init__(503, "archive_busy", message)
 
 
+@contextmanager
+def _going_on_without(what: str) -> Iterator[None]:
+    try:
+        yield
+    except ApiError as error:
+        logger.warning("Could not %s: %s", what, error)
+
+
 @asynccontextmanager
 async def turn(store: Store, kind: Literal["save", "prune"]) -> AsyncIterator[None]:
     """Any number of saves, or any number of prunes, may have a turn at once."""
@@ -35,7 +47,7 @@ async def turn(store: Store, kind: Literal["save", "prune"]) -> AsyncIterator[No
             try:
                 await asyncio.wait_for(over.wait(), _RENEW_S)
             except TimeoutError:
-                with suppress(ApiError):
+                with _going_on_without(f"renew the marker of a {kind}"):
                     await store.write(mine, b"")
 
     await store.write(mine, b"")
@@ -52,5 +64,5 @@ async def turn(store: Store, kind: Literal["save", "prune"]) -> AsyncIterator[No
     finally:
         over.set()
         await renewing
-        with suppress(ApiError):
+        with _going_on_without(f"remove the marker of a {kind}, which lapses in {STALE_S} s"):
             await store.delete(mine)

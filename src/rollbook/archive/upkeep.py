@@ -4,6 +4,7 @@ import re
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from rollbook.archive.doomed import dooming
 from rollbook.archive.files import Archive, Manifest, manifest_file
 from rollbook.archive.turns import Busy, turn
 
@@ -26,10 +27,11 @@ async def verify(archive: Archive, manifest: Manifest) -> None:
 
 
 async def prune(archive: Archive, keep: int | None, drop: Sequence[str], *, dry_run: bool = False) -> Pruned:
-    """Remove the checkpoints in `drop` and all but the last `keep`, then the files that no other one needs.
+    """Remove the checkpoints in `drop` and all but the newest `keep`, then the files that no other one needs.
 
     Manifests go first, so a prune that is cut short leaves only spare files. A damaged manifest that is not
-    in `drop` stops it, since nothing then says which files are needed.
+    in `drop` stops it, since nothing then says which files are needed. The manifests are read twice, and a
+    file goes only if neither reading needs it.
     """
     for unknown in set(drop) - set(await archive.names()):
         await archive.manifest(unknown)
@@ -39,7 +41,8 @@ async def prune(archive: Archive, keep: int | None, drop: Sequence[str], *, dry_
         for manifest in kept:
             await archive.require_files(manifest)
     dropped = [*dict.fromkeys(drop), *(manifest.checkpoint.name for manifest in old)]
-    spare = await _spare(archive, kept)
+    ours = {file: size for file, size in (await archive.sizes()).items() if _OURS.fullmatch(file)}
+    spare = _unneeded(ours, kept)
     if dry_run:
         return Pruned(dropped, spare)
     for name in dropped:
@@ -47,8 +50,8 @@ async def prune(archive: Archive, keep: int | None, drop: Sequence[str], *, dry_
     if not spare:
         return Pruned(dropped, spare)
     try:
-        async with turn(archive.store, "prune"):
-            spare = await _spare(archive, await archive.manifests())  # A save may have ended meanwhile.
+        async with turn(archive.store, "prune"), dooming(archive, spare):
+            spare = _unneeded(spare, await archive.manifests())  # A save may have ended meanwhile.
             for file in spare:
                 await archive.store.delete(file)
     except Busy:
@@ -56,7 +59,6 @@ async def prune(archive: Archive, keep: int | None, drop: Sequence[str], *, dry_
     return Pruned(dropped, spare)
 
 
-async def _spare(archive: Archive, kept: list[Manifest]) -> dict[str, int]:
+def _unneeded(sizes: dict[str, int], kept: list[Manifest]) -> dict[str, int]:
     needed = {file for manifest in kept for file in manifest.files}
-    sizes = await archive.sizes()
-    return {file: size for file, size in sizes.items() if _OURS.fullmatch(file) and file not in needed}
+    return {file: size for file, size in sizes.items() if file not in needed}

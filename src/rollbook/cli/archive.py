@@ -88,7 +88,7 @@ def load(
 
 @app.command("list")
 def list_saved(location: Location, as_json: Json = False) -> None:
-    """List an archive's checkpoints, with the one saved last at the end.
+    """List an archive's checkpoints, with the newest at the end.
 
     \b
     Example:
@@ -161,7 +161,7 @@ def verify(
 def prune(
     location: Location,
     keep: Annotated[
-        int | None, Option(min=1, metavar="N", help="Keep the N that were saved last.", show_default="all")
+        int | None, Option(min=1, metavar="N", help="Keep the N newest.", show_default="all")
     ] = None,
     drop: Annotated[
         list[str] | None, Option(metavar="NAME", help="Remove this one. May be repeated.")

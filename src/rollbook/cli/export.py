@@ -13,6 +13,7 @@ from typing import Annotated, Any, BinaryIO, Literal
 import typer
 from typer import Argument, Option
 
+from rollbook import paths
 from rollbook.cli.archive import opened
 from rollbook.cli.connect import Exit, Json, Target, fail, with_target
 from rollbook.cli.output import print_json
@@ -56,7 +57,7 @@ def export(
         fail("--finished chooses among samples, so it does not go with --calls.", Exit.USAGE)
     if archive is not None and target.named:
         fail("--archive reads with no cluster, so it does not go with --dir, --config or --url.", Exit.USAGE)
-    if file.is_dir() or (file.exists() and not force):
+    if paths.is_directory(file) or (paths.exists(file) and not force):
         fail(f"{file} exists. Choose another name, or add --force to replace a file.", Exit.USAGE)
 
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # Or importing NumPy starts a spinning thread a core.

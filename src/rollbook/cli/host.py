@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from typer import Argument, Option
 
+from rollbook import paths
 from rollbook.cli.connect import Exit, Json, Target, fail, with_target
 from rollbook.cli.output import plain, print_json, print_table
 
@@ -95,7 +96,7 @@ def _operating(target: Target, as_json: bool) -> Iterator[_Operator]:
         directory, config = where.directory, where.config
         if directory:
             directory = directory.expanduser().resolve()
-            directory = directory.parent if directory.is_file() else directory
+            directory = directory.parent if paths.is_file(directory) else directory
         try:
             yield _Operator(book, directory, config and config.expanduser())
         except ConfigError as error:

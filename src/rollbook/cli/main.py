@@ -2,6 +2,7 @@
 
 import atexit
 import gc
+import sys
 from typing import Annotated
 
 import typer
@@ -28,6 +29,7 @@ from rollbook.cli import (
     up,
     verify,
 )
+from rollbook.cli.output import plain
 
 app = typer.Typer(
     name="rollbook",
@@ -102,4 +104,7 @@ def main() -> None:
     # Collecting during imports and at exit would be a quarter of a short command's time.
     gc.set_threshold(10_000)
     atexit.register(gc.freeze)
-    app(prog_name="rollbook")
+    try:
+        app(prog_name="rollbook")
+    except OSError as error:
+        sys.exit(f"rollbook: {plain(str(error))}")

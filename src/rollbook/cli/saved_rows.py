@@ -27,7 +27,7 @@ def saved_samples(archive: Archive, name: str | None, state: Literal["finished"]
 
 
 def _open(archive: Archive, name: str | None) -> Offline:
-    """Without a name, the checkpoint that was saved last."""
+    """Without a name, the newest checkpoint."""
     found = asyncio.run(archive.manifests()) if name is None else [asyncio.run(archive.manifest(name))]
     if not found:
         raise ApiError(404, "unknown_checkpoint", f"There are no checkpoints in {archive.location}.")

@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 
 import typer
 
+from rollbook import paths
 from rollbook.cli.connect import Exit, fail
 from rollbook.cli.output import print_json
 
@@ -122,7 +123,9 @@ def up(
         raise typer.BadParameter(str(error), param_hint="--stub-args") from error
     given = {
         "api_key": os.environ.get("ROLLBOOK_UPSTREAM_KEY"),
-        "tokenizer": os.path.abspath(tokenizer) if tokenizer and os.path.isdir(tokenizer) else tokenizer,
+        "tokenizer": os.path.abspath(tokenizer)
+        if tokenizer and paths.is_directory(Path(tokenizer))
+        else tokenizer,
         "renderer": "" if tokenizer == "" and renderer is None else renderer,
         "routed_experts": routed_experts,
         "update_patience_s": update_patience,

@@ -14,7 +14,7 @@ import msgspec
 from msgspec import Struct
 from yarl import URL
 
-from rollbook import config, tls
+from rollbook import config, paths, tls
 from rollbook.client.errors import RollbookError
 
 _ROLLOUT_ID = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:-]{0,199}")
@@ -53,9 +53,9 @@ class Cluster:
     @classmethod
     def from_dir(cls, path: str | PathLike[str]) -> "Cluster":
         file = Path(path).expanduser()
-        if not file.is_file() and file.name != "cluster.json":
-            file /= "cluster.json"
         try:
+            if not paths.is_file(file) and file.name != "cluster.json":
+                file /= "cluster.json"
             found = msgspec.json.decode(file.read_bytes(), type=_ClusterFile)
         except FileNotFoundError as error:
             raise RollbookError(f"There is no {file}. `rollbook up` writes it once it is ready.") from error

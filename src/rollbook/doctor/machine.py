@@ -7,6 +7,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from rollbook import paths
 from rollbook.config import Config
 from rollbook.core.cluster.space import Marks, Room
 from rollbook.core.limits import MIB
@@ -40,7 +41,7 @@ def disk(config: Config, host: str) -> list[Finding]:
     directory = config.host_dir(host)
     check = Check("disk", str(directory))
     try:
-        nearest = next(folder for folder in (directory, *directory.parents) if folder.exists())
+        nearest = next(folder for folder in (directory, *directory.parents) if paths.exists(folder))
         syncs = _time_syncs(nearest)
     except OSError as error:
         advice = "Run this as the node's user. Create the directory for that user, or change `dir`."

@@ -12,6 +12,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from rollbook import paths
 from rollbook.config import Config, ConfigError
 from rollbook.durable import write_private
 from rollbook.tls import CA, CERTIFICATE, KEY
@@ -36,7 +37,7 @@ def issue(config: Config) -> bool:
     if not problem_with(config):
         return False
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    ca, ca_key = _stored_ca(folder) if (folder / CA).exists() else _new_ca(folder)
+    ca, ca_key = _stored_ca(folder) if paths.exists(folder / CA) else _new_ca(folder)
     key = ec.generate_private_key(ec.SECP256R1())
     # etcd's JSON gateway shows the server's certificate as a client, so it must serve as both.
     purposes = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
@@ -57,7 +58,7 @@ def problem_with(config: Config) -> str | None:
     """Why the hosts could not use the folder's certificate, which TLS would only say to the other end."""
     assert config.certificates
     folder = Path(config.certificates)
-    if missing := [name for name in (CA, CERTIFICATE, KEY) if not (folder / name).exists()]:
+    if missing := [name for name in (CA, CERTIFICATE, KEY) if not paths.exists(folder / name)]:
         return f"{folder} has no {missing[0]}"
     path = folder / CERTIFICATE
     try:

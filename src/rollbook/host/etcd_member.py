@@ -26,7 +26,7 @@ from urllib.parse import urlsplit
 
 from aiohttp import web
 
-from rollbook import tls
+from rollbook import paths, tls
 from rollbook.adapters.control import joining_marker
 from rollbook.adapters.etcd import EtcdStore
 from rollbook.adapters.etcd_gateway import Json
@@ -49,7 +49,7 @@ STOP_GRACE_S = 1.0
 
 
 def has_data(config: Config, host: str) -> bool:
-    return any((config.host_dir(host) / "etcd" / "member" / "wal").glob("*.wal"))
+    return bool(paths.inside(config.host_dir(host) / "etcd" / "member" / "wal", "*.wal"))
 
 
 def survivor_marker(config: Config, host: str) -> Path:
@@ -146,7 +146,7 @@ class Member:
         log.info("etcd starts from its disk: the other members have no quorum")
         # Ignored if the data is whole. If it is not, "existing" forbids a new cluster.
         flags = bootstrap_flags("existing", {self._host: self._peer_url})
-        if (marker := survivor_marker(self._config, self._host)).exists():
+        if paths.exists(marker := survivor_marker(self._config, self._host)):
             log.warning("etcd forgets the other members, as `rollbook recover` asked")
             marker.unlink()
             sync_directory(self._data)
@@ -154,7 +154,7 @@ class Member:
         return flags
 
     def _may_found(self) -> bool:
-        return self._is_founder and (not self._has_data() or self._founding.exists())
+        return self._is_founder and (not self._has_data() or paths.exists(self._founding))
 
     def _found(self) -> list[str]:
         log.info("etcd founds a new cluster: no member has any data")
@@ -192,12 +192,14 @@ class Member:
     def _wipe(self) -> None:
         """Renames first, so that a crash leaves all of the data or none."""
         discarded = self._data.with_name("etcd.discarded")
-        shutil.rmtree(discarded, ignore_errors=True)
+        with suppress(FileNotFoundError):
+            shutil.rmtree(discarded)
         with suppress(FileNotFoundError):
             self._data.rename(discarded)
         self._data.mkdir(mode=0o700)
         sync_directory(self._data.parent)
-        shutil.rmtree(discarded, ignore_errors=True)
+        with suppress(FileNotFoundError):
+            shutil.rmtree(discarded)
 
     async def _become_voter(self, peers: Peers, etcd: asyncio.subprocess.Process) -> bool:
         """False if etcd exits, or is still left out long after the others have a quorum."""

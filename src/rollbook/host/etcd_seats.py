@@ -48,7 +48,7 @@ class Seats:
         self._host = host
         self._file = config.host_dir(host) / "etcd-seats.json"
         self._known = _Known(tuple(config.etcd_members()))
-        with suppress(OSError, msgspec.DecodeError):  # The disk may be empty, old or damaged.
+        with suppress(FileNotFoundError, msgspec.DecodeError):  # The disk may be empty, old or damaged.
             self._known = msgspec.json.decode(self._file.read_bytes(), type=_Known)
         self._open: tuple[EtcdStore, View] | None = None
 

@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 
+from rollbook import paths
 from rollbook.config import Config, ConfigError, load
 from rollbook.durable import write_private
 from rollbook.host import certificates
@@ -14,11 +15,11 @@ from rollbook.host import certificates
 
 def initialize(path: Path, settings: dict[str, Any]) -> str:
     """Writes a new cluster's file, or keeps the one there, and then its certificates. Says what it did."""
-    if path.exists() and settings:
+    if paths.exists(path) and settings:
         raise ConfigError(f"{path} exists. Edit it, and run this with only --config to match certificates.")
     folder = {"certificates": f"{path.stem}-tls"}
     try:
-        if not path.exists():
+        if not paths.exists(path):
             text = msgspec.toml.encode(_new_config(settings | folder))
             path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             write_private(path, text)

@@ -9,6 +9,7 @@ from typing import Any, Literal, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from rollbook import paths
 from rollbook.config import HOST_NAME, HOST_NAME_RULE, Config, ConfigError, Engine, Host, http_url, load
 from rollbook.durable import write_private
 
@@ -59,7 +60,7 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
         return next(value for value in (wish, was, default) if value is not None)
 
     # The command that created the cluster still reopens it after `rollbook host` has changed it.
-    wished_hosts = None if (directory / _HOSTS_CHANGED).exists() else wishes.hosts
+    wished_hosts = None if paths.exists(directory / _HOSTS_CHANGED) else wishes.hosts
     hosts = fixed("--hosts", wished_hosts, len(stored.hosts) if stored else None, 3)
     workers = fixed("--workers", wishes.workers, stored.workers if stored else None, 2)
     control = fixed("--control", wishes.control, stored.control if stored else None, "sqlite")
@@ -128,7 +129,7 @@ def with_host(directory: Path, name: str) -> Config:
         return config
     if not re.fullmatch(HOST_NAME, name):
         raise ConfigError(HOST_NAME_RULE)
-    if (directory / name).exists() and not (directory / name / "node.log").exists():
+    if paths.exists(directory / name) and not paths.exists(directory / name / "node.log"):
         raise ConfigError(f"{directory / name} is not a host's directory. Choose another name.")
     size, taken = config.ports_per_host, [port for _, port in config.sites().values()]
     # Above the others if possible, since a client may still have a removed host's URLs.
@@ -162,16 +163,23 @@ def _require_stored(directory: Path) -> Config:
 
 
 def _stored(directory: Path) -> Config | None:
-    if (directory / CONFIG_NAME).exists():
+    if paths.exists(directory / CONFIG_NAME):
         stored = load(directory / CONFIG_NAME)
         if any(host.address != LOOPBACK for host in stored.hosts):
             raise ConfigError(
                 f"{directory / CONFIG_NAME} was not written by `rollbook up`. Use another --dir."
             )
         return stored
-    if (directory / "h0").exists() or any(directory.glob("*/ledger")):
+    if paths.exists(directory / "h0") or any(map(_has_ledger, paths.inside(directory))):
         raise ConfigError(f"{directory} has a cluster's data but no {CONFIG_NAME}. Put that file back.")
     return None
+
+
+def _has_ledger(folder: Path) -> bool:
+    try:
+        return paths.exists(folder / "ledger")
+    except PermissionError:  # Such as `lost+found`. No host of ours could have run there.
+        return False
 
 
 def _stub_url(port: int) -> str:

@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from rollbook.config import Config, ConfigError
-from rollbook.durable import sync_directory
+from rollbook.durable import make_directory
 
 LOCK_WAIT_S = 2.0
 
@@ -20,10 +20,7 @@ LOCK_WAIT_S = 2.0
 def claim_dir(path: Path, command: str) -> Iterator[int]:
     """Creates and locks a private directory. The lock lasts while any process has the yielded descriptor."""
     try:
-        created = [folder for folder in (path, *path.parents) if not folder.exists()]
-        path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        for folder in created:
-            sync_directory(folder.parent)
+        make_directory(path)
         descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
     except OSError as error:
         raise ConfigError(f"Cannot use the directory {path}: {error.strerror}.") from error
@@ -39,7 +36,7 @@ def claim_dir(path: Path, command: str) -> Iterator[int]:
 
 
 def is_claimed(path: Path) -> bool:
-    """Whether a running node has this directory."""
+    """Whether a running node has this directory. The doctor's disk check reports one that cannot be used."""
     try:
         descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
     except OSError:

@@ -46,3 +46,6 @@ class Bucket:
     async def delete(self, name: str) -> None:
         await self._travel()
         self._files.pop(name, None)
+
+    async def flush(self, folder: str) -> None:
+        await self._travel()

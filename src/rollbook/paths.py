@@ -1,0 +1,38 @@
+"""Asking what is on a disk. Only "no such file" means that a file is absent, and any other error is raised.
+
+The standard library's own questions do not tell the two apart. `os.path.exists` and `os.walk` hide every
+error, as `Path.glob` does from Python 3.13 and `Path.exists` from 3.14.
+"""
+
+import os
+import stat
+from fnmatch import fnmatchcase
+from pathlib import Path
+
+
+def status(path: Path) -> os.stat_result | None:
+    try:
+        return path.stat()
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+
+
+def exists(path: Path) -> bool:
+    return status(path) is not None
+
+
+def is_directory(path: Path) -> bool:
+    return (found := status(path)) is not None and stat.S_ISDIR(found.st_mode)
+
+
+def is_file(path: Path) -> bool:
+    return (found := status(path)) is not None and stat.S_ISREG(found.st_mode)
+
+
+def inside(folder: Path, pattern: str = "*") -> list[Path]:
+    """Those whose names match, in no order. A folder that is absent has none."""
+    try:
+        names = os.listdir(folder)
+    except FileNotFoundError:
+        return []
+    return [folder / name for name in names if fnmatchcase(name, pattern)]

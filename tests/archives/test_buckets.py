@@ -1,0 +1,78 @@
+"""What a bucket's answers mean. The server gives the answers that each test lists, and then says 200."""
+
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from rollbook.archive import stores
+from rollbook.core.errors import ApiError
+
+CONFLICT, TAKEN = (409, "ConditionalRequestConflict"), (412, "PreconditionFailed")
+ABSENT, SLOW_DOWN = (404, "NoSuchKey"), (503, "SlowDown")
+
+
+@pytest.fixture
+def bucket(aws, monkeypatch):
+    script, stored = [], []
+
+    class Handler(BaseHTTPRequestHandler):
+        def answer(self):
+            sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            status, code = script.pop(0) if script else (200, None)
+            if status == 200 and self.command == "PUT":
+                stored.append(sent)
+            body = f"<Error><Code>{code}</Code></Error>".encode() if code else b""
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(body)))
+            self.send_header("ETag", '"1"')
+            self.send_header("Connection", "close")
+            self.end_headers()
+            self.wfile.write(body)
+
+        do_GET = do_PUT = answer
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{server.server_port}")
+        monkeypatch.setattr(stores, "_FIRST_BACKOFF_S", 0.002)
+        monkeypatch.setattr(stores, "_LONGEST_BACKOFF_S", 0.01)
+
+        def answering(*answers):
+            script.extend(answers)
+            return stores.Bucket("runs", ""), stored
+
+        yield answering
+        server.shutdown()
+
+
+@pytest.mark.parametrize(
+    ("replace", "answers"),
+    [(False, [CONFLICT, ABSENT] * 2), (True, [(409, "OperationAborted")] * 2), (True, [SLOW_DOWN] * 12)],
+    ids=["conditional", "plain", "throttled"],
+)
+async def test_a_put_that_was_turned_away_is_made_again(bucket, replace, answers):
+    store, stored = bucket(*answers)
+    assert await store.write("a/b", b"ours", replace=replace)
+    assert stored == [b"ours"]
+
+
+@pytest.mark.parametrize("answer", [CONFLICT, TAKEN])
+async def test_a_put_gives_way_to_an_object_that_is_there(bucket, answer):
+    store, stored = bucket(answer)
+    assert not await store.write("a/b", b"ours", replace=False)
+    assert not stored
+
+
+async def test_conflicts_that_never_end_are_an_error(bucket, monkeypatch):
+    store, _ = bucket(*[CONFLICT, ABSENT] * 100)
+    monkeypatch.setattr(stores, "RETRY_S", 0)
+    with pytest.raises(ApiError, match="ConditionalRequestConflict"):
+        await store.write("a/b", b"ours", replace=False)
+
+
+async def test_a_missing_bucket_is_not_a_missing_file(bucket):
+    store, _ = bucket(ABSENT, (404, "NoSuchBucket"))
+    assert await store.read("a/b") is None
+    with pytest.raises(ApiError, match="NoSuchBucket"):
+        await store.read("a/b")

@@ -1,0 +1,142 @@
+"""A prune never costs a checkpoint that it was to keep, whatever fails or is suspended."""
+
+import asyncio
+import errno
+import os
+import shutil
+from contextlib import suppress
+from itertools import count, permutations
+
+import pytest
+
+from rollbook.archive import upkeep
+from rollbook.archive.files import Archive, Manifest, oldest_first
+from rollbook.core.cluster.run import Checkpoint
+from rollbook.core.errors import ApiError
+from tests.archives.support import files, listing, loaded, rollbook, save
+
+
+def three_checkpoints(scene):
+    taken = []
+    for _ in range(3):
+        scene.agent().turn()
+        taken.append(scene.checkpoint().take())
+    return taken
+
+
+def names(location):
+    return [manifest.checkpoint.name for manifest in asyncio.run(Archive(str(location)).manifests())]
+
+
+def verify(location, name):
+    archive = Archive(str(location))
+    asyncio.run(upkeep.verify(archive, asyncio.run(archive.manifest(name))))
+
+
+def fail_one_call(patch, under, nth, number):
+    """Returns the list that the failed call's path is put in."""
+    calls, failed = count(), []
+
+    def failing(real):
+        def call(path, *arguments, **options):
+            if str(path).startswith(str(under)) and next(calls) == nth:
+                failed.append(path)
+                raise OSError(number, os.strerror(number))
+            return real(path, *arguments, **options)
+
+        return call
+
+    for name in ("stat", "listdir", "scandir", "open", "unlink", "replace"):
+        patch.setattr(os, name, failing(getattr(os, name)))
+    return failed
+
+
+def test_no_single_failed_call_costs_a_kept_checkpoint(new_scene, tmp_path):
+    whole, copy = tmp_path / "whole", tmp_path / "copy"
+    *_, second, third = taken = three_checkpoints(new_scene())
+    for checkpoint in taken:
+        save(checkpoint, whole).ok()
+    (whole / "data" / f"{'0' * 32}.partial").touch()
+    for number in (errno.ESTALE, errno.ENOENT):  # A file system that is being mounted again can say either.
+        for nth in count():
+            shutil.copytree(whole, copy)
+            with pytest.MonkeyPatch.context() as patch, suppress(ApiError):
+                failed = fail_one_call(patch, copy, nth, number)
+                asyncio.run(upkeep.prune(Archive(str(copy)), 2, ()))
+            verify(copy, second.name)
+            verify(copy, third.name)
+            shutil.rmtree(copy)
+            if not failed:
+                break
+        assert nth > 20
+
+
+def test_the_newest_is_kept_in_whatever_order_they_were_saved_or_repaired(new_scene, tmp_path):
+    location = tmp_path / "archive"
+    taken = three_checkpoints(new_scene())
+    for lost in ("nothing", "data/*.index", "checkpoints/*"):
+        for file in files(location, lost):
+            file.unlink()
+        for checkpoint in reversed(taken):
+            save(checkpoint, location).ok()
+        assert names(location) == [checkpoint.name for checkpoint in taken]
+
+    successor = new_scene()
+    successor.agent().turn()
+    newest = successor.checkpoint().take()
+    save(newest, location).ok()
+    for file in files(location, "data/*.index"):
+        file.unlink()
+    for checkpoint in (newest, *taken):
+        save(checkpoint, location).ok()
+    rollbook("archive", "prune", location, "--keep", 1)
+    assert rollbook("archive", "verify", location) == f"{newest.name}: sound\n"
+
+
+def test_a_successor_is_newer_than_what_it_loaded_and_than_what_it_left_behind():
+    def manifest(name, epoch, writer, saved_at, loaded_from=None):
+        return Manifest(
+            Checkpoint(name, "committed", epoch, 1, loaded_from=loaded_from), writer, saved_at, []
+        )
+
+    wanted = [
+        manifest("saved again by the successor", 5, "b", 90, loaded_from="a"),
+        manifest("left behind", 9, "a", 20),
+        manifest("the successor's", 7, "b", 30),
+    ]
+    for some in (wanted, wanted[::2]):
+        assert all(oldest_first(order) == some for order in permutations(some))
+
+
+@pytest.mark.parametrize("suspended_in", ["write doomed/", "entries checkpoints", "delete data/"])
+def test_a_prune_that_outlives_its_marker_deletes_nothing_that_was_saved_meanwhile(
+    new_scene, location, suspended_in
+):
+    """The cluster that saves has loaded the checkpoint, so it would reuse both its packs and their names."""
+    old, new = new_scene(), new_scene()
+    original = three_checkpoints(old)[-1]
+    save(original, location).ok()
+    checkpoint = loaded(new, original, location)
+    archive, (method, prefix) = Archive(location), suspended_in.split()
+    store, saves = archive.store, []
+
+    class Suspending:
+        def __getattr__(self, name):
+            return self.suspend if name == method else getattr(store, name)
+
+        async def suspend(self, name, *arguments):
+            if name.startswith(prefix) and (markers := await store.entries("busy")):
+                for marker in markers:  # As the save would, once they have lapsed.
+                    await store.delete(marker)
+                saves.append(save(checkpoint, location).ok())
+            return await getattr(store, method)(name, *arguments)
+
+    archive.store = Suspending()
+    asyncio.run(upkeep.prune(archive, None, [checkpoint.name]))
+    assert len(saves) == 1
+    assert not asyncio.run(store.entries("doomed"))
+    verify(location, checkpoint.name)
+    path = f"{checkpoint.path}/calls?include=reply,tokens"
+    new.cluster.request("DELETE", checkpoint.path).ok()
+    loaded(new, original, location)
+    assert listing(new.cluster, path) == listing(old.cluster, path)
