@@ -4,8 +4,8 @@ It keeps no state between requests, so any of them may be repeated on any worker
 """
 
 import asyncio
+import logging
 import time
-from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -21,6 +21,8 @@ from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.errors import ApiError
 from rollbook.protocol.waiting import every
 from rollbook.protocol.workers.worker import Worker
+
+logger = logging.getLogger(__name__)
 
 _ROUNDS = 4
 """A save usually takes two: one writes, and the next finds nothing to do."""
@@ -102,10 +104,12 @@ class Archivist:
         names = set(await archive.names())
         known = [each for each in await self._view.checkpoints() if each.name in names]
         for each in sorted(known, key=lambda each: (_precedes(each, checkpoint), each.epoch), reverse=True):
-            with suppress(Damaged):
+            try:
                 manifest = await archive.find(each.name)
                 if manifest and manifest.writer == self._view.run.cluster:
                     return manifest
+            except Damaged as error:
+                logger.warning("%s A save goes on without it.", error)
         return None
 
 

@@ -1,8 +1,8 @@
 """Moving one block of rollouts between a shard and an archive. Any worker may do it, any number of times."""
 
 import asyncio
+import logging
 from collections import defaultdict
-from contextlib import suppress
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -19,6 +19,8 @@ from rollbook.core.saved import Place, SavedCall
 from rollbook.core.tally import Tally
 from rollbook.protocol.waiting import every
 from rollbook.protocol.workers.ledger import Ledger
+
+logger = logging.getLogger(__name__)
 
 PACK_BYTES = 2**23
 # A keeper handles a command without yielding, so these bound the delay that a transfer causes a call.
@@ -108,8 +110,10 @@ async def _archived(
     """
     saved: dict[str, Place | None] = {}
     if earlier := job.earlier:
-        with suppress(Damaged):
+        try:
             saved = {call.id: call.place for _, call in calls_of(await archive.rollouts(earlier))}
+        except Damaged as error:
+            logger.warning("%s A save writes its rows again.", error)
     by_pack: dict[str, list[tuple[SavedCall, Place]]] = defaultdict(list)
     for _, call in calls:
         if (place := saved.get(call.id) or call.place) and files.pack_file(place.pack) not in job.doomed:

@@ -7,12 +7,13 @@ A marker lapses, so this only saves work. It is `doomed.py` that keeps a saved c
 import asyncio
 import logging
 import uuid
-from collections.abc import AsyncIterator, Iterator
-from contextlib import asynccontextmanager, contextmanager
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from typing import Literal
 
 from rollbook.archive.stores import Store
 from rollbook.core.errors import ApiError
+from rollbook.protocol.trouble import Trouble
 
 logger = logging.getLogger(__name__)
 
@@ -28,26 +29,18 @@ class Busy(ApiError):
         super().__init__(503, "archive_busy", message)
 
 
-@contextmanager
-def _going_on_without(what: str) -> Iterator[None]:
-    try:
-        yield
-    except ApiError as error:
-        logger.warning("Could not %s: %s", what, error)
-
-
 @asynccontextmanager
 async def turn(store: Store, kind: Literal["save", "prune"]) -> AsyncIterator[None]:
     """Any number of saves, or any number of prunes, may have a turn at once."""
     mine, other = f"{_FOLDER}/{uuid.uuid4().hex}.{kind}", "prune" if kind == "save" else "save"
-    over = asyncio.Event()
+    over, marking = asyncio.Event(), Trouble(logger, f"Renewing or removing the marker of a {kind}")
 
     async def renew() -> None:
         while not over.is_set():
             try:
                 await asyncio.wait_for(over.wait(), _RENEW_S)
             except TimeoutError:
-                with _going_on_without(f"renew the marker of a {kind}"):
+                with marking.catching(ApiError):
                     await store.write(mine, b"")
 
     await store.write(mine, b"")
@@ -64,5 +57,5 @@ async def turn(store: Store, kind: Literal["save", "prune"]) -> AsyncIterator[No
     finally:
         over.set()
         await renewing
-        with _going_on_without(f"remove the marker of a {kind}, which lapses in {STALE_S} s"):
+        with marking.catching(ApiError):
             await store.delete(mine)
