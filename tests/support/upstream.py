@@ -27,7 +27,10 @@ class Upstream:
         """By the reply's text."""
         self._seeds = itertools.count()
 
-    def generate(self, request):
+    def draw(self, request):
+        return ""
+
+    def generate(self, request, draw):
         generation = Model(next(self._seeds), latency_s=LogNormal(0, 0)).generate(request)
         self.generations[generation.message["content"]] = generation
         return generation
