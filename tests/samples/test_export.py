@@ -151,7 +151,7 @@ def test_values_that_first_appear_late_in_a_large_file_load_too(load, tmp_path, 
     """`datasets` guesses the types of JSON from its first 10 MB."""
     length = GROUP_TOKENS // 4
     large = SAMPLE | {"token_ids": [150_000] * length, "loss_mask": [0] * length, "logprobs": [0.0] * length}
-    told = {"finish_reason": "length", "model": "m", "media": True, "restarts": 2}
+    told = {"proof": "acked", "finish_reason": "length", "model": "m", "media": True, "restarts": 2}
     odd = SAMPLE | {
         "metadata": {"note": "\ud83d"},
         "logprobs": [0.0, -math.inf],

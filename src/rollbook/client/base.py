@@ -5,6 +5,7 @@ from os import PathLike
 from typing import Self
 
 from rollbook.client.cluster import Cluster
+from rollbook.client.timeline import Timeline
 
 DEFAULT_TIMEOUT_S = 60.0
 
@@ -28,6 +29,7 @@ class ClientBase:
         self._timeout_s = timeout_s
         self._unanswered: dict[str, str] = {}
         """The request id of each checkpoint whose last `prepare` has an unknown outcome."""
+        self._timeline = Timeline()
 
     @classmethod
     def from_dir(cls, path: str | PathLike[str], *, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:
@@ -49,10 +51,17 @@ class ClientBase:
     def base_url(self, rollout: str, *, timeline: int | None = None) -> str:
         """A base URL for the rollout's agent. Rollouts are spread over the workers, living or not.
 
-        With `timeline`, the agent gets 410 once the run has been restored.
+        With `timeline`, the agent gets 410 once the run has been restored. So give none for an agent that
+        will be restored from a memory image, which keeps its URL.
         """
-        return self._cluster.base_url(rollout, timeline)
+        url = self._cluster.base_url(rollout, timeline)
+        self._timeline.named(timeline)
+        return url
 
     def key(self, rollout: str) -> str:
         """The API key that opens this rollout's model calls and nothing else."""
         return self._cluster.key(rollout)
+
+    def enter_timeline(self, timeline: int) -> None:
+        """Work in the timeline that another client's restore began. First drop all work from before it."""
+        self._timeline.number = timeline

@@ -1,52 +1,18 @@
-"""The trainer's client for code that is not async.
-
-Each operation runs the async client on an event loop in a thread of its own, which ends with the operation.
-So it works under another running loop, from many threads, and after a fork.
-"""
+"""The trainer's client for code that is not async. Each operation runs the async client in a thread."""
 
 import asyncio
 import functools
-import threading
 from collections.abc import Callable, Coroutine, Iterator
-from concurrent.futures import Future
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from rollbook.client.asynchronous import AsyncRollbook, Attempt
 from rollbook.client.base import ClientBase
+from rollbook.client.threads import private_loop, run_apart
 from rollbook.client.transport import Rows
 
 P = ParamSpec("P")
 T = TypeVar("T")
-
-
-@contextmanager
-def _private_loop() -> Iterator[asyncio.AbstractEventLoop]:
-    """Leaving, on Ctrl-C too, cancels whatever still runs on the loop."""
-    started: Future[asyncio.AbstractEventLoop] = Future()
-    stop = asyncio.Event()
-
-    async def idle() -> None:
-        started.set_result(asyncio.get_running_loop())
-        await stop.wait()
-
-    def run() -> None:
-        try:
-            asyncio.run(idle())
-        except OSError as error:  # No descriptors are left for a loop.
-            started.set_exception(error)
-
-    threading.Thread(target=run, name="rollbook-client", daemon=True).start()
-    loop = started.result()
-    try:
-        yield loop
-    finally:
-        loop.call_soon_threadsafe(stop.set)
-
-
-def _run(work: Coroutine[Any, Any, T]) -> T:
-    with _private_loop() as loop:
-        return asyncio.run_coroutine_threadsafe(work, loop).result()
 
 
 def _blocking(
@@ -54,7 +20,7 @@ def _blocking(
 ) -> Callable[Concatenate["Rollbook", P], T]:
     @functools.wraps(method)
     def call(self: "Rollbook", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return _run(method(self._async, *args, **kwargs))
+        return run_apart(method(self._async, *args, **kwargs))
 
     return call
 
@@ -69,7 +35,7 @@ def _iterating(
         async def more() -> list[T] | None:
             return await anext(batches, None)
 
-        with _private_loop() as loop:
+        with private_loop() as loop:
             try:
                 while (batch := asyncio.run_coroutine_threadsafe(more(), loop).result()) is not None:
                     yield from batch
@@ -86,13 +52,13 @@ def _block(
     @contextmanager
     @functools.wraps(method)
     def block(self: "Rollbook", /, *args: P.args, **kwargs: P.kwargs) -> Iterator[Attempt]:
-        attempt = _run(method(self._async, *args, **kwargs).__aenter__())
+        attempt = run_apart(method(self._async, *args, **kwargs).__aenter__())
         try:
             yield attempt
         except BaseException as error:
-            _run(attempt.__aexit__(type(error), error, error.__traceback__))
+            run_apart(attempt.__aexit__(type(error), error, error.__traceback__))
             raise
-        _run(attempt.__aexit__(None, None, None))
+        run_apart(attempt.__aexit__(None, None, None))
 
     return block
 
@@ -103,7 +69,7 @@ class Rollbook(ClientBase):
     @functools.cached_property
     def _async(self) -> AsyncRollbook:
         twin = AsyncRollbook(self._cluster.urls, self._cluster.token, timeout_s=self._timeout_s, ca=self.ca)
-        twin._unanswered = self._unanswered
+        twin._unanswered, twin._timeline = self._unanswered, self._timeline
         return twin
 
     checkpoint = _block(AsyncRollbook.checkpoint)

@@ -36,7 +36,7 @@ def _fields(**types: pa.DataType) -> list["pa.Field[Any]"]:
 
 _SPAN = pa.struct(
     _fields(call=_TEXT, start=_INT, end=_INT, trained=pa.bool_(), weight_version=_TEXT)
-    + _fields(finish_reason=_TEXT, model=_TEXT, sampling=_TEXT, media=pa.bool_(), restarts=_INT)
+    + _fields(proof=_TEXT, finish_reason=_TEXT, model=_TEXT, sampling=_TEXT, media=pa.bool_(), restarts=_INT)
 )
 SAMPLES = pa.schema(
     _fields(rollout=_TEXT, state=_TEXT, metadata=_TEXT, calls=pa.list_(_TEXT))

@@ -1,7 +1,7 @@
 """Training samples as NumPy arrays. NumPy is loaded with the first of them."""
 
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Any, Self
+from typing import TYPE_CHECKING, Any, Literal, Self
 
 import msgspec
 from msgspec import Struct
@@ -22,6 +22,8 @@ class Span(Struct):
     trained: bool
     weight_version: str | None = None
     """That of the reply's first token."""
+    proof: Literal["quoted", "acked", "socket"] = "socket"
+    """How it is known that the agent has the reply. A `socket` shows only that its kernel had it."""
     finish_reason: str | None = None
     """How the reply ended, such as `stop`, `tool_calls` or `length`."""
     model: str | None = None
@@ -56,6 +58,7 @@ class LeftOut(Struct, omit_defaults=True):
 
     call: str
     reason: str
+    """`superseded`, `unproven`, `left_behind`, or the fate of one that is not delivered."""
     detail: str | None = None
 
 
