@@ -27,10 +27,7 @@ class Upstream:
         """By the reply's text."""
         self._seeds = itertools.count()
 
-    def draw(self, request):
-        return ""
-
-    def generate(self, request, draw):
+    def generate(self, request):
         generation = Model(next(self._seeds), latency_s=LogNormal(0, 0)).generate(request)
         self.generations[generation.message["content"]] = generation
         return generation
