@@ -130,3 +130,10 @@ async def test_data_outlives_its_client(config):
         revision = await store.swap({}, {"a": b"1"})
     async with open_control(config) as store:
         assert await store.read("") == (revision, {"a": (b"1", revision)})
+
+
+async def test_a_page_has_the_next_keys_under_its_prefix(store):
+    await store.swap({}, dict.fromkeys(["a", "b/1", "b/1-", "b/1/", "b/2", "b0"], b"v"))
+    assert list((await store.page("b/", "", 2)).items) == ["b/1", "b/1-"]
+    assert list((await store.page("b/", "b/1-", 5)).items) == ["b/1/", "b/2"]
+    assert (await store.page("b/", "b/2", 5)).items == {}

@@ -228,7 +228,7 @@ async def a_new_leader_finishes_a_sweep(stage):
 
 
 @script(
-    Plant(Janitor._repeat, "not leader.deposed and reported", "False and reported"),
+    Plant(Janitor._repeat, "trouble.failed(error)", "pass"),
     "0 times",
     hosts=1,
     small_buffers=True,
@@ -385,7 +385,10 @@ async def a_restore_is_repeated_after_its_checkpoint_is_deleted(stage):
     assert await stage.start(stage.workers[0], repeat) == 2
 
 
-@script(Plant(run.restore, " + bool(run.pause)", ""), "never ended")
+@script(
+    Plant(Janitor._free_deleted, "run.epoch,", "0,", Plant(run.restore, " + bool(run.pause)", "")),
+    "never ended",
+)
 async def a_restore_ends_an_attempt_that_a_shard_has_sealed(stage):
     kept = await checkpoint(stage, "c")
     epoch = (await stage.requests.prepare("d", 0, 28, "refuse")).epoch

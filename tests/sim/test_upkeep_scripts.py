@@ -208,6 +208,7 @@ async def an_index_has_an_old_card_whose_checksum_is_sound(stage):
 
 @script(Plant(examination._Examination.report, "list(wounds)", "[]"), "AssertionError", churns=True)
 async def a_keeper_stops_just_after_a_verification_has_mended_its_log(stage):
+    stage.patch(examination, "CALL_BYTES", 0)  # At this rate, the index alone would take minutes.
     stage.patch(timing, "SCRUB", 1000)
     stage.patch(janitor, "WASTE", 1)
     await some_calls(stage, 3)

@@ -95,9 +95,16 @@ class EtcdStore:
         await self._gateway.aclose()
 
     async def read(self, *prefixes: str) -> Snapshot:
+        return await self._read([key_range(self._data + prefix) for prefix in prefixes])
+
+    async def page(self, prefix: str, after: str, most: int) -> Snapshot:
+        start = encode(self._data + max(prefix, after + "\0"))
+        return await self._read([key_range(self._data + prefix) | {"key": start, "limit": most}])
+
+    async def _read(self, ranges: list[Json]) -> Snapshot:
         await self._check_format()
-        ranges = [{"request_range": key_range(self._data + prefix)} for prefix in prefixes]
-        answer = await self._ask_any(partial(self._transact, compare=[], success=ranges))
+        requests = [{"request_range": each} for each in ranges]
+        answer = await self._ask_any(partial(self._transact, compare=[], success=requests))
         items = {
             b64decode(item["key"]).decode().removeprefix(self._data): Versioned(
                 b64decode(item.get("value", "")), int(item["mod_revision"])

@@ -11,9 +11,15 @@ import aiohttp
 import msgspec
 
 from rollbook.config import public_url
-from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.ports import ControlFull, ControlUnavailable
 
 Json = dict[str, Any]
+
+_FULL = (
+    "etcd has reached its quota, and takes no writes until its alarm is cleared. If rollbook runs etcd, the "
+    "hosts see to that, and their logs say how it goes. Otherwise run `etcdctl compact REVISION`, "
+    "`etcdctl defrag --cluster` and `etcdctl alarm disarm`, or raise `--quota-backend-bytes` and then disarm."
+)
 
 
 def encode(data: str | bytes) -> str:
@@ -49,6 +55,8 @@ class Gateway:
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise ControlUnavailable(f"etcd at {public_url(url)}: {error}") from error
         said = body[:300].decode(errors="replace")
+        if "database space exceeded" in said:
+            raise ControlFull(_FULL)
         raise ControlUnavailable(f"etcd at {public_url(url)}: {response.status} {said!r}")
 
     async def probe(self, url: str) -> Json:

@@ -48,7 +48,7 @@ class Peers:
         if await self.in_quorum(url):
             return Peer.IN_QUORUM
         try:
-            disk = await self._post(peer_url, DISK_METHOD, {}, ASK_LIMIT_S)
+            disk = await self.post(peer_url, DISK_METHOD, {}, ASK_LIMIT_S)
         except ControlUnavailable as error:
             refused = getattr(error.__cause__, "errno", None) == errno.ECONNREFUSED
             return Peer.STOPPED if refused else Peer.UNSETTLED
@@ -56,12 +56,12 @@ class Peers:
 
     async def members(self, url: str) -> list[Json]:
         """As that member knows them, which is current just after it was found `in_quorum`."""
-        return list((await self._post(url, "cluster/member/list", {}, ASK_LIMIT_S))["members"])
+        return list((await self.post(url, "cluster/member/list", {}, ASK_LIMIT_S))["members"])
 
     async def change(self, url: str, action: str, request: Json) -> Json:
-        return await self._post(url, f"cluster/member/{action}", request, CHANGE_LIMIT_S)
+        return await self.post(url, f"cluster/member/{action}", request, CHANGE_LIMIT_S)
 
-    async def _post(self, url: str, method: str, request: Json, limit_s: float) -> Json:
+    async def post(self, url: str, method: str, request: Json, limit_s: float) -> Json:
         try:
             async with asyncio.timeout(limit_s):
                 return await self._gateway.post(url, method, request)

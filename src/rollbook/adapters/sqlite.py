@@ -57,7 +57,13 @@ class SqliteStore:
             await asyncio.to_thread(self._launch.join, 0.25)
 
     async def read(self, *prefixes: str) -> Snapshot:
-        snapshot = (await self._ask(broker.Read(prefixes))).snapshot
+        return await self._read(broker.Read(prefixes))
+
+    async def page(self, prefix: str, after: str, most: int) -> Snapshot:
+        return await self._read(broker.Read((prefix,), after, most))
+
+    async def _read(self, request: broker.Read) -> Snapshot:
+        snapshot = (await self._ask(request)).snapshot
         assert snapshot is not None
         return snapshot
 

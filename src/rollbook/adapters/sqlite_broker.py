@@ -22,12 +22,14 @@ from msgspec import Struct
 from rollbook.adapters.sqlite_table import Table
 from rollbook.protocol.ports import Snapshot
 
-GREETING = b"rollbook control 1\n"
+GREETING = b"rollbook control 2\n"
 FIRST_CLIENT_WAIT_S = 5
 
 
 class Read(Struct, tag=True):
     prefixes: tuple[str, ...]
+    after: str = ""
+    most: int = -1
 
 
 class Swap(Struct, tag=True):
@@ -104,8 +106,8 @@ class Broker:
 
     def _answer(self, request: Request, writer: asyncio.StreamWriter) -> None:
         match request:
-            case Read(prefixes):
-                send(writer, Answer(snapshot=self._table.read(prefixes)))
+            case Read(prefixes, after, most):
+                send(writer, Answer(snapshot=self._table.read(prefixes, after, most)))
             case Swap(expect, put):
                 revision = self._table.swap(expect, put)
                 send(writer, Answer(revision=revision))

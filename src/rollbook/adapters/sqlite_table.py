@@ -39,10 +39,10 @@ class Table:
     def close(self) -> None:
         self._db.close()
 
-    def read(self, prefixes: Sequence[str]) -> Snapshot:
-        query = f"SELECT key, value, version FROM item WHERE {_UNDER} ORDER BY key"
+    def read(self, prefixes: Sequence[str], after: str = "", most: int = -1) -> Snapshot:
+        query = f"SELECT key, value, version FROM item WHERE {_UNDER} AND key > ?2 ORDER BY key LIMIT ?3"
         with self._transaction("DEFERRED"):
-            rows = [row for prefix in prefixes for row in self._db.execute(query, (prefix,))]
+            rows = [row for prefix in prefixes for row in self._db.execute(query, (prefix, after, most))]
             items = {key: Versioned(value, version) for key, value, version in rows}
             return Snapshot(self._one("SELECT revision FROM store"), items)
 

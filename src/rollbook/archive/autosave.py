@@ -10,6 +10,7 @@ from rollbook.core.cluster.run import Change, Checkpoint, Run
 from rollbook.core.errors import ApiError
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
+from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.view import View
 
 logger = logging.getLogger(__name__)
@@ -20,7 +21,7 @@ _HOPELESS = ("name_taken", "checkpoint_lost", "calls_lost")
 
 async def save_every_checkpoint(process: Process, archivist: Archivist, location: str) -> None:
     """Every worker runs this, and the first in the roster acts. Two at once would only repeat work."""
-    view, seen = process.view, 0
+    view, seen, trouble = process.view, 0, Trouble(logger, "Saving a checkpoint")
 
     def due() -> bool:
         return view.run.epoch > seen and view.run.first_worker == process.name
@@ -33,8 +34,9 @@ async def save_every_checkpoint(process: Process, archivist: Archivist, location
                 if each.state == "committed" and not each.loaded_from and each.epoch > view.run.autosaved:
                     await _save(view, archivist, each, location)
             seen = epoch
+            trouble.succeeded()
         except (ApiError, ControlUnavailable) as error:
-            logger.warning("A checkpoint is not saved yet, and will be tried again: %s", error)
+            trouble.failed(f"It is not saved yet, and will be tried again. {error}")
             await asyncio.sleep(_RETRY_S)
 
 

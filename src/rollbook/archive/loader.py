@@ -6,7 +6,6 @@ Any step may be repeated on any worker, even at the same time. The checkpoint's 
 import asyncio
 import logging
 from collections import defaultdict
-from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -20,6 +19,7 @@ from rollbook.core.cluster.placement import shard_with
 from rollbook.core.cluster.run import Change, Checkpoint, Rest, Run, latest_attempt
 from rollbook.core.errors import ApiError
 from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.waiting import every
 from rollbook.protocol.workers.worker import Worker
 
@@ -117,10 +117,11 @@ class Loader:
     async def finish_loads(self) -> None:
         """Every worker runs this, and the first in the roster acts."""
         view, name = self._view, self._worker.process.name
+        trouble = Trouble(logger, "Finishing a load")
         while True:
             await view.changed.until(lambda: view.run.loading and view.run.first_worker == name)
             for each in list(view.run.loading):
-                with suppress(ApiError, ControlUnavailable):
+                with trouble.catching(ApiError, ControlUnavailable):
                     await self._finish(each)
             await view.changed.wait(_RETRY_S)
 
@@ -133,7 +134,6 @@ class Loader:
             logger.info("Checkpoint %s is now loaded whole.", name)
         except ApiError as error:
             problem = error.message
-            logger.error("Checkpoint %s is not loaded whole yet, and will be tried again: %s", name, problem)
 
             def complain(run: Run, stored: Checkpoint | None) -> Change | None:
                 if not stored or not stored.rest or stored.rest.problem == problem:
@@ -142,6 +142,8 @@ class Loader:
 
             await self._view.update(complain, name)
             await asyncio.sleep(_RETRY_S)
+            again = f"Checkpoint {name} is not loaded whole yet, and will be tried again: {problem}"
+            raise ApiError(error.status, error.code, again) from error
 
 
 def _present(manifest: Manifest, run: Run, stored: Checkpoint | None) -> Checkpoint | None:

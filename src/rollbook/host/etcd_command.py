@@ -13,6 +13,7 @@ TUNING = [
     "--pre-vote=true",
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=5m",
+    "--quota-backend-bytes=8589934592",  # A store that an earlier release filled to 2 GiB must still start.
     "--snapshot-count=10000",
     "--max-txn-ops=4096",
     "--max-request-bytes=8388608",

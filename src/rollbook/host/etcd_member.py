@@ -35,8 +35,10 @@ from rollbook.config import Config
 from rollbook.durable import sync_directory
 from rollbook.host.etcd_command import bootstrap_flags, environment, standing_flags
 from rollbook.host.etcd_seats import LOOK_S, Seats
+from rollbook.host.etcd_space import Space
 from rollbook.host.process import child
 from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.trouble import Trouble
 
 log = logging.getLogger(__name__)
 
@@ -97,10 +99,12 @@ class Member:
                 if not await self._become_voter(peers, etcd):
                     with suppress(ProcessLookupError):
                         etcd.kill()
+                space, trouble = Space(peers, self._client_url), Trouble(log, "Looking after etcd")
                 while etcd.returncode is None:  # It exits when it is removed.
                     with suppress(TimeoutError):
                         await asyncio.wait_for(etcd.wait(), LOOK_S)
-                    with suppress(ControlUnavailable):
+                    with trouble.catching(ControlUnavailable):
+                        await space.reclaim()
                         await self._seats.tidy(peers, self._client_url)
                 return await etcd.wait()
 
@@ -204,9 +208,10 @@ class Member:
     async def _become_voter(self, peers: Peers, etcd: asyncio.subprocess.Process) -> bool:
         """False if etcd exits, or is still left out long after the others have a quorum."""
         clock = asyncio.get_running_loop().time
-        deadline = clock() + CATCH_UP_LIMIT_S
+        started, trouble = clock(), Trouble(log, "Making etcd a voting member")
+        deadline = started + CATCH_UP_LIMIT_S
         while etcd.returncode is None:
-            with suppress(ControlUnavailable):
+            try:
                 if await peers.in_quorum(self._client_url):
                     deadline = clock() + CATCH_UP_LIMIT_S
                     await self._open_store(peers)
@@ -221,6 +226,9 @@ class Member:
                     return False
                 else:
                     await self._promote(peers, healthy[0])
+            except ControlUnavailable as error:
+                if clock() > started + REMINDER_S:  # A learner is refused until it has caught up.
+                    trouble.failed(error)
             await asyncio.sleep(POLL_S)
         return False
 

@@ -26,6 +26,7 @@ from rollbook.config import Config, Site
 from rollbook.core.cluster import hosts
 from rollbook.durable import write_private
 from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.view import View
 
 log = logging.getLogger(__name__)
@@ -103,10 +104,11 @@ class Seats:
     async def wait_for_one(self, peers: Peers) -> None:
         clock = asyncio.get_running_loop().time
         seen: dict[str, float] = {}
-        urls = list(self.others)
+        urls, trouble = list(self.others), Trouble(log, "Reading which hosts run etcd")
         while True:
             try:
                 view = await self.read(urls)
+                trouble.succeeded()
                 away = []
                 for host, (client, _) in self.members.items():
                     if host not in seen or host in hosts.running(view.run) or await peers.in_quorum(client):
@@ -118,7 +120,8 @@ class Seats:
                     log.info("etcd gets a member here: the seats are %s", ", ".join(self._known.seats))
                     return
                 urls = list(self.others)
-            except ControlUnavailable:
+            except ControlUnavailable as error:
+                trouble.failed(error)
                 seen.clear()  # In an outage, nobody is to blame.
                 urls = await peers.those_in_quorum([*self.others, *self.elsewhere]) or list(self.others)
             await asyncio.sleep(LOOK_S)

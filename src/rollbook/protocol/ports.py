@@ -95,6 +95,13 @@ class ControlUnavailable(Exception):
         return ApiError(503, "control_unavailable", f"The control store did not answer: {self}")
 
 
+class ControlFull(ControlUnavailable):
+    """The control store can be read, but has no room for a write."""
+
+    def for_client(self) -> ApiError:
+        return ApiError(503, "control_unavailable", f"The control store is full: {self}")
+
+
 class Versioned(NamedTuple):
     value: bytes
     version: int
@@ -111,6 +118,9 @@ class ControlStore(Protocol):
 
     async def read(self, *prefixes: str) -> Snapshot:
         """Every key that starts with one of `prefixes`, all at one revision."""
+
+    async def page(self, prefix: str, after: str, most: int) -> Snapshot:
+        """The first `most` keys that start with `prefix` and come after the key `after`, in order."""
 
     async def swap(self, expect: Mapping[str, int], put: Mapping[str, bytes | None]) -> int | None:
         """If each key in `expect` has that version (0: absent), write `put` (None deletes), atomically.

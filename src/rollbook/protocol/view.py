@@ -1,6 +1,7 @@
 """A process's knowledge of the control store, which only ever moves forward, and its writes to it."""
 
 import asyncio
+import logging
 from collections.abc import Callable
 from contextlib import suppress
 from random import Random
@@ -13,12 +14,15 @@ from rollbook.core.cluster.placement import Placement, first_placement
 from rollbook.core.cluster.run import Change, Checkpoint, Run, latest_attempt
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
+from rollbook.protocol.checkpoint_list import CHANGES_KEY, Changes, CheckpointList, key_of
 from rollbook.protocol.ports import ControlStore, ControlUnavailable, Snapshot
+from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.waiting import Signal, now
+
+logger = logging.getLogger(__name__)
 
 _LIVE = "live/"
 _RUN = "live/run"
-_CHECKPOINTS = "checkpoint/"
 T = TypeVar("T")
 
 
@@ -36,6 +40,7 @@ class Reading(NamedTuple):
     """The last decided attempt of the checkpoint that was asked about."""
     versions: dict[str, int]
     """Of the keys that were read."""
+    changes: Changes
 
     def latest(self, name: str) -> Checkpoint:
         if latest := latest_attempt(self.run, self.stored, name):
@@ -47,10 +52,6 @@ def _shard_key(shard: int) -> str:
     return f"live/shard/{shard}"
 
 
-def _checkpoint_key(name: str) -> str:
-    return f"{_CHECKPOINTS}{name}/"  # With the slash, no key is a prefix of another.
-
-
 def _decode(snapshot: Snapshot, key: str, kind: type[T]) -> T | None:
     item = snapshot.items.get(key)
     return msgpack.decode(item.value, type=kind) if item else None
@@ -60,6 +61,7 @@ class View:
     def __init__(self, store: ControlStore, random: Random) -> None:
         self._store = store
         self._random = random
+        self._list = CheckpointList(store, self._with_run)
         self.run = Run("", (), 0, serial=0)
         """Its serial is 0 until the cluster's record has been read."""
         self.placements: list[Placement] = []
@@ -118,13 +120,16 @@ class View:
         return snapshot.revision
 
     async def follow(self) -> None:
+        trouble = Trouble(logger, "Reading the control store")
         while True:
             try:
                 revision = await self.refresh()
                 self.problem = None
+                trouble.succeeded()
                 await self._store.wait(_LIVE, revision)
             except ControlUnavailable as error:
                 self.problem = str(error)
+                trouble.failed(error)
                 await asyncio.sleep(0.1 + 0.1 * self._random.random())
 
     async def note_boot(self, host: str, boot: int) -> None:
@@ -132,6 +137,10 @@ class View:
         revision = await self._store.swap({}, {f"boot/{host}": msgpack.encode(boot)})
         if revision is None or await self.refresh() < revision:
             raise ControlUnavailable("The control store served a stale read.")
+
+    async def require_room(self) -> None:
+        """Raises `ControlFull` if a write would. This one expects a key that never exists, so it fails."""
+        await self._store.swap({"probe/": 1}, {"probe/": b""})
 
     async def found(self, run: Run) -> None:
         """Create the cluster, unless another keeper just has."""
@@ -195,43 +204,42 @@ class View:
             backoff = min(2 * backoff, 0.4)
             await asyncio.sleep(backoff * self._random.random())
 
-    async def _read(self, name: str | None) -> Reading:
+    async def _with_run(self, *keys: str) -> tuple[Run, Snapshot]:
         known = self.run
-        keys = [_RUN, _checkpoint_key(name)] if name else [_RUN]
-        snapshot = await self._store.read(*keys)
-        run = self._checked_run(snapshot, known)
+        snapshot = await self._store.read(_RUN, *keys)
+        return self._checked_run(snapshot, known), snapshot
+
+    async def _read(self, name: str | None) -> Reading:
+        keys = [CHANGES_KEY, key_of(name)] if name else [CHANGES_KEY]
+        run, snapshot = await self._with_run(*keys)
         if not run.serial:
             raise ControlUnavailable("No keeper has created the cluster yet.")
         self.learn(run)
-        stored = _decode(snapshot, _checkpoint_key(name), Checkpoint) if name else None
-        return Reading(
-            run, stored, {key: snapshot.items[key].version if key in snapshot.items else 0 for key in keys}
-        )
+        stored = _decode(snapshot, key_of(name), Checkpoint) if name else None
+        versions = {key: snapshot.items[key].version if key in snapshot.items else 0 for key in (_RUN, *keys)}
+        return Reading(run, stored, versions, Changes.of(snapshot))
 
     async def _write(self, before: Reading, change: Change, name: str | None) -> Reading | None:
-        run, stored = before.run, before.stored
+        run, stored, changes = before.run, before.stored, before.changes
         put: dict[str, bytes | None] = {}
         if change.run:
             run = replace(change.run, serial=max(change.run.serial, before.run.serial + 1))
             put[_RUN] = msgpack.encode(run)
         if decided := change.decided:
-            put[_checkpoint_key(decided.name)] = msgpack.encode(decided)
-            stored = decided if decided.name == name else stored
+            put[key_of(decided.name)] = msgpack.encode(decided)
+            stored, changes = decided if decided.name == name else stored, changes.noting(decided.name)
         if change.deleted:
-            put[_checkpoint_key(change.deleted)] = None
-            stored = None if change.deleted == name else stored
+            put[key_of(change.deleted)] = None
+            stored, changes = None if change.deleted == name else stored, changes.noting(change.deleted)
+        if changes != before.changes:
+            put[CHANGES_KEY] = msgpack.encode(changes)
         version = await self._store.swap(before.versions, put)
         if version is None:
             return None
         self.learn(run)
         written = {key: 0 if put[key] is None else version for key in before.versions if key in put}
-        return Reading(run, stored, before.versions | written)
+        return Reading(run, stored, before.versions | written, changes)
 
     async def checkpoints(self) -> list[Checkpoint]:
         """The latest attempt of each name, oldest first."""
-        known = self.run
-        snapshot = await self._store.read(_RUN, _CHECKPOINTS)
-        pause = self._checked_run(snapshot, known).pause
-        attempts = [msgpack.decode(v.value, type=Checkpoint) for k, v in snapshot.items.items() if k != _RUN]
-        latest = {attempt.name: attempt for attempt in attempts + ([pause.checkpoint] if pause else [])}
-        return sorted(latest.values(), key=lambda attempt: (attempt.epoch, attempt.name))
+        return await self._list.latest()

@@ -5,14 +5,14 @@ round of scrapes asks each process once.
 """
 
 import asyncio
+import logging
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import suppress
 from importlib.metadata import version
 from typing import Any, get_args
 
 from aiohttp import web
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict
 from prometheus_client import CONTENT_TYPE_LATEST, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoMetricFamily, Metric
 from prometheus_client.registry import Collector
@@ -24,8 +24,11 @@ from rollbook.core.worker.gate import Phase
 from rollbook.protocol import timing
 from rollbook.protocol.control.status import cluster_status
 from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server import meters
+
+logger = logging.getLogger(__name__)
 
 
 class _Families(Collector):
@@ -42,6 +45,7 @@ class Exporter:
         self._config = config
         self._version = version("rollbook")
         self._process = ProcessCollector(registry=None)
+        self._trouble = Trouble(logger, "Reading the checkpoints for the metrics")
         self._decided: list[Checkpoint] = []
         self._decided_as_of: tuple[int, int] | None = None
 
@@ -51,7 +55,7 @@ class Exporter:
         if process.view.run.first_worker == process.name:
             status = await cluster_status(process, self._config.workers)
             families += _cluster(status, process.view.run)
-            if status["control"] == "ok":
+            if status["control"] != "unavailable":
                 await self._read_checkpoints()
             if self._decided_as_of:
                 families += _checkpoints(self._decided, process.view.run, bool(self._config.archive))
@@ -59,14 +63,14 @@ class Exporter:
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     async def _read_checkpoints(self) -> None:
-        """Only after a decision or a deletion, since the list grows with the run."""
+        """Only after a decision or a deletion."""
         view = self._worker.process.view
         if (now := (view.run.epoch, view.run.deletions)) == self._decided_as_of:
             return
-        with suppress(ControlUnavailable, TimeoutError):
+        with self._trouble.catching(ControlUnavailable, TimeoutError):
             attempts = await asyncio.wait_for(view.checkpoints(), timing.PEER)
             self._decided = [
-                replace(each, metadata=b"", cuts=())
+                each
                 for each in attempts
                 if each.state in ("committed", "refused", "aborted") and not each.loaded_from
             ]

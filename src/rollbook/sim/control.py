@@ -42,6 +42,10 @@ class Store:
     def read(self, prefixes: tuple[str, ...]) -> Snapshot:
         return Snapshot(self._revision, {k: v for k, v in self._items.items() if k.startswith(prefixes)})
 
+    def page(self, prefix: str, after: str, most: int) -> Snapshot:
+        keys = sorted(key for key in self._items if key.startswith(prefix) and key > after)
+        return Snapshot(self._revision, {key: self._items[key] for key in keys[:most]})
+
     def swap(self, expect: Mapping[str, int], put: Mapping[str, bytes | None]) -> int | None:
         if any((self._items[k].version if k in self._items else 0) != v for k, v in expect.items()):
             return None
@@ -134,6 +138,9 @@ class Client:
 
     async def read(self, *prefixes: str) -> Snapshot:
         return await self._request(lambda: self._store.read(prefixes))
+
+    async def page(self, prefix: str, after: str, most: int) -> Snapshot:
+        return await self._request(lambda: self._store.page(prefix, after, most))
 
     async def swap(self, expect: Mapping[str, int], put: Mapping[str, bytes | None]) -> int | None:
         self._world.moment("control write", self._process)

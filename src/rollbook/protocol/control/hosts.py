@@ -11,6 +11,7 @@ from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
+from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.view import View
 
 logger = logging.getLogger(__name__)
@@ -22,11 +23,12 @@ async def register(process: Process, site: Site, seats: tuple[str, ...]) -> None
     if host not in view.run.hosts:
         logger.warning("The cluster has no host %s. Waiting for `rollbook host add %s`.", host, host)
         await view.changed.until(lambda: host in view.run.hosts)
+    trouble = Trouble(logger, "Telling the cluster of this host's address")
     while hosts.register(view.run, host, site, seats):
-        try:
+        with trouble.catching(ControlUnavailable):
             await view.update(lambda run, _: hosts.register(run, host, site, seats))
-        except ControlUnavailable:
-            await asyncio.sleep(timing.PING)
+            continue
+        await asyncio.sleep(timing.PING)
 
 
 async def add(view: View, host: str, site: Site | None, ports: int) -> None:

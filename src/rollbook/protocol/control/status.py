@@ -9,8 +9,9 @@ from rollbook.core.worker.gate import Phase
 from rollbook.core.worker.pulse import combined
 from rollbook.protocol import timing
 from rollbook.protocol.messages import CopyState, Inspect, KeeperState, Look, Vitals
-from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.ports import ControlFull, ControlUnavailable
 from rollbook.protocol.process import Process
+from rollbook.protocol.view import View
 from rollbook.protocol.waiting import ask, every
 from rollbook.protocol.workers.worker import Worker
 
@@ -39,11 +40,7 @@ async def health_problem(worker: Worker) -> str | None:
 
 
 async def cluster_status(process: Process, workers_per_host: int, history_s: int = 0) -> dict[str, Any]:
-    problem = None
-    try:  # A trainer takes `from_timeline` from here, so it must not lag.
-        await asyncio.wait_for(process.view.refresh(), timing.PING_REPLY)
-    except (ControlUnavailable, TimeoutError) as error:
-        problem = str(error) or process.view.problem or "It did not answer in time."
+    control, problem = await _control(process.view)
     run, network = process.view.run, process.network
     look = Look(max(history_s, RATE_WINDOW_S))
     replies = await every(
@@ -75,7 +72,7 @@ async def cluster_status(process: Process, workers_per_host: int, history_s: int
         "recent_rollouts": sorted({rollout for each in vitals for rollout in each.rollouts})[
             :_ROLLOUTS_SHOWN
         ],
-        "control": "unavailable" if problem else "ok",
+        "control": control,
         "control_problem": problem,
         "crowded": {host: level for host, level in run.crowded.items() if host in run.hosts},
         "silent_hosts": [
@@ -94,6 +91,18 @@ async def cluster_status(process: Process, workers_per_host: int, history_s: int
         ],
         "in_doubt": [{"rollout": rollout, "call": call} for call, rollout in doubts.items()],
     }
+
+
+async def _control(view: View) -> tuple[str, str | None]:
+    """Its state, and what is wrong. A trainer takes `from_timeline` from the status, so that must not lag."""
+    try:
+        await asyncio.wait_for(view.refresh(), timing.PING_REPLY)
+        await asyncio.wait_for(view.require_room(), timing.PING_REPLY)
+    except ControlFull as error:
+        return "full", str(error)
+    except (ControlUnavailable, TimeoutError) as error:
+        return "unavailable", str(error) or view.problem or "It did not answer in time."
+    return "ok", None
 
 
 def _gate(vitals: list[Vitals]) -> dict[str, float | None]:

@@ -20,6 +20,7 @@ from rollbook.protocol.keepers.log import Log, Unreadable
 from rollbook.protocol.keepers.quorum import Deposed
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
+from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.waiting import now
 
 logger = logging.getLogger(__name__)
@@ -41,6 +42,7 @@ WASTE_WHEN_CROWDED = 1 / 8
 STEP_BYTES = 2**19
 STEP_CALLS = 400
 STEP_ROLLOUTS = 64
+_LONGEST_PAUSE_S = 4.0
 
 
 class _Lap(NamedTuple):
@@ -58,7 +60,7 @@ class Janitor:
         self._log = log
         self._idle: dict[str, tuple[int, float]] = {}
         """Each rollout's last change, and when that was first seen."""
-        self._deletions = 0
+        self._released_at: object = None
         self._lap: _Lap | None = None
         self._residue = 0
         """The waste that a whole lap left, with no call or deletion meanwhile. Moving rows makes some."""
@@ -86,23 +88,30 @@ class Janitor:
         return folded >= SEGMENT_FACTS and folded >= FACTS_PER_CALL * sum(map(book.weight, book.rollouts))
 
     def start(self) -> None:
-        for chore in (self._roll, self._shelve_idle, self._free_deleted, self._compact):
-            self._process.crew.spawn(self._repeat(chore))
+        chores = {
+            "Starting a segment": self._roll,
+            "Shelving rollouts": self._shelve_idle,
+            "Freeing deleted checkpoints": self._free_deleted,
+            "Compaction": self._compact,
+        }
+        for name, chore in chores.items():
+            trouble = Trouble(logger, f"{name} in shard {self._leader.shard}")
+            self._process.crew.spawn(self._repeat(chore, trouble))
 
-    async def _repeat(self, chore: Callable[[], Awaitable[None]]) -> None:
-        leader, reported = self._leader, ""
+    async def _repeat(self, chore: Callable[[], Awaitable[None]], trouble: Trouble) -> None:
+        leader = self._leader
         while True:
-            await asyncio.sleep(timing.UPKEEP * (0.5 + self._process.random.random()))
+            pause_s = trouble.pause_s(timing.UPKEEP, _LONGEST_PAUSE_S)
+            await asyncio.sleep(pause_s * (0.5 + self._process.random.random()))
             if leader.deposed:
                 return
             if leader.confirmed and leader.working and leader.placement.floor:
                 try:
                     await chore()
-                except (Deposed, ControlUnavailable):
-                    pass
-                except Unreadable as error:
-                    if not leader.deposed and reported != (reported := str(error)):
-                        logger.warning("Shard %d cannot free its space yet. %s", leader.shard, error)
+                    trouble.succeeded()
+                except (Deposed, ControlUnavailable, Unreadable) as error:
+                    if not leader.deposed:  # Otherwise the next leader takes the chore over.
+                        trouble.failed(error)
 
     async def _step(self, decide: Callable[[Decision], T]) -> T:
         """One entry, confirmed before the next and no faster than the limit. Calls go on between steps."""
@@ -168,9 +177,11 @@ class Janitor:
             await self._step(partial(shelve, batch))
 
     async def _free_deleted(self) -> None:
-        if (deletions := self._process.view.run.deletions) != self._deletions:
+        """It looks after every epoch, so that it never has more than a few checkpoints' records to read."""
+        run = self._process.view.run
+        if (state := (run.epoch, run.deletions)) != self._released_at:
             await self._release()
-            self._deletions = deletions
+            self._released_at = state
         shard = self._log.book.summary
         released = sum(len(each.released) for each in shard.timelines.values())
         if released != shard.swept:

@@ -30,6 +30,7 @@ from rollbook.core.shard.shelf import Shelf
 from rollbook.core.shard.takeover import Terms
 from rollbook.protocol.keepers.reading import Read, confirmed_beyond, read_frames
 from rollbook.protocol.ports import IndexFile, LogFile
+from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.waiting import Crew, Signal
 
 logger = logging.getLogger(__name__)
@@ -82,6 +83,7 @@ class Log:
         self.peers: Callable[[], Sequence[Read]] = tuple
         """The other copies' bytes, of which nothing is assumed."""
         self.mended = 0
+        self._unmendable = Trouble(logger, "Mending a log")
         self._has_junk = False
         self._writing = False
         self._settling = False
@@ -324,7 +326,7 @@ class Log:
     async def scrub(self) -> None:
         """Check the file's next chunk, round and round."""
         if unmended := self.unmended:
-            with suppress(Unreadable):
+            with self._unmendable.catching(Unreadable):
                 await unmended.retry()
             if self.unmended is unmended:
                 self.unmended = None
@@ -335,7 +337,7 @@ class Log:
         try:
             end = start + len(await self.check(start)) if start < self.durable else 0
         except Unreadable as error:
-            logger.warning("%s", error)
+            self._unmendable.failed(error)
             end = next((later for later in self.segments if later > start), self._lap_end)
         if truncations == self._truncations and not truncations % 2:
             self._scrubbed = end

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-from contextlib import suppress
 from typing import Protocol
 
 from rollbook.core.cluster import space
@@ -11,6 +10,7 @@ from rollbook.core.limits import MIB
 from rollbook.protocol import timing
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
+from rollbook.protocol.trouble import Trouble
 
 logger = logging.getLogger(__name__)
 
@@ -24,10 +24,10 @@ async def watch_space(process: Process, disk: Space, marks: Marks) -> None:
     """Keep this host's entry in `Run.crowded` true."""
     view, host = process.view, process.host
     await view.changed.until(lambda: view.run.serial)
-    level = view.run.crowded.get(host)
+    level, trouble = view.run.crowded.get(host), Trouble(logger, "Telling the cluster of this disk's space")
 
     async def publish(level: Level | None) -> None:
-        with suppress(ControlUnavailable):
+        with trouble.catching(ControlUnavailable):
             await view.update(lambda run, _: space.publish(run, host, level))
 
     while True:

@@ -1,6 +1,7 @@
 """One incarnation of a worker: its gate, its pause timer and its open calls."""
 
 import asyncio
+import logging
 from collections import Counter, deque
 
 from rollbook.core.call import TAKEN, Incarnation
@@ -15,9 +16,12 @@ from rollbook.protocol import timing
 from rollbook.protocol.messages import Vitals
 from rollbook.protocol.ports import Caller, ControlUnavailable
 from rollbook.protocol.process import Process
+from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.waiting import Signal, now
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.ledger import Fenced, Ledger, TimelineEnded
+
+logger = logging.getLogger(__name__)
 
 _ROLLOUTS_SHOWN = 4
 
@@ -146,11 +150,12 @@ class Session:
         self._process.crew.spawn(self._refuse(epoch))
 
     async def _refuse(self, epoch: int) -> None:
-        view = self.view
+        view, trouble = self.view, Trouble(logger, "Refusing the checkpoint that outlasted its limit")
         # Every worker's timer fires at about the same time, and one write is enough.
         await asyncio.sleep(timing.HEARTBEAT * self._process.random.random())
         while view.run.pause_in(epoch):
             try:
                 await view.update(lambda run, _: barrier.expire(run, epoch, self.incarnation.worker))
-            except ControlUnavailable:
+            except ControlUnavailable as error:
+                trouble.failed(error)
                 await asyncio.sleep(timing.PING)

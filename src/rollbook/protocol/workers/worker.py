@@ -3,7 +3,6 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 
 from rollbook.core.cluster import run as barrier
 from rollbook.core.commands import ABANDONED, CallPage, ReadAncestry
@@ -171,11 +170,14 @@ class Worker:
             session.stop_all(_stopping())
             await session.settled.until(lambda: not session.attempts, timing.STOP)
             leaver, view = session.incarnation, self.process.view
-            with suppress(ControlUnavailable, TimeoutError):
+            try:
                 while not session.fenced:
                     async with asyncio.timeout(timing.LEAVE):
                         await view.update(lambda run, _: barrier.leave(run, leaver, patient=now() < deadline))
                     await view.changed.until(lambda: session.fenced or not view.run.pause, deadline - now())
+            except (ControlUnavailable, TimeoutError) as error:
+                why = str(error) or "The control store did not answer in time."
+                logger.warning("Could not leave the roster, so the keepers will drop this worker: %s", why)
         self._stopping = True
 
     async def handle(self, request: WorkerRequest) -> Reply:

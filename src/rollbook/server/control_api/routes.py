@@ -1,6 +1,7 @@
 """Which function serves each route, and what all of them share: the token, errors and JSON."""
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -18,6 +19,8 @@ from rollbook.server import audit, metrics
 from rollbook.server.auth import require_token
 from rollbook.server.control_api import checkpoints, cluster, deletions, forms, hosts, listings, rollouts
 from rollbook.server.control_api.request import Request
+
+logger = logging.getLogger(__name__)
 
 Route = Callable[[Request], Awaitable[Any]]
 
@@ -98,9 +101,25 @@ def guarded(route: Callable[[web.Request], Awaitable[Any]], config: Config) -> H
         except ApiError as error:
             return _error(error)
 
+    orphans: set[asyncio.Task[web.StreamResponse]] = set()
+
+    def bury(task: asyncio.Task[web.StreamResponse]) -> None:
+        orphans.remove(task)
+        if not task.cancelled() and (error := task.exception()) and not isinstance(error, ConnectionError):
+            logger.error("%s failed after its client had left.", task.get_name(), exc_info=error)
+
     async def handle(http: web.Request) -> web.StreamResponse:
+        if http.method not in ("POST", "DELETE"):
+            return await respond(http)
         # A change runs to its end even if the trainer hangs up, so that no commit is left half done.
-        return await (asyncio.shield(respond(http)) if http.method in ("POST", "DELETE") else respond(http))
+        task = asyncio.create_task(respond(http), name=f"{http.method} {http.path}")
+        try:
+            await asyncio.wait([task])
+        except asyncio.CancelledError:
+            orphans.add(task)
+            task.add_done_callback(bury)
+            raise
+        return task.result()
 
     return handle
 
