@@ -1,10 +1,11 @@
-"""The requests about the run as a whole: its weights, its state and its disks."""
+"""The requests about the run as a whole: its weights, its timeline, its state and its disks."""
 
 from contextlib import aclosing, suppress
 from typing import Any
 
 from aiohttp import web
 
+from rollbook.core.commands import ListDoubts
 from rollbook.core.limits import MIB
 from rollbook.protocol.control import announcements
 from rollbook.protocol.control.status import cluster_status
@@ -21,6 +22,13 @@ async def set_weights(request: Request) -> dict[str, str | None]:
 
 async def weights(request: Request) -> dict[str, str | None]:
     return {"version": (await request.view.read()).run.weight_version}
+
+
+async def timeline(request: Request) -> dict[str, int]:
+    """A shard confirms it, so it does not lag behind a restore, and needs no control store."""
+    shards = await request.shards()
+    await shards.ask(shards.numbers[0], ListDoubts(), shards.timeline)
+    return {"timeline": shards.timeline}
 
 
 async def status(request: Request) -> dict[str, Any]:

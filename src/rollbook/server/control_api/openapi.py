@@ -127,6 +127,7 @@ OPERATIONS = {
     "POST /v1/weights": Operation(
         "setWeights", "Set the weight version of new calls", records.WeightVersion, forms.Weights),
     "GET /v1/weights": Operation("getWeights", "The weight version of new calls", records.WeightVersion),
+    "GET /v1/timeline": Operation("getTimeline", "The present timeline", records.Restored),
     "GET /v1/hosts": Operation("listHosts", "The hosts, and the copies that are moving", hosts.Hosts),
     "POST /v1/hosts/{host}/add": Operation(
         "addHost", "Add a host, or end its drain", hosts.Hosts, forms.AddHost),
