@@ -195,7 +195,7 @@ class Connection:
             self._step("ready")
         return Presence.SILENT if silent else Presence.THERE
 
-    def write(self) -> bool:
+    def write(self, lease_s: float = NEVER) -> bool:
         world = self._world
         if self._gone:
             return False
@@ -206,6 +206,9 @@ class Connection:
         self._after(world.latency(), self._receive, pieces - 1)
         self._step("written")
         return True
+
+    def resume(self, lease_s: float) -> None:
+        """The kernel took the whole reply at once."""
 
     def progress(self) -> Progress:
         if not self._unacknowledged or self._refused:
