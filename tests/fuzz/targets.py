@@ -34,10 +34,11 @@ from rollbook.server.control_api import forms
 from rollbook.wire import rows
 from rollbook.wire.chat import history_in
 from rollbook.wire.chat_dialect import Chat
-from rollbook.wire.engine import Aborted, Failed, read_generation
+from rollbook.wire.engine import read_generation
 from rollbook.wire.jsontext import dumps, loads
 from rollbook.wire.messages import Messages
 from rollbook.wire.responses import Responses
+from rollbook.wire.setbacks import Setback
 from tests.limits.shard import Shard
 from tests.wire.samples import answer, assistant, call, generation, result, understood, user
 
@@ -171,7 +172,7 @@ def engine_answer(data):
         kind.rejection(400, data)
         try:
             _serve(*understood(kind, BODIES[kind]), read_generation(data))
-        except (Aborted, Failed):
+        except Setback:
             pass
         except ApiError as error:
             assert error.status == 502

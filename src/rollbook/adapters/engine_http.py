@@ -16,7 +16,7 @@ from yarl import URL
 from rollbook.adapters.client_socket import keep_alive
 from rollbook.core import limits
 from rollbook.wire.codings import DECODERS, UNDECODABLE
-from rollbook.wire.engine import unusable
+from rollbook.wire.setbacks import unusable
 
 _IDLE_S = 3  # vLLM and SGLang close idle connections after 5 s.
 _TOP_UP_S = 0.25
@@ -133,6 +133,7 @@ class Server:
 
     def __init__(self, url: str, api_key: str | None) -> None:
         self._url = where = URL(url)
+        self._key = api_key
         self._base = where.raw_path.rstrip("/").encode()
         lines = [f"Host: {where.host_port_subcomponent}", "User-Agent: rollbook", "Accept: */*"]
         lines += "Content-Type: application/json", "Accept-Encoding: identity"
@@ -168,9 +169,13 @@ class Server:
                 while len(self._idle) < self._expected:
                     self._put(await self._connect())
 
-    async def exchange(self, path: bytes, body: bytes | None) -> Answer:
-        """A POST of `body`, or a GET. Cancelling it closes the connection, which stops the engine."""
-        start = b"%b %b%b HTTP/1.1" % (b"GET" if body is None else b"POST", self._base, path)
+    async def exchange(self, path: bytes, body: bytes | None, *, root: bool = False) -> Answer:
+        """A POST of `body`, or a GET. Cancelling it closes the connection, which stops the engine.
+
+        With `root`, the path lies beside `/v1` and not under it.
+        """
+        base = self._base.removesuffix(b"/v1") if root else self._base
+        start = b"%b %b%b HTTP/1.1" % (b"GET" if body is None else b"POST", base, path)
         length = b"" if body is None else b"Content-Length: %d\r\n" % len(body)
         connection = self._take() or await self._connect()
         try:
@@ -179,7 +184,13 @@ class Server:
             connection.abort()
             raise
         self._put(connection)
-        return _decoded(answer)
+        return self._without_key(_decoded(answer))
+
+    def _without_key(self, answer: Answer) -> Answer:
+        """Some servers quote the key in an error, whose words may reach an agent or a log."""
+        if self._key and (answer.status in (401, 403) or answer.status >= 500):
+            return answer._replace(body=answer.body.replace(self._key.encode(), b"[key]"))
+        return answer
 
     def _put(self, connection: _Connection) -> None:
         loop = asyncio.get_running_loop()

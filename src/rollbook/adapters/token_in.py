@@ -14,9 +14,10 @@ from rollbook.adapters.upstream import Upstreams
 from rollbook.config import Engine
 from rollbook.core.errors import ApiError
 from rollbook.wire import rows
-from rollbook.wire.engine import Generation, unusable
+from rollbook.wire.engine import Generation
 from rollbook.wire.engine_tokens import Conversation, check_vocabulary
 from rollbook.wire.jsontext import dumps, loads
+from rollbook.wire.setbacks import unusable
 
 T = TypeVar("T")
 Ancestors = Callable[[str, str], Awaitable[list[bytes]]]

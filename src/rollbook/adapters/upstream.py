@@ -10,10 +10,13 @@ from hashlib import sha256
 from typing import Self, TypeVar
 
 from rollbook.adapters.engine_http import Server, Unfinished, Unreached
+from rollbook.adapters.hidden_endings import HiddenEndings
+from rollbook.adapters.tries import Tally, Tries
 from rollbook.adapters.turns import Turns
 from rollbook.config import Engine, public_url
 from rollbook.core.errors import ApiError
-from rollbook.wire.engine import Aborted, Failed, Generation, asking_for_experts, read_generation
+from rollbook.wire.engine import Generation, asking_for_experts, read_generation
+from rollbook.wire.setbacks import Dropped, Setback, failure
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -41,13 +44,6 @@ class Rejected(ApiError):
         }
 
 
-class _Unwell(Exception):
-    """An answer that is neither a reply nor a 4xx."""
-
-    def __init__(self, status: int) -> None:
-        self.status = status
-
-
 class Upstreams:
     """Sends each rollout to one server, whose prefix cache then has its history, or else to the next best."""
 
@@ -64,6 +60,8 @@ class Upstreams:
         self._avoid_until = dict.fromkeys(self._urls, float("-inf"))
         self._servers = {url: Server(url, settings.api_key) for url in self._urls}
         self.turns = Turns()
+        self.tally = Tally()
+        self._endings = HiddenEndings()
         self.ranking = lru_cache(_RANKINGS)(self._ranking)
 
     async def __aenter__(self) -> Self:
@@ -94,13 +92,18 @@ class Upstreams:
         experts_from = skip_experts if self._settings.routed_experts else None
         if experts_from is not None:
             body = asking_for_experts(body, experts_from)
+        tries = Tries(self.tally, rollout)
 
         async def once(url: str) -> Generation:
             # Read before each try: a carried call keeps the old version, and a retried one starts afresh.
             version = self._weight_version()
-            answer = await self._exchange(url, path, body)
-            await self.turns.for_reply()
-            return read_generation(answer, chat=chat, experts_from=experts_from).labelled(version)
+            with tries.at(_public(url)) as restarts:
+                answer = await self._exchange(url, path, body)
+                await self.turns.for_reply()
+                made = read_generation(answer, chat=chat, experts_from=experts_from)
+                if chat:
+                    await self._endings.reveal(self._servers[url], body, made)
+            return made.labelled(version)._replace(restarts=restarts)
 
         return await self._ask(rollout, once)
 
@@ -128,29 +131,26 @@ class Upstreams:
                     log.warning("Model server %r %s", _public(url), problem)
                 self._avoid_until[url] = now() + _AVOID_S
                 unreached += 1
-            except Aborted:
-                problem, unreached = "aborted the generation", 0
-            except _Unwell as error:
-                problem, unreached = f"answered {error.status}", 0
-                failures += error.status != 503
-            except (Unfinished, Failed) as error:
-                problem = f"did not finish its answer ({str(error) or 'it hit an error'})"
-                failures += 1
+            except Setback as setback:
+                problem, unreached = str(setback), 0
+                failures += not setback.passing
             impatient = waited >= self._settings.update_patience_s
             if failures > _RETRIES or unreached >= len(ranking) + _RETRIES or impatient:
                 what = f"No model server gave a reply in {sum(tries.values())} tries."
                 raise ApiError(503, "upstream_unavailable", f"{what} The last, {_public(url)}, {problem}.")
 
     async def _exchange(self, url: str, path: bytes, body: bytes | None) -> bytes:
-        status, headers, answer = await self._servers[url].exchange(path, body)
+        try:
+            status, headers, answer = await self._servers[url].exchange(path, body)
+        except Unfinished as error:
+            raise Dropped(f"did not finish its answer ({error})") from None
         if 400 <= status < 500:
-            if status in (401, 403) and self._settings.api_key:  # Some quote the key to the agent.
-                answer = answer.replace(self._settings.api_key.encode(), b"[key]")
             raise Rejected(status, answer, headers)
         if status != 200:
-            raise _Unwell(status)
+            raise failure(status, answer)
         return answer
 
 
+@lru_cache(1024)
 def _public(url: str) -> str:
     return public_url(url).partition("://")[2]

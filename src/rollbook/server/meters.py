@@ -29,5 +29,8 @@ REPLY_WAIT = Histogram(
 ERRORS = Counter(
     "rollbook_call_errors", "Agents' requests that got an error.", ["status", "code"], registry=REGISTRY
 )
+ENGINE_TRIES = Counter(
+    "rollbook_engine_tries", "Tries at a generation, by how they ended.", ["outcome"], registry=REGISTRY
+)
 BUFFERED = Gauge("rollbook_buffered_bytes", "The requests and replies in this worker.", registry=REGISTRY)
 BUFFER_LIMIT = Gauge("rollbook_buffer_limit_bytes", "Past this, new calls get 503.", registry=REGISTRY)

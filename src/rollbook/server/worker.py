@@ -21,7 +21,7 @@ from rollbook.core import limits
 from rollbook.core.cluster.placement import worker_name
 from rollbook.protocol.control.status import health_problem
 from rollbook.protocol.workers.worker import Worker
-from rollbook.server import intake, model_api, page_api, probes
+from rollbook.server import intake, meters, model_api, page_api, probes
 from rollbook.server.control_api import routes as control_api
 from rollbook.server.launch import arguments, launch, open_process, run_until_stopped
 from rollbook.server.port import open_port
@@ -59,6 +59,7 @@ async def serve(config: Config, host: str, index: int) -> None:
         app.router.add_get("/healthz", health)
         room = intake.Intake((config.worker_buffer_mib or 0) * limits.MIB or intake.default_bytes())
         upstreams.turns.precedence = process.precedence
+        upstreams.tally.count = lambda outcome: meters.ENGINE_TRIES.labels(outcome).inc()
         probes.add_routes(app, config.token)
         model_api.add_routes(app, worker, upstreams, config.token, room=room)
         control_api.add_routes(app, worker, config)

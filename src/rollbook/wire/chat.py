@@ -11,10 +11,11 @@ from rollbook.wire import rows, transcript
 from rollbook.wire.bounds import too_complex, too_large
 from rollbook.wire.canonical import Tools, spelling
 from rollbook.wire.chat_turns import tools_of, turn_of
-from rollbook.wire.engine import ASK_FOR, NOT_THE_CLIENTS, Generation, unusable
+from rollbook.wire.engine import ASK_FOR, NOT_THE_CLIENTS, Generation
 from rollbook.wire.fields import Json, Malformed, flag, invalid, unsupported, without_blanks
 from rollbook.wire.jsontext import dumps, dumps_for_tokenizer, loads
 from rollbook.wire.origins import INSTRUCTED
+from rollbook.wire.setbacks import unusable
 from rollbook.wire.transcript import Place
 
 _NOT_FOR_ENGINE = ("stream", "stream_options", INSTRUCTED, *NOT_THE_CLIENTS)

@@ -11,7 +11,8 @@ from typing import Any, ClassVar
 from rollbook.core.errors import ApiError
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.fields import Json, flag, read_body
-from rollbook.wire.jsontext import dumps, loads
+from rollbook.wire.jsontext import dumps
+from rollbook.wire.setbacks import error_in
 from rollbook.wire.transcript import Place
 
 
@@ -63,14 +64,7 @@ class Dialect(ABC):
 
 def engine_error(status: int, body: bytes) -> ApiError:
     """A model server's 4xx, with its own words, for where its body cannot be passed on."""
-    try:
-        answer = loads(body)
-    except (ValueError, RecursionError):
-        answer = None
-    match answer:
-        case {"error": {"message": str(message)}} | {"error": str(message)} | {"message": str(message)}:
-            return ApiError(status, "upstream_rejected", message)
-    return ApiError(status, "upstream_rejected", body.decode(errors="replace"))
+    return ApiError(status, "upstream_rejected", error_in(body)[1])
 
 
 def server_sent(events: Iterable[dict[str, Any]], *, named: bool) -> bytes:

@@ -4,15 +4,16 @@ Each ignores the other's request fields, and no field of their answers means two
 know which of them it is talking to.
 """
 
+import math
 import re
 from typing import Annotated, Any, NamedTuple
 
 import msgspec
 
-from rollbook.core.errors import ApiError
 from rollbook.core.limits import MIB
 from rollbook.wire.engine_extras import Experts, Span, take_experts, take_spans
-from rollbook.wire.jsontext import dumps, loads
+from rollbook.wire.jsontext import dumps, loads, number
+from rollbook.wire.setbacks import check_ending, unusable
 
 TokenIds = list[Annotated[int, msgspec.Meta(ge=0, lt=2**32)]]
 
@@ -25,6 +26,11 @@ _PROMPT_IDS = re.compile(rb'"prompt_token_ids"\s*:\s*\[')
 _LOGPROBS_START, _LOGPROBS_END = b'"logprobs":{"content":[', b'"top_logprobs":[]}]'
 _EXPERTS_START = b'"routed_experts":"'
 _STAND_IN = 7_305_196_482_113_907
+_VLLM_MINUS_INFINITY = -9999.0
+_ROUNDING = 1e-4
+"""How far above 0 the logprob of a certain token may come out."""
+_UNCOUNTED = {"prompt_tokens": 8, "completion_tokens": 0}
+"""An engine may leave the tokens that open the reply out of its count. SGLang leaves out 3 for Kimi K3."""
 
 
 class _Entry(msgspec.Struct, gc=False):
@@ -38,14 +44,6 @@ class _Checked(msgspec.Struct, array_like=True, gc=False):
 
 
 _decode_entries = msgspec.json.Decoder(list[_Entry]).decode
-
-
-class Aborted(Exception):
-    """The engine gave up part way, as it does for a weight update. It says so with a 200."""
-
-
-class Failed(Exception):
-    """The engine hit an error part way, and says so with a 200."""
 
 
 class Generation(NamedTuple):
@@ -79,8 +77,10 @@ class Generation(NamedTuple):
         return self._replace(spans=spans if any(span.version for span in spans) else ())
 
 
-def unusable(why: str, code: str = "bad_upstream_reply") -> ApiError:
-    return ApiError(502, code, f"The model server's answer cannot be recorded: {why}.")
+def token_limit(request: dict[str, Any]) -> Any:
+    """A chat completion's own limit on its reply, or None."""
+    limit = request.get("max_completion_tokens")
+    return request.get("max_tokens") if limit is None else limit
 
 
 def asking_for_experts(body: bytes, skip: int = 0) -> bytes:
@@ -90,7 +90,7 @@ def asking_for_experts(body: bytes, skip: int = 0) -> bytes:
 
 
 def read_generation(text: bytes, *, chat: bool = True, experts_from: int | None = None) -> Generation:
-    """Raises `Aborted`, `Failed`, or a 502 if the answer cannot be recorded.
+    """Raises a `Setback`, or a 502 if the answer cannot be recorded.
 
     Without `chat` it is a text completion, and has no message. With `experts_from`, it must have the routed
     experts from that token on.
@@ -100,10 +100,9 @@ def read_generation(text: bytes, *, chat: bool = True, experts_from: int | None 
     except (ValueError, RecursionError):
         raise unusable("it is not JSON") from None
     match completion:
-        case {"choices": [{"finish_reason": "abort"}]}:
-            raise Aborted
-        case {"choices": [{"finish_reason": "error"}]}:
-            raise Failed
+        case {"choices": [dict() as choice]}:
+            check_ending(choice)
+    match completion:
         case {"choices": [dict() as choice]} if not chat:
             pass
         case {"choices": [{"message": dict() as message} as choice]}:
@@ -130,6 +129,7 @@ def read_generation(text: bytes, *, chat: bool = True, experts_from: int | None 
         logprobs = _logprobs(choice)
     if len(logprobs) != len(token_ids):
         raise unusable(f"it has {len(token_ids)} token ids but {len(logprobs)} logprobs")
+    logprobs = _possible(logprobs)
     check_usage(completion, "completion_tokens", len(token_ids))
     try:
         spans = take_spans(completion, choice, len(token_ids))
@@ -148,8 +148,19 @@ def read_generation(text: bytes, *, chat: bool = True, experts_from: int | None 
 
 def check_usage(completion: dict[str, Any], key: str, count: int) -> None:
     """The prompt's count is checked when the row is packed, which knows it without scanning the ids."""
-    if isinstance(usage := completion.get("usage"), dict) and usage.get(key) not in (None, count):
-        raise unusable(f"its `usage.{key}` is {usage[key]!r}, but it has {count} such token ids")
+    said = usage.get(key) if isinstance(usage := completion.get("usage"), dict) else None
+    if said is not None and said not in range(count - _UNCOUNTED[key], count + 1):
+        raise unusable(f"its `usage.{key}` is {said!r}, but it has {count} such token ids")
+
+
+def _possible(logprobs: list[float]) -> list[float]:
+    if (highest := max(logprobs, default=0)) > _ROUNDING:
+        raise unusable(f"it has a logprob of {highest}. The server must not report logits in their place")
+    if math.isnan(sum(logprobs)):
+        raise unusable("it has a logprob that is NaN", "numerical_failure")
+    if min(logprobs, default=0) > _VLLM_MINUS_INFINITY:
+        return logprobs
+    return [number(-math.inf) if value == _VLLM_MINUS_INFINITY else value for value in logprobs]
 
 
 def _parse(text: bytes) -> tuple[Any, bytes, list[float] | None]:
@@ -224,6 +235,8 @@ def _logprobs(choice: dict[str, Any]) -> list[float]:
     try:
         logprobs = choice.get("logprobs") or {}
         values = logprobs.get("token_logprobs") or [each["logprob"] for each in logprobs.get("content") or ()]
+        if bool in map(type, values):
+            raise TypeError
         return [value + 0.0 if type(value) is not float else value for value in values]
     except (AttributeError, KeyError, TypeError, OverflowError):
         raise unusable("its logprobs are not all numbers") from None

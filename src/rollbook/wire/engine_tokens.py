@@ -6,9 +6,10 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from rollbook.wire.engine import Generation, unusable
+from rollbook.wire.engine import Generation
 from rollbook.wire.jsontext import dumps, loads
 from rollbook.wire.origins import has_media, text_of
+from rollbook.wire.setbacks import unusable
 
 Message = dict[str, Any]
 

@@ -45,6 +45,8 @@ def as_chat(body: Json, toolbox: Toolbox, earlier: list[Json]) -> tuple[Json, bo
     for key, why in _REFUSED.items():
         if body.get(key):
             raise unsupported(f"`{key}` is not supported: {why}.")
+    if mapping(body, "prompt_cache_options").get("prewarm"):
+        raise unsupported("`prompt_cache_options.prewarm` is not supported: every call records a reply.")
     conversation, tools = Conversation(), list(chain(*each(body, "tools", toolbox.functions)))
     if isinstance(body.get("input"), str):
         conversation.say("user", [text_part(body["input"])])

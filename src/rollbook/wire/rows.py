@@ -20,10 +20,11 @@ from msgspec import Struct, msgpack
 
 from rollbook.core.errors import ensure
 from rollbook.core.worker.samples import Delta
-from rollbook.wire.engine import Generation, TokenIds, check_usage, unusable
+from rollbook.wire.engine import Generation, TokenIds, check_usage
 from rollbook.wire.engine_extras import Experts, Span
 from rollbook.wire.jsontext import dumps, loads, number
 from rollbook.wire.origins import origin
+from rollbook.wire.setbacks import unusable
 
 _ROW_VERSION, _BASIS_VERSION = b"\x02", b"\x02"
 _HASHES: dict[bytes, Callable[[], Any]] = {b"\x01": sha256, b"\x02": blake3}

@@ -1,0 +1,71 @@
+"""What a model server can be asked about itself. Each answer is None if the server does not give one."""
+
+import re
+from contextlib import suppress
+from typing import Any
+
+from rollbook.adapters.engine_http import Server, Unfinished
+from rollbook.wire.engine import ASK_FOR, read_generation
+from rollbook.wire.jsontext import dumps, loads
+from rollbook.wire.setbacks import error_in, failure
+
+KNOWN_S = 60
+"""How long an answer is relied on, since a server can be started again with other settings."""
+GREETING = [{"role": "user", "content": "Say hello."}]
+_NOT_IMPLEMENTED = 501
+_LIMIT = re.compile(r"max_tokens=(\d+)")
+
+
+async def ask(server: Server, path: bytes, body: Any = None, *, root: bool = False) -> tuple[int, bytes]:
+    """The status and body of a 200 or a refusal. Raises as a try at a generation does.
+
+    Some gateways hang up on a path that they lack. An idle connection can close too, but not twice running.
+    """
+    for _ in range(2):
+        with suppress(Unfinished):
+            status, _, answer = await server.exchange(path, None if body is None else dumps(body), root=root)
+            if status >= 500 and status != _NOT_IMPLEMENTED:
+                raise failure(status, answer)
+            return status, answer
+    return _NOT_IMPLEMENTED, b""
+
+
+async def look_up(server: Server, path: bytes, body: Any = None, *, root: bool = False) -> Any:
+    status, answer = await ask(server, path, body, root=root)
+    with suppress(ValueError, RecursionError):
+        return loads(answer) if status == 200 else None
+    return None
+
+
+async def model_card(server: Server, model: Any) -> dict[str, Any] | None:
+    """The model's entry in the server's list. An adapter's has no length, so it gets the shortest model's."""
+    match await look_up(server, b"/models"):
+        case {"data": list(listed)}:
+            cards = [card for card in listed if isinstance(card, dict)]
+            cards = [card for card in cards if isinstance(card.get("max_model_len"), int)]
+            return min(cards, key=lambda card: (card.get("id") != model, card["max_model_len"]), default=None)
+    return None
+
+
+async def reply_limit(server: Server, model: Any, asked: int | None) -> int | None:
+    """The most tokens that vLLM would generate for a short prompt, if the request's limit were `asked`.
+
+    Its own default and its cap are listed nowhere, but it names the limit when it refuses a `min_tokens`.
+    """
+    body = {"model": model, "messages": GREETING, "max_tokens": asked, "min_tokens": 2**30}
+    status, answer = await ask(server, b"/chat/completions", body)
+    found = _LIMIT.search(error_in(answer)[1]) if status != 200 else None
+    return int(found[1]) if found else None
+
+
+async def ends_a_reply(server: Server, model: Any, token: int) -> bool | None:
+    """Whether `token` is vLLM's end-of-sequence token. It is made to generate that token and no other."""
+    body = {"model": model, "messages": GREETING, "max_tokens": 1, "allowed_token_ids": [token], **ASK_FOR}
+    status, answer = await ask(server, b"/chat/completions", body)
+    if status != 200:
+        return None
+    made = read_generation(answer)
+    choice = made.completion["choices"][0]
+    if choice["finish_reason"] == "stop" and choice.get("stop_reason") is None:
+        return made.token_ids[-1:] == [token]  # There is only one such token.
+    return False if made.token_ids == [token] else None
