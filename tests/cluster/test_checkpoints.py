@@ -61,7 +61,7 @@ def test_a_held_call_whose_client_left_is_not_in_it(scene, way):
         getattr(left, way)()
     elif way == "retry":
         retry = leaver.send(RETRY)
-        assert left.answer().status == 410
+        assert left.answer().error == (503, "call_replaced")
     else:
         leaver.tell(way).ok()
     counts = checkpoint.commit().ok()["counts"]

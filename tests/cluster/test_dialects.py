@@ -72,8 +72,8 @@ def test_a_history_goes_on_in_any_dialect_and_its_tokens_still_extend(scene):
 def test_a_replay_is_in_the_dialect_that_asks(scene):
     agent = Speaker(scene, DIALECTS[0], stub={"reasoning": True})
     first = agent.delivered()
-    for agent.dialect, agent.streamed in itertools.product(DIALECTS, [False, True]):
-        again = agent.delivered(RETRY)
+    for count, (agent.dialect, agent.streamed) in enumerate(itertools.product(DIALECTS, [False, True]), 1):
+        again = agent.delivered({"x-stainless-retry-count": str(count)})
         assert (again.id, again.message) == (first.id, first.message)
     assert agent.generated == 1
 

@@ -159,9 +159,9 @@ def test_generation_is_not_delivery(scene, dialect):
 def test_one_logical_call_never_has_two_live_rows(scene, dialect):
     agent, _ = coder(scene, dialect)
     original, retry = agent.generating(), agent.generating(RETRY)
-    assert original.answer().error == (410, "call_abandoned")
+    assert original.answer().error == (503, "call_replaced")
     agent.let_generate()
-    assert retry.answer().id == agent.ask(RETRY).id
+    assert retry.answer().id == agent.ask({"x-stainless-retry-count": "2"}).id
     agent.wait_for_fates("abandoned", "delivered")
 
 

@@ -41,7 +41,9 @@ def test_a_slow_request_that_still_arrives_first_is_replaced(scene, first, again
     stale.finish()
     until(lambda: agent.generated, "the call to reach the model")
     retry.finish()
-    assert stale.answer().error == (410, "call_abandoned")
+    assert stale.answer().error == (
+        (410, "call_abandoned") if "Idempotency-Key" in again else (503, "call_replaced")
+    )
     agent.let_generate()
     call = retry.answer().id
     agent.wait_for_fates("abandoned", "delivered")
@@ -74,9 +76,8 @@ def test_a_stale_request_leaves_its_retrys_replay_alone(scene, first, again):
     assert stale.answer().error == (503, "overtaken")
 
 
-@marked
-def test_a_stale_request_is_replayed_the_reply_that_its_retry_took(scene, first, again):
-    agent = scene.agent()
+def test_a_stale_request_with_a_key_is_replayed_the_reply_that_its_retry_took(scene):
+    agent, (first, again) = scene.agent(), tries(0, "turn-1")
     stale, call = agent.send(first, slow=True), agent.delivered(again).id
     assert stale.finish().answer().id == call
     assert list(agent.rows()) == [call]
@@ -93,6 +94,16 @@ def test_a_stale_request_adds_no_row_once_its_client_has_gone_on(scene, first, a
     answer = stale.finish().answer()
     assert set(scene.checkpoint().take().kinds()) == seen
     assert answer.error == (503, "overtaken")
+
+
+@pytest.mark.parametrize("count", [0, 1])
+def test_a_stale_request_with_no_key_is_in_no_sample_even_as_the_last_turn(scene, count):
+    agent, (first, again) = scene.agent(), tries(count)
+    stale, call = agent.send(first, slow=True), agent.delivered(again).id
+    stale.finish()
+    agent.wait_for_fates("delivered", "delivered")
+    agent.tell("finish").ok()
+    assert trained(agent) == {call}
 
 
 def test_a_restored_client_counts_afresh(scene):
@@ -134,7 +145,7 @@ def test_a_retry_with_no_key_replaces_its_own_try_only_if_the_counts_show_which(
     agent, (first, again) = scene.agent(), tries(count)
     samples = [agent.generating(first), agent.generating()]
     retry = agent.generating(again)
-    assert samples.pop(loser).answer().error == (410, "call_abandoned")
+    assert samples.pop(loser).answer().error == (503, "call_replaced")
     agent.let_generate()
     assert samples[0].answer().id != retry.answer().id
 

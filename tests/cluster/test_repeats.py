@@ -23,7 +23,7 @@ def test_a_retry_replaces_an_open_call(scene, first, again):
     earlier = agent.generating(first)
     [earlier_id] = agent.rows()
     retry = agent.generating(again)
-    assert earlier.answer().status == 410
+    assert earlier.answer().status == (410 if "Idempotency-Key" in again else 503)
     until(lambda: scene.upstream.cancelled[agent.rollout], "the first generation to stop")
     agent.let_generate()
     call = retry.answer().id

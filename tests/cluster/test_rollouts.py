@@ -38,7 +38,7 @@ def test_a_cancel_that_overtakes_the_first_call_still_holds(scene):
 def test_a_call_in_doubt_refuses_a_checkpoint_until_it_is_acked(scene):
     agent, checkpoint = scene.agent(), scene.checkpoint()
     _, call = agent.in_doubt()
-    assert scene.cluster.status()["in_doubt"] == [{"rollout": agent.rollout, "call": call}]
+    assert scene.cluster.status()["in_doubt"] == [{"rollout": agent.rollout, "call": call, "refuses": True}]
     refusal = checkpoint.prepare()
     assert refusal.status == 409
     assert (
@@ -90,13 +90,12 @@ def test_a_client_that_stops_reading_is_cut_off_and_holds_up_no_checkpoint(scene
 
 def test_a_prepare_never_guesses_at_a_reply_that_is_stuck_on_its_way(scene):
     agent, checkpoint = scene.agent(), scene.checkpoint()
-    agent.being_sent()[0].vanish_while_reading()
-    refusal = checkpoint.prepare()
-    assert (refusal.status, refusal.json["reason"], refusal.json["doubted"]) == (
-        409,
-        "in_doubt",
-        [agent.rollout],
-    )
+    exchange, call = agent.being_sent()
+    exchange.vanish_while_reading()
+    assert checkpoint.take().kinds() == {}
+    assert {"id": call, "rollout": agent.rollout} in scene.cluster.get(
+        f"{checkpoint.path}/unconfirmed"
+    ).rows()
 
 
 def test_an_ack_delivers_a_cut_off_call_from_that_epoch_on(scene):

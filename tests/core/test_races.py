@@ -1,10 +1,13 @@
 """The hard races, as transcripts of what reaches one shard."""
 
+from itertools import accumulate
+from zlib import crc32
+
 import pytest
 from msgspec.structs import replace
 
 from rollbook.core import commands
-from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Incarnation, Stamp
+from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Incarnation, Stamp, Stored
 from rollbook.core.cluster import run as barrier
 from rollbook.core.commands import ABANDONED, Done
 from rollbook.core.lineage import Fingerprint, Mark
@@ -26,12 +29,17 @@ class Shard:
 
     def __init__(self):
         self.book, self.follower = Book(), Book()
+        self.records = {}
         self.run = barrier.Run("c", ("h0",), 1, serial=3, roster={A.worker: A.number, B.worker: B.number})
 
     def ask(self, command, sender=A):
+        self.book.lend(self.records)
         decision = Decision(self.book, 0)
         decision.align(self.run)
         answer = decision.answer(command, sender)
+        for row, at in zip(decision.rows, accumulate(map(len, decision.rows), initial=0), strict=False):
+            self.records[Stored(at, len(row), crc32(row))] = row
+        self.follower.lend(self.records)
         for fact in frames.decode(frames.encode(1, 0, 0, decision.facts), 0, 0).facts:
             self.follower.apply(fact, 0)
         assert self.follower.branch("r") == self.book.branch("r")

@@ -2,7 +2,9 @@
 
 import pytest
 
-from rollbook.core import commands
+from rollbook.core import commands, facts
+from rollbook.core.lineage import Fingerprint, Mark, step
+from rollbook.core.request import CallRequest
 from rollbook.core.shard import upkeep
 from rollbook.core.tally import Tally
 from tests.core.story import Story
@@ -48,7 +50,7 @@ def test_deleting_one_that_no_checkpoint_has_frees_it_at_once():
     story = finished(100)
     story.shelve()
     story.ask(commands.Delete("r", story.epoch, decided=story.epoch))
-    assert story.book.summary.live_bytes < 300
+    assert story.book.summary.live_bytes == story.book.summary.grave_bytes < 5 * 100
 
 
 def test_one_deleted_in_a_pause_is_kept_for_the_seal_that_is_still_to_come():
@@ -82,3 +84,87 @@ def test_an_ended_rollout_is_imported_straight_to_the_shelf():
     new.restore(scope)
     assert calls_in(new, None) == 6
     assert [ended.rollout for _, ended in new.ask(commands.ListEndings(0, lazy=False)).items] == ["r"]
+
+
+def ask_after(story, rollout, reply):
+    """The refusal's code, if a request that quotes this reply gets one."""
+    fingerprint = Fingerprint(b"next", reply and Mark(reply.encode(), b"", b""), step("assistant", b"1234"))
+    answer = story.ask(
+        commands.Arrive(f"call-{story.position}", CallRequest(rollout, fingerprint), story.epoch)
+    )
+    return getattr(answer, "code", None)
+
+
+def last_reply(story, rollout):
+    return story.ask(commands.ListCalls(None, rollout, with_data=False)).items[-1].id
+
+
+def release(story, scope):
+    story.decide(lambda decision: decision.add(facts.Released(scope.timeline, scope.epoch)))
+
+
+def test_a_deleted_rollout_leaves_a_grave_that_follows_the_timelines():
+    story = Story()
+    before = story.checkpoint()
+    story.call("r")
+    reply = last_reply(story, "r")
+    story.finish("r")
+    story.ask(commands.Delete("r", story.epoch, decided=story.epoch))
+    after = story.checkpoint()
+    story.shelve()
+    assert not (story.book.rollouts or story.book.shelf.card("r") or story.book.summary.blocks)
+    assert ask_after(story, "r", reply) == ask_after(story, "r", None) == "rollout_ended"
+    story.restore(before)
+    assert (ask_after(story, "r", reply), ask_after(story, "r", None)) == ("discarded_history", None)
+    assert ask_after(story, "r", reply) == "discarded_history"
+    story.restore(after)
+    assert ask_after(story, "r", None) == "rollout_ended"
+
+
+def test_a_discarded_reply_is_known_after_every_earlier_checkpoint_has_gone():
+    story = Story()
+    scope = story.checkpoint()
+    story.call("r")
+    reply = last_reply(story, "r")
+    story.restore(scope)
+    release(story, scope)
+    story.shelve()
+    assert story.book.summary.live_bytes == story.book.summary.grave_bytes < 32
+    assert ask_after(story, "r", reply) == "discarded_history"
+    assert story.ask(commands.ReadAncestry("r", reply)).code == "discarded_history"
+    assert ask_after(story, "r", "a reply in its prompt") is None
+
+
+def test_a_rollout_with_no_snapshot_is_reported_from_the_shelf_after_any_saved_cursor():
+    story = Story()
+    for rollout in ("live", "failed", "other"):
+        story.call(rollout)
+    story.ask(commands.Exclude(story.epoch, ["failed", "unknown"]))
+    story.shelve()
+    scope = story.checkpoint()
+    story.finish("other")
+    cursor = story.ask(commands.ListEndings(0, lazy=False)).next
+    story.shelve()
+    story.restore(scope)
+    for rollout in ("failed", "unknown"):
+        look_again(story, rollout)
+    endings = story.ask(commands.ListEndings(cursor, lazy=False)).items
+    assert [(ended.rollout, ended.ending) for _, ended in endings] == [
+        ("failed", "cancelled"),
+        ("unknown", "cancelled"),
+    ]
+    assert story.listed(scope) == ["live", "other"]
+
+
+def test_large_endings_are_each_read_about_once():
+    story, names = Story(), [f"r{n}" for n in range(30)]
+    for name in names:
+        story.ask(commands.Declare(name, 1, ending="finished", metadata=b"1" * 10**6))
+    story.shelve()
+    start, cursor, listed = 0, (0, 0), 0
+    while start < len(names):
+        start = story.ask(commands.ListEndings(start, lazy=False)).next
+    while cursor:
+        page = story.ask(commands.ListOutlines(None, cursor, names))
+        cursor, listed = page.cursor, listed + len(page.items)
+    assert (listed, story.reads) == (len(names), 2 * len(names))

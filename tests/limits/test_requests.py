@@ -176,7 +176,7 @@ def test_a_runaway_rollout_is_held_to_its_open_calls_and_can_still_retry(scene):
     assert checkpoint.kinds() == {call: "delivered"}
 
     retry = runaway.send(RETRY, seed=0)
-    assert first.answer().error == (410, "call_abandoned")
+    assert first.answer().error == (503, "call_replaced")
     runaway.let_generate()
     assert retry.answer().status == 200
 

@@ -100,7 +100,7 @@ def test_a_cut_off_call_that_another_worker_replays_after_the_checkpoint(scene):
     agent.wait_for_fate(call, "abandoned")
     checkpoint = scene.checkpoint().take()
     assert agent.delivered(at=there).id == call
-    assert reason(scene, call, checkpoint) == "abandoned"
+    assert reason(scene, call, checkpoint) == "unconfirmed"
     assert [worker for worker, _ in seen(scene, call)] == [first, first, second, second]
     assert [what for _, what in seen(scene, call)][:3] == ["arrived", "cut_off", "replay"]
 

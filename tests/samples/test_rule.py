@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 
 from rollbook.core.commands import Step
 from rollbook.core.lineage import Link
-from rollbook.core.worker.samples import Builder, Delta, LeftOut, sift
+from rollbook.core.worker.samples import Builder, Delta
 
 TOKENS = st.lists(st.sampled_from([0, 1, 256, 2**32 - 1]), max_size=4)
 seeded = settings(derandomize=True, max_examples=400, deadline=None)
@@ -113,41 +113,6 @@ def test_each_sample_says_why_it_is_apart(calls):
                 assert len(calls[split.detail].prompt) <= at < len(calls[split.detail].whole)
             else:
                 assert split.reason == "prompt_rewritten" and at < len(call.parent.prompt)
-
-
-@seeded
-@given(st.data())
-def test_who_is_left_out(data):
-    fates = st.sampled_from(["delivered"] * 4 + ["open", "abandoned", "in_doubt", "owed"])
-    steps = [
-        Step(
-            f"c{order}",
-            Link("root"),
-            data.draw(fates),
-            request=data.draw(st.sampled_from([b"a", b"b"])),
-            delivery=order,
-            used=data.draw(st.booleans()),
-        )
-        for order in data.draw(st.permutations(range(6)))
-    ]
-    delivered = [step for step in steps if step.fate == "delivered"]
-
-    def outdone(step):
-        others = [other for other in delivered if other is not step and other.request == step.request]
-        return not step.used and any(other.used or other.delivery > step.delivery for other in others)
-
-    included, left_out = sift(steps)
-    assert included == [step for step in delivered if not outdone(step)]
-    assert [call.call for call in left_out] == [step.id for step in steps if step not in included]
-    for call in left_out:
-        assert call.reason != "superseded" or call.detail in [step.id for step in included]
-
-
-def test_an_abandoned_call_keeps_its_cause():
-    assert sift([Step("c", Link("root"), "abandoned", "retried")]) == (
-        [],
-        [LeftOut("c", "abandoned", "retried")],
-    )
 
 
 def test_whole_prompts_are_let_go_as_their_samples_come_out():

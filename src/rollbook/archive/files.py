@@ -27,7 +27,7 @@ from rollbook.core.facts import SavedRollout
 from rollbook.core.saved import SavedCall
 from rollbook.core.tally import Tally
 
-FORMAT = 1
+FORMAT = 2
 MANIFESTS, DATA = "checkpoints", "data"
 _MAGIC = b"RBA"
 _PADDING = bytes.fromhex("502a4d18 00000000")
@@ -136,8 +136,8 @@ class Archive:
         body = data[_BODY:]
         if not body or data[:_BODY] != _MAGIC + sha256(body).digest():
             raise Damaged(self.location, file, "does not match its checksum")
-        if body[0] != FORMAT:
-            message = f"The file {file} has format {body[0]}, and this release reads format {FORMAT}."
+        if not 1 <= body[0] <= FORMAT:
+            message = f"The file {file} has format {body[0]}, and this release reads up to {FORMAT}."
             raise ApiError(422, "archive_too_new", message)
         try:
             return msgpack.decode(

@@ -95,7 +95,7 @@ async def _read_block(ledger: Ledger, job: SavePart) -> tuple[list[SavedRollout]
     while skip is not None:
         page = await ledger.ask(job.shard, commands.ReadBlock(job.scope, job.block, skip), 0)
         assert isinstance(page, commands.BlockPage)
-        tally = sum((Tally.of(call.id, call.parent, held=False) for _, call in calls_of(page.items)), tally)
+        tally += Tally.of_all([call for _, call in calls_of(page.items) if not call.unconfirmed], held=False)
         rollouts += page.items
         skip = page.skip
     return rollouts, tally

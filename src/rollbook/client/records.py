@@ -173,6 +173,8 @@ class ShardStatus(Struct):
 class Doubt(Struct):
     rollout: str
     call: str
+    refuses: bool = True
+    """Its worker was lost. If its client only went silent, checkpoints name it as unconfirmed and go on."""
 
 
 class Gate(Struct):
@@ -235,7 +237,8 @@ class Status(Record):
         found += self._disks("full", "is full, so new calls are refused")
         found += [f"worker {worker.name} is missing" for worker in self.workers if worker.state == "missing"]
         found += [f"shard {shard.shard}: {shard.problem}" for shard in self.shards if shard.problem]
-        found += [f"call {doubt.call} of rollout {doubt.rollout} is in doubt" for doubt in self.in_doubt]
+        lost = [doubt for doubt in self.in_doubt if doubt.refuses]
+        found += [f"call {doubt.call} of rollout {doubt.rollout} is in doubt" for doubt in lost]
         return found
 
     def warnings(self) -> list[str]:

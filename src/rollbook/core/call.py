@@ -6,12 +6,13 @@ which checkpoints the delivery belongs to.
 """
 
 from enum import Enum, IntEnum
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
+from rollbook.core.epochs import Counts, Flag, is_set
 from rollbook.core.errors import BrokenInvariant
-from rollbook.core.lineage import Link, Mark
+from rollbook.core.lineage import Link, Mark, last_assistant_step
 
 
 class State(IntEnum):
@@ -25,6 +26,10 @@ class State(IntEnum):
     """Abandoned after sending began."""
     IN_DOUBT = 5
     OWED = 6
+    UNCONFIRMED = 7
+    """The restored checkpoint named it so. It is in no list, until a quote or an ack delivers it."""
+    DISCARDED = 8
+    """It was that, and the restored client has turned out to lack it."""
 
     @property
     def fate(self) -> str:
@@ -44,30 +49,38 @@ class Event(Enum):
     PROVEN = "proven"
     """A later call quoted it, or the trainer acked it."""
     DENIED = "denied"
-    """The trainer declared that it reached no client."""
+    """The trainer declared that it reached no client, or a restored client asked for it again."""
 
     @property
     def ends_claim(self) -> bool:
         return self not in (PROVEN, DENIED)
 
 
-OPEN, DELIVERED, DROPPED, CUT_OFF, IN_DOUBT, OWED = State
+OPEN, DELIVERED, DROPPED, CUT_OFF, IN_DOUBT, OWED, UNCONFIRMED, DISCARDED = State
 UNSENT, TAKEN, CUT, UNKNOWN, PROVEN, DENIED = Event
 
 TAKEN_SLOWLY = "taken_slowly"
 """The cause of `TAKEN` when the reply was on its way for longer than a delayed acknowledgement explains."""
 WORKER_LOST = "worker_lost"
 """The cause when a claim ends because its holder was fenced."""
+RESTORED = "restored"
+"""The cause of a call's state, while that is the one that a restore gave it."""
+NO_ROOM = "no_room"
+"""The cause of `CUT` when the end of the reply never left this machine, so that no client can have it."""
+
+Proof = Literal["acked", "quoted", "socket"]
 
 # fmt: off
 _LIFE: dict[State, tuple[State | None, ...]] = {
-    #           UNSENT     TAKEN      CUT        UNKNOWN    PROVEN     DENIED
-    OPEN:      (DROPPED,   DELIVERED, CUT_OFF,   IN_DOUBT,  DELIVERED, None),
-    CUT_OFF:   (CUT_OFF,   DELIVERED, CUT_OFF,   IN_DOUBT,  DELIVERED, None),
-    IN_DOUBT:  (IN_DOUBT,  DELIVERED, IN_DOUBT,  IN_DOUBT,  DELIVERED, CUT_OFF),
-    OWED:      (OWED,      DELIVERED, OWED,      IN_DOUBT,  DELIVERED, CUT_OFF),
-    DELIVERED: (DELIVERED, DELIVERED, DELIVERED, DELIVERED, DELIVERED, None),
-    DROPPED:   (None,      None,      None,      None,      None,      None),
+    #             UNSENT     TAKEN      CUT        UNKNOWN    PROVEN     DENIED
+    OPEN:        (DROPPED,   DELIVERED, CUT_OFF,   IN_DOUBT,  DELIVERED, None),
+    CUT_OFF:     (CUT_OFF,   DELIVERED, CUT_OFF,   IN_DOUBT,  DELIVERED, None),
+    IN_DOUBT:    (IN_DOUBT,  DELIVERED, IN_DOUBT,  IN_DOUBT,  DELIVERED, CUT_OFF),
+    OWED:        (OWED,      DELIVERED, OWED,      IN_DOUBT,  DELIVERED, CUT_OFF),
+    UNCONFIRMED: (None,      None,      None,      None,      DELIVERED, DISCARDED),
+    DELIVERED:   (DELIVERED, DELIVERED, DELIVERED, DELIVERED, DELIVERED, None),
+    DROPPED:     (None,      None,      None,      None,      None,      None),
+    DISCARDED:   (None,      None,      None,      None,      None,      None),
 }
 # fmt: on
 TRANSITIONS = {
@@ -159,7 +172,7 @@ class Call(Struct, array_like=True, gc=False):
     quoted_in: int = 0
     """The first epoch in which a request quoted it, whatever became of that request."""
     delivery: int = 0
-    """The shard's `ticks` when its client got it, as nearly as that can be known."""
+    """The shard's `ticks` when its client got it, or last may have, as nearly as that can be known."""
     retried: bool = False
     """A later call has taken its place."""
     restored_leaf: bool = False
@@ -172,6 +185,14 @@ class Call(Struct, array_like=True, gc=False):
     """The first and last few things that befell it. One that was simply delivered has none."""
     retry: int = 0
     """The highest retry count of its claims that have ended in this timeline."""
+    unconfirmed: Flag = ()
+    """Sending began, and nobody knows whether the client has the reply."""
+    left_behind: Flag = ()
+    """The restored agent went another way."""
+    tries: Counts = ()
+    """The highest retry count of the requests that took its reply."""
+    inherited: bool = False
+    """It came from a checkpoint, and nothing at or under it has been quoted or replayed since."""
 
     def note(self, sighting: Sighting) -> None:
         self.trail = (*self.trail[:_TRAIL_ENDS], *(*self.trail[_TRAIL_ENDS:], sighting)[-_TRAIL_ENDS:])
@@ -182,7 +203,28 @@ class Call(Struct, array_like=True, gc=False):
 
     @property
     def maybe_received(self) -> bool:
-        return self.state not in (OPEN, DROPPED) or self.sending is not None
+        return self.state not in (OPEN, DROPPED, DISCARDED) or self.sending is not None
+
+    @property
+    def listed(self) -> bool:
+        return self.state < UNCONFIRMED
+
+    @property
+    def count(self) -> int:
+        """The retry count of its latest try."""
+        return self.claim.retry if self.claim else self.retry
+
+    @property
+    def lost_with_worker(self) -> bool:
+        """Unlike a client's silence, such a doubt refuses a checkpoint."""
+        return self.state is IN_DOUBT and self.cause == WORKER_LOST
+
+    @property
+    def quoted_history(self) -> str | bytes | None:
+        """Equal for calls that have the same parent, even if that is unresolved. None if it is not known."""
+        if self.parent.link == "unresolved":
+            return last_assistant_step(self.steps) or None
+        return self.parent.id or self.parent.link
 
     def in_checkpoint(self, epoch: int) -> bool:
         """The definition of checkpoint `epoch` of this call's timeline.
@@ -190,6 +232,9 @@ class Call(Struct, array_like=True, gc=False):
         The answer cannot change after the seal: a later delivery is stamped with a later epoch.
         """
         return self.state is DELIVERED and self.stamp.epoch <= epoch
+
+    def unconfirmed_in(self, epoch: int) -> bool:
+        return is_set(self.unconfirmed, epoch)
 
     def held_in(self, epoch: int) -> bool:
         return self.stamp.held and self.stamp.epoch == epoch

@@ -2,7 +2,8 @@
 
 from msgspec import Struct
 
-from rollbook.core.call import Event, Sighting, Stamp, State, Stored
+from rollbook.core.call import Event, Proof, Sighting, Stamp, State, Stored
+from rollbook.core.epochs import Flag
 from rollbook.core.errors import ApiError, TurnedAway
 from rollbook.core.facts import Ended, Ending, SavedRollout
 from rollbook.core.lineage import Link, Mark
@@ -32,7 +33,13 @@ class Refused(Message):
 ABANDONED = Refused(
     410, "call_abandoned", "A retry of this request, or the trainer, abandoned this call.", made_call=True
 )
-DISCARDED = Refused(
+DISPLACED = Refused(
+    503,
+    "call_replaced",
+    "A retry of an equal request took this call's place. If that was another client's, try again.",
+    made_call=True,
+)
+DISCARDED_HISTORY = Refused(
     410,
     "discarded_history",
     "This history continues a call that a restore discarded. Restore the agent from the same checkpoint.",
@@ -139,9 +146,18 @@ class ListDoubts(Message):
 
 
 class Seal(Message):
-    """Answered by `Cut`, or by `Doubts` while a send stamped `epoch` or earlier has no known outcome."""
+    """Answered by `Cut`, or by `Doubts` while a worker has not said what became of a send of that epoch."""
 
     epoch: int
+    keep_doubts: bool = False
+    """Name the calls that lost workers left in doubt as unconfirmed, and go on."""
+
+
+class Exclude(Message):
+    """Checkpoint `epoch` has no snapshot of these rollouts. It comes before the `Seal`."""
+
+    epoch: int
+    rollouts: list[str]
 
 
 class Doubts(Message):
@@ -153,6 +169,7 @@ class Doubts(Message):
     """For this long, a fenced worker may still send a reply, even one whose doubt has been settled."""
     sending: int = 0
     """How many sends have permission and no outcome."""
+    unconfirmed: int = 0
 
 
 class Cut(Message):
@@ -160,6 +177,8 @@ class Cut(Message):
 
     position: int
     tally: Tally
+    unconfirmed: int = 0
+    without: int = 0
 
 
 class Scope(Struct, frozen=True, array_like=True, gc=False):
@@ -219,16 +238,19 @@ class ReadAncestry(Message):
 
 
 class ListRollouts(Message):
-    """A checkpoint's unended rollouts. Answered by `RolloutPage`."""
+    """A checkpoint's rollouts to resume. Answered by `RolloutPage`."""
 
     scope: Scope
     cursor: Cursor = (0, 0)
+    unconfirmed: bool = False
+    """Instead, those that have an unconfirmed call."""
 
 
 class Resumable(Struct, gc=False):
     rollout: str
-    last_call: str
+    last_call: str | None
     held: list[str]
+    unconfirmed: list[str] = []
 
 
 class RolloutPage(Message):
@@ -246,16 +268,15 @@ class ListOutlines(Message):
 
 
 class Step(Struct, array_like=True, gc=False):
-    """What the rule for samples must know of a call."""
+    """What samples must know of a call."""
 
     id: str
     parent: Link
     fate: str
-    cause: str = ""
-    request: bytes = b""
-    delivery: int = 0
-    used: bool = False
-    """It was quoted or acked."""
+    proof: Proof = "socket"
+    left_out: str | None = None
+    """Why it is in no sample."""
+    detail: str | None = None
     reasoned: bool = False
     sending: bool = False
     held: bool = False
@@ -267,6 +288,7 @@ class Outline(Struct, array_like=True, gc=False):
     ended: Ended | None
     steps: list[Step]
     """In order of arrival, so parents come first."""
+    live: bool = False
 
 
 class OutlinePage(Message):
@@ -378,6 +400,7 @@ class Seen(Struct, array_like=True, gc=False):
     recorded: bool
     sending: bool
     trail: tuple[Sighting, ...]
+    unconfirmed: Flag = ()
 
 
 class Life(Struct, array_like=True, gc=False):
@@ -405,7 +428,8 @@ Inquiry = TraceCall | TraceRollout
 PagedQuery = ListCalls | ListRollouts | ListOutlines
 Query = ListDoubts | FindCut | ReadAncestry | PagedQuery | ReadCalls | ListEndings | ListBlocks | ReadBlock
 Page = CallPage | RolloutPage | OutlinePage
-Command = Arrive | Record | Settle | Declare | Delete | Seal | Import | Expect | Freeze | Query | Inquiry
+Change = Arrive | Record | Settle | Declare | Delete | Exclude | Seal | Import | Expect | Freeze
+Command = Change | Query | Inquiry
 Answer = (
     Done
     | Refused

@@ -116,6 +116,7 @@ class Ended(RolloutFact, frozen=True, tag=12):
     ending: Ending
     epoch: int
     metadata: bytes
+    named_last_call: bool = False
 
 
 class Obeyed(RolloutFact, frozen=True, tag=13):
@@ -192,6 +193,9 @@ class SavedRollout(Struct, frozen=True, array_like=True, gc=False):
     ended: Ended | None
     calls: list[SavedCall]
     """In order of arrival."""
+    begun_in: int = 0
+    without: bool = False
+    """The checkpoint has no snapshot of it."""
 
 
 class Imported(_Fact, frozen=True, tag=20):
@@ -248,8 +252,83 @@ class Stowed(_Fact, frozen=True, tag=26):
     """The latest of their calls'."""
 
 
+class Began(RolloutFact, frozen=True, tag=27):
+    """Checkpoints from `epoch` on list the rollout, even if they hold none of its calls."""
+
+    epoch: int
+
+
+class Unconfirmed(RolloutFact, frozen=True, tag=28):
+    """Checkpoints from `epoch` on name the call as unconfirmed, or no longer do."""
+
+    call: str
+    epoch: int
+    on: bool
+
+
+class LeftBehind(RolloutFact, frozen=True, tag=29):
+    calls: list[str]
+    epoch: int
+
+
+class Used(RolloutFact, frozen=True, tag=30):
+    """The restored agent has this call's reply, and so those of its ancestors."""
+
+    call: str
+    epoch: int
+
+
+class Counted(RolloutFact, frozen=True, tag=31):
+    """A request with this retry count took the call's reply."""
+
+    call: str
+    epoch: int
+    retry: int
+
+
+class Displaced(RolloutFact, frozen=True, tag=32):
+    """The attempt lost its claim to a retry that may be another client's."""
+
+    attempt: str
+
+
+class Excluded(RolloutFact, frozen=True, tag=33):
+    """Checkpoint `epoch` has no snapshot of the rollout, so restoring it cancels the rollout."""
+
+    epoch: int
+
+
+class Grave(Struct, frozen=True, array_like=True, gc=False):
+    rollout: str
+    deletions: tuple[tuple[int, Ending, int, int], ...]
+    """The timeline, the ending, the ending's epoch and the deletion's epoch of each."""
+    echoes: bytes
+
+
+class Buried(_Fact, frozen=True, tag=34):
+    """A rollout that has just been forgotten leaves a grave, in place of one of `replaced` bytes."""
+
+    grave: Grave
+    replaced: int
+
+
+class Exhumed(_Fact, frozen=True, tag=35):
+    """An id that has a grave is in use again. The grave stays, until the next one replaces it."""
+
+    grave: Grave
+
+
+class Reburied(_Fact, frozen=True, tag=36):
+    """Copies of graves. With `since`, the log has every grave at or after that position."""
+
+    graves: list[Grave]
+    since: int | None = None
+
+
 Fact = (
     (Elected | Aligned | Restored | Sealed | Imported | Stowed | Expected | Frozen)
     | (Arrived | Claimed | Recorded | Permitted | Moved | Acked | Withdrawn | Ended | Obeyed | Deleted)
+    | (Began | Unconfirmed | LeftBehind | Used | Counted | Displaced | Excluded)
+    | (Buried | Exhumed | Reburied)
     | (Relocated | Shelved | Revived | Struck | Released | Swept | Trimmed | Snapshot)
 )

@@ -46,5 +46,7 @@ CAP_SHARE = 8
 # The work of one arrival. Past these, nothing is refused.
 EQUAL_CALLS = 2 * ROLLOUT_OPEN_CALLS
 """The most calls with an equal request or reply that are compared."""
+REMEMBERED_REQUESTS = 2 * ROLLOUT_OPEN_CALLS
+"""How many of a rollout's replays and refusals, and of the trainer's `request_id`s for it, are remembered."""
 EXPLAINED_STEPS = 20_000
 """The most stored turns that are searched to say where a history differs."""

@@ -15,6 +15,14 @@ def step(role: str, chain: bytes) -> bytes:
     return _LETTERS.get(role, b"?") + chain[: STEP_BYTES - 1]
 
 
+def _quoted_size(steps: bytes) -> int:
+    return (steps[::STEP_BYTES].rfind(_LETTERS["assistant"]) + 1) * STEP_BYTES
+
+
+def last_assistant_step(steps: bytes) -> bytes:
+    return steps[: _quoted_size(steps)][-STEP_BYTES:]
+
+
 class Mark(Struct, frozen=True, array_like=True, gc=False):
     """A history that ends in an assistant turn: a call's request plus reply, or a quote of one."""
 
@@ -39,7 +47,7 @@ class Fingerprint(Struct, frozen=True, array_like=True, gc=False):
     @property
     def quoted_size(self) -> int:
         """How much of `steps` the quote covers."""
-        return (self.steps[::STEP_BYTES].rfind(_LETTERS["assistant"]) + 1) * STEP_BYTES
+        return _quoted_size(self.steps)
 
 
 class Link(Struct, frozen=True, gc=False):

@@ -6,7 +6,8 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from rollbook.core.call import DELIVERED, Call, Stamp, Stored
+from rollbook.core.call import CUT_OFF, DELIVERED, Call, Stamp, Stored
+from rollbook.core.epochs import Counts, Flag, counts_as_of, flag_as_of
 from rollbook.core.lineage import Link, Mark
 from rollbook.core.tally import Tally
 
@@ -21,7 +22,7 @@ class Place(Struct, frozen=True, array_like=True, gc=False):
 
 
 class SavedCall(Struct, frozen=True, array_like=True, gc=False):
-    """A delivered call as one checkpoint knows it, without its row."""
+    """A delivered or unconfirmed call as one checkpoint knows it, without its row."""
 
     id: str
     worker: str
@@ -39,17 +40,22 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
     size: Size
     crc: int
     place: Place | None
+    unconfirmed: Flag = ()
+    """If it is set, the call is not one of the checkpoint's rows."""
+    left_behind: Flag = ()
+    tries: Counts = ()
 
     @staticmethod
     def of(call: Call, epoch: int) -> "SavedCall":
         assert call.stored
+        unconfirmed = flag_as_of(call.unconfirmed, epoch)
         return SavedCall(
             id=call.id,
             worker=call.worker,
             request=call.request,
             key=call.key,
             parent=call.parent,
-            stamp=call.stamp,
+            stamp=Stamp(unconfirmed[0]) if unconfirmed else call.stamp,
             steps=call.steps,
             mark=call.mark,
             basis=call.basis,
@@ -60,6 +66,9 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             size=call.stored.size,
             crc=call.stored.crc,
             place=Place(*call.loaded_from) if call.loaded_from else None,
+            unconfirmed=unconfirmed,
+            left_behind=flag_as_of(call.left_behind, epoch),
+            tries=counts_as_of(call.tries, epoch),
         )
 
     def revived(self, rollout: str, entry: int) -> Call:
@@ -72,7 +81,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             parent=self.parent,
             stamp=self.stamp,
             claim=None,
-            state=DELIVERED,
+            state=CUT_OFF if self.unconfirmed else DELIVERED,
             steps=self.steps,
             mark=self.mark,
             basis=self.basis,
@@ -82,13 +91,17 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             quoted_in=self.quoted_in,
             delivery=self.delivery,
             loaded_from=(sys.intern(self.place.pack), self.place.offset) if self.place else None,
+            unconfirmed=self.unconfirmed,
+            left_behind=self.left_behind,
+            tries=self.tries,
         )
 
 
 def totals(calls: list[SavedCall]) -> tuple[dict[Stamp, Tally], int]:
-    """Their tallies by stamp, and their latest delivery."""
+    """The rows' tallies by stamp, and their latest delivery."""
     by_stamp = defaultdict(list)
     for call in calls:
-        by_stamp[call.stamp].append(call)
+        if not call.unconfirmed:
+            by_stamp[call.stamp].append(call)
     tallies = {stamp: Tally.of_all(each, held=stamp.held) for stamp, each in by_stamp.items()}
     return tallies, max((call.delivery for call in calls), default=0)

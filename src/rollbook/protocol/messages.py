@@ -8,7 +8,7 @@ from rollbook.core.call import Incarnation
 from rollbook.core.cluster.placement import Placement
 from rollbook.core.cluster.run import Run
 from rollbook.core.cluster.space import Room
-from rollbook.core.commands import Answer, Command, Message
+from rollbook.core.commands import Answer, Command, Message, Refused
 from rollbook.core.shard.census import Kind, Sealed
 from rollbook.core.shard.takeover import Standing, Terms
 from rollbook.core.worker.gate import Report
@@ -63,7 +63,7 @@ class CopyState(Message):
     leading: bool
     problem: str | None
     calls: int
-    in_doubt: dict[str, str]
+    in_doubt: dict[str, tuple[str, bool]]
 
 
 class KeeperState(Message):
@@ -263,6 +263,7 @@ class Evict(Message):
     """The ledger has abandoned this request. Answered by `Alive`."""
 
     attempt: str
+    answer: Refused
 
 
 class Observe(Message):

@@ -138,7 +138,11 @@ def _cluster(status: dict[str, Any], run: Run) -> Iterator[Metric]:
     yield _gauges("cluster_shards", "Shards in each state.", "state", states)
     calls = sum(shard["calls"] for shard in status["shards"])
     yield _gauge("cluster_ledger_calls", "Calls in the ledger.", calls)
-    yield _gauge("cluster_calls_in_doubt", "Calls that would refuse a checkpoint.", len(status["in_doubt"]))
+    yield _gauge(
+        "cluster_calls_in_doubt",
+        "Calls that would refuse a checkpoint.",
+        sum(doubt["refuses"] for doubt in status["in_doubt"]),
+    )
 
 
 def _checkpoints(decided: list[Checkpoint], run: Run, archived: bool) -> Iterator[Metric]:

@@ -14,7 +14,7 @@ from rollbook.core.call import Incarnation
 from rollbook.core.commands import LOADING, Cut, Scope
 from rollbook.core.errors import ApiError
 
-OnDoubt = Literal["refuse", "cancel"]
+OnDoubt = Literal["refuse", "cancel", "keep"]
 Reason = Literal[
     "worker_unreachable", "in_doubt", "pause_limit", "busy", "ledger_unavailable", "restored", "still_loading"
 ]
@@ -28,7 +28,7 @@ _REQUESTS_KEPT = 16
 
 _ADVICE: dict[Reason, str] = {
     "worker_unreachable": "Prepare again: a lost worker stops counting within seconds.",
-    "in_doubt": "Ack those that reached their clients and abandon the rest, or prepare with on_doubt=cancel.",
+    "in_doubt": "Ack those that reached their clients and abandon the rest, or prepare with on_doubt=keep.",
     "pause_limit": "Discard these snapshots, prepare again, and commit sooner.",
     "busy": "Wait for it to end, or abort it.",
     "ledger_unavailable": "See `rollbook status`, bring hosts back, and prepare again.",
@@ -43,6 +43,8 @@ class Counts(Struct, frozen=True):
     held: int = 0
     abandoned: int = 0
     carried: int = 0
+    unconfirmed: int = 0
+    without: int = 0
 
 
 class Stall(Struct, frozen=True):
@@ -242,7 +244,7 @@ def advance(run: Run, outcome: Checkpoint) -> Change | None:
 
 
 def doubt(run: Run, epoch: int, rollouts: list[str]) -> Change | None:
-    """Name rollouts before cancelling them, so that the answer has them whichever request gives it."""
+    """Name rollouts before going on despite them, so that the answer has them whichever request gives it."""
     pause = run.pause_in(epoch)
     if not pause or set(rollouts) <= set(pause.checkpoint.doubted):
         return None

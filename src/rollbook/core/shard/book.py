@@ -5,12 +5,14 @@ from typing import Literal
 
 from msgspec import Struct, msgpack
 
-from rollbook.core import facts
+from rollbook.core import epochs, facts, limits
 from rollbook.core.call import (
+    CUT,
     DELIVERED,
     IN_DOUBT,
     TAKEN,
     TAKEN_SLOWLY,
+    UNKNOWN,
     WORKER_LOST,
     Call,
     Claim,
@@ -20,16 +22,16 @@ from rollbook.core.call import (
 )
 from rollbook.core.errors import ensure
 from rollbook.core.saved import totals
-from rollbook.core.shard import summary, upgrade
+from rollbook.core.shard import graves, summary, upgrade
 from rollbook.core.shard.lookup import Lookup
-from rollbook.core.shard.rollout import Branch, Packed, Rollout
+from rollbook.core.shard.rollout import DISPLACED, Branch, Packed, Rollout
 from rollbook.core.shard.shelf import Shelf
-from rollbook.core.shard.summary import NEVER, Block, Summary, Timeline
+from rollbook.core.shard.summary import LOADING, NEVER, Block, Summary, Timeline
 from rollbook.core.tally import Tally
 
 
 class _Snapshot(Struct, array_like=True):
-    format: Literal[1, 2]
+    format: Literal[1, 2, 3]
     summary: Summary
     rollouts: list[Packed]
     unsettled: list[tuple[str, str]]
@@ -48,7 +50,7 @@ class Book(Lookup):
     def snapshot(self) -> bytes:
         unsettled = [(call.rollout, call.id) for call in self.unsettled.values()]
         rollouts = [rollout.packed() for rollout in self.rollouts.values()]
-        return msgpack.encode(_Snapshot(2, self.summary, rollouts, unsettled))
+        return msgpack.encode(_Snapshot(3, self.summary, rollouts, unsettled))
 
     def _resume(self, snapshot: _Snapshot) -> None:
         self.summary = snapshot.summary
@@ -94,6 +96,15 @@ class Book(Lookup):
                 self.present.add(Stamp(fact.epoch), -fact.tally)
                 block = self._block(fact.number)
                 block.changed_in = max(block.changed_in, fact.epoch)
+            case facts.Buried():
+                self._bury(fact, position)
+            case facts.Reburied():
+                self.shelf.bury(fact.graves, position)
+                shard.graves_from = fact.since or shard.graves_from
+            case facts.Exhumed():
+                id = fact.grave.rollout
+                self.rollouts[id] = graves.exhumed(fact.grave, self._touch(id, position).number)
+                self._borrowed.pop(id, None)
             case facts.Relocated():
                 self.rollouts[fact.rollout].relocate(fact.moves)
             case facts.Trimmed():
@@ -106,10 +117,18 @@ class Book(Lookup):
         base.dormant = False
         owed = Stamp(fact.base_epoch, held=True)
         kept = {s: tally for s, tally in base.tallies.items() if s.epoch <= fact.base_epoch and s != owed}
-        unended = dict.fromkeys(base.resumable_in(fact.base_epoch), NEVER)
-        self.present.unended = {}
+        without = base.without_in(fact.base_epoch)
+        unended = {number: NEVER for number in base.resumable_in(fact.base_epoch) if number not in without}
+        counted = base.unconfirmed_in(fact.base_epoch).items()
+        unconfirmed = {(n, fact.base_epoch): count for n, count in counted if n not in without}
+        # Their places come after every cursor that the trainer can have saved, so a follower gets them.
+        cancelled = {number: place for place, number in enumerate(sorted(without), shard.endings + 1)}
+        shard.endings += len(cancelled)
+        self.present.unended, self.present.unconfirmed = {}, {}
         shard.timeline, shard.pinned = fact.timeline, True
-        shard.timelines[fact.timeline] = Timeline(fact, kept, unended=unended)
+        shard.timelines[fact.timeline] = Timeline(
+            fact, kept, unended=unended, unconfirmed=unconfirmed, cancelled=cancelled
+        )
         shard.open_epoch = fact.first_epoch
         shard.lost_sends += sum(bool(call.sending) for call in self.unsettled.values())
         self.unsettled = {}
@@ -126,9 +145,19 @@ class Book(Lookup):
         else:
             for timeline in shard.timelines.values():
                 timeline.unended.pop(fact.number, None)
+                timeline.cancelled.pop(fact.number, None)
             self._block(fact.number).rollouts -= 1
             if not self._block(fact.number).rollouts:
                 del shard.blocks[fact.number // summary.BLOCK_ROLLOUTS]
+
+    def _bury(self, fact: facts.Buried, position: int) -> None:
+        shard, grown = self.summary, graves.size_of(fact.grave) - fact.replaced
+        self.shelf.bury([fact.grave], position)
+        self._graves.pop(fact.grave.rollout, None)
+        self._borrowed.pop(fact.grave.rollout, None)
+        shard.graves_from = shard.graves_from or position
+        shard.grave_bytes += grown
+        shard.live_bytes += grown
 
     def _revive(self, fact: facts.Revived, position: int) -> None:
         id = fact.card.rollout
@@ -174,7 +203,9 @@ class Book(Lookup):
             branch = self._branch(rollout, fact.timeline)
             if saved.ended:
                 self._end(branch, saved.ended)
-            rollout.resting = bool(branch.ended)
+            rollout.resting, branch.begun_in = bool(branch.ended), saved.begun_in or branch.begun_in
+            if saved.without:
+                timeline.without.setdefault(LOADING, set()).add(rollout.number)
             if branch.ended:
                 timeline.unended.pop(rollout.number, None)
             else:
@@ -182,6 +213,7 @@ class Book(Lookup):
             for each in saved.calls:
                 branch.calls[each.id] = each.revived(rollout.id, position)
                 self._add_row(rollout, Stored(position, each.size, each.crc))
+                timeline.count_unconfirmed(rollout.number, each.unconfirmed)
                 position += each.size
             self.summary.arrivals += len(saved.calls)
 
@@ -209,6 +241,7 @@ class Book(Lookup):
     def _apply_to_rollout(self, fact: facts.RolloutFact, position: int) -> None:
         shard, rollout = self.summary, self._touch(fact.rollout, position)
         epoch = fact.stamp.epoch if type(fact) is facts.Moved else getattr(fact, "epoch", 0)
+        epoch += type(fact) is facts.Excluded  # The next checkpoint differs from that one again.
         if (epoch := max(epoch, shard.open_epoch)) > rollout.changed_in:
             block = self._block(rollout.number)
             rollout.changed_in, block.changed_in = epoch, max(epoch, block.changed_in)
@@ -240,23 +273,60 @@ class Book(Lookup):
                 call.claim = Claim(fact.attempt, fact.holder, retry=fact.retry)
                 call.key = call.key if fact.key is None else fact.key or None
                 call.note(Sighting(None, "replay", fact.holder.worker, self.summary.open_epoch))
-                branch.other_attempts[fact.attempt] = call.id
+                branch.note_attempt(fact.attempt, call.id)
                 if branch.index:
                     branch.index.claimed(call)
             case facts.Acked():
                 branch.calls[fact.call].acked_in = fact.epoch
             case facts.Withdrawn():
-                branch.other_attempts[fact.attempt] = None
+                branch.note_attempt(fact.attempt, None)
+            case facts.Displaced():
+                branch.note_attempt(fact.attempt, DISPLACED)
+            case facts.Began():
+                branch.begun_in = fact.epoch
+                self._note_ending(rollout, branch)
+            case facts.Excluded():
+                self.present.without.setdefault(fact.epoch, set()).add(rollout.number)
+            case facts.Unconfirmed() | facts.LeftBehind() | facts.Used() | facts.Counted():
+                self._note_evidence(rollout, branch, fact)
             case facts.Ended():
                 self._end(branch, fact)
+                for at, without in self.present.without.items():
+                    if fact.epoch <= at:  # That checkpoint has it as ended, so it needs no snapshot.
+                        without.discard(rollout.number)
                 self._note_ending(rollout, branch)
             case facts.Obeyed():
-                rollout.obeyed += (fact.request_id,)
+                rollout.obeyed = (*rollout.obeyed, fact.request_id)[-limits.REMEMBERED_REQUESTS :]
             case facts.Deleted():
                 for call in branch.calls_in(fact.epoch):
                     self.present.add(Stamp(fact.epoch), -Tally.of(call.id, call.parent, held=False))
                 branch.deleted_in = fact.epoch
         rollout.resting = branch.ended is not None
+
+    def _note_evidence(self, rollout: Rollout, branch: Branch, fact: facts.RolloutFact) -> None:
+        match fact:
+            case facts.Unconfirmed():
+                call = branch.calls[fact.call]
+                was, call.unconfirmed = (
+                    call.unconfirmed,
+                    epochs.switched(call.unconfirmed, fact.epoch, on=fact.on),
+                )
+                self.present.recount_unconfirmed(rollout.number, was, call.unconfirmed)
+                self._note_ending(rollout, branch)
+            case facts.LeftBehind():
+                for call in map(branch.calls.__getitem__, fact.calls):
+                    call.left_behind = epochs.switched(call.left_behind, fact.epoch, on=True)
+            case facts.Used():
+                used = branch.calls.get(fact.call)
+                while used and used.inherited:
+                    used.inherited, used.left_behind = (
+                        False,
+                        epochs.switched(used.left_behind, fact.epoch, on=False),
+                    )
+                    used = branch.calls.get(used.parent.id or "")
+            case facts.Counted():
+                call = branch.calls[fact.call]
+                call.tries = epochs.raised(call.tries, fact.epoch, fact.retry)
 
     def _arrive(self, branch: Branch, fact: facts.Arrived) -> None:
         self.summary.arrivals += 1
@@ -296,10 +366,17 @@ class Book(Lookup):
             self.present.count(call, fact.stamp)
             # A client can have a reply, ask again and get the next one before its kernel acknowledges the
             # first. So a delivery dates from its permission, unless the reply was seen to be held up.
+            # Proof that comes later dates from the send that it proves.
             self.summary.ticks += 1
-            at_once = fact.event is TAKEN and fact.cause != TAKEN_SLOWLY
-            call.delivery = call.claim.permitted if call.claim and at_once else self.summary.ticks
-        if fact.state is not call.state:
+            sent = call.claim.permitted if call.claim and call.sending else call.delivery
+            call.delivery = sent if sent and fact.cause != TAKEN_SLOWLY else self.summary.ticks
+        elif call.claim and fact.event in (CUT, UNKNOWN) and call.state is not DELIVERED:
+            call.delivery = call.claim.permitted
+        if fact.state is not call.state or (fact.state, fact.event, fact.cause) == (
+            IN_DOUBT,
+            UNKNOWN,
+            WORKER_LOST,
+        ):
             call.cause = fact.cause
         call.state, call.stamp = fact.state, fact.stamp
         if fact.event is TAKEN:

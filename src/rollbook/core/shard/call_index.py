@@ -20,7 +20,11 @@ class CallIndex:
         self._by_chain: defaultdict[bytes, list[Call]] = defaultdict(list)
         self._by_key: dict[tuple[bytes, bytes], Call] = {}
         self._claimed: dict[str, Call] = {}
+        self.inherited: dict[str | bytes | None, list[Call]] = {}
+        """By their `quoted_history`."""
         for call in calls:
+            if call.inherited:
+                self.inherited.setdefault(call.quoted_history, []).append(call)
             self.arrived(call)
             self.recorded(call)
 

@@ -104,7 +104,8 @@ class Roll:
         book, shard, left, size = self._book, self._book.summary, self._left, summary.BLOCK_ROLLOUTS
         block = min((each for each in shard.blocks if each * size in left), default=None)
         if block is None:
-            if self._bytes + sum(each.size for each in book.rollouts.values()) != shard.live_bytes:
+            in_memory = sum(each.size for each in book.rollouts.values())
+            if self._bytes + in_memory + shard.grave_bytes != shard.live_bytes:
                 raise WrongIndex("its rollouts do not add up to the size that the log gives")
             return None
         numbers = range(block * size, (block + 1) * size)

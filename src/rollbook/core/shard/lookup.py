@@ -11,14 +11,18 @@ from itertools import islice
 from typing import NamedTuple
 
 from rollbook.core import facts
-from rollbook.core.call import Call, Stored
+from rollbook.core.call import DISCARDED, Call, Stored
 from rollbook.core.cluster.placement import rollout_digest
-from rollbook.core.facts import Card
+from rollbook.core.facts import Card, Grave
+from rollbook.core.shard import graves
 from rollbook.core.shard.rollout import Branch, Rollout, from_record
 from rollbook.core.shard.shelf import Shelf
 from rollbook.core.shard.summary import Summary, Timeline
 
 PAGE_ROLLOUTS = 100
+_BYTES_LIKE_A_CALL = 2**11
+WITHOUT_SNAPSHOT = b'{"rollbook":"without_snapshot"}'
+"""The metadata of a rollout that a restore cancelled."""
 
 
 class Wanted(Exception):
@@ -40,6 +44,7 @@ class Lookup:
         """Those in memory."""
         self._records: Mapping[Stored, bytes] = {}
         self._cards: dict[str, Card | None] = {}
+        self._graves: dict[str, Grave | None] = {}
         self._borrowed: dict[str, Rollout] = {}
 
     @property
@@ -55,7 +60,7 @@ class Lookup:
 
     def lend(self, records: Mapping[Stored, bytes]) -> None:
         """Answer from these records, and forget the ones before."""
-        self._records, self._cards, self._borrowed = records, {}, {}
+        self._records, self._cards, self._graves, self._borrowed = records, {}, {}, {}
 
     def card(self, id: str) -> Card | None:
         if id in self.rollouts:
@@ -64,17 +69,24 @@ class Lookup:
             self._cards[id] = self.shelf.card(id)
         return self._cards[id]
 
+    def grave(self, id: str) -> Grave | None:
+        if id not in self._graves:
+            self._graves[id] = self.shelf.grave(id) if self.summary.graves_from else None
+        return self._graves[id]
+
     def require(self, ids: Iterable[str]) -> None:
         cards = filter(None, map(self.card, ids))
         if missing := [card.record for card in cards if card.record not in self._records]:
             raise Wanted(missing)
 
     def find(self, id: str) -> Rollout | None:
-        """Changing one that is on the shelf has no effect, unless `revival` is applied first."""
+        """Changing one that is out of memory has no effect, unless `revival` is applied first."""
         rollout = self.rollouts.get(id) or self._borrowed.get(id)
         if not rollout and (card := self.card(id)):
             self.require([id])
             rollout = self._borrowed[id] = self.unpack(card, self._records[card.record])
+        if not rollout and (grave := self.grave(id)):
+            rollout = self._borrowed[id] = graves.exhumed(grave)
         return rollout
 
     def unpack(self, card: Card, record: bytes) -> Rollout:
@@ -84,10 +96,11 @@ class Lookup:
             rollout.changed_in, rollout.resting = card.changed_in, True
         return rollout
 
-    def revival(self, id: str) -> facts.Revived | None:
+    def revival(self, id: str) -> facts.Revived | facts.Exhumed | None:
         self.require([id])
-        card = self.card(id)
-        return facts.Revived(card, self._records[card.record]) if card else None
+        if card := self.card(id):
+            return facts.Revived(card, self._records[card.record])
+        return facts.Exhumed(grave) if id not in self.rollouts and (grave := self.grave(id)) else None
 
     def branch(self, rollout: str, timeline: int = 0) -> Branch:
         """A rollout in `timeline`, by default the present one. An unknown rollout has an empty branch."""
@@ -101,13 +114,15 @@ class Lookup:
 
     def derived(self, rollout: Rollout, timeline: int) -> Branch:
         """Like `branch`, but a copy that it has to make is not kept."""
-        epochs = []
+        restores = []
         while timeline not in rollout.branches and (base := self.summary.timelines[timeline].base):
-            epochs.append(base.base_epoch)
+            restores.append(base)
             timeline = base.base_timeline
         branch = rollout.branches.get(timeline) or Branch()
-        for epoch in reversed(epochs[-2:]):  # The second restore drops what was owed. More change nothing.
-            branch = branch.restored(epoch)
+        for base in reversed(restores[-2:]):  # The second restore drops what was owed. More change nothing.
+            place = self.summary.timelines[base.timeline].cancelled.get(rollout.number)
+            cancel = facts.Ended(rollout.id, "cancelled", base.first_epoch, WITHOUT_SNAPSHOT)
+            branch = branch.restored(base.base_epoch, (cancel, place) if place else None)
         return branch
 
     def discarded(self, rollout: str, chain: bytes | None = None) -> list[Call]:
@@ -121,8 +136,14 @@ class Lookup:
             for timeline, branch in (known.branches.items() if known else ())
             if branch is not present and not self.summary.timelines[timeline].dormant
             for call in branch.candidates(chain)
-            if call.id not in present.calls and call.maybe_received
+            if call.maybe_received
+            and (call.id not in present.calls or present.calls[call.id].state is DISCARDED)
         ]
+
+    def echoes(self, rollout: str, name: bytes) -> bool:
+        """Whether a call that the rollout no longer has in any branch had this id, or this end of a chain."""
+        known = self.find(rollout)
+        return known is not None and graves.echo(name) in graves.echoes_in(known.echoes)
 
     def starting_with(self, digest: bytes) -> list[str]:
         """The rollouts whose `rollout_digest` starts so."""
@@ -133,22 +154,30 @@ class Lookup:
         """The rollouts from number `first` on that have about this many calls between them."""
         in_memory = [(rollout.number, id) for id, rollout in self.rollouts.items()]
         found = in_memory + self.shelf.by_number(first, PAGE_ROLLOUTS + 1)
-        return self._page((each for each in found if first <= each[0] < end), calls)
+        return self.page((each for each in found if first <= each[0] < end), calls)
 
     def with_numbers(self, numbers: Iterable[int], calls: int) -> Page:
         """The first rollouts that have any of these rising numbers."""
+        return self.page(self._named((number, number) for number in numbers), calls)
+
+    def _named(self, numbered: Iterable[tuple[int, int]]) -> list[tuple[int, str]]:
+        """The first of these (place, number) pairs, each with its rollout's id in place of the number."""
         in_memory = {rollout.number: id for id, rollout in self.rollouts.items()}
-        found = ((n, id) for n in numbers if (id := in_memory.get(n) or self.shelf.with_number(n)))
-        return self._page(islice(found, PAGE_ROLLOUTS + 1), calls)
+        found = ((at, id) for at, n in numbered if (id := in_memory.get(n) or self.shelf.with_number(n)))
+        return list(islice(found, PAGE_ROLLOUTS + 1))
 
     def by_ending(self, first: int, calls: int) -> Page:
         in_memory = [
             (branch.place, id) for id, each in self.rollouts.items() for branch in each.branches.values()
         ]
         found = in_memory + self.shelf.by_ending(first, PAGE_ROLLOUTS + 1)
-        return self._page({each for each in found if first <= each[0]}, calls)
+        timelines = self.summary.timelines.values()
+        if cancelled := [(at, n) for each in timelines for n, at in each.cancelled.items() if at >= first]:
+            found += self._named(sorted(cancelled))  # A restore wrote no record for these.
+        return self.page({each for each in found if first <= each[0]}, calls)
 
-    def _page(self, candidates: Iterable[tuple[int, str]], calls: int) -> Page:
+    def page(self, candidates: Iterable[tuple[int, str]], calls: int) -> Page:
+        """The first of these rollouts, up to about this `weight`. Only their records are read."""
         page = Page([], None)
         for at, (place, id) in enumerate(nsmallest(PAGE_ROLLOUTS + 1, candidates)):
             if calls <= 0 or at == PAGE_ROLLOUTS:
@@ -160,6 +189,10 @@ class Lookup:
         return page
 
     def weight(self, id: str) -> int:
-        """How many calls a known rollout has, in all its branches."""
-        card = self.card(id)
-        return card.calls if card else sum(len(b.calls) for b in self.rollouts[id].branches.values())
+        """What reading a rollout costs, in calls. It may have few of those and much metadata."""
+        if card := self.card(id):
+            return max(card.calls, card.record.size // _BYTES_LIKE_A_CALL)
+        branches = self.rollouts[id].branches.values() if id in self.rollouts else ()
+        return sum(
+            len(b.calls) + len(b.ended.metadata if b.ended else b"") // _BYTES_LIKE_A_CALL for b in branches
+        )

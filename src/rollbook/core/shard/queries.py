@@ -4,10 +4,10 @@ from rollbook.core import commands, limits
 from rollbook.core.call import DELIVERED, IN_DOUBT, Call
 from rollbook.core.commands import Answer, Row, Scope
 from rollbook.core.facts import Ended
-from rollbook.core.shard import transfer
+from rollbook.core.shard import evidence, transfer
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.lookup import Page
-from rollbook.core.shard.summary import LOADING
+from rollbook.core.shard.summary import LOADING, NEVER
 from rollbook.core.tally import Tally
 
 # A page is built without yielding to other requests, so these bound the delay that a listing causes.
@@ -18,7 +18,9 @@ PAGE_BYTES = 2**21
 def answer(book: Book, query: commands.Query) -> Answer:
     if isinstance(query, commands.ListDoubts):
         sending = sum(bool(call.sending) for call in book.unsettled.values())
-        return commands.Doubts(in_doubt(book), sum(book.present.tallies.values(), Tally()), sending=sending)
+        lost = {call.id: call.rollout for call in book.unsettled.values() if call.lost_with_worker}
+        tally, unconfirmed = sum(book.present.tallies.values(), Tally()), book.present.unconfirmed_in(NEVER)
+        return commands.Doubts(lost, tally, sending=sending, unconfirmed=unconfirmed.total())
     if isinstance(query, commands.ListEndings):
         return _endings(book, query)
     if isinstance(query, commands.ReadAncestry):
@@ -28,8 +30,7 @@ def answer(book: Book, query: commands.Query) -> Answer:
         return refusal
     match query:
         case commands.FindCut(Scope(timeline, epoch)):
-            sealed = book.summary.timelines[timeline]
-            return commands.Cut(sealed.seals[epoch], sealed.tally(epoch))
+            return book.summary.timelines[timeline].cut(epoch)
         case commands.ListCalls():
             return _calls(book, query)
         case commands.ListRollouts():
@@ -45,17 +46,19 @@ def answer(book: Book, query: commands.Query) -> Answer:
     raise AssertionError(query)
 
 
-def in_doubt(book: Book) -> dict[str, str]:
-    return {call.id: call.rollout for call in book.unsettled.values() if call.state is IN_DOUBT}
+def in_doubt(book: Book) -> dict[str, tuple[str, bool]]:
+    """Each such call's rollout, and whether it refuses a checkpoint."""
+    calls = book.unsettled.values()
+    return {call.id: (call.rollout, call.lost_with_worker) for call in calls if call.state is IN_DOUBT}
 
 
-def undecided(book: Book, epoch: int) -> dict[str, str]:
-    """The calls that may or may not belong in checkpoint `epoch`."""
+def undecided(book: Book, seal: commands.Seal) -> dict[str, str]:
+    """The calls that may or may not belong in the checkpoint, and whose workers have not said."""
     return {
         call.id: call.rollout
         for call in book.unsettled.values()
-        if (call.state is IN_DOUBT and call.stamp.epoch <= epoch)
-        or (call.state is not DELIVERED and call.sending and call.sending.epoch <= epoch)
+        if (call.lost_with_worker and call.stamp.epoch <= seal.epoch and not seal.keep_doubts)
+        or (call.state is not DELIVERED and call.sending and call.sending.epoch <= seal.epoch)
     }
 
 
@@ -64,8 +67,8 @@ def named(book: Book, rollout: str, id: str) -> Call | commands.Refused:
     call = book.branch(rollout).calls.get(id)
     if call and call.maybe_received:
         return call
-    if any(call.id == id for call in book.discarded(rollout)):
-        return commands.DISCARDED
+    if any(call.id == id for call in book.discarded(rollout)) or book.echoes(rollout, id.encode()):
+        return commands.DISCARDED_HISTORY
     message = f"`previous_response_id` names no reply that was sent to rollout {rollout}."
     return commands.Refused(400, "previous_response_not_found", message)
 
@@ -154,22 +157,28 @@ def _row(call: Call, scope: Scope | None, with_data: bool) -> Row:
 
 
 def _rollouts(book: Book, query: commands.ListRollouts) -> commands.RolloutPage:
-    epoch = query.scope.epoch
-    numbers = book.summary.timelines[query.scope.timeline].resumable_in(epoch)
+    timeline, epoch = book.summary.timelines[query.scope.timeline], query.scope.epoch
+    if query.unconfirmed:
+        numbers = sorted(timeline.unconfirmed_in(epoch))
+    else:
+        numbers = sorted(set(timeline.resumable_in(epoch)) - timeline.without_in(epoch))
     page = book.with_numbers((number for number in numbers if number >= query.cursor[0]), PAGE_CALLS)
     found: list[commands.Resumable] = []
     for _, rollout in page.rollouts:
         branch = book.branch(rollout, query.scope.timeline)
-        if not branch.ended_by(epoch) and (calls := branch.calls_in(epoch)):
-            found.append(commands.Resumable(rollout, calls[-1].id, [c.id for c in calls if c.held_in(epoch)]))
+        if not branch.ended_by(epoch) and ((calls := branch.kept_in(epoch)) or branch.begun_by(epoch)):
+            rows = [call for call in calls if call.in_checkpoint(epoch)]
+            held = [call.id for call in rows if call.held_in(epoch)]
+            unconfirmed = [call.id for call in calls if call.unconfirmed_in(epoch)]
+            found.append(commands.Resumable(rollout, rows[-1].id if rows else None, held, unconfirmed))
     return commands.RolloutPage(found, _after(page))
 
 
 def _outlines(book: Book, query: commands.ListOutlines) -> commands.OutlinePage:
     """A rollout is never divided between pages: whether one call is left out depends on the others."""
-    book.require(query.chosen)
-    chosen = Page(list(enumerate(query.chosen))[query.cursor[0] :], None)
-    scope, page = query.scope, chosen if query.chosen else book.by_number(query.cursor[0], PAGE_CALLS)
+    scope, first = query.scope, query.cursor[0]
+    chosen = enumerate(query.chosen[first:], first)
+    page = book.page(chosen, PAGE_CALLS) if query.chosen else book.by_number(first, PAGE_CALLS)
     epoch = scope.epoch if scope else None
     found: list[commands.Outline] = []
     size = 0
@@ -180,19 +189,23 @@ def _outlines(book: Book, query: commands.ListOutlines) -> commands.OutlinePage:
         ended, calls = branch.ended_by(epoch), branch.calls_in(epoch)
         size += len(ended.metadata) if ended else 0
         if calls or query.chosen:
-            found.append(commands.Outline(rollout, ended, [_step(call, scope) for call in calls]))
+            verdicts = evidence.judge(calls, ended, epoch)
+            steps = [_step(call, scope, verdicts.get(call.id)) for call in calls]
+            found.append(commands.Outline(rollout, ended, steps, branch.live))
     return commands.OutlinePage(found, _after(page))
 
 
-def _step(call: Call, scope: Scope | None) -> commands.Step:
+def _step(call: Call, scope: Scope | None, verdict: evidence.Verdict | None) -> commands.Step:
+    """Only a delivered call has a verdict. Any other is left out for its fate."""
+    fate = call.state.fate
     return commands.Step(
         call.id,
         call.parent,
-        call.state.fate,
-        call.cause,
-        call.request,
-        call.delivery,
-        used=any(epoch and (not scope or epoch <= scope.epoch) for epoch in (call.quoted_in, call.acked_in)),
+        fate,
+        *(
+            verdict
+            or evidence.Verdict("socket", fate, call.cause if fate in ("abandoned", "in_doubt") else None)
+        ),
         reasoned=bool(call.mark and call.mark.reasoning),
         sending=call.state is not DELIVERED and call.sending is not None,
         held=bool(scope and call.held_in(scope.epoch)),

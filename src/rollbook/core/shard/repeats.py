@@ -1,10 +1,14 @@
-"""What to do with a request that equals an earlier one of its rollout."""
+"""What to do with a request that equals an earlier one of its rollout.
+
+With no key, nothing says whose retry a request is. But a client's own count only rises, so its earlier try
+has a lower one. Equal requests with equal counts are therefore parallel samples, and leave each other alone.
+"""
 
 from collections.abc import Iterable
 from enum import Enum, auto
 from typing import NamedTuple
 
-from rollbook.core.call import CUT_OFF, DELIVERED, DROPPED, IN_DOUBT, OPEN, OWED, Call
+from rollbook.core.call import CUT_OFF, DELIVERED, DROPPED, IN_DOUBT, OPEN, OWED, RESTORED, Call
 from rollbook.core.lineage import Link
 from rollbook.core.request import CallRequest
 
@@ -25,20 +29,31 @@ class Repeat(NamedTuple):
     earlier: Call
 
 
-def find_repeat(request: CallRequest, parent: Link, calls: Iterable[Call]) -> Repeat | None:
+def find_repeat(request: CallRequest, parent: Link, equal: Iterable[Call]) -> Repeat | None:
     """For `REPLACE` and `REPLAY`, the caller first ends any claim that the earlier call has."""
-    digest = request.fingerprint.request
-    equal = [call for call in calls if call.request == digest and not call.retried]
     # An open call is only ever replaced, and its replacement gets a link of its own.
-    equal = [call for call in equal if call.state is OPEN or not _continues_another(call, parent)]
-    if not equal:
+    calls = [
+        call
+        for call in equal
+        if call.listed and not call.retried and (call.state is OPEN or not _continues_another(call, parent))
+    ][::-1]  # So that the latest wins a tie.
+    if not calls:
         return None
-    keyed = [call for call in equal if request.key and call.key == request.key]
-    marked = bool(keyed) or bool(request.retry and not request.key)
-    earlier = max(reversed(keyed or equal), key=lambda call: (_wants_repeat(call), _last_try(request, call)))
-    if marked and _overtaken(request, earlier):
-        return Repeat(Action.OVERTAKEN, earlier)
-    return Repeat(_action(earlier, marked), earlier)
+    if keyed := [call for call in calls if request.key and call.key == request.key]:
+        earlier = max(keyed, key=_need)
+        return Repeat(Action.OVERTAKEN if _overtaken(request, earlier) else _action(earlier), earlier)
+    if not request.key and (later := next((call for call in calls if _overtaken(request, call)), None)):
+        return Repeat(Action.OVERTAKEN, later)
+    if _need(needed := max(calls, key=_need)):
+        return Repeat(Action.REPLAY, needed)
+    count = 0 if request.key else request.retry or 0
+    # One with a child has reached its client, which is not retrying it.
+    if lower := [call for call in calls if call.count < count and not call.has_child]:
+        earlier = max(lower, key=lambda call: (call.count == count - 1, call.state is DROPPED))
+        return Repeat(_action(earlier), earlier)
+    # A restored client's counts have nothing to do with those before the restore.
+    restored = (call for call in calls if call.cause == RESTORED and not (call.claim or call.has_child))
+    return next((Repeat(Action.REPLAY, call) for call in restored if count), None)
 
 
 def _continues_another(call: Call, parent: Link) -> bool:
@@ -61,32 +76,24 @@ def _overtaken(request: CallRequest, by: Call) -> bool:
         return False
     if by.claim and request.retry < by.claim.retry:
         return not by.sending
-    return by.has_child and request.retry < by.retry
+    return bool(request.key or request.retry) and by.has_child and request.retry < by.retry
 
 
-def _wants_repeat(call: Call) -> int:
-    """Among equal requests, a repeat is of the one whose client is known or likely to lack its reply."""
+def _need(call: Call) -> int:
+    """How surely some client lacks this reply, and no request has claimed it. Any repeat may then have it."""
     if call.claim:
         return 0
-    if call.state in (DROPPED, CUT_OFF):
+    if call.state is CUT_OFF:
         return 3
     if call.state in (IN_DOUBT, OWED):
         return 2
     return int(call.restored_leaf and not call.has_child)
 
 
-def _last_try(request: CallRequest, call: Call) -> bool:
-    """An open retry that counts one less is likelier to be this client's than a later first try is."""
-    return bool(call.claim and call.claim.retry and call.claim.retry + 1 == request.retry)
-
-
-def _action(earlier: Call, marked: bool) -> Action:
-    if earlier.claim and not marked:
-        return Action.NEW
+def _action(earlier: Call) -> Action:
+    """For a marked retry of it."""
     if earlier.sending:
         return Action.WAIT
     if earlier.state in (OPEN, DROPPED):
         return Action.REPLACE
-    if earlier.state is DELIVERED and (earlier.has_child or not (marked or earlier.restored_leaf)):
-        return Action.NEW
-    return Action.REPLAY
+    return Action.NEW if earlier.state is DELIVERED and earlier.has_child else Action.REPLAY

@@ -13,9 +13,14 @@ from typing import Literal
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
-from rollbook.core import facts
-from rollbook.core.call import CUT_OFF, DELIVERED, OWED, Call, Stored
+from rollbook.core import facts, limits
+from rollbook.core.call import CUT_OFF, DELIVERED, OWED, RESTORED, UNCONFIRMED, Call, Stamp, State, Stored
+from rollbook.core.epochs import counts_as_of, flag_as_of
+from rollbook.core.request import CallRequest
 from rollbook.core.shard.call_index import SCANNED_CALLS, CallIndex
+
+DISPLACED = ""
+"""Stands for the call of an attempt that lost its claim to a retry with no key."""
 
 
 @dataclass(slots=True)
@@ -23,12 +28,16 @@ class Branch:
     calls: dict[str, Call] = field(default_factory=dict)
     """In order of arrival."""
     other_attempts: dict[str, str | None] = field(default_factory=dict)
-    """Requests that made no call: replays, with their calls, and those withdrawn before they arrived."""
+    """The latest requests that have no call of their own, so that a late copy of one changes nothing.
+
+    A replay has its call's id, and one that was withdrawn before it arrived has None."""
     ended: facts.Ended | None = None
     place: int = 0
     """Its ending's number among all of the shard's, so that a place in that order outlives a restore."""
     deleted_in: int = 0
     """The first epoch whose checkpoint omits it. A deleted branch never changes again."""
+    begun_in: int = 0
+    """The epoch of its first request, whatever became of that."""
     index: CallIndex | None = field(default=None, compare=False, repr=False)
 
     def indexed(self) -> CallIndex | None:
@@ -42,6 +51,33 @@ class Branch:
         index = self.indexed() if chain else None
         return index.ending_in(chain) if index and chain else self.calls.values()
 
+    def equal_to(self, request: CallRequest) -> list[Call]:
+        if index := self.indexed():
+            return index.repeated_by(request)
+        return [call for call in self.calls.values() if call.request == request.fingerprint.request]
+
+    def take_inherited_siblings(self, new: Call) -> list[Call]:
+        """The calls from a checkpoint that have the same parent. A later request may not get them again."""
+        if (history := new.quoted_history) is None:
+            return []
+        if index := self.indexed():
+            return index.inherited.pop(history, [])
+        return [call for call in self.calls.values() if call.inherited and call.quoted_history == history]
+
+    def note_attempt(self, attempt: str, call: str | None) -> None:
+        self.other_attempts[attempt] = call
+        if len(self.other_attempts) > limits.REMEMBERED_REQUESTS:
+            del self.other_attempts[next(each for each in self.other_attempts if not self.claimed_by(each))]
+
+    def claimed_by(self, attempt: str) -> Call | None:
+        """The call that `attempt` has the claim on, unless it has lost it."""
+        call = self.calls.get(self.other_attempts.get(attempt) or attempt)
+        return call if call and call.claim and call.claim.attempt == attempt else None
+
+    @property
+    def live(self) -> bool:
+        return bool(self.calls or self.begun_in) and not self.ended
+
     def deleted_by(self, epoch: int | None) -> bool:
         """Here and below, an epoch stands for its checkpoint and None for the present."""
         return 0 < self.deleted_in <= (epoch or math.inf)
@@ -53,26 +89,44 @@ class Branch:
     def calls_in(self, epoch: int | None) -> list[Call]:
         if self.deleted_by(epoch):
             return []
-        return [call for call in self.calls.values() if not epoch or call.in_checkpoint(epoch)]
+        return [call for call in self.calls.values() if (call.in_checkpoint(epoch) if epoch else call.listed)]
+
+    def begun_by(self, epoch: int) -> int:
+        """The epoch of its first request, or 0 if the checkpoint knows nothing of that."""
+        return self.begun_in if self.begun_in <= epoch and not self.deleted_by(epoch) else 0
+
+    def kept_in(self, epoch: int) -> list[Call]:
+        """A checkpoint's rows, and among them its unconfirmed calls."""
+        calls = () if self.deleted_by(epoch) else self.calls.values()
+        return [call for call in calls if call.in_checkpoint(epoch) or call.unconfirmed_in(epoch)]
 
     def tombstone(self) -> "Branch":
         """As much of a deleted branch as it takes to turn its late calls away."""
         assert self.ended
         return Branch(ended=replace(self.ended, metadata=b""), deleted_in=self.deleted_in)
 
-    def restored(self, epoch: int) -> "Branch":
-        """The start of a timeline restored from checkpoint `epoch`."""
+    def restored(self, epoch: int, cancel: tuple[facts.Ended, int] | None = None) -> "Branch":
+        """The start of a timeline restored from checkpoint `epoch`.
+
+        `cancel` is the ending, with its place, that the restore gives a rollout that has no snapshot.
+        """
         if self.deleted_by(epoch):
             return self.tombstone()
-        ended = self.ended_by(epoch)
-        kept = [call for call in self.calls.values() if call.in_checkpoint(epoch)]
-        parents = {call.parent.id for call in kept}
-        unreceived = CUT_OFF if ended else OWED
+        ended, place = (own, self.place) if (own := self.ended_by(epoch)) else cancel or (None, 0)
+        kept = [call for call in self.kept_in(epoch) if not (ended and call.unconfirmed_in(epoch))]
+        parents = {call.parent.id for call in kept if call.in_checkpoint(epoch)}
+
+        def state(call: Call) -> State:
+            if call.unconfirmed_in(epoch):
+                return UNCONFIRMED
+            return (CUT_OFF if ended else OWED) if call.held_in(epoch) else DELIVERED
+
         copies = {
             call.id: replace(
                 call,
-                state=unreceived if call.held_in(epoch) else DELIVERED,
-                cause="restored",
+                state=state(call),
+                stamp=call.stamp if call.in_checkpoint(epoch) else Stamp(epoch),
+                cause=RESTORED,
                 claim=None,
                 retry=0,
                 has_child=call.id in parents,
@@ -80,10 +134,15 @@ class Branch:
                 quoted_in=call.quoted_in if call.quoted_in <= epoch else 0,
                 restored_leaf=call.id not in parents,
                 trail=tuple(sighting for sighting in call.trail if sighting.epoch <= epoch),
+                unconfirmed=call.unconfirmed and flag_as_of(call.unconfirmed, epoch),
+                left_behind=call.left_behind and flag_as_of(call.left_behind, epoch),
+                tries=call.tries and counts_as_of(call.tries, epoch),
+                inherited=True,
             )
             for call in kept
         }
-        return Branch(copies, ended=ended, place=self.place if ended else 0)
+        begun_in = self.begun_by(epoch) or (epoch if kept else 0)
+        return Branch(copies, ended=ended, place=place, begun_in=begun_in)
 
 
 @dataclass(slots=True)
@@ -102,7 +161,9 @@ class Rollout:
     resting: bool = False
     """The branch that last changed has ended."""
     buried: int = 0
-    """If only its tombstone is left, how many rollouts the shard had seen by then."""
+    """If nothing needs its calls, how many rollouts the shard had seen when they were dropped."""
+    echoes: bytes = b""
+    """As in a grave, of the calls that it no longer has."""
     touched: int = field(default=0, compare=False)
     """The log position of its last change since it came into memory."""
 
@@ -129,11 +190,13 @@ class Rollout:
 
     def packed(self) -> "Packed":
         branches = [
-            _PackedBranch(timeline, list(b.calls.values()), b.other_attempts, b.ended, b.place, b.deleted_in)
-            for timeline, b in self.branches.items()
+            _PackedBranch(
+                t, list(b.calls.values()), b.other_attempts, b.ended, b.place, b.deleted_in, b.begun_in
+            )
+            for t, b in self.branches.items()
         ]
-        rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried
-        return Packed(1, self.id, self.number, branches, *rest)
+        rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried, self.echoes
+        return Packed(2, self.id, self.number, branches, *rest)
 
 
 class _PackedBranch(Struct, array_like=True, gc=False):
@@ -143,12 +206,17 @@ class _PackedBranch(Struct, array_like=True, gc=False):
     ended: facts.Ended | None
     place: int
     deleted_in: int
+    begun_in: int = 0
+
+    def unpacked(self) -> Branch:
+        calls = {call.id: call for call in self.calls}
+        return Branch(calls, self.other_attempts, self.ended, self.place, self.deleted_in, self.begun_in)
 
 
 class Packed(Struct, array_like=True, gc=False):
     """A `Rollout` as it is stored. Add fields at the end, with defaults."""
 
-    format: Literal[1]
+    format: Literal[1, 2]
     id: str
     number: int
     branches: list[_PackedBranch]
@@ -158,13 +226,11 @@ class Packed(Struct, array_like=True, gc=False):
     oldest: int | None
     resting: bool
     buried: int
+    echoes: bytes = b""
 
     def unpacked(self) -> Rollout:
-        branches = {
-            b.timeline: Branch({c.id: c for c in b.calls}, b.other_attempts, b.ended, b.place, b.deleted_in)
-            for b in self.branches
-        }
-        rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried
+        branches = {branch.timeline: branch.unpacked() for branch in self.branches}
+        rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried, self.echoes
         return Rollout(self.id, self.number, branches, *rest)
 
 

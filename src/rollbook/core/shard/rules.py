@@ -6,12 +6,15 @@ the permission to send that another asks for, meet in the same log, and whicheve
 
 from rollbook.core import commands, facts, limits
 from rollbook.core.call import (
+    CUT,
     DELIVERED,
     DENIED,
+    DISCARDED,
     IN_DOUBT,
     OWED,
     PROVEN,
     TAKEN,
+    UNCONFIRMED,
     UNKNOWN,
     UNSENT,
     WORKER_LOST,
@@ -22,14 +25,14 @@ from rollbook.core.call import (
     next_state,
 )
 from rollbook.core.cluster.run import Run
-from rollbook.core.commands import ABANDONED, DISCARDED, Answer, Done, Refused
+from rollbook.core.commands import ABANDONED, DISCARDED_HISTORY, Answer, Done, Refused
 from rollbook.core.lineage import Fingerprint, Link, best_matches
-from rollbook.core.shard import queries, tracing, transfer, upkeep
+from rollbook.core.shard import evidence, queries, tracing, transfer, upkeep
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.divergence import explain, explainable
 from rollbook.core.shard.entry import Entry
 from rollbook.core.shard.repeats import Action, Repeat, find_repeat
-from rollbook.core.shard.rollout import Branch
+from rollbook.core.shard.rollout import DISPLACED, Branch
 from rollbook.core.tally import Tally
 
 _CANDIDATES_SHOWN = 8
@@ -48,8 +51,8 @@ class Decision(Entry):
     def __init__(self, book: Book, position: int) -> None:
         super().__init__(book, position)
         self._witness = ""
-        self.evicted: list[tuple[str, str]] = []
-        """The (worker, attempt) of each request that lost its claim. Telling them only saves time."""
+        self.evicted: list[tuple[str, str, Refused]] = []
+        """Each request that lost its claim: its worker, attempt and answer. Telling it only saves time."""
 
     def align(self, run: Run) -> None:
         """Follow the run's record: start its timeline, and fence the workers that have left its roster."""
@@ -82,8 +85,10 @@ class Decision(Entry):
                 return self._declare(command)
             case commands.Delete():
                 return self._delete(command)
+            case commands.Exclude():
+                return self._exclude(command)
             case commands.Seal():
-                return self._seal(command.epoch)
+                return self._seal(command)
             case commands.Import():
                 return self._import(command)
             case commands.Expect():
@@ -109,9 +114,9 @@ class Decision(Entry):
             return parent
 
         replaces = None
-        index = branch.indexed()
-        calls = index.repeated_by(request) if index else branch.calls.values()
-        repeat = find_repeat(request, parent, calls)
+        index, equal = branch.indexed(), branch.equal_to(request)
+        epoch = max(command.epoch, self.book.summary.open_epoch)
+        repeat = find_repeat(request, parent, equal)
         if index and (refusal := _over_limit(branch, index.open_calls, repeat)):
             return refusal
         if repeat:
@@ -121,17 +126,25 @@ class Decision(Entry):
             if action is Action.OVERTAKEN:
                 return _OVERTAKEN
             if action is not Action.NEW:
-                self._evict(earlier, "retried")
-            if action is Action.REPLAY:
-                key = request.key or b""  # Or else the client with the old key could end this request.
-                self.add(facts.Claimed(request.rollout, earlier.id, attempt, sender, key, retry))
-                return self._next_step(request.rollout, attempt)
+                self._evict(earlier, "retried", ABANDONED if request.key else commands.DISPLACED)
             if action is Action.REPLACE:
                 replaces = earlier.id
 
         fingerprint = request.fingerprint
+        for call in equal:
+            if call.state is UNCONFIRMED:
+                self._give_up(call, "asked_again", epoch)
         if quoted := parent.id or fingerprint.follows:
+            evidence.note_use(self, branch.calls[quoted], epoch)
+        if repeat and repeat.action is Action.REPLAY:
+            key = request.key or b""  # Or else the client with the old key could end this request.
+            self.add(facts.Claimed(request.rollout, repeat.earlier.id, attempt, sender, key, retry))
+            return self._next_step(request.rollout, attempt)
+
+        if quoted:
             self._prove(branch.calls[quoted], "quoted")
+        if not 0 < branch.begun_in <= epoch:
+            self.add(facts.Began(request.rollout, epoch))
         steps = fingerprint.steps[fingerprint.quoted_size if parent.id else 0 :]
         self.add(
             facts.Arrived(
@@ -148,6 +161,8 @@ class Decision(Entry):
                 retry=retry,
             )
         )
+        branch = self.book.branch(request.rollout)  # A new rollout has only now got one.
+        evidence.note_new_call(self, branch, branch.calls[attempt], equal)
         return self._next_step(request.rollout, attempt)
 
     def _parent(self, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
@@ -167,22 +182,24 @@ class Decision(Entry):
             candidates += self.book.discarded(rollout, chain)
         matches = best_matches(fingerprint.quote, candidates)
         if not matches:
-            return explain(fingerprint, branch)
-        present = [call.id for call in matches if call.id in calls]
+            return DISCARDED_HISTORY if self.book.echoes(rollout, chain) else explain(fingerprint, branch)
+        present = [call.id for call in matches if calls.get(call.id) is call]
         if len(present) > 1:
             return Link("unresolved", reason="ambiguous", candidates=tuple(present[-_CANDIDATES_SHOWN:]))
-        return Link("verified", present[0]) if present else DISCARDED
+        return Link("verified", present[0]) if present else DISCARDED_HISTORY
 
     def _claimed(self, rollout: str, attempt: str) -> Call | None:
-        """The call that `attempt` has the claim on, unless it has lost it."""
-        branch = self.book.branch(rollout)
-        call = branch.calls.get(branch.other_attempts.get(attempt) or attempt)
-        return call if call and call.claim and call.claim.attempt == attempt else None
+        return self.book.branch(rollout).claimed_by(attempt)
+
+    def _unclaimed(self, rollout: str, attempt: str) -> Refused:
+        """The answer to an attempt that has lost its claim."""
+        displaced = self.book.branch(rollout).other_attempts.get(attempt) == DISPLACED
+        return commands.DISPLACED if displaced else ABANDONED
 
     def _next_step(self, rollout: str, attempt: str) -> Answer:
         call = self._claimed(rollout, attempt)
         if not call:
-            return ABANDONED
+            return self._unclaimed(rollout, attempt)
         if call.stored:
             return commands.Replay(call.stored)
         if call.parent.link == "unresolved":
@@ -205,7 +222,8 @@ class Decision(Entry):
     def _record(self, command: commands.Record) -> Answer:
         call = self._claimed(command.rollout, command.attempt)
         if not call:
-            return _LOST if self._was_lost(command.rollout, command.attempt) else ABANDONED
+            lost = self._was_lost(command.rollout, command.attempt)
+            return _LOST if lost else self._unclaimed(command.rollout, command.attempt)
         if (told := command.built_on) and (call.id, told.basis) != (command.attempt, self._basis(call)):
             return _LOST  # The arrival was lost, and a late copy of it has been judged otherwise.
         if (draft := command.draft) and not call.stored:
@@ -220,7 +238,9 @@ class Decision(Entry):
 
     def _settle(self, command: commands.Settle) -> Answer:
         if call := self._claimed(command.rollout, command.attempt):
-            if call.sending or command.event is UNSENT:
+            if call.sending and call.sending.held and command.event is UNKNOWN:
+                self._end_claim(call, CUT, command.cause)  # Silent at the reopening, so it did not stay.
+            elif call.sending or command.event is UNSENT:
                 self._end_claim(call, command.event, command.cause)
             else:  # `rollbook recover` lost the permission.
                 self._end_claim(call, UNSENT, "ledger_lost")
@@ -242,7 +262,7 @@ class Decision(Entry):
             return self._declared(rollout) if command.ending or command.ack is None else commands.DELETED
         if command.ack is not None:
             call = branch.calls.get(command.ack)
-            if not call:
+            if not call or call.state is DISCARDED:
                 return Refused(404, "unknown_call", f"Rollout {rollout} has no such call in this timeline.")
             if not call.maybe_received:
                 return Refused(409, "never_sent", f"No byte of {call.id} was sent, so no client has it.")
@@ -253,10 +273,12 @@ class Decision(Entry):
             cause = command.ending or "abandoned_by_trainer"
             for call in branch.calls.values():
                 self._evict(call, cause)
-                if call.state is IN_DOUBT or (call.state is OWED and command.ending):
+                if call.state is OWED and command.ending:
                     self._move(call, DENIED, cause)
+                # An abandon says what has happened, like an ack. An ending in a pause is undone by a restore.
+                self._give_up(call, cause, epoch if command.ending else book.summary.open_epoch)
         if command.ending and not branch.ended:
-            self.add(facts.Ended(rollout, command.ending, epoch, command.metadata))
+            self.add(facts.Ended(rollout, command.ending, epoch, command.metadata, command.ack is not None))
         if command.request_id is not None:
             self.add(facts.Obeyed(rollout, command.request_id))
         return self._declared(rollout)
@@ -267,7 +289,7 @@ class Decision(Entry):
 
     def _delete(self, command: commands.Delete) -> Answer:
         branch = self.book.branch(command.rollout)
-        if branch.calls and not branch.ended:
+        if branch.live:
             message = f"Rollout {command.rollout} has not ended. Finish or cancel it first."
             return Refused(409, "rollout_live", message)
         if any(call.claim for call in branch.calls.values()):
@@ -282,15 +304,33 @@ class Decision(Entry):
                 self.add(facts.Deleted(command.rollout, epoch))
         return commands.Declared("deleted")
 
-    def _seal(self, epoch: int) -> Answer:
-        timeline = self.book.present
+    def _exclude(self, command: commands.Exclude) -> Answer:
+        book, epoch = self.book, command.epoch
+        book.require(command.rollouts)
+        excluded = book.present.without_in(epoch)
+        for id in command.rollouts:
+            known, branch = book.find(id), book.branch(id)
+            if (known and known.number in excluded) or branch.ended_by(epoch) or branch.deleted_by(epoch):
+                continue
+            if epoch in book.present.seals:
+                message = f"An earlier commit of this attempt did not name rollout {id} in `without`."
+                return Refused(409, "without_changed", message)
+            if epoch >= book.summary.open_epoch:  # Otherwise that attempt is long over.
+                self.add(facts.Excluded(id, epoch))
+        return Done()
+
+    def _seal(self, command: commands.Seal) -> Answer:
+        timeline, epoch = self.book.present, command.epoch
         if epoch not in timeline.seals:
             if epoch < self.book.summary.open_epoch:
                 return commands.Doubts({}, Tally())  # That attempt is long over, and its rows may have gone.
-            if doubts := queries.undecided(self.book, epoch):
+            if doubts := queries.undecided(self.book, command):
                 return commands.Doubts(doubts, timeline.tally(epoch))
+            for call in self.book.unsettled.values():
+                if call.state is IN_DOUBT:  # A log of format 2 did not note that.
+                    evidence.note_unconfirmed(self, call, call.stamp.epoch + call.stamp.held)
             self.add(facts.Sealed(epoch))
-        return commands.Cut(timeline.seals[epoch], timeline.tally(epoch))
+        return timeline.cut(epoch)
 
     def _import(self, command: commands.Import) -> Answer:
         if not self._is_frozen(command.timeline):
@@ -312,13 +352,22 @@ class Decision(Entry):
         known = self.book.summary.timelines.get(timeline)
         return bool(known and not known.loading)
 
-    def _evict(self, call: Call, cause: str) -> None:
+    def _evict(self, call: Call, cause: str, answer: Refused = ABANDONED) -> None:
         """End the call's claim, unless it is too late because it has permission to send."""
         if call.claim and not call.sending:
-            self.evicted.append((call.claim.holder.worker, call.claim.attempt))
+            self.evicted.append((call.claim.holder.worker, attempt := call.claim.attempt, answer))
             self._move(call, UNSENT, cause)
+            if answer is commands.DISPLACED:
+                self.add(facts.Displaced(call.rollout, attempt))
+
+    def _give_up(self, call: Call, cause: str, epoch: int) -> None:
+        """If nobody knew whether its client has the reply, then from `epoch` on it does not."""
+        if call.state in (IN_DOUBT, UNCONFIRMED):
+            self._move(call, DENIED, cause)
+        evidence.note_known(self, call, epoch)
 
     def _end_claim(self, call: Call, event: Event, cause: str) -> None:
+        evidence.note_outcome(self, call, event, cause)
         self._move(call, event, cause)
         # The trainer's word that ended the rollout also covers a send that was under way at the time.
         if call.state is IN_DOUBT and (ended := self.book.branch(call.rollout).ended):
@@ -338,6 +387,8 @@ class Decision(Entry):
                 stamp = Stamp(
                     self.book.summary.open_epoch
                 )  # Late evidence never changes a sealed checkpoint.
+            if state is DELIVERED:
+                evidence.note_known(self, call, stamp.epoch)
         by = "" if event is TAKEN else self._witness
         self.add(facts.Moved(call.rollout, call.id, event, cause, state, stamp, by))
 

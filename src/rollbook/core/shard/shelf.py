@@ -12,7 +12,7 @@ from typing import Protocol
 from msgspec import msgpack
 
 from rollbook.core.cluster.placement import rollout_digest
-from rollbook.core.facts import Card
+from rollbook.core.facts import Card, Grave
 
 
 class Index(Protocol):
@@ -26,7 +26,9 @@ class Index(Protocol):
 
 Changes = dict[bytes, bytes | None]
 _BY_ID, _BY_NUMBER, _BY_ENDING, _BY_AGE = b"r", b"n", b"e", b"p"
+_GRAVE = b"g"
 _decode_card = msgpack.Decoder(Card).decode
+_decode_grave = msgpack.Decoder(Grave).decode
 
 
 def _id_key(rollout: str) -> bytes:
@@ -53,10 +55,25 @@ class Shelf:
         if card:
             changes |= dict.fromkeys(_other_keys(card), card.rollout.encode())
             changes[_id_key(card.rollout)] = msgpack.encode(card)
-        self._changes.append((position, changes))
-        self._recent |= changes
+        self._change(changes, position)
         for watcher in self.watchers:
             watcher(was, card)
+
+    def _change(self, changes: Changes, position: int) -> None:
+        self._changes.append((position, changes))
+        self._recent |= changes
+
+    def bury(self, graves: list[Grave], position: int) -> None:
+        """Most graves in a log are copies of ones that the index has, and those take no memory or writes."""
+        items = ((_GRAVE + grave.rollout.encode(), msgpack.encode(grave)) for grave in graves)
+        self._change({key: value for key, value in items if self._get(key) != value}, position)
+
+    def grave(self, rollout: str) -> Grave | None:
+        value = self._get(_GRAVE + rollout.encode())
+        return _decode_grave(value) if value else None
+
+    def graves(self, after: str, most: int) -> list[Grave]:
+        return [_decode_grave(value) for _, value in self._scan(_GRAVE + after.encode() + b"\0", most)]
 
     def changes_before(self, position: int) -> Changes:
         return {key: value for at, each in self._changes if at < position for key, value in each.items()}

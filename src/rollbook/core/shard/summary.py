@@ -1,6 +1,7 @@
 """What a shard knows beside its rollouts. It is small at any age. Field order is a stored format."""
 
 import zlib
+from collections import Counter
 from collections.abc import Iterable
 from itertools import accumulate
 from operator import sub
@@ -9,6 +10,8 @@ from msgspec import Struct, msgpack
 
 from rollbook.core import facts
 from rollbook.core.call import Call, Stamp
+from rollbook.core.commands import Cut
+from rollbook.core.epochs import Flag
 from rollbook.core.tally import Tally
 
 BLOCK_ROLLOUTS = 128
@@ -21,6 +24,10 @@ NEVER = 2**63
 def pack_numbers(numbers: Iterable[int]) -> bytes:
     rising = sorted(numbers)
     return zlib.compress(msgpack.encode(list(map(sub, rising, [0, *rising]))))
+
+
+def _unpack_numbers(packed: bytes) -> list[int]:
+    return list(accumulate(msgpack.decode(zlib.decompress(packed), type=list[int])))
 
 
 class Timeline(Struct, array_like=True):
@@ -39,6 +46,14 @@ class Timeline(Struct, array_like=True):
     """The numbers of the rollouts that a later seal may find unended, each with the epoch of its ending."""
     resumable: dict[int, bytes] = {}
     """For each seal, the numbers that it found so, packed."""
+    unconfirmed: dict[tuple[int, int], int] = {}
+    """For later seals: by how much a rollout's number of unconfirmed calls changes at an epoch."""
+    sealed_unconfirmed: dict[int, bytes] = {}
+    """For each seal that found any, the number of each one's rollout, packed."""
+    without: dict[int, set[int]] = {}
+    """For each epoch, the numbers of the rollouts that its checkpoint has no snapshot of."""
+    cancelled: dict[int, int] = {}
+    """Those of the restored checkpoint, each with the place of the ending that the restore gave it."""
 
     @property
     def loading(self) -> bool:
@@ -48,20 +63,55 @@ class Timeline(Struct, array_like=True):
         return not self.released if epoch == LOADING else epoch in self.seals
 
     def seal(self, epoch: int, position: int) -> None:
-        self.seals[epoch] = position
         self.resumable[epoch] = pack_numbers(n for n, ending in self.unended.items() if ending > epoch)
         self.unended = {number: ending for number, ending in self.unended.items() if ending > epoch + 1}
+        if found := self.unconfirmed_in(epoch):
+            self.sealed_unconfirmed[epoch] = pack_numbers(found.elements())
+        later = {key: change for key, change in self.unconfirmed.items() if key[1] > epoch and change}
+        self.unconfirmed = {(number, epoch): count for number, count in found.items()} | later
+        self.seals[epoch] = position
+        self.without = {at: numbers for at, numbers in self.without.items() if at > epoch or self.keeps(at)}
 
     def release(self, epoch: int) -> None:
         self.seals.pop(epoch, None)
         self.resumable.pop(epoch, None)
+        self.sealed_unconfirmed.pop(epoch, None)
+        self.without.pop(epoch, None)
+        self.without.pop(LOADING, None)
         self.released.add(epoch)
 
     def resumable_in(self, epoch: int) -> list[int]:
         """Rising numbers, among which are those of all the checkpoint's unended rollouts."""
         if epoch not in self.resumable:  # It is still being loaded.
             return sorted(self.unended)
-        return list(accumulate(msgpack.decode(zlib.decompress(self.resumable[epoch]), type=list[int])))
+        return _unpack_numbers(self.resumable[epoch])
+
+    def without_in(self, epoch: int) -> set[int]:
+        return self.without.get(epoch) or self.without.get(LOADING) or set()
+
+    def unconfirmed_in(self, epoch: int) -> Counter[int]:
+        """How many such calls the checkpoint has, or would have if it were sealed now, by rollout number."""
+        if epoch in self.seals:
+            packed = self.sealed_unconfirmed.get(epoch)
+            return Counter(_unpack_numbers(packed) if packed else ())
+        found = Counter[int]()
+        for (number, since), change in self.unconfirmed.items():
+            found[number] += change if since <= epoch else 0
+        return +found
+
+    def count_unconfirmed(self, number: int, flag: Flag, sign: int = 1) -> None:
+        for at, epoch in enumerate(flag):
+            if change := self.unconfirmed.pop((number, epoch), 0) + (-sign if at % 2 else sign):
+                self.unconfirmed[number, epoch] = change
+
+    def recount_unconfirmed(self, number: int, was: Flag, flag: Flag) -> None:
+        """The two agree up to some unsealed epoch, and what came before has been summed."""
+        self.count_unconfirmed(number, was, -1)
+        self.count_unconfirmed(number, flag)
+
+    def cut(self, epoch: int) -> Cut:
+        unconfirmed, without = self.unconfirmed_in(epoch).total(), len(self.without_in(epoch))
+        return Cut(self.seals[epoch], self.tally(epoch), unconfirmed, without)
 
     def count(self, call: Call, stamp: Stamp) -> None:
         self.add(stamp, Tally.of(call.id, call.parent, held=stamp.held))
@@ -108,3 +158,7 @@ class Summary(Struct, array_like=True):
     """From the latest `Swept`."""
     pinned: bool = True
     """A card may have a pin, or its rollout may have been discarded. If not, a sweep has no work."""
+    graves_from: int = 0
+    """The log has every grave at or after this position. It is 0 while there are none."""
+    grave_bytes: int = 0
+    """Their part of `live_bytes`."""

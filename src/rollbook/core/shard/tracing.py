@@ -1,7 +1,5 @@
 """A shard's account of one call or one rollout, for someone who asks what happened."""
 
-from itertools import islice
-
 from rollbook.core import commands
 from rollbook.core.call import Call
 from rollbook.core.commands import Answer, Life, Refused, Seen
@@ -30,12 +28,11 @@ def trace_rollout(book: Book, query: commands.TraceRollout) -> Answer:
     branch, end = book.branch(query.rollout), query.skip + PAGE_CALLS
     if branch.deleted_in:
         return Refused(404, "unknown_rollout", f"Rollout {query.rollout} was deleted.")
-    if not branch.calls and not branch.ended:
+    if not branch.live and not branch.ended:
         return Refused(404, "unknown_rollout", f"Rollout {query.rollout} has no call in this timeline.")
-    life = _life(
-        book, query.rollout, book.summary.timeline, [*islice(branch.calls.values(), query.skip, end)]
-    )
-    return commands.RolloutTrace(life, more=end < len(branch.calls))
+    calls = branch.calls_in(None)
+    life = _life(book, query.rollout, book.summary.timeline, calls[query.skip : end])
+    return commands.RolloutTrace(life, more=end < len(calls))
 
 
 def _life(book: Book, rollout: str, timeline: int, calls: list[Call]) -> Life:
@@ -56,4 +53,5 @@ def _seen(call: Call) -> Seen:
         recorded=call.stored is not None,
         sending=call.sending is not None,
         trail=call.trail,
+        unconfirmed=call.unconfirmed,
     )

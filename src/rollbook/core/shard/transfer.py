@@ -10,6 +10,8 @@ It may be restored once its live rollouts are in. The ended ones then follow, an
 look at them in the present timeline, which would take a part of one for the whole.
 """
 
+from msgspec.structs import replace
+
 from rollbook.core import commands, facts
 from rollbook.core.cluster.placement import rollout_digest
 from rollbook.core.facts import SavedRollout
@@ -33,15 +35,17 @@ def changed_blocks(book: Book, since: int) -> commands.Blocks:
 def read_block(book: Book, query: commands.ReadBlock) -> commands.BlockPage:
     first, epoch = query.block * summary.BLOCK_ROLLOUTS, query.scope.epoch
     page = book.by_number(first + query.skip, _PAGE_CALLS, first + summary.BLOCK_ROLLOUTS)
+    without = book.summary.timelines[query.scope.timeline].without_in(epoch)
     found: list[SavedRollout] = []
     size = 0
     for number, rollout in page.rollouts:
         if size >= _PAGE_BYTES:
             return commands.BlockPage(found, number - first)
         branch = book.branch(rollout, query.scope.timeline)
-        calls = [SavedCall.of(call, epoch) for call in branch.calls_in(epoch)]
-        if (ended := branch.ended_by(epoch)) or calls:
-            found.append(SavedRollout(rollout, ended, calls))
+        calls = [SavedCall.of(call, epoch) for call in branch.kept_in(epoch)]
+        ended, begun_in = branch.ended_by(epoch), branch.begun_by(epoch)
+        if ended or calls or begun_in or number in without:
+            found.append(SavedRollout(rollout, ended, calls, begun_in, number in without and not ended))
             size += len(ended.metadata) if ended else 0
     return commands.BlockPage(found, page.next and page.next - first)
 
@@ -69,9 +73,17 @@ def unimported(book: Book, command: commands.Import) -> list[SavedRollout]:
         branch = known.branches.get(command.timeline) if known else None
         calls = [call for call in saved.calls if not branch or call.id not in branch.calls]
         ended = None if branch and branch.ended else saved.ended
-        if calls or ended:
-            rollouts.append(SavedRollout(saved.id, ended, calls))
+        if calls or ended or not _has_head(book, command.timeline, saved):
+            rollouts.append(replace(saved, ended=ended, calls=calls))
     return rollouts
+
+
+def _has_head(book: Book, timeline: int, saved: SavedRollout) -> bool:
+    """Whether what is said of the rollout itself is in. There may be nothing else."""
+    if not (known := book.find(saved.id)) or timeline not in known.branches:
+        return False
+    excluded = known.number in book.summary.timelines[timeline].without_in(summary.LOADING)
+    return saved.begun_in in (0, known.branches[timeline].begun_in) and saved.without <= excluded
 
 
 def too_early(book: Book, base: Timeline, command: commands.Command) -> commands.Answer | None:

@@ -1,8 +1,8 @@
 """Decisions that keep a shard small: which rollouts leave memory, and what nothing needs any more.
 
-A rollout's rows stay while the present timeline or any checkpoint has it. Then only a tombstone is left,
-to turn its late calls away, and in the end not even that. An id that never got a call or an ending goes
-the same way, since all that it does is make a late repeat of its request harmless.
+A rollout's rows stay while the present timeline or any checkpoint has it. Then only a grave is left, to
+turn its late calls away. An id that never got a call or an ending leaves nothing, but is remembered for a
+while first, which makes a late repeat of its request harmless.
 """
 
 from collections.abc import Iterator
@@ -13,6 +13,7 @@ from rollbook.core import facts
 from rollbook.core.call import DELIVERED, Stored
 from rollbook.core.facts import Card, SavedRollout
 from rollbook.core.saved import totals
+from rollbook.core.shard import graves
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.entry import Entry
 from rollbook.core.shard.rollout import Branch, Rollout, record_of
@@ -20,7 +21,7 @@ from rollbook.core.shard.summary import LOADING
 from rollbook.core.tally import Tally
 
 TOMBSTONE_ROLLOUTS = 1000
-"""A deleted rollout's id is remembered until the shard has seen this many more."""
+"""That while lasts until the shard has seen this many more rollouts."""
 _CARD_BYTES = 160
 """With the id three times, what moving a record adds. If that were waste, moving might never end."""
 
@@ -46,13 +47,13 @@ def suspect(book: Book, card: Card) -> bool:
     return not seen or timeline != card.timeline
 
 
-def left_behind(book: Book, rollout: Rollout) -> bool:
+def discarded_whole(book: Book, rollout: Rollout) -> bool:
     """Whether a restore has discarded all of its calls. Deriving its branch would copy them."""
     timelines, timeline, epoch = book.summary.timelines, book.summary.timeline, None
     while timeline not in rollout.branches and (base := timelines[timeline].base):
         timeline, epoch = base.base_timeline, base.base_epoch
-    calls = rollout.branches[timeline].calls.values() if timeline in rollout.branches else ()
-    return not any(epoch is None or call.in_checkpoint(epoch) for call in calls) and _has_run(book, rollout)
+    branch = rollout.branches.get(timeline) or Branch()
+    return not (branch.calls if epoch is None else branch.kept_in(epoch)) and _has_run(book, rollout)
 
 
 def _has_run(book: Book, rollout: Rollout) -> bool:
@@ -69,14 +70,33 @@ def shelve(decision: Entry, ids: list[str], decided: int, moves: dict[int, int] 
     book.require(ids)
     busy = {call.rollout for call in book.unsettled.values()}
     for id in ids:
-        rollout, was = book.find(id), book.card(id)
+        was = book.card(id)
+        rollout = book.find(id) if was else book.rollouts.get(id)
         if rollout and not was and moves is not None:
             own = {row.entry: moves[row.entry] for row in rollout.rows() if row.entry in moves}
             decision.add(facts.Relocated(id, own))
-        elif rollout and id not in busy and (was or _deleted_in(book, rollout) <= decided):
+        elif rollout and id not in busy and (was or _settled_in(book, rollout) <= decided):
             rollout.relocate(moves or {})
-            card = _card(decision, rollout, None if moves is not None else was)
-            decision.add(facts.Shelved(id, rollout.number, was, card))
+            _put(decision, rollout, was, _card(decision, rollout, None if moves is not None else was))
+
+
+def _put(decision: Entry, rollout: Rollout, was: Card | None, card: Card | None) -> None:
+    decision.add(facts.Shelved(rollout.id, rollout.number, was, card))
+    if not card:
+        old, grave = decision.book.grave(rollout.id), _grave(decision.book, rollout)
+        if grave != old and (grave.deletions or grave.echoes):
+            decision.add(facts.Buried(grave, graves.size_of(old)))
+
+
+def _grave(book: Book, rollout: Rollout) -> facts.Grave:
+    return graves.grave_of(rollout, {t for t in rollout.branches if book.summary.timelines[t].dormant})
+
+
+def rebury(decision: Entry, after: str, most: int, since: int) -> str | None:
+    """Copy the next graves, in a pass that began at position `since`. Returns the last, if any."""
+    page = decision.book.shelf.graves(after, most)
+    decision.add(facts.Reburied(page, None if page else since))
+    return page[-1].rollout if page else None
 
 
 def strike(decision: Entry, id: str, epoch: int) -> None:
@@ -88,14 +108,14 @@ def strike(decision: Entry, id: str, epoch: int) -> None:
     branch.deleted_in, rollout.changed_in = epoch, max(rollout.changed_in, epoch)
     deletions = (*was.deletions, (book.summary.timeline, epoch))
     struck = replace(was, changed_in=rollout.changed_in, deletions=deletions)
-    decision.add(facts.Shelved(id, was.number, was, _card(decision, rollout, struck)))
+    _put(decision, rollout, was, _card(decision, rollout, struck))
 
 
 def stow(decision: Entry, timeline: int, ended: list[SavedRollout], rows: dict[str, bytes]) -> None:
     """Import new rollouts as records, so that no copy has to hold them in memory or fold their calls."""
     shard, cards = decision.book.summary, list[Card]()
     for at, saved in enumerate(ended):
-        branch = Branch(ended=saved.ended, place=shard.endings + at + 1)
+        branch = Branch(ended=saved.ended, place=shard.endings + at + 1, begun_in=saved.begun_in)
         rollout = Rollout(saved.id, shard.numbered + at, {timeline: branch}, resting=True)
         for call in saved.calls:
             rollout.add_row(stored := decision.attach(rows[call.id]))
@@ -106,9 +126,11 @@ def stow(decision: Entry, timeline: int, ended: list[SavedRollout], rows: dict[s
     decision.add(facts.Stowed(timeline, cards, *totals([call for saved in ended for call in saved.calls])))
 
 
-def _deleted_in(book: Book, rollout: Rollout) -> int:
+def _settled_in(book: Book, rollout: Rollout) -> int:
+    """A checkpoint before this epoch may need it for a reason that shows only once that is sealed."""
     present = rollout.branches.get(book.summary.timeline)
-    return present.deleted_in if present else 0
+    excluded = [epoch + 1 for epoch, numbers in book.present.without.items() if rollout.number in numbers]
+    return max([present.deleted_in if present else 0, *excluded])
 
 
 def _card(decision: Entry, rollout: Rollout, unchanged: Card | None) -> Card | None:
@@ -117,17 +139,16 @@ def _card(decision: Entry, rollout: Rollout, unchanged: Card | None) -> Card | N
     if rollout.buried:
         if shard.numbered - rollout.buried >= TOMBSTONE_ROLLOUTS:
             return None
-    elif present.deleted_in or (not present.calls and not present.ended):
+    elif present.deleted_in or not (present.live or present.ended):
         pin = _pin(book, rollout, discarded=not present.deleted_in)
-        obeyed = () if present.deleted_in else rollout.obeyed
-        if not pin and not present.deleted_in and not present.other_attempts and not obeyed:
+        if not pin and (present.deleted_in or not (present.other_attempts or rollout.obeyed)):
             return None
         if not pin:
-            branches = {timeline: b.tombstone() for timeline, b in rollout.branches.items() if b.deleted_in}
-            if present.deleted_in or present.other_attempts:  # An empty one would hide what a load brings.
-                branches[shard.timeline] = present.tombstone() if present.deleted_in else present
-            rollout = Rollout(rollout.id, rollout.number, branches, obeyed, rollout.changed_in)
-            rollout.buried, unchanged = shard.numbered, None
+            rest = graves.exhumed(_grave(book, rollout), rollout.number)
+            if present.other_attempts:  # An empty one would hide what a load brings.
+                rest.branches[shard.timeline] = present
+            rest.obeyed, rest.changed_in, rest.buried = rollout.obeyed, rollout.changed_in, shard.numbered
+            rollout, unchanged = rest, None
     if unchanged:
         return replace(unchanged, timeline=shard.timeline, pin=pin)
     record = decision.attach(record_of(rollout))
@@ -148,14 +169,16 @@ def _card(decision: Entry, rollout: Rollout, unchanged: Card | None) -> Card | N
 def _pin(book: Book, rollout: Rollout, *, discarded: bool) -> Seal | None:
     """A checkpoint that needs a rollout which the present timeline does not.
 
-    Calls that a restore discarded are what tells a stale client so. They stay until the trainer has deleted
-    every checkpoint from before that restore.
+    Calls that a restore discarded can be explained until the trainer has deleted every checkpoint from before
+    that restore.
     """
     shard = book.summary
     discarded &= _has_run(book, rollout)
     spans: dict[int, tuple[float, float]] = {}
     for timeline, epoch in seals(book):
         if discarded and timeline != shard.timeline and not shard.timelines[timeline].dormant:
+            return timeline, epoch
+        if rollout.number in shard.timelines[timeline].without_in(epoch):
             return timeline, epoch
         if timeline not in spans:
             spans[timeline] = _span(book, rollout, timeline)
@@ -169,7 +192,9 @@ def _span(book: Book, rollout: Rollout, timeline: int) -> tuple[float, float]:
     """The epochs of this timeline whose checkpoints hold any of the rollout."""
     branch, never = book.derived(rollout, timeline), float("inf")
     epochs = [call.stamp.epoch for call in branch.calls.values() if call.state is DELIVERED]
+    epochs += [call.unconfirmed[0] for call in branch.calls.values() if call.unconfirmed]
     epochs += [branch.ended.epoch] if branch.ended else []
+    epochs += [branch.begun_in] if branch.begun_in else []
     return min(epochs, default=never), branch.deleted_in or never
 
 

@@ -9,12 +9,15 @@ from rollbook.core.call import (
     CUT_OFF,
     DELIVERED,
     DENIED,
+    DISCARDED,
     DROPPED,
     IN_DOUBT,
+    NO_ROOM,
     OPEN,
     OWED,
     PROVEN,
     TAKEN,
+    UNCONFIRMED,
     UNKNOWN,
     UNSENT,
     WORKER_LOST,
@@ -22,6 +25,7 @@ from rollbook.core.call import (
 )
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import Life, Seen
+from rollbook.core.epochs import is_set
 from rollbook.core.lineage import Link
 
 Reason = Literal[
@@ -30,6 +34,7 @@ Reason = Literal[
     "after_close",
     "carried",
     "abandoned",
+    "unconfirmed",
     "owed",
     "discarded",
     "deleted",
@@ -41,6 +46,8 @@ _CAUSES = {
     "client_left": "its client left",
     "client_silent": "its client went silent",
     "cut_off": "its client closed the connection",
+    NO_ROOM: "its client stopped reading, and had no room for the end of the reply",
+    "asked_again": "the restored client asked again",
     "retried": "a retry of its request took its place",
     "cancelled": "the trainer cancelled its rollout",
     "finished": "the trainer finished its rollout",
@@ -52,6 +59,7 @@ _CAUSES = {
 }
 _REQUESTS = {
     "retried": "Got a retry of the request, which took the place of the one before.",
+    "asked_again": "Got the same request again from the restored client.",
     "quoted": "Got a later request that quoted the reply, which proves that the client had it.",
     "acked": "Got the trainer's word that the client had the reply.",
     "cancelled": "Got the trainer's request to cancel the rollout.",
@@ -86,10 +94,15 @@ def summary(call: Seen) -> str:
     if call.state is CUT_OFF:
         return f"It was abandoned because {_because(call.cause)}. A quote, ack or replay still delivers it."
     if call.state is IN_DOUBT:
+        effect = "are refused by default" if call.cause == WORKER_LOST else "name it as unconfirmed"
         return (
             f"Nobody knows whether its client has the reply: sending had begun, and {_because(call.cause)}. "
-            "Checkpoints are refused until it is acked, abandoned, quoted or replayed."
+            f"Checkpoints {effect} until it is acked, abandoned, quoted or replayed."
         )
+    if call.state is UNCONFIRMED:
+        return "It was unconfirmed in the restored checkpoint, and is in no list until it is quoted or acked."
+    if call.state is DISCARDED:
+        return f"It was unconfirmed in the restored checkpoint, and then {_because(call.cause)}."
     if call.state is OWED:
         return "It was held in the restored checkpoint, and the restored client has yet to ask for it again."
     if call.sending:
@@ -164,6 +177,9 @@ def _reason(anywhere: Seen, life: Life | None, checkpoint: Checkpoint) -> tuple[
                 "its reply was held in that pause, and its client stayed and took it at the reopening.",
             )
         return "delivered", "its reply was delivered before the gate closed."
+    if call and is_set(call.unconfirmed, epoch):
+        why = "sending had begun before the gate closed, and nobody knew whether its client had the reply."
+        return "unconfirmed", f"{why} The checkpoint names it as unconfirmed, apart from its rows."
     if checkpoint.loaded_from:
         return "other_cluster", f"that was loaded from an archive of cluster {checkpoint.loaded_from}."
     if anywhere.arrived_in > epoch:
@@ -172,6 +188,8 @@ def _reason(anywhere: Seen, life: Life | None, checkpoint: Checkpoint) -> tuple[
         return "discarded", f"that belongs to timeline {checkpoint.timeline}, and a restore had left it out."
 
     later = f" It was delivered later, in epoch {call.stamp.epoch}." if call.state is DELIVERED else ""
+    if call.state is DISCARDED:
+        return "discarded", f"it was unconfirmed in the restored checkpoint, and {_because(call.cause)}."
     if life.base_epoch and call.arrived_in <= life.base_epoch:
         return "owed", f"it was held in the restored checkpoint, and not yet replayed to its client.{later}"
     misses = [s for s in call.trail if s.epoch <= epoch and s.event in (UNSENT, CUT, UNKNOWN, DENIED)]

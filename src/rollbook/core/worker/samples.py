@@ -7,13 +7,14 @@ Following heirs down from any call leads to one leaf, so every call is trained o
 """
 
 from bisect import bisect_left
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
+from rollbook.core.call import Proof
 from rollbook.core.commands import Step
 from rollbook.core.errors import ensure
 
@@ -51,7 +52,7 @@ class Delta(NamedTuple):
 class LeftOut(Struct, frozen=True, omit_defaults=True):
     call: str
     reason: str
-    """`superseded`, or the call's fate if that is not `delivered`."""
+    """`superseded`, `unproven`, `left_behind`, or the call's fate if that is not `delivered`."""
     detail: str | None = None
     """The call that superseded it, or why it is abandoned or in doubt."""
 
@@ -74,6 +75,7 @@ class Span(NamedTuple):
     start: int
     end: int
     trained: bool
+    proof: Proof
     delta: Delta
 
 
@@ -85,21 +87,8 @@ class Sample(NamedTuple):
 
 def sift(steps: Sequence[Step]) -> tuple[list[Step], list[LeftOut]]:
     """The calls that belong in samples, and why each of the others does not."""
-    equals: dict[bytes, list[Step]] = defaultdict(list)
-    for step in steps:
-        if step.fate == "delivered":
-            equals[step.request].append(step)
-    best = {request: max(calls, key=lambda s: (s.used, s.delivery)) for request, calls in equals.items()}
-    included, left_out = [], []
-    for step in steps:
-        if step.fate != "delivered":
-            cause = step.cause if step.fate in ("abandoned", "in_doubt") else None
-            left_out.append(LeftOut(step.id, step.fate, cause))
-        elif step.used or best[step.request] is step:
-            included.append(step)
-        else:
-            left_out.append(LeftOut(step.id, "superseded", best[step.request].id))
-    return included, left_out
+    left_out = [LeftOut(step.id, step.left_out, step.detail) for step in steps if step.left_out]
+    return [step for step in steps if not step.left_out], left_out
 
 
 @dataclass(slots=True)
@@ -200,7 +189,9 @@ def _attach(node: _Node, parent: _Node) -> None:
 def _sample(leaf: _Node) -> Sample:
     spans, split = [], None
     for node in leaf.run():
-        spans.append(Span(node.step.id, node.reply_start, node.end, split is None, node.delta))
+        spans.append(
+            Span(node.step.id, node.reply_start, node.end, split is None, node.step.proof, node.delta)
+        )
         split = split or node.split
     assert split
     return Sample(leaf.tokens(), spans[::-1], split)

@@ -5,7 +5,8 @@ It keeps no state between requests, so any of them may be repeated on any worker
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Iterable
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from itertools import compress
 
 from msgspec.structs import replace
@@ -25,6 +26,9 @@ from rollbook.protocol.view import Reading
 from rollbook.protocol.waiting import beside, every, now
 from rollbook.protocol.workers.ledger import LedgerUnavailable, TimelineEnded
 from rollbook.protocol.workers.session import Session
+
+_EXCLUDED_AT_ONCE = 256
+"""A keeper handles a command without yielding, so this bounds the delay that it causes a call."""
 
 
 class NotReached(Exception):
@@ -58,7 +62,7 @@ class Coordinator:
         attempt = Checkpoint(
             name, "preparing", reading.run.epoch, reading.run.timeline, request_id=request_id
         )
-        if refusal and (refusal.reason, on_doubt) != ("in_doubt", "cancel"):
+        if refusal and (refusal.reason != "in_doubt" or on_doubt == "refuse"):
             attempt = refusal.of(attempt)
         pause = Pause(attempt, limit_s, on_doubt)
         reading = await self._view.update(
@@ -73,7 +77,9 @@ class Coordinator:
         drained = now() + (drain_s if attempt.state == "preparing" else 0)
         return await self._drive(attempt, reading, "prepared", lambda run: self._close(run, drained))
 
-    async def commit(self, name: str, epoch: int | None, metadata: bytes) -> Checkpoint:
+    async def commit(
+        self, name: str, epoch: int | None, metadata: bytes, without: Sequence[str] = ()
+    ) -> Checkpoint:
         pause = self._view.run.pause if self._view.run.epoch == epoch else None
         with beside(self._view.read(name)) as reading:
             if pause and (pause.checkpoint.name, pause.checkpoint.state) == (name, "prepared"):
@@ -84,7 +90,9 @@ class Coordinator:
                 return attempt
             if attempt.state != "prepared":
                 raise NotReached(attempt)
-            return await self._drive(attempt, reading, "committed", lambda run: self._release(run, metadata))
+            return await self._drive(
+                attempt, reading, "committed", lambda run: self._release(run, metadata, without)
+            )
 
     async def abort(self, name: str, epoch: int | None) -> Checkpoint:
         attempt = _attempt(reading := await self._view.read(name), name, epoch)
@@ -187,15 +195,17 @@ class Coordinator:
             delivered=sum(answer.tally.rows for answer in answers),
             held=sum(report.held for report in reports),
             abandoned=sum(report.abandoned for report in reports),
+            unconfirmed=sum(answer.unconfirmed for answer in answers),
         )
         return replace(run.pause.checkpoint, state="prepared", counts=counts, stall=Stall(now() - began))
 
-    async def _release(self, run: Run, metadata: bytes) -> Checkpoint:
+    async def _release(self, run: Run, metadata: bytes, without: Sequence[str]) -> Checkpoint:
         """The votes come after the release, so no client can leave after its call has been counted."""
         assert run.pause
         began = now()
         votes = await self._poll_workers(Poll(run, release=True, early=True))
-        seal = commands.Seal(run.epoch)
+        await self._exclude(run.pause.checkpoint, without)
+        seal = commands.Seal(run.epoch, keep_doubts=run.pause.on_doubt == "keep")
         votes, answers = await self._conclude(run, votes, seal, run.pause.on_doubt, timing.EVIDENCE)
         cuts = tuple(answer for answer in answers if isinstance(answer, commands.Cut))
         total = sum((cut.tally for cut in cuts), Tally())
@@ -204,11 +214,26 @@ class Coordinator:
             held=total.held,
             abandoned=sum(vote.abandoned for vote in votes),
             carried=sum(vote.carried for vote in votes),
+            unconfirmed=sum(cut.unconfirmed for cut in cuts),
+            without=sum(cut.without for cut in cuts),
         )
         attempt = run.pause.checkpoint
         closed_s = max((vote.closed_s for vote in votes), default=0.0)
         stall = replace(attempt.stall, closed_s=closed_s, commit_s=now() - began)
         return replace(attempt, state="committed", counts=counts, metadata=metadata, cuts=cuts, stall=stall)
+
+    async def _exclude(self, attempt: Checkpoint, rollouts: Sequence[str]) -> None:
+        ledger, by_shard = self._session.ledger, defaultdict(list)
+        for rollout in rollouts:
+            by_shard[ledger.shard_of(rollout)].append(rollout)
+
+        async def exclude(shard: int, own: list[str]) -> None:
+            for at in range(0, len(own), _EXCLUDED_AT_ONCE):
+                await self._ask(
+                    attempt, shard, commands.Exclude(attempt.epoch, own[at : at + _EXCLUDED_AT_ONCE])
+                )
+
+        await every(exclude(shard, own) for shard, own in by_shard.items())
 
     async def _conclude(
         self,
@@ -268,30 +293,28 @@ class Coordinator:
         on_doubt: OnDoubt,
         wait_s: float,
     ) -> list[commands.Doubts | commands.Cut]:
-        """Every shard's answer, once it has no doubts and no fenced worker can still send."""
-        ledger = self._session.ledger
+        """Every shard's answer, once no doubt stands in the way and no fenced worker can still send."""
 
         async def settle(shard: int) -> commands.Doubts | commands.Cut:
             deadline, may_cancel = now() + wait_s, on_doubt == "cancel"
             while True:
-                answer = await ledger.ask(shard, command, attempt.timeline, timing.REPORT)
+                answer = await self._ask(attempt, shard, command)
                 assert isinstance(answer, commands.Doubts | commands.Cut)
                 if isinstance(answer, commands.Cut) or not answer.calls:
                     return answer
                 if now() < deadline:
                     await asyncio.sleep(timing.HEARTBEAT)
                     continue
+                rollouts = list(dict.fromkeys(answer.calls.values()))
+                if on_doubt == "keep" and isinstance(command, commands.ListDoubts):
+                    await self._name_doubted(attempt, rollouts)
+                    return replace(answer, calls={})
                 if not may_cancel:
                     return answer
                 may_cancel = False
-                await self._cancel(attempt, shard, list(dict.fromkeys(answer.calls.values())))
+                await self._cancel(attempt, shard, rollouts)
 
-        try:
-            answers = await every(map(settle, ledger.shards))
-        except LedgerUnavailable as error:
-            raise _Refusal("ledger_unavailable", error.message) from error
-        except TimelineEnded as error:
-            raise _Refusal("restored", "The run was restored meanwhile.") from error
+        answers = await every(map(settle, self._session.ledger.shards))
         unsealed = [answer for answer in answers if isinstance(answer, commands.Doubts)]
         await asyncio.sleep(max((answer.straggling_s for answer in unsealed), default=0))
         if doubts := {call: rollout for answer in unsealed for call, rollout in answer.calls.items()}:
@@ -301,10 +324,21 @@ class Coordinator:
 
     async def _cancel(self, attempt: Checkpoint, shard: int, rollouts: list[str]) -> None:
         """They end inside this checkpoint, because their snapshots may or may not have the replies."""
+        for rollout in rollouts if await self._name_doubted(attempt, rollouts) else ():
+            await self._ask(attempt, shard, commands.Declare(rollout, attempt.epoch, ending="cancelled"))
+
+    async def _name_doubted(self, attempt: Checkpoint, rollouts: list[str]) -> bool:
+        """Returns whether the pause is still on."""
         reading = await self._view.update(lambda run, _: barrier.doubt(run, attempt.epoch, rollouts))
-        for rollout in rollouts if reading.run.pause_in(attempt.epoch) else ():
-            cancel = commands.Declare(rollout, attempt.epoch, ending="cancelled")
-            await self._session.ledger.ask(shard, cancel, attempt.timeline, timing.REPORT)
+        return bool(reading.run.pause_in(attempt.epoch))
+
+    async def _ask(self, attempt: Checkpoint, shard: int, command: commands.Command) -> commands.Answer:
+        try:
+            return await self._session.ledger.ask(shard, command, attempt.timeline, timing.REPORT)
+        except LedgerUnavailable as error:
+            raise _Refusal("ledger_unavailable", error.message) from error
+        except TimelineEnded as error:
+            raise _Refusal("restored", "The run was restored meanwhile.") from error
 
 
 def _attempt(reading: Reading, name: str, epoch: int | None) -> Checkpoint:

@@ -54,16 +54,16 @@ def require_sealed(checkpoint: Checkpoint, shard: int, seen: Tally) -> None:
 
 
 async def checkpoint_rollouts(
-    shards: Shards, checkpoint: Checkpoint
+    shards: Shards, checkpoint: Checkpoint, *, unconfirmed: bool = False
 ) -> AsyncIterator[list[commands.Resumable]]:
     """A page of every shard at a time, since a restored run waits for this."""
-    queries = dict.fromkeys(shards.numbers, commands.ListRollouts(checkpoint.scope))
+    queries = dict.fromkeys(shards.numbers, commands.ListRollouts(checkpoint.scope, unconfirmed=unconfirmed))
     while queries:
         pages = await every(shards.ask(shard, query, ANY_TIMELINE) for shard, query in queries.items())
         for shard, page in zip(list(queries), pages, strict=True):
             assert isinstance(page, commands.RolloutPage)
             yield page.items
             if page.cursor:
-                queries[shard] = commands.ListRollouts(checkpoint.scope, page.cursor)
+                queries[shard] = replace(queries[shard], cursor=page.cursor)
             else:
                 del queries[shard]

@@ -94,7 +94,7 @@ class RolloutDeleter:
         query = commands.ListOutlines(None, chosen=[rollout])
         page = await self._shards.ask_about(rollout, query)
         assert isinstance(page, commands.OutlinePage)
-        live = any(outline.steps and not outline.ended for outline in page.items)
+        live = any(outline.live for outline in page.items)
         return _live(rollout) if live else Outcome(rollout, "deleted")
 
 

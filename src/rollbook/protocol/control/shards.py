@@ -17,12 +17,14 @@ class Shards:
     def __init__(self, session: Session) -> None:
         self.session = session
         self.timeline = session.timeline
+        self._pinned = False
         self.numbers = session.ledger.shards
         self.shard_of = session.ledger.shard_of
 
     async def require_timeline(self, timeline: int | None) -> None:
         if not timeline:
             return
+        self._pinned = True
         if timeline > self.timeline:  # This worker may be the last to hear of a restore.
             self.timeline = (await self.session.view.read()).run.timeline
         if timeline < self.timeline:
@@ -40,7 +42,7 @@ class Shards:
         try:
             return await self.session.ledger.ask(shard, command, timeline)
         except TimelineEnded as error:
-            raise ApiError(503, error.code, error.message) from error
+            raise ApiError(410 if self._pinned and timeline else 503, error.code, error.message) from error
 
     async def ask_about(self, rollout: str, command: commands.Command) -> commands.Answer:
         return await self.ask(self.shard_of(rollout), command, self.timeline)

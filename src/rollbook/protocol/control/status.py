@@ -57,7 +57,7 @@ async def cluster_status(process: Process, workers_per_host: int, history_s: int
     }
     workers = dict(zip(run.roster, replies[len(run.hosts) :], strict=True))
     expected = [worker_name(host, index) for host in run.hosts for index in range(workers_per_host)]
-    doubts = {call: rollout for copy in copies.values() for call, rollout in copy.in_doubt.items()}
+    doubts = {call: doubt for copy in copies.values() for call, doubt in copy.in_doubt.items()}
     vitals = [reply for reply in workers.values() if isinstance(reply, Vitals)]
     pause = run.pause and run.pause.checkpoint
     return {
@@ -89,7 +89,7 @@ async def cluster_status(process: Process, workers_per_host: int, history_s: int
             _shard(shard, placement, copies, min(COPIES, len(run.hosts)))
             for shard, placement in enumerate(process.view.placements)
         ],
-        "in_doubt": [{"rollout": rollout, "call": call} for call, rollout in doubts.items()],
+        "in_doubt": [{"rollout": of, "call": call, "refuses": lost} for call, (of, lost) in doubts.items()],
     }
 
 

@@ -42,6 +42,7 @@ WASTE_WHEN_CROWDED = 1 / 8
 STEP_BYTES = 2**19
 STEP_CALLS = 400
 STEP_ROLLOUTS = 64
+STEP_GRAVES = 500
 _LONGEST_PAUSE_S = 4.0
 
 
@@ -163,7 +164,7 @@ class Janitor:
             )
             idle_s = moment - change[1]
             if idle_s >= timing.SHELVE_ENDED and (
-                rollout.resting or idle_s >= timing.SHELVE_IDLE or upkeep.left_behind(book, rollout)
+                rollout.resting or idle_s >= timing.SHELVE_IDLE or upkeep.discarded_whole(book, rollout)
             ):
                 due.append(id)
 
@@ -245,7 +246,7 @@ class Janitor:
         while not leader.deposed:
             shard, oldest = log.book.summary, upkeep.oldest(log.book, STEP_ROLLOUTS)
             later = [start for start in log.segments if start > shard.start]
-            needed = min(oldest[0][0] if oldest else log.end, leader.hindmost)
+            needed = min(oldest[0][0] if oldest else log.end, shard.graves_from or log.end, leader.hindmost)
             if free := [start for start in later if start <= needed]:
                 leader.append(_only(log, facts.Trimmed(free[-1])))
                 await self._vouch()
@@ -253,14 +254,24 @@ class Janitor:
             size = log.end - shard.start
             allowed = max(self._segment_bytes, size * (WASTE_WHEN_CROWDED if self._crowded else WASTE))
             ids = [id for position, id in oldest if later and position < later[0]]
+            graves = bool(later) and 0 < shard.graves_from < later[0]
             if self._lap and shard.start >= self._lap.end:
                 in_vain = shard.arrivals == self._lap.arrivals and shard.live_bytes >= self._lap.live_bytes
                 self._lap, self._residue = None, size - shard.live_bytes if in_vain else 0
-            if not ids or size - shard.live_bytes <= allowed + min(self._residue, shard.live_bytes):
+            if not (ids or graves) or size - shard.live_bytes <= allowed + min(
+                self._residue, shard.live_bytes
+            ):
                 return
             self._lap = self._lap or _Lap(log.segments[-1], shard.live_bytes, shard.arrivals)
-            await self._relocate(self._batches(ids)[0])
+            await (self._relocate(self._batches(ids)[0]) if ids else self._rebury())
             await self._roll()  # Rows can be moved far faster than a crowded host's segments may grow.
+
+    async def _rebury(self) -> None:
+        after: str | None = ""
+        since = self._log.end
+        while after is not None:
+            after = await self._step(partial(upkeep.rebury, after=after, most=STEP_GRAVES, since=since))
+            await self._roll()
 
     async def _relocate(self, ids: list[str]) -> None:
         rows = await self._step(lambda decision: upkeep.rows_of(decision.book, ids))

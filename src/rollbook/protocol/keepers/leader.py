@@ -123,8 +123,8 @@ class Leader(Quorum):
     async def _complete(self, command: commands.Command, decision: Decision, held: Awaitable[Reply]) -> Reply:
         if isinstance(answer := await held, NotLeader):
             return answer
-        for worker, attempt in decision.evicted:
-            self._process.crew.spawn(ask(self._process.network, worker, Evict(attempt), timing.PEER))
+        for worker, attempt, refusal in decision.evicted:
+            self._process.crew.spawn(ask(self._process.network, worker, Evict(attempt, refusal), timing.PEER))
         try:
             if isinstance(command, commands.ListDoubts) and isinstance(answer, commands.Doubts):
                 answer.straggling_s = max(0.0, self._straggling_until - now())

@@ -7,7 +7,7 @@ from collections.abc import Awaitable
 from contextlib import suppress
 
 from rollbook.core import commands
-from rollbook.core.call import CUT, TAKEN, TAKEN_SLOWLY, UNKNOWN, UNSENT, Event, Stamp
+from rollbook.core.call import CUT, NO_ROOM, TAKEN, TAKEN_SLOWLY, UNKNOWN, UNSENT, Event, Stamp
 from rollbook.core.errors import ApiError, NotAdmitted, TurnedAway
 from rollbook.core.lineage import Link
 from rollbook.core.request import CallRequest
@@ -49,13 +49,15 @@ class Attempt:
         self._request = request
         self._caller = caller
         self._gate = gate
+        self._epoch = gate.open_epoch
+        """As it enters the gate. The gate may close before its task first runs."""
         self._progressed = progressed
         self._ledger = ledger
         self._shard = ledger.shard_of(request.rollout)
         self._error: ApiError | None = None
         self._interruptible: asyncio.Task[object] | None = None
         self._written = False
-        self._held_up = False
+        self._held_up = self._withheld = False
         self._line: Line | None = None
         self._delayed_s = 0.0
 
@@ -84,6 +86,8 @@ class Attempt:
         self._leave_line()
         outcome = await self._outcome() if self._written else UNSENT
         cause = self._error.code if self._error else _CAUSES[outcome]
+        if outcome is CUT and self._withheld and not self._error:
+            cause = NO_ROOM
         if outcome is TAKEN and self._held_up:
             cause = TAKEN_SLOWLY
         if outcome is TAKEN:
@@ -120,7 +124,7 @@ class Attempt:
             raise ClientLeft  # It waited in a stalled worker's socket, and must not displace its own retry.
         timer = asyncio.get_running_loop().call_at(arrived + timing.ADMISSION, self._too_late)
         try:
-            arrive = commands.Arrive(self.id, self._request, self._gate.open_epoch)
+            arrive = commands.Arrive(self.id, self._request, self._epoch)
             while isinstance(step := await self._ask(arrive), commands.Wait):
                 await asyncio.sleep(0.02)
             if isinstance(step, commands.Generate):
@@ -221,8 +225,8 @@ class Attempt:
                 break
             await asyncio.sleep(delay)
             delay = min((1.25 if awaited else 2) * delay, 0.016)
-        withheld = self._caller.release(reset=bool(progress.unacknowledged))
-        return TAKEN if not progress.unacknowledged else CUT if progress.closed or withheld else UNKNOWN
+        self._withheld = self._caller.release(reset=bool(progress.unacknowledged))
+        return TAKEN if not progress.unacknowledged else CUT if progress.closed or self._withheld else UNKNOWN
 
     def _ask(self, command: commands.Command) -> Awaitable[commands.Answer]:
         return self._ledger.ask(self._shard, command, self.timeline)

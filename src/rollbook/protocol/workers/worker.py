@@ -2,10 +2,11 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Awaitable, Callable
 
 from rollbook.core.cluster import run as barrier
-from rollbook.core.commands import ABANDONED, CallPage, ReadAncestry
+from rollbook.core.commands import CallPage, ReadAncestry
 from rollbook.core.errors import ApiError
 from rollbook.core.request import CallRequest
 from rollbook.protocol import timing
@@ -34,6 +35,9 @@ from rollbook.protocol.workers.session import Session
 
 logger = logging.getLogger(__name__)
 
+_ARRIVAL_ERROR_S = 0.02
+"""The kernel dates a request in ticks, so one that came just after a restore may seem this much older."""
+
 
 class Worker:
     def __init__(self, process: Process) -> None:
@@ -43,6 +47,7 @@ class Worker:
         self.draining = False
         """It takes no new calls."""
         self._stopping = False
+        self._timeline, self._timeline_since = 1, -math.inf
         self._next_look: asyncio.Task[ControlUnavailable | None] | None = None
         self.run_errand: Callable[[bytes], Awaitable[Reply]] | None = None
 
@@ -58,7 +63,15 @@ class Worker:
         process.crew.spawn(self._stay_enrolled())
         await process.crew.watch()
 
+    def require_present(self, reached: float) -> None:
+        """For a request that names no timeline. One that has waited here may be from before a restore."""
+        if reached + _ARRIVAL_ERROR_S < self._timeline_since:
+            message = "The run was restored while this request waited. Ask again if it still applies."
+            raise ApiError(503, "timeline_ended", message)
+
     def _observe(self) -> None:
+        if self.process.view.run.timeline > self._timeline:
+            self._timeline, self._timeline_since = self.process.view.run.timeline, now()
         if self._session:
             self._session.observe()
 
@@ -95,6 +108,8 @@ class Worker:
         session = await self.enrolled()
         if self.draining:
             raise _stopping()
+        if request.timeline is None:
+            self.require_present(arrived)
         attempt = session.start(request, caller, arrived)
         try:
             await attempt.answered
@@ -191,7 +206,7 @@ class Worker:
         number = session.incarnation.number
         if isinstance(request, Ping | Evict):
             if isinstance(request, Evict) and (attempt := session.attempts.get(request.attempt)):
-                attempt.stop(ABANDONED.error())
+                attempt.stop(request.answer.error())
             return Alive(number)
         if isinstance(request, Observe):
             return WorkerState(number)

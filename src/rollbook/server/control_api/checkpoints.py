@@ -6,6 +6,7 @@ from rollbook.archive.archivist import Archivist
 from rollbook.archive.loader import Loader
 from rollbook.core.cluster.run import Checkpoint, whole
 from rollbook.core.errors import ApiError
+from rollbook.core.request import checked_name
 from rollbook.protocol.control import restoring
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.request import Request
@@ -21,8 +22,11 @@ async def prepare(request: Request) -> Checkpoint:
 
 async def commit(request: Request) -> Checkpoint:
     body, coordinator = await request.body(forms.Commit), await request.coordinator()
+    without = [checked_name("rollout", name) for name in dict.fromkeys(body.without)]
     with request.worker.process.precedence.claim():
-        return await coordinator.commit(request.checkpoint, body.epoch, forms.one_line(body.metadata))
+        return await coordinator.commit(
+            request.checkpoint, body.epoch, forms.one_line(body.metadata), without
+        )
 
 
 async def abort(request: Request) -> Checkpoint:

@@ -46,7 +46,7 @@ def _checkpoint_deleter(request: Request, *, force: bool, dry_run: bool) -> Chec
 
 
 async def _delete_rollouts(request: Request, ids: list[str], body: forms.DeleteRollout) -> list[Outcome]:
-    return await RolloutDeleter(await request.shards(body.timeline)).delete(ids, dry_run=body.dry_run)
+    return await RolloutDeleter(await request.shards_in(body.timeline)).delete(ids, dry_run=body.dry_run)
 
 
 def _distinct(kind: str, names: list[str]) -> list[str]:

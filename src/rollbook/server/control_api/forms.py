@@ -17,6 +17,7 @@ from rollbook.wire.fields import bad_input, read_body
 from rollbook.wire.jsontext import dumps
 
 Id = Annotated[str, Meta(min_length=1, max_length=200)]
+Timeline = Annotated[int, Meta(ge=1)] | None
 
 
 class Body(Struct, forbid_unknown_fields=True):
@@ -35,6 +36,7 @@ class Abort(Body):
 
 class Commit(Abort):
     metadata: Raw = field(default_factory=lambda: Raw(b"{}"))
+    without: list[str] = []
 
 
 class Restore(Body):
@@ -83,19 +85,26 @@ class DeleteCheckpoints(Deletion):
 
 
 class DeleteRollout(Deletion):
-    timeline: Annotated[int, Meta(ge=1)] | None = None
+    timeline: Timeline = None
 
 
 class DeleteRollouts(DeleteRollout, kw_only=True):
     rollouts: Annotated[list[str], Meta(max_length=DELETIONS)]
 
 
-class Finish(Body):
+class AboutRollout(Body):
+    timeline: Timeline = None
+
+
+class Cancel(AboutRollout):
     last_call: Id | None = None
+
+
+class Finish(Cancel):
     metadata: Raw = field(default_factory=lambda: Raw(b"{}"))
 
 
-class Ack(Body, kw_only=True):
+class Ack(AboutRollout, kw_only=True):
     call: Id
 
 
@@ -104,7 +113,11 @@ class Weights(Body, kw_only=True):
     """A step number is kept as its text, which is how engines report one."""
 
 
-class ExplainQuery(Struct, forbid_unknown_fields=True):
+class TimelineQuery(Struct):
+    timeline: Timeline = None
+
+
+class ExplainQuery(TimelineQuery, forbid_unknown_fields=True):
     checkpoint: str | None = None
     rollout: str | None = None
     include: Literal["messages"] | None = None

@@ -31,15 +31,25 @@ async def checkpoint_rollouts(request: Request) -> web.StreamResponse:
     return await request.stream(records.checkpoint_rollouts(await request.shards(), checkpoint))
 
 
+async def checkpoint_unconfirmed(request: Request) -> web.StreamResponse:
+    checkpoint, shards = committed(await request.find_checkpoint()), await request.shards()
+
+    async def pages() -> AsyncIterator[list[dict[str, str]]]:
+        async for page in records.checkpoint_rollouts(shards, checkpoint, unconfirmed=True):
+            yield [{"id": id, "rollout": each.rollout} for each in page for id in each.unconfirmed]
+
+    return await request.stream(pages())
+
+
 async def calls(request: Request) -> web.StreamResponse:
     include = forms.included(request.http.query.getall("include", []))
-    pages = records.calls(await request.shards(), request.rollout or None, with_data=bool(include))
+    pages = records.calls(await request.shards_in(), request.rollout or None, with_data=bool(include))
     return await request.stream(forms.rows_json(pages, include, with_kind=False))
 
 
 async def samples(request: Request) -> web.StreamResponse:
     query = request.query(sample_forms.RunSamplesQuery)
-    harvest, chosen = Harvest(await request.shards(query.timeline)), query.chosen()
+    harvest, chosen = Harvest(await request.shards_in()), query.chosen()
     outlines = harvest.outlines_of(chosen) if chosen else harvest.outlines(None)
     end: dict[str, Any] = {"rollouts": []} if chosen else {}
     return await request.stream(sample_forms.sample_lines(harvest, outlines, None, query, end), end)
@@ -47,14 +57,14 @@ async def samples(request: Request) -> web.StreamResponse:
 
 async def rollout_samples(request: Request) -> web.StreamResponse:
     query = request.query(sample_forms.SamplesQuery)
-    harvest = Harvest(await request.shards(query.timeline))
+    harvest = Harvest(await request.shards_in())
     outlines, end = harvest.outlines_of([request.rollout]), {"rollout": request.rollout}
     return await request.stream(sample_forms.sample_lines(harvest, outlines, None, query, end), end)
 
 
 async def checkpoint_samples(request: Request) -> web.StreamResponse:
     query, checkpoint = request.query(sample_forms.SamplesQuery), whole(await request.find_checkpoint())
-    harvest = Harvest(await request.shards(query.timeline))
+    harvest = Harvest(await (request.shards_in() if query.timeline else request.shards()))
     end: dict[str, Any] = {}
     lines = sample_forms.sample_lines(harvest, harvest.outlines(checkpoint), checkpoint.scope, query, end)
     return await request.stream(lines, end)

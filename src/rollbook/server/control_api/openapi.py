@@ -65,6 +65,10 @@ class RowsQuery(Struct):
     include: Annotated[str, Meta(description="`reply`, `tokens` or `routed_experts`, with commas.")] = ""
 
 
+class LiveRowsQuery(RowsQuery):
+    timeline: forms.Timeline = None
+
+
 class Operation(NamedTuple):
     id: str
     summary: str
@@ -102,6 +106,8 @@ OPERATIONS = {
     f"GET {_C}/calls": Operation("checkpointCalls", "A checkpoint's rows", _ROWS, query=RowsQuery),
     f"GET {_C}/rollouts": Operation(
         "checkpointRollouts", "A checkpoint's unended rollouts", list[records.CheckpointRollout]),
+    f"GET {_C}/unconfirmed": Operation(
+        "checkpointUnconfirmed", "Calls that its clients may or may not have", list[records.UnconfirmedCall]),
     f"GET {_C}/samples": Operation(
         "checkpointSamples", "A checkpoint's training samples", _SAMPLES, query=sample_forms.SamplesQuery),
     "GET /v1/samples": Operation(
@@ -110,14 +116,15 @@ OPERATIONS = {
         "rolloutSamples", "A rollout's training samples", _SAMPLES, query=sample_forms.SamplesQuery),
     "GET /v1/endings": Operation(
         "endings", "Rollouts as they end", list[samples.Ending], query=sample_forms.FeedQuery),
-    "GET /v1/calls": Operation("calls", "The present timeline's rows", _ROWS, query=RowsQuery),
-    f"GET {_R}/calls": Operation("rolloutCalls", "A rollout's rows", _ROWS, query=RowsQuery),
-    f"GET {_R}/tree": Operation("tree", "A rollout's calls, and the cuts across them", inquiries.Tree),
+    "GET /v1/calls": Operation("calls", "The present timeline's rows", _ROWS, query=LiveRowsQuery),
+    f"GET {_R}/calls": Operation("rolloutCalls", "A rollout's rows", _ROWS, query=LiveRowsQuery),
+    f"GET {_R}/tree": Operation(
+        "tree", "A rollout's calls, and the cuts across them", inquiries.Tree, query=forms.TimelineQuery),
     "GET /v1/calls/{call}": Operation(
         "explain", "Why a call is in a checkpoint or not", inquiries.Explanation, query=forms.ExplainQuery),
     f"POST {_R}/abandon": Operation(
-        "abandon", "Abandon a rollout's unsent and in-doubt calls", records.Rollout, forms.Body),
-    f"POST {_R}/cancel": Operation("cancel", "End a rollout", records.Rollout, forms.Body),
+        "abandon", "Abandon a rollout's unsent and in-doubt calls", records.Rollout, forms.AboutRollout),
+    f"POST {_R}/cancel": Operation("cancel", "End a rollout", records.Rollout, forms.Cancel),
     f"POST {_R}/finish": Operation("finish", "End a rollout as complete", records.Rollout, forms.Finish),
     f"POST {_R}/ack": Operation("ack", "Declare that the client has a reply", records.Rollout, forms.Ack),
     f"DELETE {_R}": Operation(

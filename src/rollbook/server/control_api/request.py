@@ -15,7 +15,7 @@ from rollbook.core.request import checked_name
 from rollbook.protocol.control.coordinator import Coordinator
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.workers.worker import Worker
-from rollbook.server import intake
+from rollbook.server import arrival, intake
 from rollbook.server.control_api import forms
 
 
@@ -52,9 +52,17 @@ class Request:
     async def coordinator(self) -> Coordinator:
         return Coordinator(self.worker.process, await self.worker.enrolled())
 
-    async def shards(self, timeline: int | None = None) -> Shards:
-        shards = Shards(await self.worker.enrolled())
-        await shards.require_timeline(timeline)
+    async def shards(self) -> Shards:
+        """For a request that no restore can make stale, or that says itself which timeline it is of."""
+        return Shards(await self.worker.enrolled())
+
+    async def shards_in(self, timeline: int | None = None) -> Shards:
+        """For a request about rollouts, in the timeline that its body or its query names."""
+        shards = await self.shards()
+        if timeline := timeline or self.query(forms.TimelineQuery).timeline:
+            await shards.require_timeline(timeline)
+        else:
+            self.worker.require_present(arrival.current().earliest)
         return shards
 
     async def find_checkpoint(self) -> Checkpoint:

@@ -9,18 +9,18 @@ from rollbook.core.request import checked_name
 from rollbook.protocol import timing
 from rollbook.protocol.control import records
 from rollbook.protocol.control.inquiry import Inquiry
-from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.request import Request
 
 
 async def abandon(request: Request) -> dict[str, str]:
-    return await _declare(request, await request.body(forms.Body), abandon=True)
+    return await _declare(request, await request.body(forms.AboutRollout), abandon=True)
 
 
 async def cancel(request: Request) -> dict[str, str]:
-    return await _declare(request, await request.body(forms.Body), ending="cancelled")
+    body = await request.body(forms.Cancel)
+    return await _declare(request, body, ending="cancelled", ack=body.last_call)
 
 
 async def finish(request: Request) -> dict[str, str]:
@@ -34,11 +34,12 @@ async def ack(request: Request) -> dict[str, str]:
     return await _declare(request, body, ack=body.call)
 
 
-async def _declare(request: Request, body: forms.Body, **word: Any) -> dict[str, str]:
+async def _declare(request: Request, body: forms.AboutRollout, **word: Any) -> dict[str, str]:
     # The same id on another kind of request is another request.
     request_id = body.request_id and f"{request.http.path.rpartition('/')[2]} {body.request_id}"
     declared = Declare(request.rollout, 0, request_id=request_id, **word)
-    return {"rollout": request.rollout, "state": await records.declare(await request.shards(), declared)}
+    state = await records.declare(await request.shards_in(body.timeline), declared)
+    return {"rollout": request.rollout, "state": state}
 
 
 async def tree(request: Request) -> dict[str, Any]:
@@ -58,8 +59,8 @@ async def explain(request: Request) -> dict[str, Any]:
 
 
 async def _inquiry(request: Request) -> Inquiry:
-    session = await request.worker.enrolled()
+    await request.worker.enrolled()
     with suppress(ControlUnavailable, TimeoutError):  # It may lag behind a commit on another worker.
         await asyncio.wait_for(request.view.read(), timing.PING_REPLY)
     checkpoints = await request.worker.catalogue.checkpoints()
-    return Inquiry(Shards(session), request.view.run, checkpoints)
+    return Inquiry(await request.shards_in(), request.view.run, checkpoints)

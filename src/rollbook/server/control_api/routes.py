@@ -43,6 +43,7 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
         ("GET", checkpoint, Request.find_checkpoint),
         ("GET", f"{checkpoint}/calls", listings.checkpoint_calls),
         ("GET", f"{checkpoint}/rollouts", listings.checkpoint_rollouts),
+        ("GET", f"{checkpoint}/unconfirmed", listings.checkpoint_unconfirmed),
         ("GET", f"{checkpoint}/samples", listings.checkpoint_samples),
         ("GET", "/v1/samples", listings.samples),
         ("GET", f"{rollout}/samples", listings.rollout_samples),

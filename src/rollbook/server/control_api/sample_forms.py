@@ -144,7 +144,7 @@ def _sample_json(sample: Sample) -> dict[str, Any]:
 
 
 def _span_json(span: Span) -> dict[str, Any]:
-    shown = {field: getattr(span, field) for field in ("call", "start", "end", "trained")}
+    shown = {field: getattr(span, field) for field in ("call", "start", "end", "trained", "proof")}
     shown["weight_version"] = span.delta.weights[0][0] if span.delta.weights else None
     return shown | span.delta.origin._asdict() | {"sampling": Raw(span.delta.origin.sampling)}
 

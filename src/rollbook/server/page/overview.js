@@ -47,7 +47,7 @@ export function showOverview(status) {
   tile("#open-calls", "Open calls", count(sum(phases, ([, calls]) => calls)),
     note(phases.map(([phase, calls]) => [span("number", count(calls)), span(null, ` ${phase}`)])));
   showChart(traffic.history);
-  showDoubts(status.in_doubt);
+  showDoubts(status.in_doubt.filter((doubt) => doubt.refuses));
   showLinks(status.unresolved);
   showHosts(status);
   const recent = status.recent_rollouts.map((rollout) => link({ rollout }, rollout));
@@ -94,7 +94,7 @@ function showDoubts(doubts) {
   $("#doubts").hidden = !doubts.length;
   const more = doubts.length - DOUBTS_SHOWN;
   fill($("#doubts"), heading(`${several(doubts.length, "call")} in doubt`),
-    note("Checkpoints are refused until each is settled. Ack those that reached their clients and abandon the rest, or prepare with on_doubt=cancel."),
+    note("Checkpoints are refused until each is settled. Ack those that reached their clients and abandon the rest, or prepare with on_doubt=keep."),
     table(["Rollout", "Call"], doubts.slice(0, DOUBTS_SHOWN).map(({ rollout, call }) =>
       [link({ rollout }, rollout), link({ rollout, call }, call)])),
     more > 0 && note(`And ${count(more)} more, which rollbook status --json lists.`));

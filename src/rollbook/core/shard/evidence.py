@@ -1,0 +1,141 @@
+"""What the ledger knows of whether an agent has a reply, and which calls may therefore be trained on.
+
+A socket shows only that a kernel had a reply. The agent's own requests and the trainer's word outrank it:
+
+| The socket       | Then a quote or an ack | Then a sign that the agent lacks it           |
+| ---------------- | ---------------------- | --------------------------------------------- |
+| acknowledged it  | It is *proven*         | It stays delivered, and is *left out*         |
+| cannot tell      | It is delivered        | It was *unconfirmed*, and is now simply out   |
+
+The first half of this file notes evidence as it comes, and the second judges by it. Each note has the epoch
+in which it was made, which is never a sealed one. So a checkpoint is judged the same way for ever, and
+passes exactly its own evidence on to a restore or an archive.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from rollbook.core import facts
+from rollbook.core.call import CUT, DELIVERED, NO_ROOM, TAKEN, UNKNOWN, Call, Event, Proof
+from rollbook.core.epochs import count_in, is_set
+from rollbook.core.shard.entry import Entry
+from rollbook.core.shard.rollout import Branch
+
+
+def note_outcome(entry: Entry, call: Call, event: Event, cause: str) -> None:
+    """Of the send that the call's claim has permission for."""
+    claim, send = call.claim, call.sending
+    if not claim or not send:
+        return
+    epoch = _unsealed(entry, send.epoch)
+    if event is TAKEN:
+        note_use(entry, call, epoch)
+        if claim.retry > count_in(call.tries, None):
+            entry.add(facts.Counted(call.rollout, call.id, epoch, claim.retry))
+    elif event in (CUT, UNKNOWN) and cause != NO_ROOM and call.state is not DELIVERED:
+        # A send at a reopening came after that checkpoint's snapshots, so only later ones can have it.
+        note_unconfirmed(entry, call, send.epoch + send.held)
+
+
+def note_unconfirmed(entry: Entry, call: Call, epoch: int) -> None:
+    if not is_set(call.unconfirmed, None):
+        entry.add(facts.Unconfirmed(call.rollout, call.id, _unsealed(entry, epoch), on=True))
+        if ended := entry.book.branch(call.rollout).ended:
+            note_known(entry, call, ended.epoch)
+
+
+def note_known(entry: Entry, call: Call, epoch: int) -> None:
+    """From `epoch` on, the call is delivered or given up."""
+    epoch = _unsealed(entry, epoch)
+    if is_set(call.unconfirmed, None) or (call.unconfirmed and call.unconfirmed[-1] > epoch):
+        entry.add(facts.Unconfirmed(call.rollout, call.id, epoch, on=False))
+
+
+def note_use(entry: Entry, call: Call, epoch: int) -> None:
+    """The agent quoted this reply or took a replay of it, so it has not left it or its ancestors behind."""
+    if call.inherited:
+        entry.add(facts.Used(call.rollout, call.id, _unsealed(entry, epoch)))
+
+
+def note_new_call(entry: Entry, branch: Branch, new: Call, equal: Sequence[Call]) -> None:
+    """A restored agent that asks again where the checkpoint has an answer has gone another way.
+
+    `equal` are the earlier calls with the same request.
+    """
+    if not entry.book.present.base:
+        return
+    passed = {call.id: call for call in equal if call.inherited or call.has_child}
+    if any(call.has_child for call in passed.values()):
+        for call in branch.calls.values():
+            if call.parent.id in passed:
+                passed[call.id] = call
+    for call in branch.take_inherited_siblings(new):
+        if not (call.quoted_in or call.acked_in or call.has_child):
+            passed[call.id] = call
+    if calls := [id for id, call in passed.items() if call.inherited and not is_set(call.left_behind, None)]:
+        entry.add(facts.LeftBehind(new.rollout, calls, _unsealed(entry, new.arrived_in)))
+
+
+def _unsealed(entry: Entry, epoch: int) -> int:
+    return max(epoch, entry.book.summary.open_epoch)
+
+
+class Verdict(NamedTuple):
+    proof: Proof
+    left_out: str | None = None
+    detail: str | None = None
+    """The call that superseded it."""
+
+
+def judge(calls: Sequence[Call], ended: facts.Ended | None, epoch: int | None) -> dict[str, Verdict]:
+    """On each delivered one of a rollout's calls, which are those of checkpoint `epoch` or of the present.
+
+    A call is never left out unless all that descend from it are.
+    """
+    delivered = [call for call in calls if call.state is DELIVERED]
+    proofs = _proofs(delivered, epoch)
+    behind = _left_behind(delivered, proofs, epoch)
+    best: dict[bytes, tuple[tuple[bool, int, int], str]] = {}
+    for call in delivered:
+        rank = proofs[call.id] != "socket", count_in(call.tries, epoch), call.delivery
+        if call.id not in behind and (call.request not in best or rank > best[call.request][0]):
+            best[call.request] = rank, call.id
+    last_proven = max((call.delivery for call in delivered if proofs[call.id] != "socket"), default=-1)
+    # Otherwise the trainer has not said where the agent stopped, and a last reply is never quoted.
+    tail_is_suspect = ended and (ended.ending == "cancelled" or ended.named_last_call)
+
+    def verdict(call: Call, proof: Proof) -> Verdict:
+        if call.id in behind:
+            return Verdict(proof, "left_behind")
+        if proof == "socket" and (instead := best[call.request][1]) != call.id:
+            return Verdict(proof, "superseded", instead)
+        if proof == "socket" and tail_is_suspect and call.delivery > last_proven:
+            return Verdict(proof, "unproven")
+        return Verdict(proof)
+
+    return {call.id: verdict(call, proofs[call.id]) for call in delivered}
+
+
+def _proofs(delivered: list[Call], epoch: int | None) -> dict[str, Proof]:
+    """A child is itself a quote. Stored checkpoints have some whose quote is dated an epoch after them."""
+    parents = {call.parent.id for call in delivered}
+
+    def by_then(since: int) -> bool:
+        return 0 < since <= (epoch or since)
+
+    def proof(call: Call) -> Proof:
+        if by_then(call.acked_in):
+            return "acked"
+        return "quoted" if by_then(call.quoted_in) or call.id in parents else "socket"
+
+    return {call.id: proof(call) for call in delivered}
+
+
+def _left_behind(delivered: list[Call], proofs: dict[str, Proof], epoch: int | None) -> set[str]:
+    behind, needed = set[str](), set[str | None]()
+    for call in reversed(delivered):
+        if is_set(call.left_behind, epoch) and proofs[call.id] != "acked" and call.id not in needed:
+            behind.add(call.id)
+        else:
+            needed.add(call.parent.id)
+    return behind

@@ -1,0 +1,53 @@
+"""What is left of a rollout that neither the present timeline nor any checkpoint has.
+
+Its agent may still be running, and must get its 410 for as long as the cluster lives. So a *grave* keeps the
+deletions, and a few bytes for each reply that the agent may quote. Graves are in each copy's index, and not
+in memory or in any listing. The log must be able to make the index again, so before compaction drops the
+part of the log that has a grave, it appends them all once more.
+"""
+
+from hashlib import blake2b
+
+from msgspec import msgpack
+
+from rollbook.core import facts
+from rollbook.core.facts import Grave
+from rollbook.core.shard.rollout import Branch, Rollout
+
+_ECHO_BYTES = 4
+"""An echo is only compared with requests of its own rollout that match no call."""
+UNNUMBERED = -1
+
+
+def echo(name: bytes) -> bytes:
+    """Stands for a reply, by the end of its hash chain or by its call's id."""
+    return blake2b(name, digest_size=_ECHO_BYTES).digest()
+
+
+def echoes_in(packed: bytes) -> set[bytes]:
+    return {packed[at : at + _ECHO_BYTES] for at in range(0, len(packed), _ECHO_BYTES)}
+
+
+def grave_of(rollout: Rollout, dormant: set[int]) -> Grave:
+    """Nobody has had a reply from the `dormant` timelines."""
+    deletions, echoes = [], echoes_in(rollout.echoes)
+    for timeline, branch in rollout.branches.items():
+        if branch.ended and branch.deleted_in:
+            deletions.append((timeline, branch.ended.ending, branch.ended.epoch, branch.deleted_in))
+        for call in () if timeline in dormant else branch.calls.values():
+            if call.mark and call.maybe_received:
+                echoes |= {echo(call.mark.chain), echo(call.id.encode())}
+    return Grave(rollout.id, tuple(deletions), b"".join(sorted(echoes)))
+
+
+def exhumed(grave: Grave, number: int = UNNUMBERED) -> Rollout:
+    branches = {
+        timeline: Branch(ended=facts.Ended(grave.rollout, ending, epoch, b""), deleted_in=deleted_in)
+        for timeline, ending, epoch, deleted_in in grave.deletions
+    }
+    return Rollout(grave.rollout, number, branches, echoes=grave.echoes)
+
+
+def size_of(grave: Grave | None) -> int:
+    """The bytes of the log that it keeps alive."""
+    return len(msgpack.encode(grave)) if grave else 0

@@ -1,0 +1,111 @@
+"""Equal requests with no key: a retry of one client's earlier try, or another client's sample."""
+
+from random import Random
+
+import pytest
+
+from rollbook.core import commands, limits
+from rollbook.core.call import CUT, TAKEN, UNSENT, Stamp
+from rollbook.core.commands import ABANDONED, DISPLACED, Done
+from rollbook.core.shard.rollout import record_of
+from tests.core.test_races import Shard
+
+
+@pytest.fixture
+def shard():
+    return Shard()
+
+
+def open_calls(shard):
+    return {id for id, fate in shard.fates().items() if fate == "open"}
+
+
+def test_equal_counts_are_parallel_samples(shard):
+    for id in "abcd":
+        assert isinstance(shard.arrive(id, retry=1), commands.Generate)
+    shard.record("a", Stamp(1))
+    shard.settle("a", TAKEN)
+    assert isinstance(shard.arrive("e", retry=1), commands.Generate)
+    assert open_calls(shard) == set("bcde")
+
+
+@pytest.mark.parametrize(("key", "answer"), [(None, DISPLACED), (b"key", ABANDONED)])
+def test_a_replaced_try_may_ask_again_unless_a_key_shows_that_its_own_client_did(shard, key, answer):
+    shard.arrive("first", retry=0, key=key)
+    shard.arrive("second", retry=1, key=key)
+    assert shard.record("first", Stamp(1)) == shard.arrive("first", retry=0, key=key) == answer
+
+
+def test_so_may_a_replaced_replay(shard):
+    shard.send("x", Stamp(1), CUT)
+    shard.arrive("first", retry=1)
+    assert isinstance(shard.arrive("second", retry=2), commands.Replay)
+    assert (shard.record("first", Stamp(1)), shard.record("second", Stamp(1))) == (DISPLACED, Done())
+
+
+def test_a_retry_takes_the_try_that_counts_one_less_before_an_older_abandoned_one(shard):
+    for id in "ab":
+        shard.arrive(id, retry=0)
+    for id in "ab":
+        shard.settle(id, UNSENT)
+    shard.arrive("first retry", retry=1)
+    shard.arrive("second retry", retry=2)
+    assert open_calls(shard) == {"second retry"}
+
+
+def test_a_retry_takes_an_abandoned_try_before_an_open_one_and_then_the_latest(shard):
+    for id in "abc":
+        shard.arrive(id, retry=0)
+    shard.settle("a", UNSENT)
+    shard.arrive("one", retry=1)
+    assert open_calls(shard) == {"b", "c", "one"}
+    shard.arrive("two", retry=1)
+    assert open_calls(shard) == {"b", "one", "two"}
+
+
+@pytest.mark.parametrize(("count", "overtaken"), [(0, True), (None, False), (1, False)])
+def test_a_try_that_counts_less_than_an_open_one_is_turned_away(shard, count, overtaken):
+    shard.arrive("retry", retry=1)
+    assert isinstance(shard.arrive("other", retry=count), commands.Refused) == overtaken
+    assert "retry" in open_calls(shard)
+
+
+def test_a_reply_is_replayed_to_one_retry_of_each_count(shard):
+    shard.send("x", Stamp(1), TAKEN)
+    assert isinstance(shard.arrive("mine", retry=1), commands.Replay)
+    shard.record("mine", Stamp(1))
+    shard.settle("mine", TAKEN)
+    assert isinstance(shard.arrive("another's", retry=1), commands.Generate)
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_eight_clients_with_two_retries_all_keep_a_call_whatever_a_blip_cost_them(seed):
+    shard, random = Shard(), Random(seed)
+    waiting, claims = [(client, random.randrange(3)) for client in range(8)], {}
+    while waiting:
+        client, count = waiting.pop(random.randrange(len(waiting)))
+        assert count <= 2
+        claims[id := f"{client}/{count}"] = client, count
+        shard.arrive(id, retry=count)
+        for lost in sorted(claims.keys() - open_calls(shard)):
+            client, count = claims.pop(lost)
+            assert shard.arrive(lost, retry=count).status == 503
+            waiting.append((client, count + 1))
+    assert len(open_calls(shard)) == 8
+
+
+def test_endless_replays_and_refusals_leave_a_bounded_record_and_an_open_replay_alone(shard, monkeypatch):
+    monkeypatch.setattr(limits, "REMEMBERED_REQUESTS", 8)
+    shard.send("x", Stamp(1), CUT, "other")
+    shard.arrive("slow", "other")
+    shard.send("y", Stamp(1), TAKEN)
+    sizes = []
+    for n in range(300, 400):
+        assert isinstance(shard.arrive(f"replay-{n}", retry=n), commands.Replay)
+        shard.record(f"replay-{n}", Stamp(1))
+        shard.settle(f"replay-{n}", TAKEN)
+        shard.settle(f"refused-{n}", UNSENT)
+        shard.ask(commands.Declare("r", 1, ack="y", request_id=f"ack-{n}"))
+        sizes.append(len(record_of(shard.book.rollouts["r"])))
+    assert sizes[-1] == sizes[20]
+    assert shard.record("slow", Stamp(1)) == Done()
