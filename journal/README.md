@@ -7,6 +7,8 @@ the time. [Performance](../docs/performance.md) has the current ones.
 
 - [Release before the last vote](release-before-the-last-vote.md)
 - [What TCP shows about a client](what-tcp-shows.md)
+- [Evidence outranks the socket](evidence.md)
+- [Retries with no key](keyless-retries.md)
 - [Buffered streams](buffered-streams.md)
 - [Keep-alive events](keep-alives.md)
 - [The checkpoint stall](stall.md)
@@ -16,6 +18,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [The ledger's store](ledger-store.md)
 - [A ledger that does not age](storage.md)
 - [What age costs](age.md)
+- [410s that never expire](graves.md)
 - [What the keepers spend on a call](keeper-cost.md)
 - [Overload](overload.md)
 - [The control store](control-store.md)

@@ -5,7 +5,7 @@ import { $, button, chip, count, duration, fill, html, link, note, span, table }
 
 const PAGE = 10;
 const DOUBTED_SHOWN = 8;
-const HEADERS = ["Name", "State", "Closed#", "Prepare#", "Commit#", "Delivered#", "Held#", "Abandoned#", "Carried#"];
+const HEADERS = ["Name", "State", "Closed#", "Prepare#", "Commit#", "Delivered#", "Held#", "Abandoned#", "Carried#", "Unconfirmed#"];
 let checkpoints = [];
 let version = null;
 let shown = PAGE;
@@ -41,7 +41,7 @@ function rows({ name, state, epoch, timeline, stall, counts, reason, detail, dou
   const start = [html("span", { class: "id name", title: `${name}: epoch ${epoch} of timeline ${timeline}` }, name), chip(state)];
   if (state === "committed" || state === "prepared") {
     const times = [stall.closed_s, stall.prepare_s, stall.commit_s].map(duration);
-    const settled = [counts.held, counts.abandoned, counts.carried].map((calls) => (state === "committed" ? count(calls) : "–"));
+    const settled = [counts.held, counts.abandoned, counts.carried, counts.unconfirmed].map((calls) => (state === "committed" ? count(calls) : "–"));
     return [[...start, ...times, count(counts.delivered), ...settled]];
   }
   const why = [
@@ -49,7 +49,7 @@ function rows({ name, state, epoch, timeline, stall, counts, reason, detail, dou
     detail ?? (state === "aborted" ? "The trainer aborted it." : "The workers are reporting."),
     doubted.slice(0, DOUBTED_SHOWN).map((rollout) => [" ", link({ rollout }, rollout)]),
   ];
-  return [html("tr", {}, start.map((cell) => html("td", {}, cell)), html("td", { colspan: 7, class: "why" }, why))];
+  return [html("tr", {}, start.map((cell) => html("td", {}, cell)), html("td", { colspan: 8, class: "why" }, why))];
 }
 
 $("#checkpoints input").addEventListener("input", show);

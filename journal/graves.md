@@ -1,0 +1,55 @@
+# 410s that never expire
+
+**Decision:** a rollout that nothing needs leaves a grave in each copy's index, and compaction copies all graves forward in bulk.
+
+## The problem
+
+An agent that nobody stopped was served again once the ledger had forgotten why it should not be. A deleted rollout came back to life after 1,400 to
+1,600 more on its shard, and was listed to resume. A reply that a restore had discarded got into a sample's prompt after one `keep_last`. Both limits were
+documented, and both were wrong answers.
+
+Six days at today's size delete 7.8 million rollouts, or 243,000 for each of 32 shards. Tenfold has ten times that.
+
+## Options
+
+Only the last was built. The first's figures are from [the soak that shortened it](storage.md).
+
+| Option | Verdict |
+| --- | --- |
+| Keep the tombstone records for ever | At 10,000 a shard, a keeper grew from 94 to 136 MiB, since compaction moves each one by itself. Every listing and save would read them too |
+| A set of digests in the shard's summary | 2 MB in every snapshot at today's size, and 20 MB at tenfold, with no room for the replies |
+| A Bloom filter | A false positive ends a live rollout |
+| Hash buckets, stored as records | Every first call reads a bucket from disk, and the buckets must split as they grow |
+| **Keys in the index** | Chosen. No memory, and no part in any listing |
+
+A grave has the timeline and epoch of each deletion, so that restoring an earlier checkpoint frees the id. It must then still know the old replies, since the
+old agent may be running beside the new one. So it keeps 4 bytes of each reply's hash chain, and 4 of its id for `previous_response_id`. They are compared only with
+that rollout's requests that match nothing else, so a false 410 has a chance of about one in 65 million for each of those.
+
+The index must be something that the log can make again. Before compaction drops the oldest grave's segment, the leader reads them all from its index and
+appends them, 500 at a time. A copy that has them already writes nothing.
+
+## What it costs
+
+One shard's 243,000 graves of 33 calls, with the real index, on a busy machine:
+
+| | |
+| --- | --- |
+| In the log, and in the index | 79 MB and 129 MB, beside the 120 GB of rows that they stand for |
+| Looking for one that is not there, as each first call does | 30 µs |
+| One pass: the leader's reading | 0.8 to 1.0 s |
+| One pass: each copy's fold, with a look-up for each grave | 3.6 s |
+| The same, with one range scan for each 500 | **0.9 s** |
+
+A pass comes once in each lap of compaction, and a lap needs half as much waste as there is live data. So its share of the work stays bounded as the graves grow.
+
+## Left alone
+
+Archives do not carry graves. They would grow with the run's whole past, and an agent of a lost cluster has the wrong address for the new one.
+
+## Two other bounds
+
+A client that looped on one keyed request, or on any refusal, added to its rollout's record without end: 15 MB after 200,000. The record now keeps the last 1,024
+such requests, and any that still has a claim. They are there to make a late copy of an arrival harmless, and one that is later than that opens a call that is never sent.
+
+A page was cut by bytes only after its 100 records had been read, so listing 200 MB of endings read 5 GB. A record's size now counts before it is read, and the listing reads 200 MB.

@@ -1,0 +1,48 @@
+# Retries with no key
+
+**Decision:** a retry replaces only a try with a lower count, the loser gets a 503, and of equal replies that nobody quoted, the one with the
+highest count is trained on. This replaces the open cases of [overtaking](overtaking.md).
+
+## The problem
+
+The official SDKs send a retry count and no key. The shard took any equal call for the earlier try, which went wrong in three ways.
+
+| Case | What happened |
+| --- | --- |
+| Best-of-8, and a port that refuses for 0.3 s | All eight retries counted 1, and each replaced the last with a 410. 28 of 32 clients died |
+| An old equal call was abandoned and never retried | It absorbed a later retry, so the try that the client had given up stayed open and was delivered. Once in 72,000 calls |
+| A first try arrived after its retry | It was a second sample, and being delivered later it was the one trained on: 10 of 10 |
+
+## Options
+
+Eight clients with two retries each, on one shard's rules, in 500 random orders. The figure is how many end with a call.
+
+| Tries that the blip cost each client | As it was | With the 410 made retryable | **By counts** | Requests that reach the ledger, by counts |
+| --- | --- | --- | --- | --- |
+| One | 1.0 | 1.0 | **8** | 8.0 |
+| None or one | 4.5 | 4.5 | **8** | 11.9 |
+| None, one or two | 3.3 | 3.3 | **8** | 15.5 |
+
+A retryable error alone gains nothing: the clients replace each other until they run out. By counts, nothing replaces or overtakes the highest
+count, so every client that may retry as often as the others keeps a call. The cost is in the last column, as generations that start and are stopped.
+
+Three details are ours:
+
+- A call that is owed or cut off matches at any count only while nobody is replaying it. Otherwise two clients on their last retry would take it from each other.
+- A call that has a child is never the earlier try, since its client has plainly had it.
+- A reply is ranked by the highest count that *took* it. With the count that made the call, try 0 replayed to try 2 would lose to a stray try 1.
+
+A client that always sends the count 1 loses its protection, which is why this was turned down before. No SDK that we know does that, and eight
+clients of the official one are common.
+
+## The reply that was sent after it was called off
+
+A [run at 40,000 rollouts](separate-machines.md) had one request that was sent during a reopening, given up 30 ms later, and answered after 3.2 s.
+Its record is lost, so this cannot be proved, but the old code had two ways to do exactly that.
+
+1. A busy worker parsed retries before first tries. The first try then looked like a new sample. At a reopening, workers are at their busiest, and
+   requests waited seconds to be parsed. Staged on one worker with no fault, 20 of 20 first tries were answered.
+2. The abandoned twin above, which needs an earlier equal request that was given up and not retried.
+
+The first fits the 30 ms and the 3.2 s without any further coincidence, so we take it as the explanation. Both are closed. What remains is a first try that is held up
+on *another* worker until its retry has been answered. Nothing tells that from a second sample, so its row is in the checkpoint, and its count keeps it out of samples.
