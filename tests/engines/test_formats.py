@@ -7,8 +7,8 @@ import pytest
 from transformers import AutoTokenizer
 
 from rollbook.adapters.rendering import load_format
+from rollbook.adapters.rendering.text import shown
 from rollbook.config import ConfigError
-from rollbook.wire.engine import Generation
 from rollbook.wire.engine_tokens import Conversation, Parsed, ToolCall
 from rollbook.wire.jsontext import dumps_for_tokenizer
 from tests.engines.support import SMOL
@@ -39,10 +39,11 @@ HERMES = (
 def variant(tmp_path_factory):
     """SmolLM2's vocabulary with Qwen's tags added, and another template."""
 
-    def make(template, renderer=None):
+    def make(template, renderer=None, *markers):
         tokenizer, folder = AutoTokenizer.from_pretrained(SMOL), tmp_path_factory.mktemp("tokenizer")
         tags = ("think", "tool_call", "tool_response")
         tokenizer.add_tokens([f"<{slash}{tag}>" for tag in tags for slash in ("", "/")])
+        tokenizer.add_tokens([f"<|{marker}|>" for marker in markers], special_tokens=True)
         tokenizer.chat_template, tokenizer.unk_token = template, None  # Qwen has no unknown token.
         tokenizer.save_pretrained(folder)
         return load_format(str(folder), renderer), tokenizer
@@ -140,9 +141,9 @@ def test_a_reply_that_stopped_on_another_token_still_gets_its_turn_closed(format
 
 def test_tool_calls_in_an_unknown_notation_are_refused_not_served_as_text(variant):
     format, _ = variant(WITH_TOOLS.replace("CALL", "[{{ c.function.name }}()]"))
-    assert format.render(talk(user("Hi")))
+    format.check(talk(user("Hi")))
     with pytest.raises(ValueError, match="renderer"):
-        format.render(talk(user("Hi"), tools=TOOLS))
+        format.check(talk(user("Hi"), tools=TOOLS))
 
 
 def test_a_tokenizer_that_cannot_be_used_says_why(variant, tmp_path):
@@ -154,8 +155,69 @@ def test_a_tokenizer_that_cannot_be_used_says_why(variant, tmp_path):
         load_format(str(tmp_path), None)
 
 
-def test_a_stop_string_is_cut_from_the_text_but_not_from_the_tokens():
-    choice = {"text": "One", "finish_reason": "stop", "stop_reason": " two"}
-    made = Generation({"choices": [choice]}, b"1,", [7, 8], [-1.0, -2.0])
-    served = talk(user("Count"), stop=" two").as_chat(made, Parsed("One two", None, []), "chatcmpl-1")
-    assert (served.completion["choices"][0]["message"]["content"], served.token_ids) == ("One", [7, 8])
+CALL = '<tool_call>\n{"name": "run", "arguments": {}}\n</tool_call>'
+RAN = [ToolCall("run", {})]
+
+
+def served(formats, name, written, ending=None, **fields):
+    """What an agent gets when the model writes that, and the engine says that it ended so."""
+    format, tokenizer = formats[name]
+    asked, reply = talk(user("Hi"), **fields), tokenizer.encode(written + ("" if ending else "<|im_end|>"))
+    reply = shown(format, reply, ending or {"finish_reason": "stop"}, asked)
+    return format.parse(format.render(asked), reply, asked)
+
+
+@pytest.mark.parametrize("name", ["template", "family"])
+@pytest.mark.parametrize("thought", ["", "<think>\nHm.\n</think>\n\n", "<think>\n\n</think>\n\n"])
+@pytest.mark.parametrize(
+    "text, fields",
+    [
+        ("  Indented.\n\n", {}),
+        (f"I will look.\n{CALL}\nThen I report.", {}),
+        (CALL, {}),
+        ('So.\n<tool_call>{"name": "run", oops</tool_call> And on.', {"tools": TOOLS}),
+        (f'{CALL}\n<tool_call>\n{{"name": "ru', {"tools": TOOLS}),
+    ],
+)
+def test_text_that_is_not_served_as_calls_reaches_the_agent_as_written(formats, name, thought, text, fields):
+    content, reasoning, calls = served(formats, name, thought + text, **fields)
+    assert (content, reasoning or None, calls) == (text, "Hm." if "Hm." in thought else None, [])
+
+
+@pytest.mark.parametrize("name", ["template", "family"])
+@pytest.mark.parametrize(
+    "written, stop, text, fields, wanted",
+    [
+        ("One twofold", "wo", "One t", {}, Parsed("One t", None, [])),
+        ("One twofold", "wo", "One two", {"include_stop_str_in_output": True}, Parsed("One two", None, [])),
+        ("One twofold", "wo", "One t", {"no_stop_trim": True}, Parsed("One t", None, [])),
+        ("\U00020bb7 a; b;", ";", "\U00020bb7 a; b", {"min_tokens": 7}, Parsed("\U00020bb7 a; b", None, [])),
+        ("<think>\nFirst END", " END", "<think>\nFirst", {}, Parsed("", "First", [])),
+        (CALL, "</tool_call>", CALL[:-12], {"tools": TOOLS}, Parsed("", None, RAN)),
+    ],
+)
+def test_a_stop_string_is_cut_where_the_engine_cut_it(formats, name, written, stop, text, fields, wanted):
+    ending = {"finish_reason": "stop", "stop_reason": stop, "text": text}
+    content, reasoning, calls = served(formats, name, written, ending, **fields)
+    assert (content, reasoning and reasoning.strip(), calls) == wanted
+
+
+@pytest.mark.parametrize("name", ["template", "family"])
+def test_special_and_stop_tokens_show_as_they_do_in_chat(formats, name):
+    assert served(formats, name, "A<|im_start|>B").content == "AB"
+    assert served(formats, name, "A<|im_start|>B", tools=TOOLS).content == "AB"
+    assert served(formats, name, "A<|im_start|>B", skip_special_tokens=False).content == "A<|im_start|>B"
+    assert served(formats, name, "A<|im_end|>B", {"finish_reason": "length"}, ignore_eos=True).content == "AB"
+    ending = {"finish_reason": "stop", "matched_stop": formats[name][1].encode(".")[0], "text": "Done"}
+    assert served(formats, name, "Done.", ending).content == "Done"
+
+
+@pytest.mark.parametrize("name", ["template", "family"])
+def test_text_after_a_call_is_dropped_as_both_engines_drop_it(formats, name):
+    assert served(formats, name, f"Look.\n{CALL}\nThen.", tools=TOOLS) == Parsed("Look.", None, RAN)
+
+
+def test_a_family_keeps_the_gap_after_reasoning_if_its_own_parser_does(variant):
+    formats = {"qwen3.5": variant(None, "qwen3.5", "vision_start", "vision_end", "image_pad", "video_pad")}
+    fields = {"chat_template_kwargs": {"enable_thinking": True}}
+    assert served(formats, "qwen3.5", "Hm.\n</think>\n\nYes. ", **fields) == Parsed("\n\nYes. ", "Hm.", [])

@@ -155,6 +155,9 @@ def retokenize(answer):
         (lambda answer: None, 0, "[ok] stub gave"),
         (drop_ids, 1, "return_token_ids"),
         (drop_logprobs, 1, "but 0 logprobs"),
+        (lambda answer: answer["usage"].update(prompt_tokens=9999), 1, "usage.prompt_tokens"),
+        (lambda answer: answer["choices"][0]["message"].update(tool_calls=[7]), 1, "its message"),
+        (lambda answer: answer.update(system_fingerprint="vllm-0.32.0-0a1b2c3d"), 1, "vLLM 0.33"),
         (retokenize, 0, "token-in mode"),
     ],
 )

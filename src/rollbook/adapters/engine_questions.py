@@ -7,7 +7,7 @@ from typing import Any
 from rollbook.adapters.engine_http import Server, Unfinished
 from rollbook.wire.engine import ASK_FOR, read_generation
 from rollbook.wire.jsontext import dumps, loads
-from rollbook.wire.setbacks import error_in, failure
+from rollbook.wire.setbacks import Dropped, error_in, failure
 
 KNOWN_S = 60
 """How long an answer is relied on, since a server can be started again with other settings."""
@@ -19,7 +19,7 @@ _LIMIT = re.compile(r"max_tokens=(\d+)")
 async def ask(server: Server, path: bytes, body: Any = None, *, root: bool = False) -> tuple[int, bytes]:
     """The status and body of a 200 or a refusal. Raises as a try at a generation does.
 
-    Some gateways hang up on a path that they lack. An idle connection can close too, but not twice running.
+    It asks twice, since an idle connection may have just closed.
     """
     for _ in range(2):
         with suppress(Unfinished):
@@ -27,19 +27,22 @@ async def ask(server: Server, path: bytes, body: Any = None, *, root: bool = Fal
             if status >= 500 and status != _NOT_IMPLEMENTED:
                 raise failure(status, answer)
             return status, answer
-    return _NOT_IMPLEMENTED, b""
+    raise Dropped(f"did not finish its answer to {path.decode()}")
 
 
 async def look_up(server: Server, path: bytes, body: Any = None, *, root: bool = False) -> Any:
-    status, answer = await ask(server, path, body, root=root)
+    return parsed(*await ask(server, path, body, root=root))
+
+
+def parsed(status: int, answer: bytes) -> Any:
     with suppress(ValueError, RecursionError):
         return loads(answer) if status == 200 else None
     return None
 
 
-async def model_card(server: Server, model: Any) -> dict[str, Any] | None:
+def model_card(listing: Any, model: Any) -> dict[str, Any] | None:
     """The model's entry in the server's list. An adapter's has no length, so it gets the shortest model's."""
-    match await look_up(server, b"/models"):
+    match listing:
         case {"data": list(listed)}:
             cards = [card for card in listed if isinstance(card, dict)]
             cards = [card for card in cards if isinstance(card.get("max_model_len"), int)]

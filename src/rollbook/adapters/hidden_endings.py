@@ -15,7 +15,7 @@ from rollbook.adapters.engine_http import Server
 from rollbook.core.errors import ApiError
 from rollbook.wire.engine import Generation, token_limit
 from rollbook.wire.jsontext import loads
-from rollbook.wire.setbacks import Aborted, Paused, unusable
+from rollbook.wire.setbacks import Aborted, Paused, Setback, unusable
 
 _FIRST_FRANK = (0, 33)
 _FINGERPRINT = re.compile(r"vllm-(\d{1,9})\.(\d{1,9})")
@@ -53,7 +53,10 @@ class HiddenEndings:
 
     async def _version(self, server: Server) -> str:
         if (version := self._versions.get(server)) is None:
-            found = await questions.look_up(server, b"/version", root=True)
+            try:
+                found = await questions.look_up(server, b"/version", root=True)
+            except Setback:  # A gateway may fail on a path that it lacks, and the reply is none the worse.
+                return ""
             version = self._versions[server] = f"vllm-{found.get('version')}" if type(found) is dict else ""
         return version
 
@@ -80,5 +83,5 @@ async def _is_at_limit(server: Server, request: dict[str, Any], made: Generation
     model, asked, count = request.get("model"), token_limit(request), len(made.token_ids)
     if count == asked or count == await questions.reply_limit(server, model, asked):
         return True
-    card = await questions.model_card(server, model)
+    card = questions.model_card(await questions.look_up(server, b"/models"), model)
     return bool(card and made.prompt.count(b",") + count >= card["max_model_len"])

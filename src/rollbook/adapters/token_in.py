@@ -7,16 +7,18 @@ from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, Self, TypeVar
 
-from cachetools import LRUCache, TTLCache
+from cachetools import LRUCache
 
-from rollbook.adapters.rendering import load_format
+from rollbook.adapters.chat_defaults import ChatDefaults, Question
+from rollbook.adapters.rendering import generation_config, load_format
+from rollbook.adapters.rendering.text import shown
 from rollbook.adapters.upstream import Upstreams
 from rollbook.config import Engine
 from rollbook.core.errors import ApiError
 from rollbook.wire import rows
 from rollbook.wire.engine import Generation
 from rollbook.wire.engine_tokens import Conversation, check_vocabulary
-from rollbook.wire.jsontext import dumps, loads
+from rollbook.wire.jsontext import dumps
 from rollbook.wire.setbacks import unusable
 
 T = TypeVar("T")
@@ -24,9 +26,6 @@ Ancestors = Callable[[str, str], Awaitable[list[bytes]]]
 """Given a rollout and one of its calls, the rows of that call's ancestors, oldest first."""
 
 _CACHED_TOKENS = 2**24
-_CONTEXT_TTL_S = 60
-_SLACK_TOKENS = 32
-"""SGLang keeps a few tokens of the context for itself, and refuses a request that would need them."""
 
 
 class _Sequence(NamedTuple):
@@ -49,11 +48,12 @@ class TokenIn(Upstreams):
         self._thread = ThreadPoolExecutor(1, "tokenizer")
         # Keyed by a digest of the tokens themselves, so no retry or restore can make an entry wrong.
         self._recent = LRUCache[bytes, _Sequence](_CACHED_TOKENS, lambda s: len(s.prompt) + 10 * len(s.reply))
-        self._contexts: TTLCache[str, int] = TTLCache(64, _CONTEXT_TTL_S)
 
     async def __aenter__(self) -> Self:
         assert self._settings.tokenizer
         self._format = await asyncio.to_thread(load_format, self._settings.tokenizer, self._settings.renderer)
+        config = await asyncio.to_thread(generation_config, self._settings.tokenizer)
+        self._defaults = ChatDefaults(self._format, config, self._question, self._off_loop)
         gc.freeze()  # Or every full collection would walk those libraries, with the event loop stopped.
         return await super().__aenter__()
 
@@ -68,14 +68,19 @@ class TokenIn(Upstreams):
         if conversation.needs_engine:
             return await super().generate(rollout, body)
         parent = await self._parent(rollout, call, basis) if basis else None
-        prompt, ids, inherited = await self._off_loop(self._prompt, conversation, parent)
-        limit = conversation.max_tokens or await self._room(rollout, conversation.model, len(prompt))
-        request = conversation.completion_body(ids, limit, self._format.stop_ids)
+        prompt, ids, inherited = await self._prompt(rollout, conversation, parent)
+        added = await self._defaults.sampling(rollout, conversation) | conversation.stopping(
+            self._format.stop_ids
+        )
+        if conversation.max_tokens is None:
+            added["max_tokens"] = await self._defaults.limit(rollout, conversation.model, len(prompt))
+        request = conversation.completion_body(ids, added)
         skip = inherited - 1 if inherited and basis and rows.has_experts(basis) else 0
 
         generation = await self._generate(rollout, request, chat=False, skip_experts=skip)
         if generation.prompt[:-1] != ids[1:-1]:
             raise unusable("its prompt token ids are not the ones that it was sent")
+        generation = generation._replace(added=dumps(added))
         sequence = _Sequence(prompt, generation.token_ids)
         self._recent[rows.tokens_digest(generation)] = sequence
         return await self._off_loop(self._as_chat, conversation, generation, sequence, call)
@@ -87,36 +92,40 @@ class TokenIn(Upstreams):
         prompt, reply = await asyncio.to_thread(rows.last_tokens, chain)
         return _Sequence(array("I", prompt), reply)
 
-    def _prompt(
-        self, conversation: Conversation, parent: _Sequence | None
+    async def _prompt(
+        self, rollout: str, conversation: Conversation, parent: _Sequence | None
     ) -> tuple["array[int]", bytes, int]:
         """The tokens, their JSON, and how many of them are the parent's: all of its tokens, or 0."""
-        ids, inherited = None, 0
-        if parent:
-            prompt, reply = parent.prompt.tolist(), parent.reply
-            ids = self._format.extend(prompt, reply, conversation)
-            if ids and ids[len(prompt) : len(prompt) + len(reply)] == reply:
-                inherited = len(prompt) + len(reply)
-        ids = ids or self._format.render(conversation)
-        return array("I", ids), dumps(ids), inherited
+        switches = await self._defaults.switches(rollout, conversation)
+        if made := await self._off_loop(self._joined, conversation, parent, switches or {}):
+            return made
+        if switches is None:
+            return await self._off_loop(lambda: (*_packed(self._format.render(conversation)), 0))
+        return *await self._off_loop(_packed, await self._defaults.render(rollout, conversation)), 0
+
+    def _joined(
+        self, conversation: Conversation, parent: _Sequence | None, switches: dict[str, Any]
+    ) -> tuple["array[int]", bytes, int] | None:
+        conversation.options = switches | conversation.options
+        self._format.check(conversation)
+        if not parent:
+            return None
+        prompt, reply = parent.prompt.tolist(), parent.reply
+        if not (ids := self._format.extend(prompt, reply, conversation)):
+            return None
+        end = len(prompt) + len(reply)
+        return *_packed(ids), end if ids[len(prompt) : end] == reply else 0
 
     def _as_chat(
         self, conversation: Conversation, made: Generation, tokens: _Sequence, call: str
     ) -> Generation:
         check_vocabulary(made, self._format.decode(tokens.reply[:256]))
-        parsed = self._format.parse(tokens.prompt.tolist(), tokens.reply, conversation)
+        reply = shown(self._format, tokens.reply, made.completion["choices"][0], conversation)
+        parsed = self._format.parse(tokens.prompt.tolist(), reply, conversation)
         return conversation.as_chat(made, parsed, call)
 
-    async def _room(self, rollout: str, model: Any, used: int) -> int:
-        """A chat completion with no limit may fill the context. A text completion has to say so."""
-        if (context := self._contexts.get(str(model))) is None:
-            cards = loads(await self.models(rollout)).get("data") or ()
-            lengths = {card.get("id"): card["max_model_len"] for card in cards if card.get("max_model_len")}
-            if not lengths:
-                why = "Set `max_tokens`: the model server does not list its `max_model_len`."
-                raise ApiError(400, "invalid_request", why)
-            context = self._contexts[str(model)] = lengths.get(str(model)) or min(lengths.values())
-        return max(1, context - used - _SLACK_TOKENS)  # The engine's own error tells of a full context.
+    async def _question(self, rollout: str, question: Question[T]) -> T:
+        return await self._ask(rollout, lambda url: question(self._servers[url]))
 
     async def _off_loop(self, work: Callable[..., T], *arguments: Any) -> T:
         try:
@@ -125,3 +134,7 @@ class TokenIn(Upstreams):
             raise ApiError(
                 400, "cannot_render", f"The model's format cannot take this request: {error}."
             ) from error
+
+
+def _packed(ids: list[int]) -> tuple["array[int]", bytes]:
+    return array("I", ids), dumps(ids)

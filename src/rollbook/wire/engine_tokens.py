@@ -6,7 +6,10 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from rollbook.wire.engine import Generation
+from rollbook.core.errors import ApiError
+from rollbook.text import utf8
+from rollbook.wire.engine import Generation, token_limit
+from rollbook.wire.fields import mapping
 from rollbook.wire.jsontext import dumps, loads
 from rollbook.wire.origins import has_media, text_of
 from rollbook.wire.setbacks import unusable
@@ -23,7 +26,15 @@ _CHAT_ONLY = (
     "chat_template_kwargs",
     "reasoning_effort",
 )
-_ENGINE_ONLY = ("functions", "chat_template", "documents", "echo", "continue_final_message", "input_ids")
+_TEXT_ONLY = ("prompt", "prompt_embeds", "suffix", "best_of", "json_schema")
+"""The chat endpoint ignores these, and the text endpoint would not."""
+_ENGINE_ONLY = (
+    *("functions", "chat_template", "documents", "echo", "continue_final_message", "input_ids", "task"),
+    *("thinking", "reasoning", "add_special_tokens", "truncate_prompt_tokens", "use_beam_search"),
+    *("structured_outputs", "regex", "ebnf", "stop_regex", "guided_json", "guided_regex", "guided_choice"),
+    "guided_grammar",
+)
+_ENGINE_ONLY_IF_OFF = ("add_generation_prompt", "separate_reasoning")
 _WORD = re.compile(r"[A-Za-z]{3,}")
 
 
@@ -50,23 +61,47 @@ class Conversation:
         self.tools: list[dict[str, Any]] | None = body.get("tools") or None
         self.may_call = bool(self.tools) and body.get("tool_choice") != "none"
         self.model = body.get("model")
-        self.max_tokens = body.get("max_completion_tokens") or body.get("max_tokens")
-        effort = {"reasoning_effort": body["reasoning_effort"]} if body.get("reasoning_effort") else {}
-        self.options: dict[str, Any] = effort | (body.get("chat_template_kwargs") or {})
+        self.max_tokens = token_limit(body)
+        self.keeps_stop = bool(body.get("include_stop_str_in_output") or body.get("no_stop_trim"))
+        self.shows_special_tokens = body.get("skip_special_tokens") is False
+        given = mapping(body, "chat_template_kwargs")
+        self.options = {key: value for key, value in given.items() if value is not None}
+        if (effort := body.get("reasoning_effort")) is not None:
+            self.options = {"enable_thinking": effort != "none"} | self.options | {"reasoning_effort": effort}
+        how = {"model": self.model, "reasoning_effort": effort, "chat_template_kwargs": self.options or None}
+        self.rendering = {key: value for key, value in how.items() if value is not None}
+        """The fields that say how to render it. vLLM's `/tokenize` takes an effort only among the options."""
         roles = [message["role"] for message in self._messages]
         self._quoted = len(roles) - roles[::-1].index("assistant") if "assistant" in roles else 0
+        self.needs_engine = self._needs_engine()
 
-    @property
-    def needs_engine(self) -> bool:
-        """Token ids cannot carry an image, force a tool call or continue a turn. The chat endpoint can."""
+    def _needs_engine(self) -> bool:
+        """Only the chat endpoint knows what to do with it.
+
+        Token ids cannot carry an image or continue a turn. A grammar, such as a strict tool's, has to wait
+        for the reasoning to end. And servers differ on whether to show tools that may not be called.
+        """
         body = self._body
         return (
             any(body.get(key) for key in _ENGINE_ONLY)
-            or body.get("add_generation_prompt") is False
-            or body.get("tool_choice") not in (None, "auto", "none")
+            or any(body.get(key) is False for key in _ENGINE_ONLY_IF_OFF)
+            or body.get("tool_choice") not in ((None, "auto") if self.tools else (None, "auto", "none"))
+            or any(mapping(tool, "function").get("strict") for tool in self.tools or ())
+            or body.get("response_format") not in (None, {"type": "text"})
             or self._quoted == len(self._messages)
-            or any(has_media(message) for message in self._messages)
+            or any(has_media(message) or message.get("tools") for message in self._messages)
         )
+
+    def sets(self, key: str) -> bool:
+        return self._body.get(key) is not None
+
+    def to_render(self) -> dict[str, Any]:
+        """A request for `/tokenize`. vLLM's knows reasoning by one name only."""
+        messages = [
+            each | {"reasoning": each["reasoning_content"]} if each.get("reasoning_content") else each
+            for each in self._messages
+        ]
+        return self.rendering | {"messages": messages} | ({"tools": self.tools} if self.tools else {})
 
     def everything(self) -> list[Message]:
         return [_for_template(message) for message in self._messages]
@@ -79,31 +114,38 @@ class Conversation:
         first = _for_template(self._messages[0])
         return [first] if first["role"] == "system" else []
 
-    def completion_body(self, prompt: bytes, max_tokens: int, stop_ids: list[int]) -> bytes:
-        """`prompt` is the JSON of its ids."""
-        body = {key: value for key, value in self._body.items() if key not in _CHAT_ONLY}
+    def stopping(self, stop_ids: list[int]) -> dict[str, Any]:
+        """The setting that stops the model at the end of its turn."""
+        if self._body.get("ignore_eos"):
+            return {}
+        return {"stop_token_ids": [*(self._body.get("stop_token_ids") or ()), *stop_ids]}
+
+    def completion_body(self, prompt: bytes, added: dict[str, Any]) -> bytes:
+        """`prompt` is the JSON of its ids. If the request has no limit, `added` must, or it would be 16."""
+        dropped = _CHAT_ONLY + _TEXT_ONLY
+        body = {key: value for key, value in self._body.items() if key not in dropped and value is not None}
         body["prompt"] = msgspec.Raw(prompt)
-        body["max_tokens"] = max_tokens  # Left out or null, it would be 16.
+        body["max_tokens"] = self.max_tokens
         body["logprobs"] = self._body.get("top_logprobs") or 0
-        body["stop_token_ids"] = [*(body.get("stop_token_ids") or ()), *stop_ids]
-        return dumps(body)
+        return dumps(body | added)
 
     def as_chat(self, generation: Generation, parsed: Parsed, call: str) -> Generation:
         choice = dict(generation.completion["choices"][0])
         choice.pop("text", None)
         content, reasoning, calls = parsed
-        if isinstance(stop := choice.get("stop_reason") or choice.get("matched_stop"), str):
-            content = content.partition(stop)[0]  # The engine trims its text, but not its tokens.
         message: Message = {"role": "assistant", "content": content}
-        if reasoning:
+        if reasoning and self._body.get("include_reasoning") is not False:
             message["reasoning_content"] = reasoning
+            if str(generation.completion.get("system_fingerprint")).startswith("vllm-"):
+                message["reasoning"] = reasoning
         if calls:
             calls = calls[:1] if self._body.get("parallel_tool_calls") is False else calls
             message["content"] = content or None
             message["tool_calls"] = [_wire_call(each, call, index) for index, each in enumerate(calls)]
             if choice.get("finish_reason") == "stop":
                 choice["finish_reason"] = "tool_calls"
-        choice |= {"message": message, "logprobs": {"content": _entries(choice.get("logprobs") or {})}}
+        entries = _entries(choice.get("logprobs") or {}, self._body.get("top_logprobs") or 0)
+        choice |= {"message": message, "logprobs": {"content": entries}}
         completion = generation.completion | {"object": "chat.completion", "choices": [choice]}
         return generation._replace(completion=completion)
 
@@ -112,8 +154,12 @@ def check_vocabulary(generation: Generation, decoded: str) -> None:
     """With the wrong tokenizer every prompt would be nonsense to the model, and nothing else would say so."""
     words = _WORD.findall(str(generation.completion["choices"][0].get("text"))[:200])
     if len(words) >= 4 and 2 * sum(word in decoded for word in words) < len(words):
-        why = "its text is not what its token ids mean to the configured tokenizer. Name the model's own"
-        raise unusable(why, "wrong_tokenizer")
+        raise wrong_tokenizer()
+
+
+def wrong_tokenizer() -> ApiError:
+    why = "its text is not what its token ids mean to the configured tokenizer. Name the model's own"
+    return unusable(why, "wrong_tokenizer")
 
 
 def _for_template(message: Message) -> Message:
@@ -145,15 +191,20 @@ def _wire_call(tool_call: ToolCall, call: str, index: int) -> dict[str, Any]:
     return {"id": id, "type": "function", "function": {"name": name, "arguments": text}}
 
 
-def _entries(logprobs: dict[str, Any]) -> list[dict[str, Any]]:
+def _entries(logprobs: dict[str, Any], most: int) -> list[dict[str, Any]]:
+    """The text endpoint lists the sampled token among the likeliest even if that makes one too many."""
     tokens, values = logprobs.get("tokens") or (), logprobs.get("token_logprobs") or ()
     tops = logprobs.get("top_logprobs") or [None] * len(tokens)
     return [
-        {
-            "token": token,
-            "logprob": value,
-            "bytes": None,
-            "top_logprobs": [{"token": t, "logprob": v, "bytes": None} for t, v in (top or {}).items()],
+        _entry(token, value)
+        | {
+            "top_logprobs": [
+                _entry(*each) for each in list((top or {}).items())[: None if most < 0 else most]
+            ]
         }
         for token, value, top in zip(tokens, values, tops, strict=False)
     ]
+
+
+def _entry(token: Any, logprob: float) -> dict[str, Any]:
+    return {"token": token, "logprob": logprob, "bytes": list(utf8(str(token)))}

@@ -1,7 +1,10 @@
 """Between messages and one model's tokens. The libraries are an optional extra, and slow to import."""
 
 import os
-from typing import Protocol
+from pathlib import Path
+from typing import Any, Protocol
+
+import msgspec
 
 from rollbook.config import ConfigError
 from rollbook.wire.engine_tokens import Conversation, Parsed
@@ -19,13 +22,19 @@ class Format(Protocol):
 
     stop_ids: list[int]
 
+    def check(self, conversation: Conversation) -> None:
+        """Raises if `parse` could not read its reply."""
+
     def render(self, conversation: Conversation) -> list[int]:
         """The whole prompt, ending where the model's reply begins."""
 
     def extend(self, prompt: list[int], reply: list[int], conversation: Conversation) -> list[int] | None:
         """The parent's tokens and then the turns after its reply, or None if they cannot be joined."""
 
-    def parse(self, prompt: list[int], reply: list[int], conversation: Conversation) -> Parsed: ...
+    def parse(self, prompt: list[int], reply: list[int], conversation: Conversation) -> Parsed:
+        """If any tool call cannot be served, all of them stay in the text."""
+
+    def encode(self, text: str) -> list[int]: ...
 
     def decode(self, tokens: list[int]) -> str: ...
 
@@ -46,3 +55,17 @@ def load_format(tokenizer: str, renderer: str | None) -> Format:
         raise ConfigError(f"Token-in mode needs `pip install 'rollbook[tokens]'`: {error}.") from error
     except Exception as error:  # Between them, the libraries and the hub raise every kind.
         raise ConfigError(f"Cannot use the tokenizer {tokenizer!r}: {error}") from error
+
+
+def generation_config(tokenizer: str) -> dict[str, Any] | None:
+    """The model's own settings, or None if it has none to give. Blocks and raises as `load_format` does."""
+    from huggingface_hub import errors, hf_hub_download
+
+    name = "generation_config.json"
+    try:
+        path = Path(tokenizer, name) if Path(tokenizer).is_dir() else Path(hf_hub_download(tokenizer, name))
+        return msgspec.json.decode(path.read_bytes(), type=dict[str, Any])
+    except (FileNotFoundError, errors.EntryNotFoundError, errors.GatedRepoError):
+        return None
+    except Exception as error:
+        raise ConfigError(f"Cannot read the {name} of {tokenizer!r}: {error}") from error

@@ -1,14 +1,18 @@
 """The model families whose turns, tool calls and reasoning the `renderers` library knows."""
 
 import json
-from functools import lru_cache
+import re
+from functools import lru_cache, partial
 from typing import Any
 
 from renderers import ToolCallParseStatus, config_from_name, create_renderer
 from renderers.base import MODEL_RENDERER_MAP
 from renderers.tokenizer import FastTokenizer, load_tokenizer
 
+from rollbook.adapters.rendering.text import json_call
 from rollbook.wire.engine_tokens import Conversation, Parsed, ToolCall
+
+_THOUGHT_ENDS = re.compile(r"\s*(?:<think>\s*)?</think>(\n*)")
 
 
 def family_of(tokenizer: str) -> str | None:
@@ -44,6 +48,9 @@ class Family:
         options = {key: value for key, value in conversation.options.items() if key in known}
         return self._with_options(json.dumps(options, sort_keys=True))
 
+    def check(self, conversation: Conversation) -> None:
+        """It reads its own notation."""
+
     def render(self, conversation: Conversation) -> list[int]:
         messages, tools = conversation.everything(), conversation.tools
         return list(
@@ -63,16 +70,49 @@ class Family:
         return None if joined is None else list(joined.token_ids)
 
     def parse(self, prompt: list[int], reply: list[int], conversation: Conversation) -> Parsed:
-        parsed = self._renderer(conversation).parse_response(
-            reply, tools=conversation.tools, prompt_ids=prompt
+        read = partial(
+            self._renderer(conversation).parse_response, tools=conversation.tools, prompt_ids=prompt
         )
-        content, calls = parsed.content, []
-        for call in parsed.tool_calls:
-            if conversation.may_call and call.status is ToolCallParseStatus.OK:
-                calls.append(ToolCall(call.name, call.arguments, call.id))
-            else:
-                content += call.raw  # The agent sees what the model wrote, and can tell it what was wrong.
-        return Parsed(content, parsed.reasoning_content, calls)
+        parsed = read(reply)
+        calls = [call for each in parsed.tool_calls if (call := _served(each))]
+        if calls and len(calls) == len(parsed.tool_calls) and conversation.may_call:
+            return Parsed(parsed.content, parsed.reasoning_content, calls)
+        if parsed.reasoning_complete is False:
+            return Parsed(parsed.content, parsed.reasoning_content, [])
+
+        # The library trims the text and takes the calls out of it, so it only says where the text starts.
+        marked = conversation.shows_special_tokens or (conversation.may_call and parsed.tool_calls)
+        decode = partial(self._tokenizer.decode, skip_special_tokens=not marked)
+        body = reply[:-1] if reply and reply[-1] in self.stop_ids else reply
+        text = before = decode(body)
+        lead = parsed.content
+        if parsed.tool_calls:
+            head = body[: (parsed.tool_calls[0].token_span or (len(body),))[0]]
+            before, lead = decode(head), read(head).content
+        lead = decode(self.encode(lead))
+        text = text[_start_of_text(before, lead, parsed.reasoning_content) :]
+        if not parsed.tool_calls and text.strip() != lead.strip() and set(body).isdisjoint(self.stop_ids):
+            text = parsed.content  # It was in several pieces, with the format's own markers between them.
+        return Parsed(text, parsed.reasoning_content, [])
+
+    def encode(self, text: str) -> list[int]:
+        return list(self._tokenizer.encode(text, add_special_tokens=False))
 
     def decode(self, tokens: list[int]) -> str:
         return str(self._tokenizer.decode(tokens))
+
+
+def _served(call: Any) -> ToolCall | None:
+    if call.status is ToolCallParseStatus.OK:
+        return ToolCall(call.name, call.arguments, call.id)
+    # A harness may stop the model at the closing tag.
+    return json_call(call.raw) if call.status is ToolCallParseStatus.UNCLOSED_BLOCK else None
+
+
+def _start_of_text(written: str, lead: str, reasoning: str | None) -> int:
+    """Where reasoning and headers end in what was `written` before any call. `lead` is the library's text."""
+    thought = written.find(reasoning) + len(reasoning) if reasoning and reasoning in written else 0
+    if closed := _THOUGHT_ENDS.match(written, thought):
+        return closed.start(1) if lead.startswith("\n") else closed.end()
+    start = written.rfind(lead, thought) if lead else -1
+    return start if start > 0 and written[:start].strip() else thought

@@ -5,7 +5,6 @@ whose reply is a marker, and its text is cut at the end-of-turn token after that
 and the wrapping of tool results are the template's own, and the history is neither rendered nor tokenised.
 """
 
-import json
 import re
 import secrets
 from typing import Any
@@ -13,12 +12,13 @@ from typing import Any
 from jinja2 import TemplateError
 from transformers import AutoTokenizer
 
+from rollbook.adapters.rendering.text import json_call
 from rollbook.wire.engine_tokens import Conversation, Message, Parsed, ToolCall
 
 _MARKER = f"marker{secrets.token_hex(8)}"
 _ASKED = {"role": "user", "content": "?"}
-_CALL = re.compile(r"<tool_call>(.*?)</tool_call>", re.DOTALL)
-_TAGS = ("<think>", "</think>", "<tool_call>", "</tool_call>")
+_CALL = re.compile(r"<tool_call>(.*?)(?:</tool_call>|\Z)", re.DOTALL)
+_THINKING, _CALLING = ("<think>", "</think>"), ("<tool_call>", "</tool_call>")
 _OPENER_TOKENS = 8
 
 
@@ -30,12 +30,15 @@ class Template:
         added = self._tokenizer.added_tokens_decoder
         special = {id: token.content for id, token in added.items() if token.special}
         after = self._text([_ASKED, _stand_in([]), _ASKED]).partition(_MARKER)[2]
-        closer = next((id for id in self._encode(after) if id in special), None)
+        closer = next((id for id in self.encode(after) if id in special), None)
         if closer is None:
             raise ValueError("its chat template ends no turn with a special token")
         self._closer_id, self._closer = closer, special[closer]
         self.stop_ids = sorted({closer, self._tokenizer.eos_token_id} - {None})
-        self._hidden = {id for id, text in special.items() if text not in _TAGS} | set(self.stop_ids)
+        self._hidden = {
+            may_call: {id for id, text in special.items() if text not in _THINKING + _CALLING * may_call}
+            for may_call in (False, True)
+        }
         self._reads_calls = self._probe_calls()
 
     def _probe_calls(self) -> bool:
@@ -55,7 +58,7 @@ class Template:
         except TemplateError as error:
             raise ValueError(str(error)) from error
 
-    def _encode(self, text: str) -> list[int]:
+    def encode(self, text: str) -> list[int]:
         if not self._tokenizer.is_fast:
             return list(self._tokenizer.encode(text, add_special_tokens=False, verbose=False))
         backend = self._tokenizer.backend_tokenizer  # Asked directly, it works out no offsets.
@@ -63,27 +66,29 @@ class Template:
         backend.no_padding()
         return list(backend.encode_batch_fast([text], add_special_tokens=False)[0].ids)
 
-    def render(self, conversation: Conversation) -> list[int]:
+    def check(self, conversation: Conversation) -> None:
         if conversation.may_call and not self._reads_calls:
             raise ValueError(
                 "its tool calls are not JSON in <tool_call> tags. Name its family with `renderer`"
             )
-        return self._encode(self._text(conversation.everything(), conversation))
+
+    def render(self, conversation: Conversation) -> list[int]:
+        return self.encode(self._text(conversation.everything(), conversation))
 
     def extend(self, prompt: list[int], reply: list[int], conversation: Conversation) -> list[int] | None:
-        if conversation.may_call and not self._reads_calls:
-            return None
         quoted, *new = conversation.since_reply()
         messages = [*conversation.preamble(), _ASKED, _stand_in(quoted.get("tool_calls", [])), *new]
         _, marker, after = self._text(messages, conversation).rpartition(_MARKER)
         if not marker or self._closer not in after:
             return None
-        tail = self._encode(after[after.index(self._closer) :])
+        tail = self.encode(after[after.index(self._closer) :])
         # A reply that was cut short, or that stopped on something else, still needs its turn closed.
         return prompt + reply + (tail[1:] if reply[-1:] == [self._closer_id] else tail)
 
     def parse(self, prompt: list[int], reply: list[int], conversation: Conversation) -> Parsed:
-        text, reasoning = self.decode([id for id in reply if id not in self._hidden]), None
+        hidden = () if conversation.shows_special_tokens else self._hidden[conversation.may_call]
+        body = reply[:-1] if reply and reply[-1] in self.stop_ids else reply
+        text, reasoning = self.decode([id for id in body if id not in hidden]), None
         opened = self.decode(prompt[-_OPENER_TOKENS:]).rstrip().endswith("<think>")
         if opened or text.lstrip().startswith("<think>"):
             reasoning, _, text = text.lstrip().removeprefix("<think>").partition("</think>")
@@ -102,18 +107,11 @@ def _stand_in(calls: list[dict[str, Any]]) -> Message:
 
 
 def _split_calls(text: str) -> tuple[str, list[ToolCall]]:
-    """The text without its well-formed tool calls, and those."""
-    calls = []
-
-    def take(found: re.Match[str]) -> str:
-        try:
-            call = json.loads(found[1])
-        except ValueError:
-            return found[0]
-        if not isinstance(call, dict) or not isinstance(call.get("name"), str):
-            return found[0]
-        calls.append(ToolCall(call["name"], call.get("arguments")))
-        return ""
-
-    rest = _CALL.sub(take, text)
-    return rest.rstrip() if calls else text, calls
+    """The text before its tool calls, and those. Both engines drop any text after them."""
+    written = _CALL.findall(text)
+    calls = [call for each in written if (call := json_call(each))]
+    return (
+        (text.partition("<tool_call>")[0].rstrip(), calls)
+        if calls and len(calls) == len(written)
+        else (text, [])
+    )

@@ -1,0 +1,181 @@
+"""What a server's chat endpoint adds to a request, and its text endpoint does not.
+
+Token-in mode has to add the same, or the model would get another prompt and be sampled in another way.
+"""
+
+import time
+from collections.abc import Awaitable, Callable, Hashable
+from contextlib import suppress
+from functools import partial
+from typing import Any, TypeVar, cast
+
+import msgspec
+from cachetools import LRUCache
+
+from rollbook.adapters import engine_questions as questions
+from rollbook.adapters.engine_http import Server
+from rollbook.adapters.rendering import Format
+from rollbook.adapters.upstream import Rejected
+from rollbook.core.errors import ApiError
+from rollbook.wire.engine import TokenIds
+from rollbook.wire.engine_tokens import Conversation, wrong_tokenizer
+from rollbook.wire.fields import Json, invalid
+from rollbook.wire.jsontext import dumps
+from rollbook.wire.setbacks import Dropped, unusable
+
+T = TypeVar("T")
+Question = Callable[[Server], Awaitable[T]]
+
+_SAMPLING = ("temperature", "top_p", "top_k", "min_p", "repetition_penalty")
+_SWITCHES: list[Json] = [
+    {},
+    *({"enable_thinking": on, "thinking": on} for on in (False, True)),
+    *({"reasoning_effort": effort} for effort in ("low", "medium", "high", "xhigh", "max")),
+    {"low_effort": True},
+    {"medium_effort": True},
+]
+"""The options of templates that change how a reply is opened."""
+_SLACK_TOKENS = 32
+"""SGLang keeps a few tokens of the context for itself, and refuses a request that would need them."""
+
+
+class _Rendered(msgspec.Struct):
+    tokens: TokenIds
+
+
+class ChatDefaults:
+    """All of a cluster's servers are taken to be set up alike."""
+
+    def __init__(
+        self,
+        format: Format,
+        config: Json | None,
+        ask: Callable[[str, Question[Any]], Awaitable[Any]],
+        off_loop: Callable[..., Awaitable[Any]],
+    ) -> None:
+        """`ask` puts a question to a rollout's server, and `off_loop` runs a function that uses `format`."""
+        self._format, self._config, self._ask, self._off_loop = format, config, ask, off_loop
+        self._known: LRUCache[Hashable, tuple[float, Any]] = LRUCache(256)
+
+    async def switches(self, rollout: str, conversation: Conversation) -> Json | None:
+        """The server's defaults for the template, or None if it does not render prompts on request."""
+
+        async def question(server: Server) -> Json | None:
+            probe = Conversation(dumps(conversation.rendering | {"messages": questions.GREETING}))
+            tokens = _tokens(await questions.look_up(server, b"/tokenize", probe.to_render(), root=True))
+            found: Json | None = await self._off_loop(self._match, probe, tokens) if tokens else None
+            return found
+
+        return await self._remembered(rollout, dumps(conversation.rendering), question)
+
+    def _match(self, probe: Conversation, tokens: list[int]) -> Json:
+        """Only what follows the user's text has to agree, since the server renders how a prompt starts."""
+        said = questions.GREETING[0]["content"]
+        _, found, theirs = self._format.decode(tokens).rpartition(said)
+        if not found:
+            raise wrong_tokenizer()
+        self._format.render(probe)  # The request's own options may be at fault.
+        asked = probe.options
+        for switches in _SWITCHES:
+            probe.options = switches | asked
+            with suppress(ValueError):
+                if self._format.decode(self._format.render(probe)).rpartition(said)[2] == theirs:
+                    return switches
+        why = f"The model server ends a prompt with {theirs[:200]!r}, which the configured format does not"
+        raise ApiError(502, "wrong_template", f"{why}. Give `tokenizer` the server's template and defaults.")
+
+    async def render(self, rollout: str, conversation: Conversation) -> list[int]:
+        """The very prompt that the chat endpoint would make."""
+
+        async def question(server: Server) -> list[int]:
+            answer = await _demand(server, b"/tokenize", conversation.to_render(), root=True)
+            try:
+                return msgspec.json.decode(answer, type=_Rendered).tokens
+            except ValueError:
+                raise unusable("its rendering of the prompt has no token ids") from None
+
+        tokens: list[int] = await self._ask(rollout, question)
+        return tokens
+
+    async def sampling(self, rollout: str, conversation: Conversation) -> Json:
+        """The model's own settings for those that the request leaves out. vLLM applies them by itself."""
+        if not (unset := [key for key in _SAMPLING if not conversation.sets(key)]):
+            return {}
+        source = await self._remembered(rollout, "sampling", _sglangs_defaults)
+        if source == "model" and self._config is None:
+            why = "SGLang would sample as the model's generation_config.json says, and `tokenizer` has none"
+            raise ApiError(
+                502, "no_generation_config", f"{why}. Copy it there, or write {{}} if it has none."
+            )
+        config = self._config or {}
+        own = {key: config[key] for key in unset if config.get(key) is not None}
+        if not own or source == "model":
+            return own
+        return {} if source or _is_vllm(await self._card(rollout, conversation.model)) else own
+
+    async def limit(self, rollout: str, model: Any, used: int) -> int:
+        """A chat completion with no limit may fill the context. A text completion has to say so."""
+        if not (card := await self._card(rollout, model)):
+            raise invalid("Set `max_tokens`: the model server does not list its `max_model_len`.")
+        room: int = card["max_model_len"] - used - (0 if _is_vllm(card) else _SLACK_TOKENS)
+        if _is_vllm(card) and (self._config or {}).get("max_new_tokens"):
+            question = partial(questions.reply_limit, model=model, asked=None)
+            most = await self._remembered(rollout, ("limit", str(model)), question)
+            room = min(room, most or room)
+        return max(1, room)  # The engine's own error tells of a full context.
+
+    async def _card(self, rollout: str, model: Any) -> Json | None:
+        return questions.model_card(await self._remembered(rollout, "models", _models, needed=True), model)
+
+    async def _remembered(
+        self, rollout: str, key: Hashable, question: Question[T], *, needed: bool = False
+    ) -> T | None:
+        """One call asks again when an answer is old, while the others go on with that one.
+
+        A gateway may hang up on a path that it lacks, so that counts as no answer unless one is `needed`.
+        """
+        until, answer = self._known.get(key, (0, None))
+        if time.monotonic() < until:
+            return cast(T | None, answer)
+        if until:
+            self._known[key] = time.monotonic() + questions.KNOWN_S, answer
+
+        async def once(server: Server) -> Any:
+            with suppress(*(() if needed else (Dropped,))):
+                fresh = await question(server)
+                self._known[key] = time.monotonic() + questions.KNOWN_S, fresh
+                return fresh
+            return answer
+
+        try:
+            found: T | None = await self._ask(rollout, once)
+        except ApiError:
+            self._known.pop(key, None)
+            raise
+        return found
+
+
+async def _demand(server: Server, path: bytes, body: Any = None, *, root: bool = False) -> bytes:
+    status, answer = await questions.ask(server, path, body, root=root)
+    if status != 200:
+        raise Rejected(status, answer, {b"content-type": b"application/json"})
+    return answer
+
+
+async def _models(server: Server) -> Any:
+    return questions.parsed(200, await _demand(server, b"/models"))
+
+
+async def _sglangs_defaults(server: Server) -> Any:
+    found = await questions.look_up(server, b"/server_info", root=True)
+    return found.get("sampling_defaults") if isinstance(found, dict) else None
+
+
+def _is_vllm(card: Json | None) -> bool:
+    return bool(card and card.get("owned_by") == "vllm")
+
+
+def _tokens(answer: Any) -> list[int] | None:
+    with suppress(msgspec.ValidationError):
+        return msgspec.convert(answer, _Rendered).tokens
+    return None

@@ -1,0 +1,185 @@
+"""Token-in mode asks the engine for what its chat endpoint would have asked."""
+
+import json
+from contextlib import asynccontextmanager
+
+import pytest
+from aiohttp import web
+from transformers import AutoTokenizer
+
+from rollbook.adapters.token_in import TokenIn
+from rollbook.adapters.upstream import Rejected
+from rollbook.config import Engine
+from rollbook.core.errors import ApiError
+from rollbook.doctor.engine import tokens
+from rollbook.wire import rows
+from tests.engines.support import SMOL
+from tests.engines.test_formats import TOOLS
+from tests.engines.test_setbacks import error
+from tests.support.threaded import serving
+from tests.wire.samples import answer, assistant, request, user
+
+TEMPLATE = """\
+{% for m in messages %}<|im_start|>{{ m.role }}
+{{ m.content }}<|im_end|>
+{% endfor %}<|im_start|>assistant
+{% if enable_thinking is false %}Quick: {% endif %}"""
+CONFIG = {"temperature": 0.6, "top_k": 20, "max_new_tokens": 70, "bos_token_id": 1}
+CONTEXT = 500
+
+
+@pytest.fixture(scope="module")
+def tokenizer():
+    tokenizer = AutoTokenizer.from_pretrained(SMOL)
+    tokenizer.chat_template = TEMPLATE
+    return tokenizer
+
+
+class Served:
+    def __init__(self, tokenizer, folder):
+        self.tokenizer, self.folder, self.sent = tokenizer, folder, []
+        self.owner, self.template, self.defaults, self.info = "vllm", TEMPLATE, {}, None
+        self.renders, self.status = True, 200
+        tokenizer.save_pretrained(folder)
+        self.config = folder / "generation_config.json"
+        self.config.write_text(json.dumps(CONFIG))
+
+    def prompt(self, body):
+        options = self.defaults | body.get("chat_template_kwargs", {}) | {"chat_template": self.template}
+        return self.tokenizer.encode(
+            self.tokenizer.apply_chat_template(body["messages"], tokenize=False, **options)
+        )
+
+    async def handle(self, http):
+        body = await http.json() if http.method == "POST" else None
+        if self.status != 200:
+            return error(self.status, "No.")()
+        if http.path == "/v1/models":
+            return web.json_response(
+                {"data": [{"id": "m", "owned_by": self.owner, "max_model_len": CONTEXT}]}
+            )
+        if http.path == "/server_info" and self.info:
+            return web.json_response(self.info)
+        if http.path == "/tokenize" and self.renders:
+            return web.json_response({"tokens": self.prompt(body)})
+        if not http.path.endswith("completions"):
+            return error(404, "Not found.")()
+        if "min_tokens" in body:
+            return error(400, "min_tokens must be less than or equal to max_tokens=70, got more.")()
+        self.sent.append(body)
+        prompt, reply = body.get("prompt") or self.prompt(body), self.tokenizer.encode("Yes.<|im_end|>")
+        return web.json_response(answer(assistant("Yes."), prompt, reply, text="Yes."))
+
+    @asynccontextmanager
+    async def running(self):
+        app = web.Application()
+        app.router.add_route("*", "/{path:.*}", self.handle)
+        with serving(app) as root:
+            yield f"{root}/v1", Engine(tokenizer=str(self.folder))
+
+    async def talk(self, turns=1, **fields):
+        """The prompts of a conversation as text, and the last span's sampling."""
+        messages, basis = [user("Hi")], None
+        async with self.running() as (url, settings), TokenIn([url], settings, lambda: None, None) as engine:
+            for _ in range(turns):
+                chat = request(messages, **fields)
+                made = await engine.generate("r", chat.for_engine, "c", basis)
+                basis, row = chat.row(b"{}", made, basis)
+                messages += assistant("Yes."), user("Sure?")
+        self.sampling = json.loads(rows.delta_of(row).origin.sampling)
+        return [self.tokenizer.decode(body["prompt"]) if "prompt" in body else None for body in self.sent]
+
+
+@pytest.fixture
+def server(tokenizer, tmp_path):
+    return Served(tokenizer, tmp_path)
+
+
+@pytest.mark.parametrize(
+    "defaults, fields, quick",
+    [
+        ({}, {}, False),
+        ({}, {"reasoning_effort": "none"}, True),
+        ({}, {"reasoning_effort": "none", "chat_template_kwargs": {"enable_thinking": True}}, False),
+        ({"enable_thinking": False}, {}, True),
+        ({"enable_thinking": False}, {"reasoning_effort": "high"}, False),
+    ],
+)
+async def test_thinking_is_switched_as_in_chat_on_every_turn(server, defaults, fields, quick):
+    server.defaults = defaults
+    assert [prompt.endswith("Quick: ") for prompt in await server.talk(2, **fields)] == [quick, quick]
+
+
+async def test_a_server_that_renders_nothing_still_gets_the_requests_switches(server):
+    server.renders = False
+    assert (await server.talk(reasoning_effort="none"))[0].endswith("Quick: ")
+
+
+async def test_a_prompt_starts_as_the_server_starts_it(server):
+    server.template = "House rules.\n" + TEMPLATE
+    first, second = await server.talk(2)
+    assert first.startswith("House rules.") and second.startswith(first + "Yes.")
+
+
+async def test_a_server_that_opens_replies_in_another_way_is_refused_by_name(server):
+    server.template = TEMPLATE + "Well, "
+    with pytest.raises(ApiError, match="Well, ") as caught:
+        await server.talk()
+    assert (caught.value.code, server.sent) == ("wrong_template", [])
+
+
+@pytest.mark.parametrize("renders, level", [(True, "ok"), (False, "fail")])
+async def test_the_doctor_compares_the_two_modes(server, renders, level):
+    server.renders, server.defaults = renders, {"enable_thinking": False}
+    async with server.running() as (url, settings):
+        assert (await tokens(url, settings, None)).level == level
+
+
+@pytest.mark.parametrize(
+    "owner, info, added",
+    [
+        ("sglang", {"sampling_defaults": "model"}, {"top_k": 20, "max_tokens": CONTEXT - 32 - 10}),
+        ("sglang", None, {"top_k": 20, "max_tokens": CONTEXT - 32 - 10}),
+        ("sglang", {"sampling_defaults": "openai"}, {"max_tokens": CONTEXT - 32 - 10}),
+        ("vllm", None, {"max_tokens": 70}),
+    ],
+)
+async def test_the_models_own_sampling_is_kept_and_shown(server, owner, info, added):
+    server.owner, server.info = owner, info
+    await server.talk(temperature=1, top_p=None, suffix="x")
+    [sent], wanted = server.sent, {"temperature": 1, "stop_token_ids": [2]} | added
+    assert len(sent["prompt"]) == 10 and server.sampling == wanted | {"suffix": "x"}
+    assert wanted.items() <= sent.items() and not {"top_p", "suffix", "top_k"} - added.keys() & sent.keys()
+
+
+async def test_sglang_is_refused_if_the_models_sampling_is_unknown(server):
+    server.owner, server.info = "sglang", {"sampling_defaults": "model"}
+    server.config.unlink()
+    with pytest.raises(ApiError, match="generation_config"):
+        await server.talk()
+
+
+async def test_a_refused_key_is_passed_on(server):
+    server.status = 401
+    with pytest.raises(Rejected):
+        await server.talk()
+
+
+async def test_a_limit_of_zero_and_an_ignored_end_reach_the_engine(server):
+    await server.talk(max_completion_tokens=0, max_tokens=5, ignore_eos=True)
+    assert server.sent[0]["max_tokens"] == 0 and "stop_token_ids" not in server.sent[0]
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"tools": TOOLS, "tool_choice": "none"},
+        {"tools": [TOOLS[0] | {"function": {"name": "run", "strict": True}}]},
+        {"response_format": {"type": "json_object"}},
+        {"thinking": {"type": "disabled"}},
+        {"separate_reasoning": False},
+        {"truncate_prompt_tokens": 5},
+    ],
+)
+async def test_what_only_the_chat_endpoint_understands_goes_there(server, fields):
+    assert await server.talk(**fields) == [None]
