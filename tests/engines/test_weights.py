@@ -3,7 +3,7 @@
 import pytest
 
 from rollbook.stub import routed_experts
-from tests.engines.support import ENGINES, experts, running_scene
+from tests.engines.support import ENGINES, experts, running_scene, samples
 from tests.support.waiting import until
 
 
@@ -115,6 +115,29 @@ def test_an_update_costs_no_call_and_its_retry_has_the_new_version(scene):
     assert answer.ok()["choices"][0]["finish_reason"] == "stop"
     assert version_of(agent, answer) == "after"
     agent.wait_for_fates("delivered")
+
+
+def test_spans_say_what_was_restarted_cut_and_shown_an_image(scene):
+    agent, engine = scene.agent(), scene.upstream
+    agent.turn()
+    agent.messages[-1] = {"role": "user", "content": [{"type": "image_url", "image_url": {"url": "data:,"}}]}
+    engine.gpu.endless = True
+    started, exchange = engine.gpu.started, agent.send()
+    until(lambda: engine.gpu.started > started, "the generation")
+    engine.pause()
+    engine.gpu.endless = False
+    engine.resume()
+    agent.take(exchange.answer())
+    agent.turn(max_tokens=2, temperature=0.25)
+    spans = [span for sample in samples(agent) for span in sample.spans if span["trained"]]
+    assert [(span["finish_reason"], span["media"], span["restarts"]) for span in spans] == [
+        ("stop", False, 0),
+        ("stop", True, 1),
+        ("length", True, 0),
+    ]
+    assert (spans[2]["sampling"]["temperature"], "temperature" in spans[1]["sampling"]) == (0.25, False)
+    scrapes = [scene.cluster.get("/metrics", at=worker).body for worker in scene.cluster.workers]
+    assert any(b'rollbook_engine_tries_total{outcome="aborted"}' in scrape for scrape in scrapes)
 
 
 def test_retries_end_when_the_client_leaves(scene):
