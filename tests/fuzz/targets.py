@@ -36,6 +36,7 @@ from rollbook.wire.chat import history_in
 from rollbook.wire.chat_dialect import Chat
 from rollbook.wire.engine import read_generation
 from rollbook.wire.jsontext import dumps, loads
+from rollbook.wire.kept_json import one_line
 from rollbook.wire.messages import Messages
 from rollbook.wire.responses import Responses
 from rollbook.wire.setbacks import Setback
@@ -184,7 +185,7 @@ def control_body(data):
     for kind in forms.Prepare, forms.Commit, forms.Restore, forms.Finish, forms.Ack, forms.Weights:
         try:
             body = forms.parse(data, kind)
-            line = forms.one_line(body.metadata) if hasattr(body, "metadata") else b"{}"
+            line = one_line(bytes(body.metadata)) if hasattr(body, "metadata") else b"{}"
         except ApiError as error:
             assert error.status in (400, 413)
             json.loads(forms.error_json(error))

@@ -386,7 +386,7 @@ async def a_restore_is_repeated_after_its_checkpoint_is_deleted(stage):
 
 
 @script(
-    Plant(Janitor._free_deleted, "run.epoch,", "0,", Plant(run.restore, " + bool(run.pause)", "")),
+    Plant(Janitor._free_deleted, "run.epoch,", "0,"),
     "never ended",
 )
 async def a_restore_ends_an_attempt_that_a_shard_has_sealed(stage):

@@ -6,6 +6,7 @@ It keeps no state between requests, so any of them may be repeated on any worker
 import asyncio
 import logging
 import time
+from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -17,8 +18,10 @@ from rollbook.archive.files import Archive, Damaged, Manifest, Part
 from rollbook.archive.parts import SavePart
 from rollbook.archive.turns import turn
 from rollbook.core import commands
+from rollbook.core.cluster.metadata import slim
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.errors import ApiError
+from rollbook.protocol.control.metadata import Metadata
 from rollbook.protocol.waiting import every
 from rollbook.protocol.workers.worker import Worker
 
@@ -41,7 +44,7 @@ class Archivist:
 
     async def save(self, checkpoint: Checkpoint, location: str) -> Saved:
         """It answers only from what it reads back, and in the order that `doomed.py` explains."""
-        archive, written = Archive(location), 0
+        archive, written, checkpoint = Archive(location), 0, slim(checkpoint)
         async with turn(archive.store, "save"):
             for _ in range(_ROUNDS):
                 try:
@@ -57,14 +60,31 @@ class Archivist:
                     return Saved(sum(present.files.values()), written)
                 kept, jobs = await self._plan(archive, checkpoint, sizes, doomed)
                 moved = await Errands(self._worker).share(jobs)
+                metadata = await self._save_metadata(archive, checkpoint, doomed)
                 written += sum(each.written for each in moved)
+                written += metadata[1] if metadata and sizes.get(metadata[0]) != metadata[1] else 0
                 saved_at = present.saved_at if present else time.time()
                 parts = kept + [each.part for each in moved]
                 parts.sort(key=lambda part: (part.block, part.shard))
-                manifest = Manifest(checkpoint, self._view.run.cluster, saved_at, parts)
+                manifest = Manifest(checkpoint, self._view.run.cluster, saved_at, parts, metadata)
                 await _publish(archive, manifest, repairing=repairing)
         message = f"The files of {checkpoint.name} keep going from {location} as they are saved. Try again."
         raise ApiError(503, "archive_busy", message)
+
+    async def _save_metadata(
+        self, archive: Archive, checkpoint: Checkpoint, doomed: frozenset[str]
+    ) -> tuple[str, int] | None:
+        if not checkpoint.attached:
+            return None
+        file = files.metadata_file(checkpoint.attached.digest, doomed)
+        metadata = (await Metadata(self._worker).fill(checkpoint)).metadata
+        data = await asyncio.to_thread(files.encode, metadata)
+        present = await archive.store.read(file)
+        with suppress(Damaged):  # Another checkpoint's manifest may have its size, so a sound one stays.
+            if present and await asyncio.to_thread(archive.decode, file, present, bytes) == metadata:
+                return file, len(present)
+        await archive.store.write(file, data)
+        return file, len(data)
 
     async def _own_manifest(self, archive: Archive, checkpoint: Checkpoint) -> Manifest | None:
         present = await archive.find(checkpoint.name)

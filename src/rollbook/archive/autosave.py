@@ -6,6 +6,7 @@ import logging
 from msgspec.structs import replace
 
 from rollbook.archive.archivist import Archivist
+from rollbook.core.cluster.metadata import slim
 from rollbook.core.cluster.run import Change, Checkpoint, Run
 from rollbook.core.errors import ApiError
 from rollbook.protocol.ports import ControlUnavailable
@@ -24,7 +25,8 @@ async def save_every_checkpoint(process: Process, archivist: Archivist, location
     view, seen, trouble = process.view, 0, Trouble(logger, "Saving a checkpoint")
 
     def due() -> bool:
-        return view.run.epoch > seen and view.run.first_worker == process.name
+        """Until the records have been upgraded, they are costly to read."""
+        return view.run.epoch > seen and view.run.first_worker == process.name and view.run.format > 1
 
     while True:
         await view.changed.until(due)
@@ -52,7 +54,7 @@ async def _save(view: View, archivist: Archivist, checkpoint: Checkpoint, locati
         given_up = True
 
     def note(run: Run, stored: Checkpoint | None) -> Change:
-        if given_up and stored == checkpoint and checkpoint.name not in run.unsaved:
+        if given_up and stored and slim(stored) == checkpoint and checkpoint.name not in run.unsaved:
             run = replace(run, unsaved=(*run.unsaved, checkpoint.name))  # So that no deletion loses it.
         return Change(replace(run, autosaved=max(run.autosaved, checkpoint.epoch)))
 

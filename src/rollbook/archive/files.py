@@ -3,8 +3,9 @@
     checkpoints/NAME.manifest   a checkpoint's record and its parts; written last
     data/DIGEST.index           one part: a block of rollouts, with each call's state and its row's place
     data/DIGEST.pack            rows as the ledger stores them, end to end
+    data/DIGEST.metadata        a checkpoint's metadata, unless that is small enough to be in the manifest
 
-A manifest or an index is `"RBA" | SHA-256 of the rest | format | zstd of MessagePack`. A data file is named
+A file other than a pack is `"RBA" | SHA-256 of the rest | format | zstd of MessagePack`. A data file is named
 by its content and never changes, so checkpoints share them. The index has each row's CRC-32.
 """
 
@@ -20,6 +21,7 @@ import zstandard
 from msgspec import Meta, MsgspecError, Struct, msgpack
 
 from rollbook.archive.stores import open_store
+from rollbook.core.cluster.metadata import filled
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import Cut
 from rollbook.core.errors import ApiError
@@ -35,7 +37,7 @@ _PADDING = bytes.fromhex("502a4d18 00000000")
 _BODY = len(_MAGIC) + sha256().digest_size
 
 T = TypeVar("T")
-DataFile = Annotated[str, Meta(pattern=r"^data/[0-9a-f]{32}\.(index|pack)\Z")]
+DataFile = Annotated[str, Meta(pattern=r"^data/[0-9a-f]{32}\.(index|pack|metadata)\Z")]
 
 
 class Part(Struct, frozen=True):
@@ -57,6 +59,8 @@ class Manifest(Struct, frozen=True):
     saved_at: float
     """When it was first saved. A repair keeps this."""
     parts: list[Part]
+    metadata: tuple[DataFile, int] | None = None
+    """The file that has what is attached to the checkpoint, and its size."""
 
     @property
     def identity(self) -> tuple[str, int]:
@@ -64,7 +68,8 @@ class Manifest(Struct, frozen=True):
 
     @property
     def files(self) -> dict[str, int]:
-        return {name: size for part in self.parts for name, size in part.files.items()}
+        found = {name: size for part in self.parts for name, size in part.files.items()}
+        return found | dict([self.metadata]) if self.metadata else found
 
 
 class Damaged(ApiError):
@@ -102,6 +107,12 @@ def pack_digest(pack: bytes, avoiding: Container[str]) -> str:
     while pack_file(digest) in avoiding:
         digest = digest_of(digest.encode())
     return digest
+
+
+def metadata_file(digest: bytes, avoiding: Container[str]) -> str:
+    while (file := f"{DATA}/{digest.hex()}.metadata") in avoiding:
+        digest = sha256(digest).digest()[: len(digest)]
+    return file
 
 
 def encode_index(rollouts: list[SavedRollout], avoiding: Container[str]) -> bytes:
@@ -181,6 +192,19 @@ class Archive:
                 raise Damaged(self.location, file, "is missing, or is in a directory that hosts do not share")
             if sizes[file] != size:
                 raise Damaged(self.location, file, f"has {sizes[file]} bytes and should have {size}")
+
+    async def checkpoint(self, manifest: Manifest) -> Checkpoint:
+        """With all of its metadata in it."""
+        if not (attached := manifest.checkpoint.attached):
+            return manifest.checkpoint
+        if not manifest.metadata:
+            raise Damaged(self.location, manifest_file(manifest.checkpoint.name), "names no file of metadata")
+        if (data := await self.store.read(file := manifest.metadata[0])) is None:
+            raise Damaged(self.location, file, "is missing")
+        metadata = await asyncio.to_thread(self.decode, file, data, bytes)
+        if not (await asyncio.to_thread(sha256, metadata)).digest().startswith(attached.digest):
+            raise Damaged(self.location, file, "does not match its checksum")
+        return filled(manifest.checkpoint, metadata)
 
     async def rollouts(self, part: Part) -> list[SavedRollout]:
         if (data := await self.store.read(part.index)) is None:

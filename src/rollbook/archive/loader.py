@@ -15,9 +15,11 @@ from rollbook.archive.files import Archive, Damaged, Manifest, Part
 from rollbook.archive.parts import LoadPart
 from rollbook.core import commands
 from rollbook.core.cluster import retention
+from rollbook.core.cluster.metadata import filled
 from rollbook.core.cluster.placement import shard_with
 from rollbook.core.cluster.run import Change, Checkpoint, Rest, Run, latest_attempt
 from rollbook.core.errors import ApiError
+from rollbook.protocol.control.metadata import Metadata
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.waiting import every
@@ -55,6 +57,8 @@ class Loader:
             return await self._load_rest(found) if whole else found
         begun = retention.load_under_way(reading.run, loaded)
         assert begun
+        metadata = (await archive.checkpoint(manifest)).metadata
+        begun = await Metadata(self._worker).attach(filled(begun, metadata))
         if not whole:
             return await self._load_live(manifest, begun, location)
         await self._import(begun, location, manifest.parts)
@@ -70,6 +74,8 @@ class Loader:
 
     async def _load_rest(self, loaded: Checkpoint) -> Checkpoint:
         """One part at a time for each host, which leaves the keepers room for calls."""
+        if loaded.rest:  # Its record may still be of format 1.
+            loaded = await Metadata(self._worker).attach(loaded)
         if not loaded.rest:
             return loaded
         manifest = await Archive(loaded.rest.location).manifest(loaded.name)

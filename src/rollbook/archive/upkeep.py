@@ -8,7 +8,7 @@ from rollbook.archive.doomed import dooming
 from rollbook.archive.files import Archive, Manifest, manifest_file
 from rollbook.archive.turns import Busy, turn
 
-_OURS = re.compile(r"data/[0-9a-f]{32}\.(index|pack|partial)")
+_OURS = re.compile(r"data/[0-9a-f]{32}\.(index|pack|metadata|partial)")
 
 
 class Pruned(NamedTuple):
@@ -22,6 +22,7 @@ class Pruned(NamedTuple):
 async def verify(archive: Archive, manifest: Manifest) -> None:
     """Read all that a load would, and raise what it would."""
     await archive.require_files(manifest)
+    await archive.checkpoint(manifest)
     for part in manifest.parts:
         await archive.rows(part, (call for rollout in await archive.rollouts(part) for call in rollout.calls))
 

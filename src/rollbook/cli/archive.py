@@ -109,6 +109,8 @@ def list_saved(location: Location, as_json: Json = False) -> None:
         calls = checkpoint.counts.delivered + checkpoint.counts.held
         rows.append([checkpoint.name, saved, checkpoint.timeline, checkpoint.epoch, calls, _megabytes(size)])
         if as_json:
+            with opened(location, None) as archive:
+                checkpoint = asyncio.run(archive.checkpoint(manifest))
             print_json(
                 json.decode(json.encode(checkpoint_json(checkpoint))) | {"saved_at": saved, "bytes": size}
             )

@@ -5,7 +5,7 @@ from msgspec import Struct
 from rollbook.core.call import Event, Proof, Sighting, Stamp, State, Stored
 from rollbook.core.epochs import Flag
 from rollbook.core.errors import ApiError, TurnedAway
-from rollbook.core.facts import Ended, Ending, SavedRollout
+from rollbook.core.facts import Ended, Ending, Piece, SavedRollout
 from rollbook.core.lineage import Link, Mark
 from rollbook.core.request import CallRequest
 from rollbook.core.tally import Tally
@@ -192,6 +192,25 @@ class FindCut(Message):
     """Answered by `Cut`."""
 
     scope: Scope
+
+
+class Attach(Message):
+    """Keep a piece of a checkpoint's metadata."""
+
+    piece: Piece
+    data: bytes
+
+
+class ReadPiece(Message):
+    """Answered by `PieceData`."""
+
+    piece: Piece
+
+
+class PieceData(Message):
+    stored: Stored | None
+    """None if the shard does not have it."""
+    data: bytes = b""
 
 
 # Listing calls, rollouts and endings
@@ -429,7 +448,7 @@ PagedQuery = ListCalls | ListRollouts | ListOutlines
 Query = ListDoubts | FindCut | ReadAncestry | PagedQuery | ReadCalls | ListEndings | ListBlocks | ReadBlock
 Page = CallPage | RolloutPage | OutlinePage
 Change = Arrive | Record | Settle | Declare | Delete | Exclude | Seal | Import | Expect | Freeze
-Command = Change | Query | Inquiry
+Command = Change | Query | Inquiry | Attach | ReadPiece
 Answer = (
     Done
     | Refused
@@ -439,6 +458,7 @@ Answer = (
     | Declared
     | Doubts
     | Cut
+    | PieceData
     | Page
     | EndingPage
     | Blocks

@@ -325,10 +325,34 @@ class Reburied(_Fact, frozen=True, tag=36):
     since: int | None = None
 
 
+class Piece(Struct, frozen=True, array_like=True, gc=False):
+    """Names part of a checkpoint's metadata. The timeline and the epoch are those of its seal."""
+
+    timeline: int
+    epoch: int
+    digest: bytes
+    """Of the whole."""
+    number: int
+
+
+class Attached(_Fact, frozen=True, tag=40):
+    """The same log entry carries the piece, which is new or has been moved."""
+
+    piece: Piece
+    stored: Stored
+
+
+class Detached(_Fact, frozen=True, tag=41):
+    """No checkpoint has these, and none ever will."""
+
+    pieces: list[Piece]
+
+
 Fact = (
     (Elected | Aligned | Restored | Sealed | Imported | Stowed | Expected | Frozen)
     | (Arrived | Claimed | Recorded | Permitted | Moved | Acked | Withdrawn | Ended | Obeyed | Deleted)
     | (Began | Unconfirmed | LeftBehind | Used | Counted | Displaced | Excluded)
     | (Buried | Exhumed | Reburied)
+    | (Attached | Detached)
     | (Relocated | Shelved | Revived | Struck | Released | Swept | Trimmed | Snapshot)
 )

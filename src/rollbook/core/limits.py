@@ -6,7 +6,11 @@ MIB = 2**20
 BODY_BYTES = 64 * MIB
 """As sent, once decompressed, and with the history that `previous_response_id` stands for."""
 CONTROL_BODY_BYTES = MIB
-"""A checkpoint's metadata is kept in the control store, and etcd takes no more than 1.5 MiB at a time."""
+"""Except for a commit's, which may have `BODY_BYTES`."""
+METADATA_BYTES = 40 * MIB
+"""Of a checkpoint's. It is room for `WITHOUT` of the longest ids, each with a snapshot id as long."""
+WITHOUT = 100_000
+"""Of the rollouts that a commit names."""
 URL_BYTES = 2**16
 """Room for the most rollouts that a query may name, at their longest and percent-encoded."""
 DELETIONS = 1000

@@ -10,6 +10,7 @@ from typing import Literal
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
+from rollbook.core.cluster.metadata import slim
 from rollbook.core.cluster.run import Checkpoint, Run
 from rollbook.protocol.ports import ControlStore, Snapshot
 
@@ -18,6 +19,8 @@ CHANGES_KEY = "changes/"
 NAMES_KEPT = 100
 """They are read in one transaction, and by default etcd allows that 128 steps."""
 PAGE = 256
+BULKY_PAGE = 4
+"""While a record may still hold a megabyte of metadata."""
 
 
 def key_of(name: str) -> str:
@@ -53,7 +56,7 @@ class CheckpointList:
         self._read = read
         self._as_of: Changes | None = None
         self._records: dict[str, Checkpoint] = {}
-        """By key. Each is no older than `_as_of`."""
+        """By key, without bulky metadata. Each is no older than `_as_of`."""
 
     async def latest(self) -> list[Checkpoint]:
         """The latest attempt of each name, oldest first, all as of one moment during this call."""
@@ -62,7 +65,7 @@ class CheckpointList:
             run, snapshot = await self._read(CHANGES_KEY, *keys)
             changes = Changes.of(snapshot)
             if (missed := changes.since(as_of) if as_of else None) is None:
-                as_of, records, keys = changes, await self._all(), []
+                as_of, records, keys = changes, await self._all(PAGE if run.format > 1 else BULKY_PAGE), []
             elif set(keys).issuperset(map(key_of, missed)):
                 break
             else:
@@ -74,15 +77,15 @@ class CheckpointList:
             records = records | {key_of(run.pause.checkpoint.name): run.pause.checkpoint}
         return sorted(records.values(), key=lambda attempt: (attempt.epoch, attempt.name))
 
-    async def _all(self) -> dict[str, Checkpoint]:
+    async def _all(self, at_once: int) -> dict[str, Checkpoint]:
         records: dict[str, Checkpoint] = {}
         while True:
-            page = await self._store.page(PREFIX, next(reversed(records), ""), PAGE)
+            page = await self._store.page(PREFIX, next(reversed(records), ""), at_once)
             records |= _records_in(page)
-            if len(page.items) < PAGE:
+            if len(page.items) < at_once:
                 return records
 
 
 def _records_in(snapshot: Snapshot) -> dict[str, Checkpoint]:
-    items = snapshot.items.items()
-    return {key: msgpack.decode(item.value, type=Checkpoint) for key, item in items if key.startswith(PREFIX)}
+    values = {key: item.value for key, item in snapshot.items.items() if key.startswith(PREFIX)}
+    return {key: slim(msgpack.decode(value, type=Checkpoint)) for key, value in values.items()}

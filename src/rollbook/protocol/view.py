@@ -10,6 +10,7 @@ from typing import NamedTuple, TypeVar
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from rollbook.core.cluster.metadata import slim
 from rollbook.core.cluster.placement import Placement, first_placement
 from rollbook.core.cluster.run import Change, Checkpoint, Run, latest_attempt
 from rollbook.core.errors import ApiError
@@ -227,7 +228,9 @@ class View:
             put[_RUN] = msgpack.encode(run)
         if decided := change.decided:
             put[key_of(decided.name)] = msgpack.encode(decided)
-            stored, changes = decided if decided.name == name else stored, changes.noting(decided.name)
+            if not stored or slim(stored) != decided:  # The list has it in that form already.
+                changes = changes.noting(decided.name)
+            stored = decided if decided.name == name else stored
         if change.deleted:
             put[key_of(change.deleted)] = None
             stored, changes = None if change.deleted == name else stored, changes.noting(change.deleted)
@@ -241,5 +244,5 @@ class View:
         return Reading(run, stored, before.versions | written, changes)
 
     async def checkpoints(self) -> list[Checkpoint]:
-        """The latest attempt of each name, oldest first."""
+        """The latest attempt of each name, oldest first, with any bulky metadata left out as attached."""
         return await self._list.latest()

@@ -19,6 +19,7 @@ from rollbook.archive.loader import Loader
 from rollbook.config import Config
 from rollbook.core import limits
 from rollbook.core.cluster.placement import worker_name
+from rollbook.protocol.control.metadata import Metadata
 from rollbook.protocol.control.status import health_problem
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server import intake, meters, model_api, page_api, probes
@@ -66,6 +67,7 @@ async def serve(config: Config, host: str, index: int) -> None:
         page_api.add_routes(app, worker, config)
         worker.run_errand = Errands(worker).run
         process.crew.spawn(Loader(worker).finish_loads())
+        process.crew.spawn(Metadata(worker).upgrade_records())
         if config.archive:
             process.crew.spawn(save_every_checkpoint(process, Archivist(worker), config.archive))
         runner = web.AppRunner(app, handler_cancellation=True, access_log=None)

@@ -67,6 +67,14 @@ class Rest(Struct, frozen=True):
     problem: str | None = None
 
 
+class Attachment(Struct, frozen=True):
+    """Metadata that the shards hold. See `metadata.py`."""
+
+    digest: bytes
+    size: int
+    piece_size: int
+
+
 class Checkpoint(Struct, frozen=True):
     """One attempt at a checkpoint. No two attempts that close the gate have the same epoch."""
 
@@ -79,7 +87,8 @@ class Checkpoint(Struct, frozen=True):
     counts: Counts = Counts()
     doubted: tuple[str, ...] = ()
     metadata: bytes = b"{}"
-    """The trainer's JSON."""
+    """The trainer's JSON, or `null` if that is attached."""
+    attached: Attachment | None = None
     cuts: tuple[Cut, ...] = ()
     weight_version: str | None = None
     """The run's at the commit, so one set during the pause counts."""
@@ -92,7 +101,8 @@ class Checkpoint(Struct, frozen=True):
     stall: Stall = Stall()
     rest: Rest | None = None
     """It can be restored meanwhile, but has no `cuts` yet."""
-    format: Literal[1] = 1
+    format: Literal[1, 2] = 2
+    """Format 1 had nothing attached."""
 
     @property
     def scope(self) -> Scope:
@@ -150,7 +160,7 @@ class Run(Struct, frozen=True):
     unsaved: tuple[str, ...] = ()
     """The checkpoints that it gave up on, by name."""
     deletions: int = 0
-    """Rises whenever a checkpoint or a load is deleted or fails, so that shards look for what to free."""
+    """Rises whenever a checkpoint or a load is deleted, so that shards look for what to free."""
     loading: dict[str, Scope] = {}
     """The loads under way, by checkpoint name. Shards keep their frozen timelines."""
     crowded: dict[str, Literal["low", "full"]] = {}
@@ -163,7 +173,8 @@ class Run(Struct, frozen=True):
     """Those that are not, and may still have one."""
     last_loss: int = 0
     """The serial of the last change that dropped a worker which had not asked to leave."""
-    format: Literal[1] = 1
+    format: Literal[1, 2] = 2
+    """It stays 1 while any checkpoint's record may still hold bulky metadata."""
 
     def enrols(self, incarnation: Incarnation) -> bool:
         return self.roster.get(incarnation.worker) == incarnation.number
@@ -306,7 +317,7 @@ def restore(run: Run, checkpoint: Checkpoint) -> Change:
     origin = Origin(timeline, epoch, checkpoint.name, checkpoint.scope, left=run.timeline)
     origins = (*run.origins, origin)[-_ORIGINS_KEPT:]
     what = f"Checkpoint {checkpoint.name} was restored during the pause."
-    run = replace(run, weight_version=checkpoint.weight_version, deletions=run.deletions + bool(run.pause))
+    run = replace(run, weight_version=checkpoint.weight_version)
     return Change(
         replace(run, timeline=timeline, epoch=epoch, origins=origins, pause=None),
         run.pause.checkpoint.refused("restored", what) if run.pause else None,
@@ -321,6 +332,4 @@ def set_weights(run: Run, version: str, request_id: str | None) -> Change | None
 
 
 def _end_epoch(run: Run, outcome: Checkpoint) -> Change:
-    # Some shards may have sealed an attempt that then failed.
-    deletions = run.deletions + bool(run.pause and outcome.state != "committed")
-    return Change(replace(run, epoch=run.epoch + 1, pause=None, deletions=deletions), outcome)
+    return Change(replace(run, epoch=run.epoch + 1, pause=None), outcome)

@@ -107,6 +107,11 @@ class Book(Lookup):
                 self._borrowed.pop(id, None)
             case facts.Relocated():
                 self.rollouts[fact.rollout].relocate(fact.moves)
+            case facts.Attached():
+                shard.place(fact.piece, fact.stored)
+            case facts.Detached():
+                for piece in fact.pieces:
+                    shard.place(piece, None)
             case facts.Trimmed():
                 shard.start = fact.start
 

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from rollbook.core.call import Stamp
 from rollbook.core.commands import Scope
-from rollbook.core.facts import Card
+from rollbook.core.facts import Card, Piece
 from rollbook.core.shard import summary
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.rollout import Rollout
@@ -40,6 +40,7 @@ class Sealed(Struct, frozen=True, array_like=True):
     name: str
     scope: Scope
     tally: Tally
+    pieces: list[Piece] = []
 
 
 class WrongIndex(Exception):
@@ -74,6 +75,8 @@ class Recount:
         timeline, epoch = self._timelines.get(checkpoint.scope.timeline), checkpoint.scope.epoch
         if not timeline or epoch not in self._book.summary.timelines[checkpoint.scope.timeline].seals:
             return False
+        if not all(piece in self._book.summary.pieces for piece in checkpoint.pieces):
+            return False
         return timeline.tally(epoch) == checkpoint.tally
 
     def holding(self, rollout: Rollout, calls: set[str]) -> Iterable[str]:
@@ -105,7 +108,7 @@ class Roll:
         block = min((each for each in shard.blocks if each * size in left), default=None)
         if block is None:
             in_memory = sum(each.size for each in book.rollouts.values())
-            if self._bytes + in_memory + shard.grave_bytes != shard.live_bytes:
+            if self._bytes + in_memory + shard.grave_bytes + shard.piece_bytes != shard.live_bytes:
                 raise WrongIndex("its rollouts do not add up to the size that the log gives")
             return None
         numbers = range(block * size, (block + 1) * size)

@@ -27,7 +27,7 @@ from rollbook.core.call import (
 from rollbook.core.cluster.run import Run
 from rollbook.core.commands import ABANDONED, DISCARDED_HISTORY, Answer, Done, Refused
 from rollbook.core.lineage import Fingerprint, Link, best_matches
-from rollbook.core.shard import evidence, queries, tracing, transfer, upkeep
+from rollbook.core.shard import evidence, pieces, queries, tracing, transfer, upkeep
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.divergence import explain, explainable
 from rollbook.core.shard.entry import Entry
@@ -72,6 +72,8 @@ class Decision(Entry):
     def answer(self, command: commands.Command, sender: Incarnation) -> Answer:
         """Raises `Wanted`, if it does, before changing anything."""
         self._witness = sender.worker
+        if isinstance(command, commands.Attach | commands.ReadPiece):
+            return pieces.answer(self, command)
         if (base := self.book.unfinished_base) and (early := transfer.too_early(self.book, base, command)):
             return early
         match command:

@@ -9,7 +9,7 @@ from operator import sub
 from msgspec import Struct, msgpack
 
 from rollbook.core import facts
-from rollbook.core.call import Call, Stamp
+from rollbook.core.call import Call, Stamp, Stored
 from rollbook.core.commands import Cut
 from rollbook.core.epochs import Flag
 from rollbook.core.tally import Tally
@@ -19,6 +19,7 @@ LOADING = 0
 """Stands for the epoch of a frozen timeline that may have no seal yet."""
 NEVER = 2**63
 """The epoch of an ending that has not come."""
+_PIECE_FACT_BYTES = 64
 
 
 def pack_numbers(numbers: Iterable[int]) -> bytes:
@@ -162,3 +163,17 @@ class Summary(Struct, array_like=True):
     """The log has every grave at or after this position. It is 0 while there are none."""
     grave_bytes: int = 0
     """Their part of `live_bytes`."""
+    pieces: dict[facts.Piece, Stored] = {}
+    """Of checkpoints' metadata, in the order of the log."""
+
+    @property
+    def piece_bytes(self) -> int:
+        """Their part of `live_bytes`."""
+        return sum(stored.size + _PIECE_FACT_BYTES for stored in self.pieces.values())
+
+    def place(self, piece: facts.Piece, stored: Stored | None) -> None:
+        if was := self.pieces.pop(piece, None):
+            self.live_bytes -= was.size + _PIECE_FACT_BYTES
+        if stored:
+            self.pieces[piece] = stored
+            self.live_bytes += stored.size + _PIECE_FACT_BYTES

@@ -7,6 +7,7 @@ import asyncio
 import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Sequence
+from functools import partial
 from itertools import compress
 
 from msgspec.structs import replace
@@ -19,6 +20,7 @@ from rollbook.core.tally import Tally
 from rollbook.core.worker.gate import Report
 from rollbook.protocol import timing
 from rollbook.protocol.control.announcements import announce, some_of
+from rollbook.protocol.control.metadata import attach
 from rollbook.protocol.fanout import Fanout
 from rollbook.protocol.messages import Alive, Ping, Poll, Polled
 from rollbook.protocol.process import Process
@@ -204,9 +206,17 @@ class Coordinator:
         assert run.pause
         began = now()
         votes = await self._poll_workers(Poll(run, release=True, early=True))
-        await self._exclude(run.pause.checkpoint, without)
-        seal = commands.Seal(run.epoch, keep_doubts=run.pause.on_doubt == "keep")
-        votes, answers = await self._conclude(run, votes, seal, run.pause.on_doubt, timing.EVIDENCE)
+        attempt, ask = (
+            replace(run.pause.checkpoint, metadata=metadata),
+            partial(self._ask, run.pause.checkpoint),
+        )
+        with beside(
+            attach(attempt, ask, run.shards)
+        ) as attaching:  # Only now, so that no client waits for it.
+            await self._exclude(attempt, without)
+            seal = commands.Seal(run.epoch, keep_doubts=run.pause.on_doubt == "keep")
+            votes, answers = await self._conclude(run, votes, seal, run.pause.on_doubt, timing.EVIDENCE)
+            attempt = await attaching
         cuts = tuple(answer for answer in answers if isinstance(answer, commands.Cut))
         total = sum((cut.tally for cut in cuts), Tally())
         counts = Counts(
@@ -217,10 +227,9 @@ class Coordinator:
             unconfirmed=sum(cut.unconfirmed for cut in cuts),
             without=sum(cut.without for cut in cuts),
         )
-        attempt = run.pause.checkpoint
         closed_s = max((vote.closed_s for vote in votes), default=0.0)
         stall = replace(attempt.stall, closed_s=closed_s, commit_s=now() - began)
-        return replace(attempt, state="committed", counts=counts, metadata=metadata, cuts=cuts, stall=stall)
+        return replace(attempt, state="committed", counts=counts, cuts=cuts, stall=stall)
 
     async def _exclude(self, attempt: Checkpoint, rollouts: Sequence[str]) -> None:
         ledger, by_shard = self._session.ledger, defaultdict(list)

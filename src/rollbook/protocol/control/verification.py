@@ -8,6 +8,7 @@ from functools import partial
 from msgspec import Struct
 from msgspec.structs import replace
 
+from rollbook.core.cluster.metadata import pieces_in
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.shard.census import Finding, Outcome, Sealed
@@ -110,7 +111,7 @@ class Verification:
             await self._settle(shard, host, plan, copies)
         counted = [each for each in copies.values() if each.counted]
         if counted and (wrong := [n for n in counted[0].mismatched if _all_mismatch(copies, n)]):
-            detail = "In no copy do the calls of these checkpoints match their digests."
+            detail = "In no copy do the calls and metadata of these checkpoints match their digests."
             self._findings.append(
                 Finding(shard, None, "checkpoint", "unrepaired", detail, checkpoints=tuple(wrong))
             )
@@ -119,7 +120,10 @@ class Verification:
             self._findings.append(Finding(shard, None, "checkpoint", "unchecked", detail))
 
     async def _plan(self, shard: int) -> Plan | None:
-        sealed = [Sealed(each.name, each.scope, each.cuts[shard].tally) for each in self._checkpoints]
+        sealed = [
+            Sealed(each.name, each.scope, each.cuts[shard].tally, pieces_in(each, shard, len(each.cuts)))
+            for each in self._checkpoints
+        ]
         deadline = now() + timing.VERIFY_PATIENCE
         while now() < deadline:
             leader = self._process.view.placements[shard].leader

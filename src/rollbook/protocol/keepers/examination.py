@@ -180,6 +180,7 @@ class _Examination:
         try:
             await self._log.check_index()
             await self._read_keys()
+            await self._look_at_pieces()
             while (block := roll.next_block()) is not None:
                 for each in block:
                     await self._look_at(each, recount)
@@ -197,6 +198,12 @@ class _Examination:
             if not recount.matches(checkpoint):
                 self._found.mismatched.append(checkpoint.name)
             await self._pace(CALL_BYTES * 10)
+
+    async def _look_at_pieces(self) -> None:
+        for checkpoint in self._plan.checkpoints if self._holes else ():
+            for stored in map(self._book.summary.pieces.get, checkpoint.pieces):
+                if stored and self._in_hole(stored) and await self._is_lost(stored):
+                    self._harmed[checkpoint.name] = None
 
     async def _read_keys(self) -> None:
         after: bytes | None = b""

@@ -12,7 +12,7 @@ from typing import NamedTuple, TypeVar
 from rollbook.core import facts
 from rollbook.core.batches import batches
 from rollbook.core.call import Stored
-from rollbook.core.shard import upkeep
+from rollbook.core.shard import pieces, upkeep
 from rollbook.core.shard.rules import Decision
 from rollbook.protocol import timing
 from rollbook.protocol.keepers.leader import Leader
@@ -180,7 +180,8 @@ class Janitor:
     async def _free_deleted(self) -> None:
         """It looks after every epoch, so that it never has more than a few checkpoints' records to read."""
         run = self._process.view.run
-        if (state := (run.epoch, run.deletions)) != self._released_at:
+        state = run.epoch, run.deletions, pieces.latest(self._log.book.summary)  # A piece may come late.
+        if state != self._released_at and run.format > 1:  # Until then, the records are costly to read.
             await self._release()
             self._released_at = state
         shard = self._log.book.summary
@@ -189,13 +190,21 @@ class Janitor:
             await self._sweep(released)
 
     async def _release(self) -> None:
-        """Drop the seals that no checkpoint has. The order of these reads is what makes that safe."""
+        """Drop the seals and pieces that no checkpoint has. The order of these reads makes that safe."""
         view, sealed = self._process.view, list(upkeep.seals(self._log.book))
+        held = list(self._log.book.summary.pieces)
         run = (await view.read()).run  # Its earlier epochs are decided, and it names any load of ours.
-        scopes = [each.scope for each in await view.checkpoints() if each.state == "committed"]
+        committed = {each.scope: each for each in await view.checkpoints() if each.state == "committed"}
         await view.read()  # A restore from a checkpoint that has since gone reaches the book here.
-        kept = {(scope.timeline, scope.epoch) for scope in scopes}
-        frozen = {scope.timeline for scope in (*scopes, *run.loading.values())}
+        kept = {(scope.timeline, scope.epoch) for scope in committed}
+        frozen = {scope.timeline for scope in (*committed, *run.loading.values())}
+        named = {
+            (at.timeline, at.epoch, each.attached.digest) for at, each in committed.items() if each.attached
+        }
+
+        def unwanted(piece: facts.Piece) -> bool:
+            decided = piece.timeline not in frozen if piece.timeline < 0 else piece.epoch < run.epoch
+            return decided and (piece.timeline, piece.epoch, piece.digest) not in named
 
         def release(decision: Decision) -> None:
             for timeline, epoch in sealed:
@@ -205,6 +214,7 @@ class Janitor:
                     else epoch < run.epoch and (timeline, epoch) not in kept
                 ):
                     decision.add(facts.Released(timeline, epoch))
+            pieces.drop(decision, held, unwanted)
 
         await self._step(release)
 
@@ -247,6 +257,7 @@ class Janitor:
             shard, oldest = log.book.summary, upkeep.oldest(log.book, STEP_ROLLOUTS)
             later = [start for start in log.segments if start > shard.start]
             needed = min(oldest[0][0] if oldest else log.end, shard.graves_from or log.end, leader.hindmost)
+            needed = min(needed, pieces.first_position(shard, log.end))
             if free := [start for start in later if start <= needed]:
                 leader.append(_only(log, facts.Trimmed(free[-1])))
                 await self._vouch()
@@ -255,16 +266,26 @@ class Janitor:
             allowed = max(self._segment_bytes, size * (WASTE_WHEN_CROWDED if self._crowded else WASTE))
             ids = [id for position, id in oldest if later and position < later[0]]
             graves = bool(later) and 0 < shard.graves_from < later[0]
+            placed = pieces.before(shard, later[0] if later else 0)
             if self._lap and shard.start >= self._lap.end:
                 in_vain = shard.arrivals == self._lap.arrivals and shard.live_bytes >= self._lap.live_bytes
                 self._lap, self._residue = None, size - shard.live_bytes if in_vain else 0
-            if not (ids or graves) or size - shard.live_bytes <= allowed + min(
+            if not (ids or graves or placed) or size - shard.live_bytes <= allowed + min(
                 self._residue, shard.live_bytes
             ):
                 return
             self._lap = self._lap or _Lap(log.segments[-1], shard.live_bytes, shard.arrivals)
-            await (self._relocate(self._batches(ids)[0]) if ids else self._rebury())
+            if ids:
+                await self._relocate(self._batches(ids)[0])
+            elif placed:
+                await self._move_pieces(placed)
+            else:
+                await self._rebury()
             await self._roll()  # Rows can be moved far faster than a crowded host's segments may grow.
+
+    async def _move_pieces(self, placed: list[pieces.Placed]) -> None:
+        batch = next(batches(placed, lambda each: each[1].size, STEP_BYTES, STEP_CALLS))
+        await self._step(partial(pieces.move, batch, await self._log.rows([stored for _, stored in batch])))
 
     async def _rebury(self) -> None:
         after: str | None = ""

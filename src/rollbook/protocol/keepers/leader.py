@@ -130,6 +130,8 @@ class Leader(Quorum):
                 answer.straggling_s = max(0.0, self._straggling_until - now())
             if isinstance(answer, commands.Replay):
                 (answer.row,) = await self._rows([answer.stored])
+            elif isinstance(answer, commands.PieceData) and answer.stored:
+                (answer.data,) = await self._rows([answer.stored])
             elif isinstance(answer, commands.CallPage):
                 stored = [(row, row.stored) for row in answer.items if row.stored]
                 for (row, _), data in zip(stored, await self._rows([at for _, at in stored]), strict=True):

@@ -1,15 +1,20 @@
 """Taking, restoring, saving and loading a checkpoint."""
 
+import asyncio
 from typing import Any
 
 from rollbook.archive.archivist import Archivist
 from rollbook.archive.loader import Loader
+from rollbook.core import limits
 from rollbook.core.cluster.run import Checkpoint, whole
 from rollbook.core.errors import ApiError
-from rollbook.core.request import checked_name
 from rollbook.protocol.control import restoring
+from rollbook.server import intake
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.request import Request
+
+_PARSED_AT_ONCE = 2**18
+"""A larger body is parsed in a thread, so that the worker goes on hearing its clients and its keeper."""
 
 
 async def prepare(request: Request) -> Checkpoint:
@@ -21,12 +26,14 @@ async def prepare(request: Request) -> Checkpoint:
 
 
 async def commit(request: Request) -> Checkpoint:
-    body, coordinator = await request.body(forms.Commit), await request.coordinator()
-    without = [checked_name("rollout", name) for name in dict.fromkeys(body.without)]
+    body = await intake.read(request.http, limits.BODY_BYTES)
+    if len(body) > _PARSED_AT_ONCE:
+        epoch, metadata, without = await asyncio.to_thread(forms.parse_commit, body)
+    else:
+        epoch, metadata, without = forms.parse_commit(body)
+    coordinator = await request.coordinator()
     with request.worker.process.precedence.claim():
-        return await coordinator.commit(
-            request.checkpoint, body.epoch, forms.one_line(body.metadata), without
-        )
+        return await coordinator.commit(request.checkpoint, epoch, metadata, without)
 
 
 async def abort(request: Request) -> Checkpoint:
@@ -46,7 +53,7 @@ async def save(request: Request) -> dict[str, Any]:
     checkpoint = whole(await request.find_checkpoint())
     saved = await Archivist(request.worker).save(checkpoint, location)
     sizes = {"archive": location, "bytes": saved.total, "new_bytes": saved.written}
-    return forms.checkpoint_json(checkpoint) | sizes
+    return forms.checkpoint_json(await request.as_shown(checkpoint)) | sizes
 
 
 async def load(request: Request) -> Checkpoint:

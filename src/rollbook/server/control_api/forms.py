@@ -10,11 +10,13 @@ from rollbook.config import Port
 from rollbook.core.cluster.run import MAX_PAUSE_S, Checkpoint, OnDoubt
 from rollbook.core.commands import Row
 from rollbook.core.errors import ApiError
-from rollbook.core.limits import DELETIONS
+from rollbook.core.limits import DELETIONS, METADATA_BYTES, WITHOUT
+from rollbook.core.request import checked_name
 from rollbook.wire import rows
+from rollbook.wire.bounds import too_complex, too_large
 from rollbook.wire.engine_extras import Experts
-from rollbook.wire.fields import bad_input, read_body
 from rollbook.wire.jsontext import dumps
+from rollbook.wire.kept_json import one_line
 
 Id = Annotated[str, Meta(min_length=1, max_length=200)]
 Timeline = Annotated[int, Meta(ge=1)] | None
@@ -37,6 +39,12 @@ class Abort(Body):
 class Commit(Abort):
     metadata: Raw = field(default_factory=lambda: Raw(b"{}"))
     without: list[str] = []
+
+
+class _UnreadCommit(Commit):
+    """So that a list is counted before it is built."""
+
+    without: Raw = field(default_factory=lambda: Raw(b"[]"))  # type: ignore[assignment]
 
 
 class Restore(Body):
@@ -113,6 +121,10 @@ class Weights(Body, kw_only=True):
     """A step number is kept as its text, which is how engines report one."""
 
 
+class CheckpointQuery(Struct):
+    metadata: Annotated[bool, Meta(description="With `false` it is not read, and is given as null.")] = True
+
+
 class TimelineQuery(Struct):
     timeline: Timeline = None
 
@@ -141,11 +153,15 @@ def parse_query(query: Mapping[str, str], kind: type[Q]) -> Q:
         raise ApiError(400, "invalid_request", f"The request's query is not valid: {error}.") from None
 
 
-def one_line(metadata: Raw) -> bytes:
-    """The same JSON with no line breaks, which would split a line of a list."""
-    with bad_input():  # Deeper metadata would break every client that lists it.
-        read_body(b'{"metadata":%b}' % bytes(metadata))
-    return json.format(bytes(metadata), indent=-1)
+def parse_commit(body: bytes) -> tuple[int | None, bytes, list[str]]:
+    """Its epoch, its metadata and the rollouts in `without`."""
+    commit = parse(body, _UnreadCommit)
+    if len(commit.metadata) > METADATA_BYTES:
+        raise too_large("The checkpoint's metadata", METADATA_BYTES)
+    if (without := bytes(commit.without)).count(b",") >= WITHOUT:
+        raise too_complex(f"{WITHOUT} rollouts in `without`")
+    names = dict.fromkeys(parse(b'{"without":%b}' % without, Commit).without)
+    return commit.epoch, one_line(bytes(commit.metadata)), [checked_name("rollout", name) for name in names]
 
 
 def error_json(error: ApiError) -> bytes:

@@ -4,19 +4,47 @@ from collections.abc import AsyncIterator
 from typing import Any
 
 from aiohttp import web
+from msgspec.structs import replace
 
-from rollbook.core.cluster.run import committed, whole
+from rollbook.core.cluster.metadata import filled
+from rollbook.core.cluster.run import Checkpoint, committed, whole
+from rollbook.core.errors import ApiError
 from rollbook.protocol.control import records
 from rollbook.protocol.control.harvest import Harvest
+from rollbook.protocol.control.metadata import Metadata
+from rollbook.protocol.ports import ControlUnavailable
 from rollbook.server.control_api import forms, sample_forms
 from rollbook.server.control_api.request import Request
 
+_CHECKPOINTS_AT_ONCE = 256
+
 
 async def checkpoints(request: Request) -> web.StreamResponse:
+    """Only one checkpoint's attached metadata is in memory at a time."""
+    with_metadata = request.query(forms.CheckpointQuery).metadata
+
     async def pages() -> AsyncIterator[list[dict[str, Any]]]:
-        yield [forms.checkpoint_json(each) for each in await request.view.checkpoints()]
+        page = []
+        for each in await request.view.checkpoints():
+            page += await _checkpoint_line(request, each) if with_metadata else [filled(each, b"null")]
+            if (with_metadata and each.attached) or len(page) == _CHECKPOINTS_AT_ONCE:
+                yield [forms.checkpoint_json(each) for each in page]
+                page = []
+        yield [forms.checkpoint_json(each) for each in page]
 
     return await request.stream(pages())
+
+
+async def _checkpoint_line(request: Request, checkpoint: Checkpoint) -> list[Checkpoint]:
+    """One that was deleted meanwhile has none. One that is damaged must not hide the others."""
+    try:
+        return [await Metadata(request.worker).fill(checkpoint)]
+    except ControlUnavailable as error:
+        raise error.for_client() from error
+    except ApiError as error:
+        if error.code not in ("checkpoint_deleted", "checkpoint_lost"):
+            raise
+        return [replace(checkpoint, detail=error.message)] if error.code == "checkpoint_lost" else []
 
 
 async def checkpoint_calls(request: Request) -> web.StreamResponse:

@@ -97,8 +97,10 @@ OPERATIONS = {
     f"POST {_C}/save": Operation("save", "Write a checkpoint to an archive", records.Saved, forms.Save),
     f"POST {_C}/load": Operation("load", "Bring one from an archive", records.Checkpoint, forms.Load),
     "GET /v1/checkpoints": Operation(
-        "listCheckpoints", "Each name's latest attempt", list[records.Checkpoint]),
-    f"GET {_C}": Operation("getCheckpoint", "One name's latest attempt", records.Checkpoint),
+        "listCheckpoints", "Each name's latest attempt", list[records.Checkpoint],
+        query=forms.CheckpointQuery),
+    f"GET {_C}": Operation(
+        "getCheckpoint", "One name's latest attempt", records.Checkpoint, query=forms.CheckpointQuery),
     f"DELETE {_C}": Operation(
         "deleteCheckpoint", "Delete a checkpoint", CheckpointDeleted, query=forms.DeleteCheckpoint),
     "POST /v1/checkpoints/delete": Operation(

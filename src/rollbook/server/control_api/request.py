@@ -9,10 +9,12 @@ from msgspec import json
 
 from rollbook.config import Config
 from rollbook.core import limits
+from rollbook.core.cluster.metadata import filled
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.errors import ApiError
 from rollbook.core.request import checked_name
 from rollbook.protocol.control.coordinator import Coordinator
+from rollbook.protocol.control.metadata import Metadata
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server import arrival, intake
@@ -67,6 +69,12 @@ class Request:
 
     async def find_checkpoint(self) -> Checkpoint:
         return await (await self.coordinator()).find(self.checkpoint)
+
+    async def as_shown(self, checkpoint: Checkpoint) -> Checkpoint:
+        """With its metadata, unless this is a reading whose query says that it has no use for that."""
+        if self.http.method == "GET" and not self.query(forms.CheckpointQuery).metadata:
+            return filled(checkpoint, b"null")
+        return await Metadata(self.worker).fill(checkpoint)
 
     async def stream(
         self, pages: AsyncIterator[Sequence[object]], end: dict[str, Any] | None = None

@@ -12,6 +12,7 @@ from rollbook.protocol.control.inquiry import Inquiry
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.request import Request
+from rollbook.wire.kept_json import one_line
 
 
 async def abandon(request: Request) -> dict[str, str]:
@@ -25,7 +26,7 @@ async def cancel(request: Request) -> dict[str, str]:
 
 async def finish(request: Request) -> dict[str, str]:
     body = await request.body(forms.Finish)
-    metadata = forms.one_line(body.metadata)
+    metadata = one_line(bytes(body.metadata))
     return await _declare(request, body, ending="finished", ack=body.last_call, metadata=metadata)
 
 

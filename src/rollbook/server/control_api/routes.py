@@ -85,7 +85,15 @@ async def _unknown(request: Request) -> None:
 
 
 def _handler(route: Route, worker: Worker, config: Config) -> Handler:
-    return guarded(lambda http: route(Request(http, worker, config)), config)
+    async def answer(http: web.Request) -> Any:
+        request = Request(http, worker, config)
+        try:
+            found = await route(request)
+        except NotReached as missed:
+            raise NotReached(await request.as_shown(missed.checkpoint)) from None
+        return await request.as_shown(found) if isinstance(found, Checkpoint) else found
+
+    return guarded(answer, config)
 
 
 def guarded(route: Callable[[web.Request], Awaitable[Any]], config: Config) -> Handler:
