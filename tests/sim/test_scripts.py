@@ -196,7 +196,7 @@ async def a_shard_recovered_from_a_damaged_copy_is_taken_over(stage):
 async def calls_do_not_pile_up_at_a_stalled_shard(stage):
     worker = stage.workers[0]
     attempts = stage.program(worker).session.attempts
-    restart = stage.faults.crash("h1/k", "h2/k")
+    restart = stage.faults.freeze("h1/k", "h2/k")  # If they were dead, it would know, and refuse every call.
     for _ in range(MAX_OVERDUE):
         stage.send(worker)
     await asyncio.sleep(2.5 * timing.LEDGER_PATIENCE)  # Each has failed, and so has its first settling.
@@ -400,6 +400,7 @@ async def restore_without(stage, worker):
     witness, view = stage.workers[0], stage.program(worker).process.view
     # A request may get through a cut after all.
     view.refresh = stage.cluster.lives[worker].endpoint.handle = lambda *_: asyncio.sleep(LONGEST_S)
+    stage.program(worker).process.reach._decide = lambda *_: None  # Nor does it notice the cut.
     await asyncio.sleep(1)
     stage.cluster.network.cuts.update(product(stage.cluster.processes, [worker]))
     stage.cluster.pick_worker = lambda: witness

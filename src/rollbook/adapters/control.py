@@ -61,6 +61,11 @@ def joining_marker(config: Config, host: str) -> Path:
     return config.host_dir(host) / "etcd.joining"
 
 
+def narrow_marker(config: Config, host: str) -> Path:
+    """A file that the keeper keeps in place while its host's large packets are dropped."""
+    return config.host_dir(host) / "etcd.narrow"
+
+
 def control_copy_ready(config: Config, host: str) -> bool:
     """False while this host's etcd member is catching up, so that the cluster cannot lose another host."""
     return not config.etcd_members() or not paths.exists(joining_marker(config, host))

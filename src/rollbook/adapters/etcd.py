@@ -126,6 +126,7 @@ class EtcdStore:
             async with asyncio.timeout(self._limit_s):
                 answer = await self._transact(url, compare, writes)
         except TimeoutError as error:
+            self._urls.sort(key=lambda each: each == url)  # It may answer every request that is smaller.
             raise ControlUnavailable(
                 f"etcd at {public_url(url)}: no answer in {self._limit_s:g} s"
             ) from error

@@ -21,21 +21,23 @@ from msgspec import DecodeError, msgpack
 
 from rollbook import tls
 from rollbook.adapters.client_socket import keep_alive
+from rollbook.adapters.knock import FILLER, Knocker
 from rollbook.config import Config, ConfigError, Site
 from rollbook.core.cluster.placement import host_of
-from rollbook.protocol.messages import KeeperRequest, Reply, WorkerRequest
-from rollbook.protocol.ports import Unreachable
+from rollbook.protocol.messages import CallBack, KeeperRequest, Reply, WorkerRequest
+from rollbook.protocol.ports import Obstacle, Unreachable
 from rollbook.protocol.waiting import Crew, fail
 
 logger = logging.getLogger(__name__)
 
-FORMAT = 3
+FORMAT = 4
 _HEADER = struct.Struct("<IQ")
 _MAX_MESSAGE_BYTES = 2**30
 _MAX_UNSENT_BYTES = 2**28
 _CHALLENGE_BYTES = 16
 _MAX_GREETING_BYTES = 64
 _STRANGER = "it has another token, another release or another name"
+_KNOCK = _HEADER.unpack(FILLER * _HEADER.size)
 _CONNECT_S = 1.0
 _UNACKNOWLEDGED_MS = 3000
 """TCP backs off for minutes in a partition. Connecting afresh finds the end of one at once."""
@@ -93,6 +95,9 @@ class _Framed(asyncio.Protocol):
             while len(buffer) - at >= _HEADER.size:
                 size, number = _HEADER.unpack_from(buffer, at)
                 if size > (_MAX_MESSAGE_BYTES if self._trusted else _MAX_GREETING_BYTES):
+                    if self.transport and (size, number) == _KNOCK:
+                        self.transport.abort()
+                        return
                     raise DecodeError("it is not a rollbook process, or only one of us uses TLS")
                 start = at + _HEADER.size
                 if len(buffer) < start + size:
@@ -174,21 +179,33 @@ class TcpNetwork:
         self._site_of = site_of
         self._crew = crew
         self._tls = tls.connecting(config.peer_folder) if config.peer_folder else None
-        self._connections: dict[str, _Outgoing] = {}
+        self._connections: dict[tuple[str, bool], _Outgoing] = {}
+        self._knocker = Knocker()
         self._distrusted: set[str] = set()
 
     def call(self, peer: str, request: object) -> asyncio.Future[Any]:
-        connection = self._connections.get(peer)
+        # One large packet that is dropped holds up all behind it, and these must get through to say so.
+        lane = peer, type(request) is CallBack
+        connection = self._connections.get(lane)
         if not connection or connection.lost:
-            connection = self._connections[peer] = _Outgoing(partial(_proof, self._config.token, peer))
+            connection = self._connections[lane] = _Outgoing(partial(_proof, self._config.token, peer))
             self._crew.spawn(self._connect(peer, connection))
         return connection.call(request)
+
+    async def knock(self, peer: str) -> Obstacle | None:
+        try:
+            return await self._knocker.knock(*self._endpoint(peer))
+        except ConfigError as error:
+            raise Unreachable(str(error)) from error
+
+    def _endpoint(self, peer: str) -> tuple[str, int]:
+        return self._config.peer_endpoint(peer, self._site_of(host_of(peer)))
 
     async def _connect(self, peer: str, connection: _Outgoing) -> None:
         """The deadline is for the peer's kernel. A busy process gets as long to shake hands as to answer."""
         loop = asyncio.get_running_loop()
         try:
-            address, port = self._config.peer_endpoint(peer, self._site_of(host_of(peer)))
+            address, port = self._endpoint(peer)
             async with asyncio.timeout(_CONNECT_S):
                 protocol = asyncio.Protocol if self._tls else lambda: connection
                 tcp, _ = await loop.create_connection(protocol, address, port)

@@ -213,6 +213,8 @@ class Status(Record):
     weight_version: str | None = None
     silent_hosts: list[str] = []
     """Those whose keeper does not answer."""
+    cut_off: dict[str, str] = {}
+    """Each process that the other hosts cannot use, such as `h2/k` or `h2/w0`, and what is wrong."""
     crowded: dict[str, str] = {}
     """The hosts whose disk is `low` or `full`."""
     draining: list[str] = []
@@ -233,6 +235,7 @@ class Status(Record):
         found = [] if self.control == "ok" else [f"the control store is {self.control}{why}"]
         if not found and not self.cluster:
             found.append("the ledger is being created")
+        found += self._cuts()
         found += [f"the keeper of host {host} does not answer" for host in self.silent_hosts]
         found += self._disks("full", "is full, so new calls are refused")
         found += [f"worker {worker.name} is missing" for worker in self.workers if worker.state == "missing"]
@@ -244,6 +247,15 @@ class Status(Record):
     def warnings(self) -> list[str]:
         """What will go wrong if nothing is done."""
         return self._disks("low", "is nearly full")
+
+    def _cuts(self) -> list[str]:
+        """One line for the processes of a host that have the same trouble."""
+        troubles: dict[tuple[str, str], list[str]] = {}
+        for process, why in self.cut_off.items():
+            troubles.setdefault((process.partition("/")[0], why), []).append(process)
+        return [
+            f"host {host} is cut off ({', '.join(names)}): {why}" for (host, why), names in troubles.items()
+        ]
 
     def _disks(self, level: str, state: str) -> list[str]:
         remedy = "delete ended rollouts and old checkpoints, or add space"

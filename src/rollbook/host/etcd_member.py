@@ -19,6 +19,7 @@ import asyncio
 import logging
 import secrets
 import shutil
+import signal
 from collections.abc import AsyncIterator
 from contextlib import aclosing, asynccontextmanager, suppress
 from pathlib import Path
@@ -27,7 +28,7 @@ from urllib.parse import urlsplit
 from aiohttp import web
 
 from rollbook import paths, tls
-from rollbook.adapters.control import joining_marker
+from rollbook.adapters.control import joining_marker, narrow_marker
 from rollbook.adapters.etcd import EtcdStore
 from rollbook.adapters.etcd_gateway import Json
 from rollbook.adapters.etcd_peers import DISK_METHOD, Peer, Peers
@@ -36,7 +37,7 @@ from rollbook.durable import sync_directory
 from rollbook.host.etcd_command import bootstrap_flags, environment, standing_flags
 from rollbook.host.etcd_seats import LOOK_S, Seats
 from rollbook.host.etcd_space import Space
-from rollbook.host.process import child
+from rollbook.host.process import child, send
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.trouble import Trouble
 
@@ -101,12 +102,26 @@ class Member:
                         etcd.kill()
                 space, trouble = Space(peers, self._client_url), Trouble(log, "Looking after etcd")
                 while etcd.returncode is None:  # It exits when it is removed.
-                    with suppress(TimeoutError):
-                        await asyncio.wait_for(etcd.wait(), LOOK_S)
+                    await self._watch_over(etcd)
                     with trouble.catching(ControlUnavailable):
                         await space.reclaim()
                         await self._seats.tidy(peers, self._client_url)
                 return await etcd.wait()
+
+    async def _watch_over(self, etcd: asyncio.subprocess.Process) -> None:
+        """Waits for about `LOOK_S`, and keeps etcd frozen while this host's large packets are dropped.
+
+        Its heartbeats are small, so it would go on leading and commit nothing. It cannot hand the lead over
+        either, since no other member can catch up with it.
+        """
+        marker, frozen, looks = narrow_marker(self._config, self._host), False, 0
+        while etcd.returncode is None and (frozen or looks < LOOK_S / POLL_S):
+            if marker.exists() != frozen:
+                frozen = not frozen
+                send(etcd, signal.SIGSTOP if frozen else signal.SIGCONT)
+                log.warning("etcd %s", "is frozen while large packets are dropped" if frozen else "goes on")
+            looks += 1
+            await asyncio.sleep(POLL_S)
 
     async def _choose_start(self, peers: Peers) -> list[str] | None:
         """Applies the table above, and gives etcd's bootstrap flags. None if this host has no seat."""

@@ -1,7 +1,7 @@
 """Joining the roster. A keeper writes many joins at once, since all of them contend for one record."""
 
 import asyncio
-from contextlib import suppress
+import logging
 
 from rollbook.core.call import Incarnation
 from rollbook.core.cluster import run as barrier
@@ -11,13 +11,16 @@ from rollbook.protocol import timing
 from rollbook.protocol.messages import Declined, Enrol, Enrolled, Inspect, KeeperState
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
+from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.waiting import ask
+
+logger = logging.getLogger(__name__)
 
 
 async def enrol(process: Process) -> Incarnation | None:
     others = [host for host in process.view.run.hosts if host != process.host]
     keeper = keeper_name(process.random.choice(others or [process.host]))
-    # A worker that cannot hear other hosts would only be fenced again, and refuse a checkpoint each time.
+    # This is soon answered, so a silent keeper costs less than it would in the join itself.
     if not isinstance(await ask(process.network, keeper, Inspect(), timing.PING_REPLY / 2), KeeperState):
         return None
     run = process.view.run  # If it is stale, the keeper declines, and news soon mends that.
@@ -35,6 +38,7 @@ class Registrar:
         self._process = process
         self._waiting: dict[str, tuple[Enrol, asyncio.Future[Enrolled | Declined]]] = {}
         self._writing = False
+        self._trouble = Trouble(logger, "Enrolling workers")
 
     async def enrol(self, request: Enrol) -> Enrolled | Declined:
         if request.worker in self._waiting or request.cluster != self._process.view.run.cluster:
@@ -63,7 +67,7 @@ class Registrar:
             joining[:] = [w for w in considered if barrier.may_join(run, w, self._waiting[w][0].serial)]
             return barrier.join(run, joining)
 
-        with suppress(ControlUnavailable):
+        with self._trouble.catching(ControlUnavailable):
             written = (await self._process.view.update(decide)).run
         for worker in considered:
             _, answer = self._waiting.pop(worker)

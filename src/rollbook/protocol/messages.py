@@ -13,6 +13,7 @@ from rollbook.core.shard.census import Kind, Sealed
 from rollbook.core.shard.takeover import Standing, Terms
 from rollbook.core.worker.gate import Report
 from rollbook.core.worker.pulse import Traffic
+from rollbook.protocol.ports import Obstacle
 
 # Worker to keeper
 
@@ -70,6 +71,21 @@ class KeeperState(Message):
     serial: int
     copies: list[CopyState]
     room: Room | None = None
+    cut_off: dict[str, str] = field(default_factory=dict)
+
+
+class CallBack(Message):
+    """Knock at this process's port. Answered by `CalledBack`."""
+
+    process: str
+    problem: str | None
+    """Why it takes itself to be cut off, for the status."""
+
+
+class CalledBack(Message):
+    obstacle: Obstacle | None
+    lonely: bool
+    """This keeper's knocks fail everywhere."""
 
 
 class Listen(Message):
@@ -235,6 +251,8 @@ class Append(Message):
     """The leader's copy starts here."""
     sync: bool = True
     """Answer once all is on disk, and not at once."""
+    yields: bool = False
+    """The leader is cut off, and wants a follower to take over."""
 
 
 class Appended(Message):
@@ -257,6 +275,8 @@ class Ping(Message):
 
 class Alive(Message):
     incarnation: int
+    cut_off: bool = False
+    """It asks to be evicted."""
 
 
 class Evict(Message):
@@ -354,7 +374,7 @@ class Gathered(Message):
 
 Verifying = Measure | Examine | Remake
 Replication = Survey | Fetch | Peek | Follow | Append
-KeeperRequest = Ask | Offer | Inspect | Listen | Enrol | Gather | Relay | Replication | Verifying
+KeeperRequest = Ask | Offer | Inspect | CallBack | Listen | Enrol | Gather | Relay | Replication | Verifying
 WorkerRequest = Ping | Evict | Observe | Look | Poll | Errand
 Request = KeeperRequest | WorkerRequest
 Reply = (
@@ -363,6 +383,7 @@ Reply = (
     | NotLeader
     | Superseded
     | KeeperState
+    | CalledBack
     | News
     | Enrolled
     | Gathered

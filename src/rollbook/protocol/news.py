@@ -1,14 +1,18 @@
 """A keeper passes on what the control store says to its host's workers, so that only keepers watch it."""
 
 import asyncio
+import logging
 
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Listen, News
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
+from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import ask, now
+
+logger = logging.getLogger(__name__)
 
 _MISSES_BEFORE_READING = 3
 
@@ -43,6 +47,7 @@ async def listen(process: Process) -> None:
     """
     view, placed, misses, missed_at = process.view, -1, 0, 0.0
     host, started = process.host, now()
+    trouble = Trouble(logger, "Reading the control store, while no keeper answers,")
     while True:
         asked = Listen(view.run.serial, view.run.epoch, placed)
         news = await ask(process.network, keeper_name(host), asked, 2 * timing.PING)
@@ -60,14 +65,16 @@ async def listen(process: Process) -> None:
         host = hosts[(hosts.index(host) + 1 if host in hosts else 0) % len(hosts)]
         placed, misses, missed_at = -1, misses + 1, now()
         if misses % _MISSES_BEFORE_READING == 0:
-            await _read(view)
+            await _read(view, trouble)
 
 
-async def _read(view: View) -> None:
+async def _read(view: View, trouble: Trouble) -> None:
     """No keeper may be running, and only the control store can say whether that is its fault."""
     try:
         await view.refresh()
         view.problem = None
+        trouble.succeeded()
     except ControlUnavailable as error:
         view.problem = str(error)
+        trouble.failed(error)
     await asyncio.sleep(timing.PING)

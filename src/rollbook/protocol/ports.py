@@ -7,7 +7,7 @@ import asyncio
 from collections.abc import Mapping, Sequence
 from contextlib import AbstractContextManager
 from enum import Enum, auto
-from typing import Any, NamedTuple, Protocol
+from typing import Any, Literal, NamedTuple, Protocol
 
 from rollbook.core.commands import Draft as Draft
 from rollbook.core.errors import ApiError
@@ -23,11 +23,24 @@ class Unreachable(Exception):
         """The peer's machine said that nothing is listening, as opposed to staying silent."""
 
 
+Obstacle = Literal["refused", "silent", "large"]
+"""A connection was refused, or got no answer, or was made and could not carry a large packet."""
+
+FULL_PACKET_BYTES = 9000
+"""Enough to fill a jumbo frame."""
+
+
 class Network(Protocol):
     def call(self, peer: str, request: Any) -> asyncio.Future[Any]:
         """Send a request to a process, such as `h0/k` or `h0/w1`. It may be lost, delayed or duplicated.
 
         The future gives the answer, fails with `Unreachable`, or never completes. The caller may cancel it.
+        """
+
+    async def knock(self, peer: str) -> Obstacle | None:
+        """Open a new connection to a process, and send one packet of the full size. Its kernel answers.
+
+        Raises `Unreachable` if that could not even be tried.
         """
 
 

@@ -9,6 +9,7 @@ from rollbook.core.cluster.space import Room
 from rollbook.protocol.pace import Pace
 from rollbook.protocol.ports import Network
 from rollbook.protocol.precedence import Precedence
+from rollbook.protocol.reach import Reach
 from rollbook.protocol.routes import Routes
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import Crew
@@ -26,11 +27,13 @@ class Process:
     """The CPU time that its event loop has taken."""
     precedence: Precedence = field(default_factory=Precedence)
     routes: Routes = field(init=False)
+    reach: Reach = field(init=False)
     room: Room | None = None
     """The tightest bound on a keeper's disk, as last measured."""
 
     def __post_init__(self) -> None:
         self.routes = Routes(self.host, self.network, self.view, self.random)
+        self.reach = Reach(self.name, self.network, self.view, self.random, self.crew)
 
     @property
     def host(self) -> str:

@@ -63,6 +63,8 @@ VERIFY_TRIES = 4
 PING = 0.25
 PING_REPLY = 1.0
 WORKER_SILENCE = 3.0
+KNOCK = 1.0
+"""How long another host's kernel has to take a connection, and then one packet."""
 DETOUR = 10.0
 """How long requests for a host that did not answer go through another."""
 CONTROL_PATIENCE = 4.0

@@ -4,6 +4,7 @@ import asyncio
 import gc
 from pathlib import Path
 
+from rollbook.adapters.control import narrow_marker
 from rollbook.adapters.disk import Directory
 from rollbook.adapters.rpc import serve_peers
 from rollbook.adapters.space import LedgerSpace
@@ -24,6 +25,19 @@ def _watch_space(process: Process, ledger: Path, disk: Disk) -> None:
     process.crew.spawn(watch_space(process, LedgerSpace(ledger, quota), Marks(low, full)))
 
 
+def _warn_of_narrow_path(process: Process, marker: Path) -> None:
+    """Tells `rollbook node`, which looks after this host's etcd member."""
+
+    def mark() -> None:
+        if process.reach.obstacle == "large":
+            marker.touch()
+        else:
+            marker.unlink(missing_ok=True)
+
+    mark()
+    process.reach.listeners.append(mark)
+
+
 async def _register(process: Process, keeper: Keeper, config: Config) -> None:
     while not keeper.booted:  # Until then, the control store may be the wrong one.
         await asyncio.sleep(timing.HEARTBEAT)
@@ -37,6 +51,7 @@ async def serve(config: Config, host: str) -> None:
         hosts = tuple(each.name for each in config.hosts)
         keeper = Keeper(process, Directory(config.host_dir(host) / "ledger"), hosts, config.rebuild_after_s)
         _watch_space(process, config.host_dir(host) / "ledger", config.disk)
+        _warn_of_narrow_path(process, narrow_marker(config, host))
         process.crew.spawn(_register(process, keeper, config))
         async with await serve_peers(config, process.name, process.crew, keeper.begin):
             # Workers that are stopping at the same time have their last outcomes to record.

@@ -19,6 +19,7 @@ from prometheus_client.registry import Collector
 
 from rollbook.config import Config
 from rollbook.core.call import Event
+from rollbook.core.cluster.placement import host_of
 from rollbook.core.cluster.run import Checkpoint, Reason, Run
 from rollbook.core.worker.gate import Phase
 from rollbook.protocol import timing
@@ -127,6 +128,11 @@ def _cluster(status: dict[str, Any], run: Run) -> Iterator[Metric]:
     yield _gauges("cluster_workers", "Workers in each state.", "state", states)
     answering = {host: host not in status["silent_hosts"] for host in run.hosts}
     yield _gauges("cluster_keeper_up", "Whether a host's keeper answers.", "host", answering)
+    cut = {host_of(process) for process in status["cut_off"]}
+    cut_off = {host: host in cut for host in run.hosts}
+    yield _gauges(
+        "cluster_host_cut_off", "Whether the other hosts cannot use one of its processes.", "host", cut_off
+    )
     for level in "low", "full":
         short = {host: run.crowded.get(host) == level for host in run.hosts}
         yield _gauges(f"cluster_disk_{level}", f"Whether a host's disk is {level}.", "host", short)

@@ -16,6 +16,7 @@ from rollbook.sim.cluster import Cluster
 from rollbook.sim.connection import Connection
 from rollbook.sim.damage import Vandal
 from rollbook.sim.history import NEVER
+from rollbook.sim.network import Bottleneck, Firewall, Link
 from rollbook.sim.world import World
 
 Undo = Callable[[], object]
@@ -197,6 +198,52 @@ class Faults:
     def one_way(self, name: str) -> Undo:
         links = self._links(name)
         return self._cut(links if self._world.chance(0.5) else [(b, a) for a, b in links])
+
+    def _inward(self, inside: list[str]) -> frozenset[Link]:
+        """To these processes of one host, from all the other hosts."""
+        outside = [name for name in self._cluster.processes if host_of(name) != host_of(inside[0])]
+        return frozenset(product(outside, inside))
+
+    def _outward(self, inside: list[str]) -> frozenset[Link]:
+        return frozenset((b, a) for a, b in self._inward(inside))
+
+    def _firewall(self, links: frozenset[Link]) -> Undo:
+        world = self._world
+        firewall = Firewall(links, "new" if world.chance(0.4) else "all", rejects=world.chance(0.3))
+        world.note("fault", "it stops %s connections, rejecting: %s", firewall.stops, firewall.rejects)
+        self._network.firewalls.append(firewall)
+        return partial(self._network.firewalls.remove, firewall)
+
+    def _bottleneck(self, links: frozenset[Link]) -> Undo:
+        """The simulator's rows are short, so a packet is sometimes large at a few hundred bytes."""
+        bottleneck = Bottleneck(links, self._world.random.choice((150, 400, 1400)))
+        self._world.note("fault", "it drops what is over %d bytes", bottleneck.most_bytes)
+        self._network.bottlenecks.append(bottleneck)
+        return partial(self._network.bottlenecks.remove, bottleneck)
+
+    def _perhaps_with_control(self, inside: list[str], undo: Undo) -> Undo:
+        return _each([undo, self._cut_from_control(inside)]) if self._world.chance(0.5) else undo
+
+    def undialable(self, name: str) -> Undo:
+        """Its host can dial the others, and they cannot dial it."""
+        return self._firewall(self._inward(self._cluster.on(host_of(name))))
+
+    def cannot_dial(self, name: str) -> Undo:
+        inside = self._cluster.on(host_of(name))
+        return self._perhaps_with_control(inside, self._firewall(self._outward(inside)))
+
+    def blocked_port(self, name: str) -> Undo:
+        """The other hosts cannot dial this one process, and sometimes nor can its own."""
+        local = product(self._cluster.on(host_of(name)) if self._world.chance(0.3) else (), [name])
+        return self._firewall(self._inward([name]).union(local))
+
+    def large_in(self, name: str) -> Undo:
+        inside = self._cluster.on(host_of(name))
+        return self._perhaps_with_control(inside, self._bottleneck(self._inward(inside)))
+
+    def large_out(self, name: str) -> Undo:
+        inside = self._cluster.on(host_of(name))
+        return self._perhaps_with_control(inside, self._bottleneck(self._outward(inside)))
 
     def _set(self, target: object, setting: str, *choices: float) -> Undo:
         setattr(target, setting, self._world.random.choice(choices))

@@ -1,16 +1,21 @@
-"""Messages between processes, which are copied as on the wire and may be lost, delayed or repeated."""
+"""Messages between processes, which are copied as on the wire and may be lost, delayed or repeated.
+
+A request and its answer travel on a connection that the asker dialled, so a fault may also depend on who
+dialled, on the port, on whether the connection is new, and on the message's size.
+"""
 
 import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, Literal, NamedTuple
 
 from msgspec import msgpack
 
 from rollbook.core.cluster.placement import host_of
-from rollbook.protocol.messages import Append, Ask, Errand, Listen, Ping, Reply, Request
-from rollbook.protocol.ports import Unreachable
+from rollbook.protocol import timing
+from rollbook.protocol.messages import Append, Ask, CallBack, Errand, Listen, Ping, Reply, Request
+from rollbook.protocol.ports import Obstacle, Unreachable
 from rollbook.protocol.waiting import Crew, fail
 from rollbook.sim.loop import Loop, Timer
 from rollbook.sim.world import World
@@ -20,6 +25,32 @@ _decode_request = msgpack.Decoder(Request).decode
 _decode_reply = msgpack.Decoder(Reply).decode
 _TRACE_WIDTH = 260
 _PROBE_S = 2.5
+_STUCK_S = 3.0
+"""How long a connection waits behind a packet that is dropped, before it is given up."""
+
+Link = tuple[str, str]
+
+
+class Firewall(NamedTuple):
+    """Stops the connections that are dialled from one process to another."""
+
+    links: frozenset[Link]
+    stops: Literal["all", "new"]
+    rejects: bool
+    """It answers with a reset, and does not just drop the packet."""
+
+
+class Bottleneck(NamedTuple):
+    """Drops the large packets that go from one process to another, whoever dialled."""
+
+    links: frozenset[Link]
+    most_bytes: int
+
+
+@dataclass(eq=False)
+class _Connection:
+    listener: "Endpoint | None"
+    stuck_until: float = 0
 
 
 @dataclass(eq=False)
@@ -33,9 +64,15 @@ class Endpoint:
     crew: Crew
     handle: Callable[[Any], Awaitable[Reply]] = field(init=False)
     serving: dict[asyncio.Future[Any], "Endpoint"] = field(default_factory=dict)
+    connections: dict[tuple[str, bool], _Connection] = field(default_factory=dict)
 
     def call(self, peer: str, request: Any) -> asyncio.Future[Any]:
         return self.network.send(self, peer, request)
+
+    async def knock(self, peer: str) -> Obstacle | None:
+        obstacle, seconds = self.network.knock(self.name, peer)
+        await asyncio.sleep(seconds)
+        return obstacle
 
 
 class Network:
@@ -47,6 +84,8 @@ class Network:
         """Hosts with no power, which do not even refuse a connection."""
         self.cuts: Counter[tuple[str, str]] = Counter()
         """From one process to another."""
+        self.firewalls: list[Firewall] = []
+        self.bottlenecks: list[Bottleneck] = []
         self.loss = 0.0
         self.delays = 0.0
 
@@ -58,12 +97,55 @@ class Network:
 
     def send(self, source: Endpoint, peer: str, request: Any) -> asyncio.Future[Any]:
         answer, data = source.loop.create_future(), _encode(request)
-        for _ in range(2 if self.delays and self._world.chance(self.delays / 2) else 1):
-            if delay := self._delay(source.name, peer):
-                self._scheduler.after(delay, self._deliver, source, peer, data, answer)
+        via = self._connect(source, peer, type(request) is CallBack, answer)
+        if via and self._carries(via, (source.name, peer), data):
+            for _ in range(2 if self.delays and self._world.chance(self.delays / 2) else 1):
+                if delay := self._delay(source.name, peer):
+                    self._scheduler.after(delay, self._deliver, source, peer, data, answer)
         if type(request) is Errand:
             self._scheduler.after(_PROBE_S, self._probe, source, peer, answer, False)
         return answer
+
+    def knock(self, source: str, peer: str) -> tuple[Obstacle | None, float]:
+        """What it meets, and how long that takes. A frozen process's kernel still answers."""
+        if firewall := self._firewall((source, peer), new=True):
+            return ("refused", self._world.latency()) if firewall.rejects else ("silent", timing.KNOCK)
+        seconds = (self._delay(source, peer) or timing.KNOCK) + (self._delay(peer, source) or timing.KNOCK)
+        if seconds > timing.KNOCK or host_of(peer) in self.dark:
+            return "silent", timing.KNOCK
+        if peer not in self.listening:
+            return "refused", seconds
+        if any((source, peer) in each.links for each in self.bottlenecks):
+            return "large", seconds + timing.KNOCK
+        return None, seconds
+
+    def _firewall(self, link: Link, *, new: bool) -> Firewall | None:
+        return next((f for f in self.firewalls if link in f.links and (new or f.stops == "all")), None)
+
+    def _connect(
+        self, source: Endpoint, peer: str, apart: bool, answer: asyncio.Future[Any]
+    ) -> _Connection | None:
+        """As over TCP, a `CallBack` has a connection apart from the other requests."""
+        known, listener = source.connections.get((peer, apart)), self.listening.get(peer)
+        if known and (
+            not listener or known.listener is not listener or 0 < known.stuck_until < self._scheduler.now
+        ):
+            known = None
+        if self.firewalls and (firewall := self._firewall((source.name, peer), new=not known)):
+            source.connections.pop((peer, apart), None)
+            if firewall.rejects:
+                self._back(peer, source, fail, answer, Unreachable("refused", refused=True))
+            elif not known:
+                source.loop.call_later(timing.KNOCK, fail, answer, Unreachable("timed out"))
+            return None
+        connection = source.connections[peer, apart] = known or _Connection(listener)
+        return connection
+
+    def _carries(self, via: _Connection, link: Link, data: bytes) -> bool:
+        for each in () if via.stuck_until else self.bottlenecks:
+            if len(data) > each.most_bytes and link in each.links:
+                via.stuck_until = self._scheduler.now + _STUCK_S
+        return not via.stuck_until
 
     def _probe(self, source: Endpoint, peer: str, answer: asyncio.Future[Any], missed: bool) -> None:
         """TCP loses no message without breaking the connection, and an errand has no short timeout."""
@@ -99,7 +181,7 @@ class Network:
     ) -> None:
         world = self._world
         subject = request.command if type(request) is Ask else request
-        routine = type(request) in (Ping, Listen) or (type(request) is Append and not request.data)
+        routine = type(request) in (Ping, Listen, CallBack) or (type(request) is Append and not request.data)
         if not routine:
             world.moment(type(subject).__name__, target.name)
             if world.tracing:
@@ -116,7 +198,10 @@ class Network:
                 world.note(
                     target.name, "to %s, for %s: %s", source.name, type(subject).__name__, _brief(reply)
                 )
-        self._back(target.name, source, _resolve, answer, _encode(reply))
+        data, via = _encode(reply), source.connections.get((target.name, type(request) is CallBack))
+        stopped = self.firewalls and self._firewall((source.name, target.name), new=False)
+        if via and not stopped and self._carries(via, (target.name, source.name), data):
+            self._back(target.name, source, _resolve, answer, data)
 
     def _back(self, peer: str, source: Endpoint, callback: Callable[..., None], *args: object) -> None:
         if delay := self._delay(peer, source.name):

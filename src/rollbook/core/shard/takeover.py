@@ -38,6 +38,9 @@ class Standing(Message):
     """It has dropped the log before this position."""
     whole: bool = True
     """False while a copy that began in the middle lacks rollouts, and so is of no use alone."""
+    willing: bool = True
+    """False while the keeper is cut off, so that nobody waits for it to take the lead."""
+    padding: bytes = b""
 
     @property
     def rank(self) -> tuple[int, int]:

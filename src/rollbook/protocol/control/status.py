@@ -24,6 +24,8 @@ async def health_problem(worker: Worker) -> str | None:
     process = worker.process
     if worker.draining:
         return "It is stopping, and takes no new calls."
+    if process.reach.problem:
+        return f"It is cut off: {process.reach.problem}."
     if process.host in process.view.run.draining:
         return "Its host is being drained. It still serves calls."
     if not worker.session:
@@ -31,6 +33,8 @@ async def health_problem(worker: Worker) -> str | None:
     state = await ask(process.network, keeper_name(process.host), Inspect(), timing.PING_REPLY)
     if not isinstance(state, KeeperState):
         return "This host's keeper is not running."
+    if problem := state.cut_off.get(keeper_name(process.host)):
+        return f"This host's keeper is cut off: {problem}."
     for copy in state.copies:
         if copy.problem:
             return f"This host's copy of shard {copy.shard} is not ready: {copy.problem}."
@@ -59,6 +63,9 @@ async def cluster_status(process: Process, workers_per_host: int, history_s: int
     expected = [worker_name(host, index) for host in run.hosts for index in range(workers_per_host)]
     doubts = {call: doubt for copy in copies.values() for call, doubt in copy.in_doubt.items()}
     vitals = [reply for reply in workers.values() if isinstance(reply, Vitals)]
+    cut_off = process.reach.cut_off()
+    for reply in replies:
+        cut_off |= reply.cut_off if isinstance(reply, KeeperState) else {}
     pause = run.pause and run.pause.checkpoint
     return {
         "cluster": run.cluster,
@@ -78,6 +85,7 @@ async def cluster_status(process: Process, workers_per_host: int, history_s: int
         "silent_hosts": [
             h for h, r in zip(run.hosts, replies, strict=False) if not isinstance(r, KeeperState)
         ],
+        "cut_off": dict(sorted(cut_off.items())),
         "draining": run.draining,
         "disks": {
             host: {"free_bytes": reply.room.free, "size_bytes": reply.room.size}

@@ -2,6 +2,9 @@
 
 Fencing makes a takeover safe at any time, so suspicion can be quick. Asking the other copies first only
 keeps a host that is cut off from deposing a leader that works.
+
+A leader that knows it is cut off says so in its heartbeats, and its followers then take it for silent. It
+goes on leading until one has taken over, since they may have just restarted and need it to catch up.
 """
 
 import asyncio
@@ -45,6 +48,8 @@ class Candidate:
             placement = process.view.placements[replica.shard]
             if replica.leading or replica.log.backlogged or process.host not in placement.voters:
                 continue
+            if process.reach.problem:
+                replica.following_since = None
             if replica.patience > 0 and not self._due_home():
                 continue
             try:
@@ -71,7 +76,11 @@ class Candidate:
         if led and not self._due_home():
             return False
         best = standings[choose_log(placement, standings)]
-        near = [host for host, standing in standings.items() if best.end - standing.end <= CHUNK_BYTES]
+        if self._process.reach.problem:
+            return False
+        near = [
+            host for host, each in standings.items() if each.willing and best.end - each.end <= CHUNK_BYTES
+        ]
         favoured = self._home == self._process.host or self._home not in near
         return (favoured and self._process.host in near) or self._replica.silence > timing.YIELD_TO_BETTER
 

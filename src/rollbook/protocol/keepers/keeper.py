@@ -6,9 +6,12 @@ import logging
 from collections.abc import Awaitable
 from functools import partial
 
+from msgspec.structs import replace
+
 from rollbook.core.cluster.placement import COPIES, SHARDS_PER_HOST, keeper_name
 from rollbook.core.cluster.run import Run
 from rollbook.core.shard.queries import in_doubt
+from rollbook.core.shard.takeover import Standing
 from rollbook.protocol import timing
 from rollbook.protocol.enrolment import Registrar
 from rollbook.protocol.fanout import gather
@@ -20,6 +23,7 @@ from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.keepers.watchdog import Watchdog
 from rollbook.protocol.messages import (
     Ask,
+    CallBack,
     CopyState,
     Declined,
     Enrol,
@@ -38,10 +42,11 @@ from rollbook.protocol.messages import (
     Relay,
     Remake,
     Reply,
+    Survey,
     Verifying,
 )
 from rollbook.protocol.news import tell, tell_of_wait
-from rollbook.protocol.ports import ControlUnavailable, Disk
+from rollbook.protocol.ports import FULL_PACKET_BYTES, ControlUnavailable, Disk
 from rollbook.protocol.process import Process
 from rollbook.protocol.routes import relay
 from rollbook.protocol.view import ControlWentBack
@@ -86,6 +91,7 @@ class Keeper:
         self._observe()
         self.booted = True
         self._process.crew.spawn(view.follow())
+        self._process.crew.spawn(self._process.reach.run())
         self._process.crew.spawn(self._scrub())
         while True:
             await view.changed.wait(timing.PEER)
@@ -184,6 +190,8 @@ class Keeper:
     async def _handle(self, request: KeeperRequest) -> Reply:
         if isinstance(request, Relay):
             return await relay(self._process.network, request)
+        if isinstance(request, CallBack):
+            return await self._process.reach.call_back(request) or Declined()
         if not self.booted:
             view = self._process.view
             return tell_of_wait(view) if isinstance(request, Listen) and view.problem else Declined()
@@ -203,7 +211,15 @@ class Keeper:
             return await leader.dock.offer(request) if leader and leader.working else NotLeader()
         if isinstance(request, Verifying):
             return await self._verify(request, replica) if replica else Declined()
-        return await replica.handle(request) if replica else Declined()
+        reply = await replica.handle(request) if replica else Declined()
+        return self._surveyed(reply) if isinstance(request, Survey) and isinstance(reply, Standing) else reply
+
+    def _surveyed(self, standing: Standing) -> Standing:
+        """The asker may go on to fetch this log, so the answer arrives only if large packets do."""
+        willing = not self._process.reach.problem
+        return replace(
+            standing, led=standing.led and willing, willing=willing, padding=bytes(FULL_PACKET_BYTES)
+        )
 
     async def _verify(self, request: Verifying, replica: Replica) -> Reply:
         if isinstance(request, Examine):
@@ -236,4 +252,4 @@ class Keeper:
                 copies.append(CopyState(shard, leading, replica.problem, book.summary.arrivals, doubts))
             else:
                 copies.append(CopyState(shard, False, "it is being created", 0, {}))
-        return KeeperState(view.run.serial, copies, self._process.room)
+        return KeeperState(view.run.serial, copies, self._process.room, self._process.reach.cut_off())

@@ -23,6 +23,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
+from rollbook.protocol.trouble import Trouble
 
 logger = logging.getLogger(__name__)
 
@@ -40,14 +41,13 @@ class _Tending:
 
 async def tend_copies(process: Process, leader: Leader, rebuild_after_s: float) -> None:
     tending = _Tending(process, leader, rebuild_after_s)
+    trouble = Trouble(logger, f"Changing the copies of shard {leader.shard}")
     while not leader.deposed:
-        try:
-            if _next(tending):
+        if _next(tending):
+            with trouble.catching(ControlUnavailable):
                 # Find out that the store is up before dropping a voter stops its copy from counting.
                 await process.view.refresh()
                 await _step(tending)
-        except ControlUnavailable:
-            pass
         tending.lately = leader.confirmed
         await asyncio.sleep(2 * timing.HEARTBEAT if leader.placement.floor else 0.01)
 

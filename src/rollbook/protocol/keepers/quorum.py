@@ -8,6 +8,7 @@ heartbeats, and at once whenever the first two copies are slow.
 """
 
 import asyncio
+import logging
 import math
 from dataclasses import dataclass, field
 
@@ -20,7 +21,10 @@ from rollbook.protocol.keepers.log import Log, Unreadable
 from rollbook.protocol.messages import Append, Appended, Declined, Follow, NotLeader, Reply
 from rollbook.protocol.pace import Pacer
 from rollbook.protocol.process import Process
+from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.waiting import Signal, ask, now
+
+logger = logging.getLogger(__name__)
 
 
 class Deposed(Exception):
@@ -62,6 +66,7 @@ class Quorum:
         self._hedge: asyncio.TimerHandle | None = None
         self._hedged = 0
         """Up to here, every follower is prompt."""
+        self._unreadable = Trouble(logger, f"Reading shard {shard} for a follower")
         log.on_sync, log.unsent = self._count, self._ends
 
     def _ends(self) -> list[int]:
@@ -224,15 +229,19 @@ class Quorum:
             first, end = log.first, log.end
             try:
                 data = await log.read(start := start or first) if allowed else b""
-            except Unreadable:
+            except Unreadable as error:
+                self._unreadable.failed(error)
                 await asyncio.sleep(timing.HEARTBEAT)
                 return
             if self.deposed:
                 return
+            if data:
+                self._unreadable.succeeded()
             pacer.sent(len(data) * paced)
             sync, sent = follower.durable < max(goal, self._synced.pushed), now()
+            yields = bool(self._process.reach.problem)
             reply = await self._tell(
-                host, Append(self.shard, self.term, boot, goal, start, data, start == first, sync)
+                host, Append(self.shard, self.term, boot, goal, start, data, start == first, sync, yields)
             )
             if not isinstance(reply, Appended):
                 return

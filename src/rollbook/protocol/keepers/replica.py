@@ -37,6 +37,8 @@ class Replica:
         self.following_since: float | None = None
         self.stalled: str | None = None
         self._late_s = 0.0
+        self._yielded = 0
+        """The term whose leader, when last heard, was cut off."""
         self._following = 0
         """The term whose leader's log this one is a prefix of."""
         self._truncating = asyncio.Lock()
@@ -58,6 +60,8 @@ class Replica:
     @property
     def patience(self) -> float:
         """How much more silence it takes to suspect the leader. On busy hosts, a live one is often late."""
+        if self._yielded == self.term > 0:
+            return 0
         return min(timing.LEADER_SILENCE + timing.LATENESS * self._late_s, timing.PEER) - self.silence
 
     def _hear(self) -> None:
@@ -128,6 +132,7 @@ class Replica:
         # A leader that has trimmed past this copy empties it, and its earlier appends may still arrive.
         if self._following != request.term or self._truncating.locked():
             return Declined(self.term)
+        self._yielded = request.term if request.yields else 0
         if not log.backlogged:
             log.append_copy(request.start, request.data, first=request.first)
         end = log.end if request.sync else 0

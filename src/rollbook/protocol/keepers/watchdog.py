@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-from contextlib import suppress
 from typing import Literal
 
 from rollbook.core.call import Incarnation
@@ -12,11 +11,12 @@ from rollbook.protocol import timing
 from rollbook.protocol.messages import Alive, Ping, Relay
 from rollbook.protocol.ports import ControlUnavailable, Unreachable
 from rollbook.protocol.process import Process
+from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.waiting import ask, now, within
 
 logger = logging.getLogger(__name__)
 
-_Sign = Literal["alive", "refused"] | None
+_Sign = Literal["alive", "refused", "cut off"] | None
 
 _NEIGHBOURS = 2
 _AT_FULL_RATE = 48
@@ -30,6 +30,7 @@ class Watchdog:
         self._process = process
         self._watched: set[Incarnation] = set()
         self._serial = 0
+        self._trouble = Trouble(logger, "Evicting a lost worker")
 
     def observe(self) -> None:
         run = self._process.view.run
@@ -67,7 +68,11 @@ class Watchdog:
             since = asked if misses == 1 else since
             # Counting misses as well as time keeps a freeze of this process from being blamed on the worker.
             silent = misses >= 3 and now() - since >= timing.WORKER_SILENCE
-            if (silent or (refused and misses >= 2)) and await self._others_agree(target):
+            if "cut off" in signs:
+                # It gets a moment to settle its sends. If all other keepers are down, it is not to blame.
+                if misses >= 3 and not self._process.reach.lonely:
+                    await self._evict(target, "was cut off")
+            elif (silent or (refused and misses >= 2)) and await self._others_agree(target):
                 await self._evict(target, "died" if refused else "went silent")
             urgent = misses or host_of(target.worker) == self._process.host
             await asyncio.sleep(timing.PING * (1 if urgent else max(1, len(self._watched) / _AT_FULL_RATE)))
@@ -77,6 +82,8 @@ class Watchdog:
             reply = await within(2 * timing.WORKER_SILENCE, self._process.network.call(target.worker, Ping()))
         except Unreachable as error:
             return "refused" if error.refused else None
+        if reply == Alive(target.number, cut_off=True):
+            return "cut off"
         return "alive" if reply == Alive(target.number) else None
 
     async def _others_agree(self, target: Incarnation) -> bool:
@@ -91,7 +98,7 @@ class Watchdog:
 
     async def _evict(self, target: Incarnation, how: str) -> None:
         view = self._process.view
-        with suppress(ControlUnavailable):
-            if view.run.enrols(target) and not view.problem:
+        if view.run.enrols(target) and not view.problem:
+            with self._trouble.catching(ControlUnavailable):
                 await view.update(lambda run, _: barrier.evict(run, target, how))
                 logger.warning("Worker %s %s, and no longer counts.", target.worker, how)

@@ -21,8 +21,17 @@ MAX_OVERDUE = 16
 class LedgerUnavailable(ApiError):
     """The command may still take effect."""
 
-    def __init__(self, shard: int) -> None:
-        super().__init__(503, "ledger_unavailable", f"Shard {shard} of the ledger has no working leader.")
+    def __init__(self, message: str) -> None:
+        super().__init__(503, "ledger_unavailable", message)
+
+
+def _leaderless(shard: int) -> LedgerUnavailable:
+    return LedgerUnavailable(f"Shard {shard} of the ledger has no working leader.")
+
+
+def require_reach(process: Process) -> None:
+    if problem := process.reach.problem:
+        raise LedgerUnavailable(f"Worker {process.name} is cut off: {problem}. Try another host.")
 
 
 class Fenced(ApiError):
@@ -54,10 +63,12 @@ class Ledger:
         return shard_of(rollout, len(self._terms))
 
     def observe(self) -> None:
-        """Stop waiting for leaders that have been replaced."""
+        """Stop waiting for leaders that have been replaced, or that cannot be reached from here."""
         for shard, placement in enumerate(self._process.view.placements):
-            if placement.term != self._terms[shard] and placement.leader:
-                self._terms[shard], self._targets[shard] = placement.term, placement.leader
+            replaced = placement.term != self._terms[shard] and placement.leader
+            if replaced:
+                self._terms[shard], self._targets[shard] = placement.term, replaced
+            if replaced or self._process.reach.problem:
                 for answer in self._in_flight[shard]:
                     if not answer.done():
                         answer.set_result(NotLeader())
@@ -76,7 +87,9 @@ class Ledger:
             if timeline and timeline < run.timeline:
                 raise TimelineEnded
             if now() - began > patience:
-                raise LedgerUnavailable(shard)
+                raise _leaderless(shard)
+            if patience < math.inf:
+                require_reach(self._process)
             told, gap_s = run if with_run else None, self._slack.gap_s()
             asked = Ask(shard, self._sender, timeline, run.serial, command, told, gap_s)
             reply = await self._try(host, asked, size)
@@ -109,9 +122,10 @@ class Ledger:
 
     def require_room(self, rollout: str) -> None:
         """Each call that fails at a stalled shard stays in memory until the shard has heard of that."""
+        require_reach(self._process)
         shard = self.shard_of(rollout)
         if self._overdue[shard] >= MAX_OVERDUE:
-            raise LedgerUnavailable(shard)
+            raise _leaderless(shard)
 
     def line(self, shard: int, size: int) -> Line:
         return self._lines[shard][is_large(size)]
@@ -127,6 +141,7 @@ class Ledger:
         while now() - heard < timing.LEDGER_PATIENCE:
             if now() - began > patience:
                 raise LedgerBusy
+            require_reach(self._process)
             host = self._targets[shard]
             reply = await self._try(host, Offer(shard, attempt, size))
             if isinstance(reply, Done):
@@ -136,7 +151,7 @@ class Ledger:
             else:
                 self._give_up_on(shard, host)
                 await self._process.view.changed.wait(timing.HEARTBEAT / 2)
-        raise LedgerUnavailable(shard)
+        raise _leaderless(shard)
 
     def _workers(self) -> int:
         return len(self._process.view.run.roster)

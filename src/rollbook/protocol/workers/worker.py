@@ -30,7 +30,7 @@ from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import now
 from rollbook.protocol.workers.attempt import ClientLeft
 from rollbook.protocol.workers.catalogue import Catalogue
-from rollbook.protocol.workers.ledger import Fenced, TimelineEnded
+from rollbook.protocol.workers.ledger import Fenced, TimelineEnded, require_reach
 from rollbook.protocol.workers.session import Session
 
 logger = logging.getLogger(__name__)
@@ -59,7 +59,9 @@ class Worker:
         """Runs until an invariant breaks, which it raises."""
         process = self.process
         process.view.listeners.append(self._observe)
+        process.reach.listeners.append(self._observe)
         process.crew.spawn(listen(process))
+        process.crew.spawn(process.reach.run())
         process.crew.spawn(self._stay_enrolled())
         await process.crew.watch()
 
@@ -88,11 +90,14 @@ class Worker:
 
     def _may_join(self) -> bool:
         view = self.process.view
-        member = self.process.host in view.run.hosts
+        # One that the others cannot use would only be fenced again, and refuse a checkpoint each time.
+        member = self.process.host in view.run.hosts and self.process.reach.proven
         return member and bool(view.placements) and not self.session and not self.draining
 
     async def enrolled(self) -> Session:
         changed = self.process.view.changed
+        if not self.session:
+            require_reach(self.process)
         if not await changed.until(lambda: self.session or self._stopping, timing.JOIN_PATIENCE):
             raise ApiError(503, "not_joined", "This worker has not joined the cluster yet. Try again.")
         if self._stopping:
@@ -207,7 +212,7 @@ class Worker:
         if isinstance(request, Ping | Evict):
             if isinstance(request, Evict) and (attempt := session.attempts.get(request.attempt)):
                 attempt.stop(request.answer.error())
-            return Alive(number)
+            return Alive(number, self.process.reach.hopeless)
         if isinstance(request, Observe):
             return WorkerState(number)
         if isinstance(request, Look):

@@ -1,0 +1,232 @@
+"""A host that is only partly cut off must be ridden out like a silent one, for as long as that lasts."""
+
+import asyncio
+from functools import partial
+from itertools import count, product
+
+import pytest
+
+from rollbook.core.cluster.placement import host_of, keeper_name
+from rollbook.protocol import timing
+from rollbook.protocol.control.status import cluster_status, health_problem
+from rollbook.protocol.keepers.election import Candidate
+from rollbook.protocol.keepers.keeper import Keeper
+from rollbook.protocol.keepers.quorum import Quorum
+from rollbook.protocol.keepers.watchdog import Watchdog
+from rollbook.protocol.reach import Reach
+from rollbook.protocol.workers import ledger
+from rollbook.protocol.workers.worker import Worker
+from rollbook.sim.network import Firewall
+from rollbook.sim.plants import Plant
+from tests.sim.stage import perform
+
+RIDE_OUT_S = 5
+LASTS_S = 14
+"""Longer than a detour lasts, and than it takes for a lead to go home."""
+SHAPE = {"shards": 3, "clock_skew": 0, "churns": False, "small_buffers": False}
+FAULTS = [
+    *product(["undialable", "cannot_dial", "blocked_port", "large_in", "large_out"], ["k"]),
+    ("blocked_port", "w0"),
+]
+
+
+async def keep_calling(stage, worker, until):
+    """Returns when the last call that had to wait was answered."""
+    world, held_up = stage.world, 0
+    while world.now < until:
+        began = world.now
+        connection = stage.send(worker)
+        await connection.over
+        assert connection.exchange.read, f"A call on a healthy host got {connection.exchange.error}."
+        held_up = world.now if world.now - began > 1.5 else held_up
+        await asyncio.sleep(0.3)
+    return held_up
+
+
+async def commit_one(stage, worker):
+    for attempt in count():
+        prepared = await stage.prepare(worker, name := f"c{stage.world.now}-{attempt}")
+        if (
+            prepared.state == "prepared"
+            and (await stage.requests.commit(name, prepared.epoch)).state == "committed"
+        ):
+            return
+        await asyncio.sleep(0.05)
+
+
+def standing(stage):
+    """The roster, and the terms that the victim could have won. The others may share its leads out."""
+    store = stage.cluster.store
+    return dict(store.run.roster), list(stage.terms_won)
+
+
+async def ride_out(fault, role, stage):
+    world, cluster = stage.world, stage.cluster
+    await asyncio.sleep(world.random.uniform(0.5, 1.5))
+    victim = f"{world.random.choice(cluster.hosts)}/{role}"
+    healthy = [worker for worker in stage.workers if host_of(worker) != host_of(victim)]
+    cluster.pick_worker = partial(world.random.choice, healthy)
+    if world.chance(0.5):  # Otherwise the workers have yet to connect to the leaders.
+        for worker in 3 * stage.workers:
+            await stage.call(worker)
+        await asyncio.sleep(0.3)
+
+    stage.terms_won, witness = [], cluster.store.on_placement
+
+    def on_placement(shard, old, new):
+        stage.terms_won += [new.term] * (new.term > old.term and new.leader == host_of(victim))
+        witness(shard, old, new)
+
+    cluster.store.on_placement = on_placement
+    heal, began = getattr(stage.faults, fault)(victim), world.now
+    callers = [world.spawn(keep_calling(stage, worker, began + LASTS_S)) for worker in healthy]
+    await asyncio.sleep(world.random.uniform(0, 3))
+    committed = world.spawn(commit_one(stage, cluster.pick_worker()))
+    await asyncio.sleep(began + RIDE_OUT_S - world.now)
+    assert committed.done(), "No checkpoint committed in time."
+    settled = standing(stage)
+
+    status = await stage.start(healthy[0], cluster_status(stage.program(healthy[0]).process, 1))
+    named = {*map(host_of, status["cut_off"]), *status["silent_hosts"]}
+    assert victim in status["cut_off"] or fault == "cannot_dial", f"The status has {status['cut_off']}."
+    assert named == {host_of(victim)}, f"The status blames {named}."
+    worker = f"{host_of(victim)}/w0"
+    assert "cut off" in str(await stage.start(worker, health_problem(stage.program(worker)))) or (
+        fault == "blocked_port" and role == "k"
+    ), "It says that it is healthy."
+    if (fault, role) != ("blocked_port", "k"):
+        exchange = stage.send(worker).exchange
+        await asyncio.sleep(0.2)
+        assert exchange.error == "ledger_unavailable", "It did not refuse at once."
+
+    assert max([await caller for caller in callers]) < began + RIDE_OUT_S, "Calls waited too long."
+    assert standing(stage) == settled, "It flaps."
+    leaders = {placement.leader for placement in cluster.store.placements.values()}
+    assert host_of(victim) not in leaders or role != "k", "It still leads."
+    await commit_one(stage, cluster.pick_worker())
+    heal()
+    await stage.health()
+    await stage.until(lambda: not stage.program(worker).process.reach.problem)
+    await stage.call(worker)
+
+
+@pytest.mark.parametrize("hosts", [3, 5])
+@pytest.mark.parametrize(("fault", "role"), FAULTS)
+def test_it_is_ridden_out_in_time(fault, role, hosts):
+    for seed in range(1, 7):
+        assert perform(partial(ride_out, fault, role), seed, hosts=hosts, **SHAPE) is None, f"seed {seed}"
+
+
+BLIND = Plant(Reach._note, "if agreed and", "if False and")
+UNDONE = [
+    *((fault, role, BLIND, "in time") for fault, role in FAULTS if fault not in ("cannot_dial", "large_out")),
+    *((fault, "k", BLIND, "The status") for fault in ("cannot_dial", "large_out")),
+    ("undialable", "k", Plant(Quorum._stream, "bool(self._process.reach.problem)", "False"), "in time"),
+    ("cannot_dial", "k", Plant(Keeper._surveyed, "not self._process.reach.problem", "True"), "still leads"),
+    ("cannot_dial", "k", Plant(Watchdog._watch, '"cut off" in signs', "False"), "in time"),
+    ("large_out", "k", Plant(Keeper._surveyed, "bytes(FULL_PACKET_BYTES)", 'b""'), "in time"),
+    ("blocked_port", "w0", Plant(Worker._may_join, " and self.process.reach.proven", ""), "It flaps"),
+    ("undialable", "k", Plant(ledger.require_reach, "process.reach.problem", "None"), "refuse at once"),
+    (
+        "blocked_port",
+        "k",
+        Plant(
+            Candidate.run,
+            "if process.reach.problem",
+            "if False",
+            Plant(Candidate._should_stand, "if self._process.reach.problem", "if False"),
+        ),
+        "It flaps",
+    ),
+]
+
+
+@pytest.mark.parametrize(("fault", "role", "undone", "symptom"), UNDONE)
+def test_it_is_caught_with_a_part_of_the_fix_undone(fault, role, undone, symptom):
+    failures = (perform(partial(ride_out, fault, role), seed, undone, **SHAPE) for seed in range(1, 41))
+    assert any(failure and symptom in failure.message for failure in failures)
+
+
+async def nobody_stands_aside(stage, seconds, names=None):
+    reaches = [
+        stage.program(name)._process if "/k" in name else stage.program(name).process for name in names
+    ]
+    for _ in range(int(seconds / 0.05)):
+        await asyncio.sleep(0.05)
+        assert not any(process.reach.problem for process in reaches), "A healthy process stood aside."
+
+
+async def the_other_hosts_are_frozen(stage):
+    thaw = stage.faults.freeze(*stage.cluster.on("h1"), *stage.cluster.on("h2"))
+    await nobody_stands_aside(stage, 8, stage.cluster.on("h0"))
+    thaw()
+    await nobody_stands_aside(stage, 3, stage.cluster.processes)
+
+
+async def the_leader_loses_power(stage):
+    host = stage.leader
+    stage.faults.host_off(keeper_name(host))
+    await nobody_stands_aside(stage, 8, [name for name in stage.cluster.processes if host_of(name) != host])
+
+
+async def both_witnesses_lose_power(stage):
+    restarts = [stage.faults.host_off(name) for name in ("h3/k", "h4/k")]
+    await nobody_stands_aside(stage, 8, stage.cluster.on("h0"))
+    for restart in restarts:
+        restart()
+
+
+async def no_host_can_dial_afresh(stage):
+    await asyncio.sleep(2)
+    for worker in stage.workers:
+        await stage.call(worker)
+    links = product(stage.cluster.processes, repeat=2)
+    stage.cluster.network.firewalls.append(Firewall(frozenset(links), "new", rejects=False))
+    await nobody_stands_aside(stage, 8, stage.cluster.processes)
+    for worker in stage.workers:
+        await stage.call(worker)
+
+
+async def both_followers_are_down_for_a_while(stage):
+    """The leader takes itself to be cut off, and only it can bring two empty copies up to date."""
+    await stage.call(stage.workers[0])
+    others, roster = (
+        [host for host in stage.cluster.hosts if host != stage.leader],
+        stage.cluster.store.run.roster,
+    )
+    restart = stage.faults.crash(*map(keeper_name, others))
+    await asyncio.sleep(2 * timing.WORKER_SILENCE)
+    assert stage.cluster.store.run.roster == roster, "It evicted its own workers."
+    restart()
+    await stage.health()
+
+
+CALM = [
+    (
+        the_other_hosts_are_frozen,
+        3,
+        Plant(
+            Reach._round,
+            "del self._streaks[witness]\n        self._w",
+            "self._note(self._inward, failures, witness, 'silent')\n        self._w",
+        ),
+        "stood aside",
+    ),
+    (the_leader_loses_power, 3, None, ""),
+    (both_witnesses_lose_power, 5, Plant(Reach.run, "min(_WITNESSES, len(others))", "0"), "stood aside"),
+    (no_host_can_dial_afresh, 3, Plant(Reach.call_back, "self.lonely", "False"), "stood aside"),
+    (
+        both_followers_are_down_for_a_while,
+        3,
+        Plant(Watchdog._watch, " and not self._process.reach.lonely", ""),
+        "its own",
+    ),
+]
+
+
+@pytest.mark.parametrize(("script", "hosts", "undone", "symptom"), CALM)
+def test_the_fault_of_others_is_not_taken_for_a_cut(script, hosts, undone, symptom):
+    for seed in range(1, 6):
+        assert perform(script, seed, hosts=hosts) is None, f"seed {seed}"
+    failures = (perform(script, seed, undone, hosts=hosts) for seed in range(1, 21))
+    assert not undone or any(failure and symptom in failure.message for failure in failures)
