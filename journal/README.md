@@ -38,6 +38,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 
 - [Samples](samples.md)
 - [Token-in mode](token-in.md)
+- [How a generation ended, and when to try again](endings.md)
 - [Weight versions, updates and routed experts](weight-versions.md)
 
 ## Running it

@@ -47,3 +47,24 @@ a fork cannot make an entry wrong, and nothing is ever invalidated. Worker CPU a
 share of that read was not measured.
 
 Left alone, the libraries started 64 threads in each worker of a 32-core machine. They are now told not to.
+
+## The same text as in chat mode
+
+Going through both engines' request fields showed that the text endpoint lacks much that the chat endpoint adds: the server's template and
+its defaults, the switch that `reasoning_effort` implies, its own spelling of tools, and on SGLang the model's sampling.
+
+| Option | Verdict |
+| --- | --- |
+| Settings that repeat the server's | Wrong in silence whenever someone forgets one |
+| Send first calls to the chat endpoint | They would meet its hidden aborts and withheld tool calls, which this mode avoids |
+| **Have `/tokenize` render every prompt that extends no parent** | It is the chat endpoint's own rendering, for one more round trip on those calls |
+
+Later turns are still joined in the worker, and need only the way that a reply is opened. The worker has the server render a greeting, and
+tries the templates' known switches until its own ending agrees. If none does, the call is refused. A server that has no `/tokenize`, or hangs up on
+it before the worker has had any answer, gets the worker's own rendering, which only the doctor compares.
+
+`renderers` trims the text and takes calls out of it, even from a request with no tools. It is now asked only where the text starts. A first
+version removed the end token before parsing and put a standard one back, which would have left every gpt-oss call unclosed.
+
+On a real vLLM 0.32, 21 of 22 sets of options gave the same prompt, tokens and text in both modes, or the same refusal. The other set `ignore_eos` and
+turned `skip_special_tokens` off: that server's tool parser removed the special tokens anyway, and token-in mode did not.
