@@ -14,11 +14,12 @@ from unittest.mock import patch
 
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.protocol import timing
-from rollbook.sim.history import NEVER
+from rollbook.sim.history import NEVER, Start
 from rollbook.sim.plants import PLANTS
 from rollbook.sim.run import simulate
 from tests.sim.stage import QUIET, perform
-from tests.sim.test_storage_scripts import followers, log_on, some_calls
+from tests.sim.test_retention import stale_after_two_restores
+from tests.sim.test_storage_scripts import checkpoint, followers, log_on, some_calls
 
 NOTED = Path(__file__).with_name("plant_seeds.json")
 SEARCHED = range(1, 601)
@@ -93,6 +94,58 @@ async def a_client_vanishes_while_its_reply_is_held(stage):
     await stage.requests.commit("c", prepared.epoch)
 
 
+async def a_retry_has_an_older_abandoned_twin(stage):
+    """Two first tries are closed. The client then gives up its first retry, and leaves that socket open."""
+    prompt = stage.fleet.first_prompt()
+
+    async def ask(count):
+        worker = stage.workers[count]
+        connection = stage.fleet.send(prompt, 1, worker, marked=bool(count), pinned=False, count=count)
+        await stage.until(lambda: connection.exchange.call)
+        return connection
+
+    for twin in await ask(0), await ask(0):
+        twin.leave("close")
+    await asyncio.sleep(0.3)
+    (await ask(1)).leave("hidden")
+    await (await ask(2)).over
+    await asyncio.sleep(60)
+
+
+async def a_restored_agent_asks_again_for_an_unconfirmed_reply(stage):
+    lost = stage.send(stage.workers[0])
+    lost.at_step["written"] = lambda: lost.leave("reset")
+    await stage.until(lambda: lost.exchange.settled_at < NEVER)
+    await stage.requests.read_checkpoint(base := await checkpoint(stage, "c"))
+    assert list(base.unconfirmed) == [lost.exchange.call]
+    timeline = await stage.requests.restore("c")
+    stage.world.history.starts[timeline] = Start(base, stage.world.now)
+    await stage.fleet.send(lost.exchange.prompt, timeline, stage.workers[0], marked=False, pinned=False).over
+    await stage.requests.read_checkpoint(await checkpoint(stage, "d"))
+
+
+async def the_gate_closes_as_a_quote_of_the_earlier_twin_enters_it(stage):
+    """The gate closes between the request's entry and the first step of its task."""
+    worker, first = stage.workers[0], await stage.call(stage.workers[0])
+    await stage.send(worker, first.prompt).over
+    await asyncio.sleep(0.5)
+    session = stage.program(worker).session
+    start = session.start
+
+    def start_and_close(*args):
+        attempt = start(*args)
+        session.gate.close(session.gate.epoch)
+        return attempt
+
+    session.start = start_and_close
+    quote = stage.send(worker, stage.fleet.next_prompt(first))
+    await stage.until(lambda: session.gate.closed)
+    prepared = await stage.requests.prepare("c", 0, 28, "refuse")
+    await stage.until(lambda: quote.exchange.ready_at < NEVER)
+    await stage.requests.commit("c", prepared.epoch)
+    await stage.requests.read_checkpoint(stage.world.history.pauses[prepared.epoch])
+
+
 HUNTS = {
     "send_before_fsync": Hunt("durable"),
     "ack_before_fsync": Hunt("durable"),
@@ -139,11 +192,39 @@ HUNTS = {
     "no_pause_timer": leaning("progress", duration_s=3, habits=("walk_away",), think_s=0.3),
     "pause_too_long": Hunt("wait"),
     "lost_worker_ignored": leaning("guessed", faults=("crash",), generate_s=0.5),
-    "seal_ignores_doubt": leaning("exact", habits=("lost_ack",)),
+    "seal_ignores_doubt": leaning("guessed", faults=("crash",), habits=("slow_reader",)),
+    "seal_ignores_sends": leaning("exact", faults=("delays",), generate_s=0.2),
     "late_evidence": leaning("error", habits=("lost_ack", "reset", "words")),
     "no_owed_replay": Hunt("owed"),
     "restore_keeps_later_calls": Hunt("error"),
     "parent_guessed": leaning("parent", habits=("equal_replies", "forks", "unmarked", "reset", "hidden")),
+    "discarded_calls_forgotten": Hunt("parent", {"churns": True}, stale_after_two_restores("ab", "", [])),
+    "word_crosses_restore": leaning("rollouts", habits=("restore", "late_words")),
+    "waiting_word_crosses_restore": leaning("rollouts", habits=("restore", "late_words")),
+    "callless_rollout_omitted": leaning("rollouts"),
+    "without_ignored": leaning("rollouts", habits=("without",)),
+    "first_try_not_overtaken": leaning("abandoned", habits=("held_up",), generate_s=0.3),
+    "equal_counts_evict": leaning("error", habits=("parallel",)),
+    "replaced_try_gets_410": leaning("error", habits=("parallel", "close")),
+    "stale_twin_absorbs_retry": Hunt("abandoned", {"generate_s": 30}, a_retry_has_an_older_abandoned_twin),
+    "reset_means_unread": leaning("exact", habits=("reads_and_resets",)),
+    "silence_refuses": leaning("refusal", weather="calm", pause_limit_s=28, habits=("vanishes",)),
+    "unconfirmed_not_restored": leaning("exact", habits=("reads_and_resets", "restore")),
+    "unconfirmed_never_discarded": Hunt("exact", {}, a_restored_agent_asks_again_for_an_unconfirmed_reply),
+    "unproven_tail_trained": leaning("seen", habits=("stopped", "reports")),
+    "every_tail_left_out": leaning("left_out", habits=("reports",)),
+    "later_delivery_wins": leaning("seen", habits=("parallel", "close", "held_up")),
+    "quote_does_not_outrank": leaning("seen", habits=("parallel",)),
+    "rerun_not_noticed": leaning("seen", habits=("freezes", "restore", "reruns", "reports")),
+    "old_snapshot_not_noticed": leaning("seen", habits=("restore", "old_snapshots")),
+    "used_call_left_behind": leaning("left_out", habits=("freezes", "restore", "parallel")),
+    "left_behind_not_restored": leaning("seen", habits=("freezes", "restore", "reruns"), duration_s=12),
+    "counts_not_saved": leaning(
+        "archive", churns=True, habits=("archives", "parallel", "held_up", "hidden"), agents=3, archive_s=0.03
+    ),
+    "later_proof_counts": leaning("proof"),
+    "quote_dated_late": Hunt("exception", {}, the_gate_closes_as_a_quote_of_the_earlier_twin_enters_it),
+    "shared_turns_trained_twice": leaning("samples", habits=("forks",)),
     "reply_on_a_sighting": Hunt("durable"),
     "kept_seal_released": Hunt("error"),
     "undecided_seal_released": leaning(
@@ -177,6 +258,7 @@ HUNTS = {
     "shelved_endings_skipped": leaning("endings", churns=True, duration_s=3, habits=("words", "follows")),
     "shelved_while_open": Hunt("exception"),
     "trim_ignores_memory": Hunt("book"),
+    "graves_trimmed": leaning("book", churns=True, habits=("deletes",), duration_s=3, purges=True),
     "no_relocation": Hunt("leak"),
     "record_keeps_old_places": leaning(
         "leak",

@@ -9,12 +9,11 @@ from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.cluster.retention import Target
 from rollbook.core.cluster.space import Marks, Room
 from rollbook.core.errors import ApiError
-from rollbook.core.shard import upkeep
 from rollbook.protocol.control.restoring import _leave_timeline, restore
 from rollbook.protocol.control.retention import CheckpointDeleter
 from rollbook.protocol.keepers.space import watch_space
 from rollbook.sim.history import Exchange, History, Pause, Prompt, Start, Word
-from rollbook.sim.plants import Plant
+from rollbook.sim.plants import PLANTS, Plant
 from tests.sim.stage import perform
 from tests.sim.test_storage_scripts import checkpoint
 
@@ -90,21 +89,17 @@ def stale_after_two_restores(early, late, outcomes):
     return script
 
 
-@pytest.mark.parametrize("seed", SEEDS[:3])
-def test_a_forgotten_call_stays_forgotten_after_another_restore(seed):
+@pytest.mark.parametrize(("early", "late"), [("", ""), ("a", ""), ("b", "a"), ("", "abc"), ("ab", "")])
+def test_a_discarded_call_is_remembered_whichever_checkpoints_are_deleted(early, late):
     outcomes = []
-    assert perform(stale_after_two_restores("ab", "", outcomes), seed, churns=True) is None
-    assert outcomes == [None]
-
-
-@pytest.mark.parametrize(("early", "late"), [("", ""), ("a", ""), ("b", ""), ("", "ab"), ("b", "a")])
-def test_a_discarded_call_is_remembered_while_any_older_checkpoint_is_kept(early, late):
-    outcomes = []
-    script = stale_after_two_restores(early, late, outcomes)
-    assert perform(script, 1, churns=True) is None
+    assert perform(stale_after_two_restores(early, late, outcomes), 1, churns=True) is None
     assert outcomes == ["discarded_history"]
-    forgetful = Plant(upkeep._pin, "if discarded and", "if False and")
-    assert perform(script, 1, forgetful, churns=True).check == "parent"
+
+
+@pytest.mark.parametrize(("early", "late"), [("", "abc"), ("ab", "")])
+def test_no_deleted_checkpoint_excuses_forgetting_a_discarded_call(early, late):
+    script = stale_after_two_restores(early, late, [])
+    assert perform(script, 1, PLANTS["discarded_calls_forgotten"], churns=True).check == "parent"
 
 
 @pytest.mark.parametrize(

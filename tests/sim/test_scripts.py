@@ -81,7 +81,7 @@ async def a_first_try_arrives_while_its_retry_is_open(stage):
     assert retry.exchange.read
 
 
-@script(Plant(repeats._overtaken, "return by.has_child and", "return False and"), "a row for nobody")
+@script(Plant(repeats._overtaken, "and by.has_child and", "and False and"), "a row for nobody")
 async def a_first_try_arrives_after_its_client_has_gone_on(stage):
     first, again = keyed_tries(stage)
     await (retry := again()).over
@@ -91,7 +91,7 @@ async def a_first_try_arrives_after_its_client_has_gone_on(stage):
     assert stale.exchange.error == "overtaken", "It made a row for nobody."
 
 
-@script(Plant(repeats._overtaken, "return by.has_child and", "return"), "503 overtaken")
+@script(Plant(repeats._overtaken, "and by.has_child and", "and"), "503 overtaken")
 async def a_first_try_arrives_after_its_retry_was_answered(stage):
     first, again = keyed_tries(stage)
     await (retry := again()).over
@@ -273,7 +273,8 @@ async def a_prepare_waits_for_an_outcome_that_is_late(stage):
 
 
 @script(
-    Plant(Coordinator._conclude, "if any(report.settling", "if False and any(report.settling"), "cancelled"
+    Plant(Coordinator._conclude, "if any(report.settling", "if False and any(report.settling"),
+    "no worker was lost",
 )
 async def a_commit_does_not_doubt_an_outcome_that_is_late(stage):
     async def end_in_the_pause(generate, *args):
@@ -317,8 +318,8 @@ async def a_prepare_waits_until_a_fence_is_on_disk(stage):
     assert replica.leader.confirmed >= fence, "The fence was only in memory."
 
 
-@script(Plant(Coordinator._release, "run.pause.on_doubt", '"refuse"'), "are in doubt", generate_s=3)
-async def a_doubt_that_arises_in_the_commit_is_cancelled(stage):
+@script(Plant(Decision._settle, "call.sending.held and", "False and"), "stayed in doubt", generate_s=3)
+async def a_client_that_goes_silent_at_the_reopening_is_simply_out(stage):
     gone, stays = stage.send(stage.workers[0]), stage.send(stage.workers[1])
 
     async def end_in_the_pause(generate, worker, *args):
@@ -334,7 +335,9 @@ async def a_doubt_that_arises_in_the_commit_is_cancelled(stage):
     gone.at_step["written"] = lambda: gone.leave("silent")
     committed = await stage.requests.commit("c", prepared.epoch)
     assert committed.state == "committed", committed.detail
-    assert committed.doubted == (gone.exchange.prompt.rollout,)
+    assert (committed.doubted, committed.counts.unconfirmed) == ((), 0)
+    [row] = await stage.requests.calls(gone.exchange.prompt.rollout)
+    assert row.fate == "abandoned", "It stayed in doubt."
     pause = stage.world.history.pauses[prepared.epoch]
     await stage.requests.read_checkpoint(pause)
     assert list(pause.rows) == [stays.exchange.call]

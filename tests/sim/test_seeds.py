@@ -22,7 +22,7 @@ from rollbook.sim.shape import (
 SEEDS = min(3000, 250 * len(os.sched_getaffinity(0)))
 AT_A_TIME = 100
 # They show in the trainer's counts and in ambiguous links.
-UNCOUNTED = ("words", "rival", "equal_replies", "deletes", "prunes", "follows")
+UNCOUNTED = ("words", "rival", "equal_replies", "deletes", "prunes", "follows", "reports")
 
 
 @pytest.mark.parametrize("first", range(1000, 1000 + SEEDS, AT_A_TIME))
@@ -44,6 +44,8 @@ def test_a_few_seeds_reach_every_kind_of_trouble():
         *("call.replayed", "send.cut", "send.unknown", "parent.ambiguous", "trainer.cancel"),
         *("trainer.delete.in_a_pause", "trainer.delete.rollout_live", "checkpoint.deleted", "call.reused_id"),
         *("trainer.ending_followed", "trainer.purge", "gone.checkpoint_deleted", "book.relocated"),
+        *("sample.trained", "sample.superseded", "sample.unproven", "sample.left_behind", "book.reburied"),
+        *("checkpoint.unconfirmed_calls", "checkpoint.callless_rollouts", "error.call_replaced"),
         *("disk.began_in_the_middle", "disk.segment_dropped"),
         *("book.compared_after_snapshot", "book.compared_from_the_middle"),
         *("archive.loaded_whole", "archive.loaded_live_first", "archive.compared", "archive.inherited"),

@@ -26,7 +26,7 @@ from rollbook.protocol.view import View
 from rollbook.sim.books import check_books
 from rollbook.sim.disk import Mount
 from rollbook.sim.history import Prompt
-from rollbook.sim.plants import Plant
+from rollbook.sim.plants import PLANTS, Plant
 from tests.sim.stage import perform
 from tests.sim.test_scripts import SEEDS, SEEDS_WITHOUT_FIX, recover_from
 
@@ -96,7 +96,7 @@ async def a_disk_is_lost_while_a_voter_that_was_away_catches_up(stage):
     await some_calls(stage, 1)
 
 
-@script(Plant(Janitor._compact, " + min(self._residue, shard.live_bytes)", ""), "without end")
+@script(Plant(Janitor._compact, "self._residue, shard.live_bytes", "0, 0"), "without end")
 async def compaction_rests_when_moving_rows_makes_as_much_waste_as_it_frees(stage):
     with patch.object(janitor, "WASTE", janitor.WASTE_WHEN_CROWDED):
         await some_calls(stage, 60)
@@ -137,7 +137,7 @@ async def a_segment_that_fills_in_a_pause_ends_after_it(stage):
         await stage.until(lambda: log.segments[-1] > last)
 
 
-@script(Plant(Janitor._shelve_idle, "upkeep.left_behind(book, rollout)", "False"), "still in memory")
+@script(Plant(Janitor._shelve_idle, "upkeep.discarded_whole(book, rollout)", "False"), "still in memory")
 async def a_rollout_that_a_restore_discarded_is_freed_without_waiting_to_be_idle(stage):
     with patch.object(timing, "SHELVE_IDLE", 120):
         [kept], pause = await some_calls(stage, 1), await checkpoint(stage, "c")
@@ -224,7 +224,7 @@ async def a_new_leader_finishes_a_sweep(stage):
             await stage.until(lambda: dead)
         stage.faults.heal()
         await stage.health()
-        await stage.until(lambda: not log_on(stage, stage.leader).book.shelf.card(rollout).calls)
+        await stage.until(lambda: not log_on(stage, stage.leader).book.shelf.card(rollout))
 
 
 @script(
@@ -450,7 +450,10 @@ async def a_copy_is_removed_while_it_is_read(stage):
     await asyncio.sleep(1)
 
 
-@script(Plant(upkeep._pin, "if discarded and", "if False and"), "is unresolved")
+@script(
+    Plant(upkeep._pin, "if discarded and", "if False and", PLANTS["discarded_calls_forgotten"]),
+    "is unresolved",
+)
 async def a_stale_client_is_told_so_after_compaction(stage):
     await checkpoint(stage, "c")
     [discarded] = await some_calls(stage, 1)
@@ -478,24 +481,40 @@ async def damage_that_no_peer_can_mend_is_reported_while_it_lasts(stage):
     await stage.health()
 
 
-@script(Plant(upkeep._card, "- rollout.buried >=", ">="), "too soon")
-async def a_tombstone_lasts_for_so_many_rollouts(stage):
-    async def admitted():
-        await trim_past(stage, log_on(stage, stage.leader).end)  # Compaction has looked at every rollout.
-        connection = stage.send(stage.workers[0], first.prompt)
-        await connection.over
-        return connection.exchange.error != "rollout_ended"
-
-    upkeep.TOMBSTONE_ROLLOUTS = 4  # `play` puts it back.
+@script(PLANTS["no_tombstone"], "was admitted")
+@script(PLANTS["graves_trimmed"], "was admitted")
+async def a_deleted_rollout_is_turned_away_by_copies_that_have_only_the_log(stage):
+    upkeep.TOMBSTONE_ROLLOUTS = 0  # As if any number of rollouts had come since. `play` puts it back.
     [first] = await some_calls(stage, 1)
     await stage.requests.declare("cancel", first.prompt.rollout)
     await stage.requests.delete_rollout(first.prompt.rollout)
     await asyncio.sleep(1)
-    await some_calls(stage, 3)
-    assert not await admitted(), "It was forgotten too soon."
+    await trim_past(stage, log_on(stage, stage.leader).end)
+    for name in map(keeper_name, stage.cluster.hosts):
+        stage.faults.lost_index(name)
+    stage.faults.heal()
+    await stage.health()
+    late = stage.send(stage.workers[0], first.prompt)
+    await late.over
+    assert late.exchange.error == "rollout_ended", "It was admitted."
+
+
+@script(Plant(upkeep._card, "- rollout.buried >=", ">="), "too soon")
+async def an_id_with_no_call_is_remembered_for_so_many_rollouts(stage):
+    """Meanwhile, a late copy of the trainer's request does nothing."""
+
+    async def remembered():
+        await trim_past(stage, log_on(stage, stage.leader).end)  # Compaction has looked at every rollout.
+        return bool(log_on(stage, stage.leader).book.shelf.card("r"))
+
+    upkeep.TOMBSTONE_ROLLOUTS = 4  # `play` puts it back.
     await some_calls(stage, 1)
-    assert await admitted()
-    stage.world.history.exchanges.pop()  # To the oracle, an id names one rollout in each timeline.
+    await stage.requests.declare("abandon", "r")
+    await asyncio.sleep(1)
+    await some_calls(stage, 3)
+    assert await remembered(), "It was forgotten too soon."
+    await some_calls(stage, 1)
+    assert not await remembered()
 
 
 @script(Plant(Quorum._count, ".end for host in counted])[-needed]", ".end for host in counted])[-1]"), "lost")
@@ -528,7 +547,7 @@ async def a_lost_arrival_comes_again_and_gets_another_parent(stage):
         return await ask(shard, command, *args)
 
     stage.world.habits.add("equal_replies")
-    worker, root, asked, repeated = stage.workers[0], Prompt("r", b"\1\1", None), [], False
+    worker, root, asked, repeated = stage.workers[0], Prompt("r", b"\1\1\1\1", None), [], False
     ledger, parent = stage.program(worker).session.ledger, await call(root)
     await asyncio.sleep(1)
     child = stage.send(worker, stage.fleet.next_prompt(parent))

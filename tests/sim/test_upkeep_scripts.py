@@ -125,9 +125,7 @@ async def samples_are_asked_for_while_other_rollouts_are_still_to_come(stage):
     await finish()
 
 
-@script(
-    Plant(upkeep._card, "if present.deleted_in or present.other_attempts:", "if True:"), "hidden", **ARCHIVING
-)
+@script(Plant(upkeep._card, "if present.other_attempts:", "if True:"), "hidden", **ARCHIVING)
 async def a_rollout_is_tidied_away_before_its_ending_is_loaded(stage):
     for rollout in ("x", "y"):  # They fill a block, so it is loaded late.
         await stage.requests.declare("abandon", rollout)

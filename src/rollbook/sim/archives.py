@@ -20,7 +20,7 @@ from rollbook.sim.agents import Fleet
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.history import NEVER, Pause
 from rollbook.sim.oracle import live
-from rollbook.sim.requests import Gone, Requests, collect
+from rollbook.sim.requests import Gone, Requests, checkpoint_samples, collect, unconfirmed_calls
 from rollbook.sim.world import World
 
 T = TypeVar("T")
@@ -171,6 +171,14 @@ class Archives:
                 lambda shards, found: collect(records.checkpoint_calls(shards, whole(found), with_data=True))
             )
             live.check_loaded_rows(world, pause, await self._ask("rows of the loaded", pause, listing_rows))
+            doubts = reader(lambda shards, found: unconfirmed_calls(shards, whole(found)))
+            samples = reader(lambda shards, found: checkpoint_samples(shards, whole(found)))
+            live.check_loaded_samples(
+                world,
+                pause,
+                await self._ask("unconfirmed calls of the loaded", pause, doubts),
+                await self._ask("samples of the loaded", pause, samples),
+            )
             world.counts["archive.compared"] += 1
 
     async def audit(self) -> None:

@@ -6,7 +6,7 @@ from zlib import crc32
 
 from rollbook.core import facts
 from rollbook.core.call import Stored
-from rollbook.core.shard import frames, upkeep
+from rollbook.core.shard import frames, graves, upkeep
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.rollout import Rollout
 from rollbook.protocol.keepers.log import Log
@@ -22,11 +22,18 @@ class Fold:
     def __init__(self, data: bytes) -> None:
         self.data = data
         self.book = Book()
-        self.relocations = 0
+        self.relocations = self.reburials = 0
+        self._graves: dict[str, int] = {}
+        """Where the log last has each."""
         for frame in frames.split(data, 0):
             for fact in frame.facts:
                 self.book.apply(fact, frame.start)
                 self.relocations += _moves_rows(fact)
+                if isinstance(fact, facts.Buried):
+                    self._graves[fact.grave.rollout] = frame.start
+                elif isinstance(fact, facts.Reburied):
+                    self.reburials += len(fact.graves)
+                    self._graves |= {grave.rollout: frame.start for grave in fact.graves}
 
     def read(self, stored: Stored) -> bytes:
         start = stored.entry + frames.HEADER_SIZE
@@ -44,9 +51,12 @@ class Fold:
         for stored in needed:
             if stored.entry < book.summary.start or crc32(self.read(stored)) != stored.crc:
                 return f"needs {stored}, which the log from {book.summary.start} on lacks"
+        if lost := [rollout for rollout, position in self._graves.items() if position < book.summary.start]:
+            return f"has the graves of {lost} only before the log's start"
         if not book.summary.pinned and any(card.pin or upkeep.suspect(book, card) for card in cards):
             return "has cards to sweep, and says that it has none"
         live = sum(card.size for card in cards) + sum(each.size for each in book.rollouts.values())
+        live += sum(map(graves.size_of, book.shelf.graves("", _ALL)))
         if live != book.summary.live_bytes:
             return f"counts {book.summary.live_bytes} live bytes, and has {live}"
         return None
@@ -65,6 +75,7 @@ def _contents(book: Book) -> dict[str, object]:
         "summary": book.summary,
         "unsettled calls": book.unsettled,
         "cards": shelf.cards(None, _ALL),
+        "graves": shelf.graves("", _ALL),
         "orders": (shelf.by_number(0, _ALL), shelf.by_ending(0, _ALL), shelf.by_age(_ALL)),
         "rollouts": {
             id: (

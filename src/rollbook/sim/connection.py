@@ -6,18 +6,19 @@ The worker's end learns of the client's end only after a delay, or not at all.
 import asyncio
 from collections.abc import Callable
 from contextlib import AbstractContextManager, nullcontext
-from hashlib import blake2b
 
 from rollbook.core.cluster.placement import host_of
 from rollbook.core.commands import Draft
 from rollbook.core.errors import ApiError
-from rollbook.core.lineage import Fingerprint, Mark
+from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest
 from rollbook.protocol.ports import Presence, Progress
 from rollbook.protocol.waiting import resolve
 from rollbook.protocol.workers.worker import Worker
+from rollbook.sim import engine
 from rollbook.sim.cluster import Cluster, Life
-from rollbook.sim.history import NEVER, Exchange, Generated
+from rollbook.sim.history import NEVER, Exchange
+from rollbook.sim.loop import Loop
 from rollbook.sim.oracle import live
 from rollbook.sim.world import World
 
@@ -25,21 +26,21 @@ _REPLY_BYTES = 4
 _KEEP_ALIVE_S = 1.0
 
 
-def digest(*parts: bytes) -> bytes:
-    return blake2b(b"|".join(parts), digest_size=6).digest()
-
-
 class Connection:
     """The protocol's `Caller`, and the agent's socket."""
 
-    def __init__(self, world: World, cluster: Cluster, exchange: Exchange, *, pinned: bool) -> None:
+    def __init__(
+        self, world: World, cluster: Cluster, exchange: Exchange, process: Loop, *, pinned: bool
+    ) -> None:
         self._world = world
         self._cluster = cluster
         self._after = world.scheduler.after
         self.exchange = exchange
+        self.process = process
+        """The agent's, which reads what its kernel has taken only while it runs."""
         self.pinned = pinned
         """The timeline is in the URL."""
-        self.over: asyncio.Future[None] = world.loop.create_future()
+        self.over: asyncio.Future[None] = process.create_future()
         """The agent has a reply or an error, or has left."""
         self.at_step: dict[str, Callable[[], object]] = {}
         self.never_reads = False
@@ -54,7 +55,12 @@ class Connection:
         """The worker's kernel has had a reset."""
         self._reset = False
         self._unacknowledged = _REPLY_BYTES
-        self._after(world.latency(), self._arrive)
+        self._arrival = self._after(world.latency(), self._arrive)
+
+    def hold_up(self, seconds: float) -> None:
+        """The request is slow to arrive, as from a proxy's queue."""
+        self._arrival.cancel()
+        self._after(seconds, self._arrive)
 
     # The agent's end
 
@@ -62,6 +68,9 @@ class Connection:
         """`close`, `reset`, go `silent`, or give up `hidden` behind a proxy that keeps the connection."""
         self._note("leaves: %s", how)
         resolve(self.over)
+        self._hang_up(how)
+
+    def _hang_up(self, how: str) -> None:
         if how == "silent":
             probe_at = self._world.now + _KEEP_ALIVE_S * self._world.random.random()
             self.exchange.silent_at = min(self.exchange.silent_at, probe_at)
@@ -79,15 +88,26 @@ class Connection:
             self._after(world.latency(), self._hear_ack, left)
             self._after(world.random.uniform(0.01, 0.4), self._receive, left - 1)
         else:
-            exchange.taken_at, exchange.read = world.now, not self.over.done()
-            self._note("has the reply" if exchange.read else "is answered, but the agent has left")
-            resolve(self.over)
+            exchange.taken_at = world.now
+            self._note("is taken by the agent's kernel")
+            self.process.call_soon(self._read)
             if world.tends("lost_ack", 0.3 if self._cluster.store.run.pause else 0.06):
-                self.leave(world.random.choice(("silent", "reset")))
+                self._hang_up(world.random.choice(("silent", "reset")))
+            elif world.tends("reads_and_resets", 0.1):
+                self._hang_up("reset")
             else:
                 self._after(world.latency(), self._hear_ack, 0)
 
+    def _read(self) -> None:
+        if not self.over.done():
+            self._note("is read")
+            self.exchange.read = True
+            resolve(self.over)
+
     def _end(self, error: str) -> None:
+        self.process.call_soon(self._fail, error)
+
+    def _fail(self, error: str) -> None:
         if not self.over.done() and self.exchange.written_at == NEVER:
             self._note("fails: %s", error)
             self.exchange.error = error
@@ -115,6 +135,7 @@ class Connection:
             await worker.serve(request, self)
         except ApiError as error:
             live.check_error(self._world, exchange, error)
+            exchange.final = error.status == 410
             self._after(self._world.latency(), self._end, error.code)
         finally:
             self._stop_waiting()
@@ -160,22 +181,17 @@ class Connection:
         return nullcontext()
 
     async def generate(self, call: str, basis: bytes | None) -> Draft:
-        world, prompt = self._world, self.exchange.prompt
+        world = self._world
         self._admit(call, replay=False)
-        name = call.encode()
-        equal = "equal_replies" in world.habits and prompt.digest[0] % 2
-        ids = digest(prompt.quote.ids if prompt.quote else b"", b"" if prompt.digest[1] % 2 else name)
-        mark = Mark(digest(prompt.digest, b"" if equal else name), ids, b"")
-        row = b"<%b>%b" % (name, world.random.randbytes(world.random.randrange(60)))
-        world.history.calls[call] = Generated(self.exchange, mark, row)
+        made = world.history.calls[call] = engine.generate(world, self.exchange, call, basis)
         live.check_basis(world, self.exchange, basis)
         await asyncio.sleep(world.about(world.shape.generate_s))
         if world.tends("model_errors", 0.05):
             raise ApiError(503, "model_failed", "The engine failed.")
-        return Draft(mark, name, row)
+        return Draft(made.mark, call.encode(), made.row)
 
     def recall(self, row: bytes) -> None:
-        self._admit(row[1 : row.find(b">")].decode(errors="replace"), replay=True)
+        self._admit(engine.call_of(row), replay=True)
         self._world.counts["call.replayed"] += 1
         live.check_replay(self._world, self.exchange, row)
 
@@ -217,6 +233,7 @@ class Connection:
 
     def release(self, *, reset: bool) -> bool:
         withheld = reset and self.never_reads and not self.exchange.seen
+        self.exchange.settled_at = self._world.now
         self.exchange.seen = "cut" if withheld else self.exchange.seen
         self._world.counts[f"send.{self.exchange.seen or 'unknown'}"] += 1
         self._note("is settled as %s", self.exchange.seen)

@@ -50,6 +50,7 @@ def _history_until(base: Pause, old: History) -> History:
         loading_until=0.0,
         endings={},
         listings=[],
+        harvests=[],
         final=None,
     )
 

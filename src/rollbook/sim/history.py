@@ -1,15 +1,16 @@
 """What clients and trainers saw, for the oracle to judge. What has not happened has the time `NEVER`."""
 
 from dataclasses import dataclass, field
-from math import inf as NEVER
+from math import inf
 from typing import Literal, NamedTuple
 
 from rollbook.core.call import Incarnation
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import Resumable, Row
 from rollbook.core.lineage import Mark
+from rollbook.core.worker.samples import LeftOut, Sample
 
-__all__ = ["NEVER", "Exchange", "Generated", "History", "Listing", "Pause", "Prompt", "Start", "Word"]
+NEVER = inf
 
 
 class Prompt(NamedTuple):
@@ -33,6 +34,8 @@ class Exchange:
     marked: bool
     worker: str
     sent_at: float
+    count: int | None = None
+    """Its SDK's count of the tries before it."""
     arrived_at: float = NEVER
     admitted_at: float = NEVER
     """When it reached the model, or its replay was read."""
@@ -46,16 +49,22 @@ class Exchange:
     taken_at: float = NEVER
     """When the client's end of the connection had the whole reply."""
     read: bool = False
-    """The agent itself got it."""
+    """The agent's process got it, and not only its kernel."""
     seen: Literal["taken", "cut"] | None = None
     """What the worker's socket showed of that."""
+    settled_at: float = NEVER
+    """When the worker stopped watching that socket."""
     silent_at: float = NEVER
     """When a keep-alive probe would first show that the client has vanished."""
     error: str | None = None
+    final: bool = False
+    """Its error was one that no client retries."""
 
     @property
     def retry(self) -> int | None:
         """Not every client counts."""
+        if self.count is not None:
+            return self.count
         return 1 if self.marked else 0 if self.number % 2 else None
 
     def __str__(self) -> str:
@@ -66,6 +75,27 @@ class Generated(NamedTuple):
     exchange: Exchange
     mark: Mark
     row: bytes
+    prompt: bytes = b""
+    reply: bytes = b""
+    """Their tokens, packed."""
+
+
+class Yield(NamedTuple):
+    """What a trainer gets to learn from one rollout."""
+
+    parents: dict[str, str | None]
+    """Of each delivered call."""
+    samples: list[Sample]
+    left_out: list[LeftOut]
+
+
+class Harvested(NamedTuple):
+    """Samples of the live run."""
+
+    timeline: int
+    asked_at: float
+    answered_at: float
+    rollouts: dict[str, Yield]
 
 
 @dataclass(slots=True)
@@ -78,6 +108,8 @@ class Word:
     timeline: int
     asked_at: float
     answered_at: float = NEVER
+    unknown: bool = False
+    """The ledger said that it has no such call."""
 
 
 @dataclass(slots=True)
@@ -101,6 +133,11 @@ class Pause:
     """The original has gone, and the cluster may have a copy from an archive."""
     rows: dict[str, Row] | None = None
     rollouts: dict[str, Resumable] | None = None
+    unconfirmed: dict[str, str] = field(default_factory=dict)
+    """The rollout of each such call. It is read with the rows, as are the samples."""
+    samples: dict[str, Yield] = field(default_factory=dict)
+    without: list[str] = field(default_factory=list)
+    """The rollouts whose snapshots failed."""
 
 
 class Start(NamedTuple):
@@ -142,10 +179,15 @@ class History:
     bases: dict[int, Pause] = field(default_factory=dict)
     """What each timeline was restored from, as the control store recorded it before any trainer heard."""
     listings: list[Listing] = field(default_factory=list)
+    harvests: list[Harvested] = field(default_factory=list)
+    tangled: set[str] = field(default_factory=set)
+    """The rollouts that are not one agent's one line of thought: forked, edited, reused or set back."""
     final: Listing | None = None
     """Every row, read once nothing was moving."""
     cancelling_since: float = NEVER
     """When a trainer first prepared with `on_doubt=cancel`."""
+    keeping_since: float = NEVER
+    """The same for `on_doubt=keep`."""
     doubted: set[str] = field(default_factory=set)
     """The rollouts that any checkpoint has named so."""
     left_roster: dict[Incarnation, float] = field(default_factory=dict)

@@ -14,14 +14,17 @@ from typing import Any, NamedTuple
 
 from rollbook.archive.archivist import Archivist
 from rollbook.core.cluster import retention, run
-from rollbook.core.shard import queries, repeats, takeover, transfer, upkeep
+from rollbook.core.saved import SavedCall
+from rollbook.core.shard import evidence, queries, repeats, takeover, transfer, upkeep
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.lookup import Lookup
 from rollbook.core.shard.rollout import Branch
 from rollbook.core.shard.rules import Decision
 from rollbook.core.shard.shelf import Shelf
+from rollbook.core.worker import samples
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol.control.coordinator import Coordinator
+from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.keepers import membership
 from rollbook.protocol.keepers.janitor import Janitor
 from rollbook.protocol.keepers.leader import Leader
@@ -30,6 +33,7 @@ from rollbook.protocol.keepers.quorum import Quorum
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.session import Session
+from rollbook.protocol.workers.worker import Worker
 
 
 class Plant(NamedTuple):
@@ -84,7 +88,9 @@ PLANTS = {
     ),
     "stale_permission": Plant(Attempt._permission, "now() - asked < timing.FRESH_PERMISSION", "True"),
     "straggler_not_awaited": Plant(Coordinator._ask_shards, "answer.straggling_s for", "0 for"),
-    "retry_evicts_nothing": Plant(Decision._arrive, 'self._evict(earlier, "retried")', "pass"),
+    "retry_evicts_nothing": Plant(
+        Decision._arrive, "if action is not Action.NEW:", "if action is Action.REPLAY:"
+    ),
     # The barrier
     "replies_not_held": Plant(Gate.ready, "if self.closed:", "if False:"),
     "admission_not_closed": Plant(Gate.enter, "if self.closed", "if False"),
@@ -98,33 +104,81 @@ PLANTS = {
         Plant(Attempt._admission, "arrived + timing.ADMISSION", "arrived + 999"),
     ),
     "lost_worker_ignored": Plant(run.evict, "if not run.pause:", "if True:"),
-    "seal_ignores_doubt": Plant(queries.undecided, "call.state is IN_DOUBT and", "False and"),
+    "seal_ignores_doubt": Plant(
+        queries.answer,
+        "call.lost_with_worker",
+        "False",
+        Plant(queries.undecided, "call.lost_with_worker and", "False and"),
+    ),
+    "seal_ignores_sends": Plant(queries.undecided, "call.state is not DELIVERED and", "False and"),
     "late_evidence": Plant(Book.apply, "max(shard.open_epoch, fact.epoch + 1)", "shard.open_epoch"),
     # Restores and lineage
-    "no_owed_replay": Plant(repeats._action, "in (OPEN, DROPPED)", "in (OPEN, DROPPED, OWED)"),
+    "no_owed_replay": Plant(
+        repeats.find_repeat, "if call.listed and", "if call.listed and call.state is not OWED and"
+    ),
     "restore_keeps_later_calls": Plant(
         Branch.restored, "call.in_checkpoint(epoch)", "call.state is DELIVERED"
     ),
     "parent_guessed": Plant(Decision._parent, "if len(present) > 1:", "if False:"),
+    "discarded_calls_forgotten": Plant(Lookup.echoes, "return known is not None and", "return False and"),
+    "word_crosses_restore": Plant(Shards.require_timeline, "if not timeline:", "if True:"),
+    "waiting_word_crosses_restore": Plant(Worker.require_present, "if reached +", "if False and reached +"),
+    "callless_rollout_omitted": Plant(Decision._arrive, "if not 0 < branch.begun_in <= epoch:", "if False:"),
+    "without_ignored": Plant(Decision._exclude, "in command.rollouts:", "in ():"),
+    # Retries with no key
+    "first_try_not_overtaken": Plant(repeats.find_repeat, "if not request.key and (", "if False and ("),
+    "equal_counts_evict": Plant(
+        repeats.find_repeat, "call.count < count", "call.count < count + (count > 0)"
+    ),
+    "replaced_try_gets_410": Plant(Decision._arrive, "if request.key else commands.DISPLACED", ""),
+    "stale_twin_absorbs_retry": Plant(repeats.find_repeat, "call.count == count - 1, ", ""),
+    # Unconfirmed calls
+    "reset_means_unread": Plant(evidence.note_outcome, "event in (CUT, UNKNOWN)", "event is UNKNOWN"),
+    "silence_refuses": Plant(queries.answer, "call.lost_with_worker", "call.state is IN_DOUBT"),
+    "unconfirmed_not_restored": Plant(
+        Branch.restored, "(ended and call.unconfirmed_in", "(call.unconfirmed_in"
+    ),
+    "unconfirmed_never_discarded": Plant(Decision._arrive, "if call.state is UNCONFIRMED:", "if False:"),
+    # Samples
+    "unproven_tail_trained": Plant(evidence.judge, "and tail_is_suspect", "and False"),
+    "every_tail_left_out": Plant(evidence.judge, "and tail_is_suspect", "and ended"),
+    "later_delivery_wins": Plant(evidence.judge, "count_in(call.tries, epoch)", "0"),
+    "quote_does_not_outrank": Plant(evidence.judge, 'rank = proofs[call.id] != "socket"', "rank = False"),
+    "rerun_not_noticed": Plant(evidence.note_new_call, "in branch.take_inherited_siblings(new)", "in ()"),
+    "old_snapshot_not_noticed": Plant(evidence.note_new_call, "if call.parent.id in passed:", "if False:"),
+    "used_call_left_behind": Plant(evidence.note_use, "if call.inherited:", "if False:"),
+    "left_behind_not_restored": Plant(
+        Branch.restored, "left_behind=call.left_behind and", "left_behind=() and"
+    ),
+    "counts_not_saved": Plant(SavedCall.revived, "tries=self.tries", "tries=()"),
+    "later_proof_counts": Plant(evidence._proofs, "0 < since <= (epoch or since)", "0 < since"),
+    "quote_dated_late": Plant(
+        Attempt._admission,
+        "self._epoch)",
+        "self._gate.open_epoch)",
+        Plant(evidence._proofs, " or call.id in parents", ""),
+    ),
+    "shared_turns_trained_twice": Plant(samples._sample, "split is None,", "True,"),
     # Deletions
     "kept_seal_released": Plant(Janitor._release, "(timeline, epoch) not in kept", "True"),
     "undecided_seal_released": Plant(Janitor._release, "epoch < run.epoch and", ""),
     "seals_never_released": Plant(Janitor._free_deleted, "await self._release()", "pass"),
     "no_sweep": Plant(Janitor._sweep, "upkeep.suspect(book, card)", "False"),
     "pin_ignored": Plant(upkeep._pin, "if first < end and", "if False and"),
-    "freed_during_the_pause": Plant(upkeep.shelve, "_deleted_in(book, rollout) <= decided", "True"),
+    "freed_during_the_pause": Plant(upkeep.shelve, "_settled_in(book, rollout) <= decided", "True"),
     "deletion_ignores_the_pause": Plant(Decision._delete, "max(command.epoch,", "max(0,"),
     "struck_in_the_pause": Plant(Decision._delete, "epoch <= command.decided and ", ""),
     "card_deletions_ignored": Plant(Lookup.unpack, "in card.deletions", "in ()"),
     "deletion_does_nothing": Plant(Decision._delete, "self.add(facts.Deleted(command.rollout, epoch))", "0"),
     "restore_keeps_a_deletion": Plant(Branch.restored, "self.deleted_by(epoch)", "self.deleted_in"),
-    "no_tombstone": Plant(upkeep._card, " and not present.deleted_in and not present.other_attempts", ""),
+    "no_tombstone": Plant(upkeep._put, "if not card:", "if False:"),
     "tombstones_stay": Plant(upkeep._card, ">= TOMBSTONE_ROLLOUTS", "< 0"),
     "keep_last_keeps_one": Plant(retention.surplus, "[-keep_last:]", "[-1:]"),
     "shelved_endings_skipped": Plant(Book.by_ending, " + self.shelf.by_ending(first, PAGE_ROLLOUTS + 1)", ""),
     # Storage
     "shelved_while_open": Plant(upkeep.shelve, "id not in busy and", ""),
     "trim_ignores_memory": Plant(upkeep.oldest, "in_memory + ", ""),
+    "graves_trimmed": Plant(Janitor._compact, " shard.graves_from or log.end,", ""),
     "no_relocation": Plant(Janitor._compact, "size - shard.live_bytes <= allowed", "True"),
     "record_keeps_old_places": Plant(upkeep.shelve, "None if moves is not None else was", "was"),
     "snapshot_omits_open_calls": Plant(Book._resume, "in snapshot.unsettled", "in ()"),

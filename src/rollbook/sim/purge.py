@@ -1,10 +1,11 @@
-"""The end of some runs: the trainer deletes everything, and the shards must give it all back."""
+"""The end of some runs: the trainer deletes everything, and the shards must give back all but the graves."""
 
 import asyncio
 from collections.abc import Callable
 
 from rollbook.core.call import DELIVERED
 from rollbook.core.shard import upkeep
+from rollbook.protocol.keepers import janitor
 from rollbook.protocol.keepers.log import Log
 from rollbook.sim.agents import Fleet
 from rollbook.sim.books import Fold, copies, whole_log
@@ -15,6 +16,8 @@ from rollbook.sim.world import World
 _PATIENCE_S = 60
 _SEGMENTS_LEFT = 2
 """A shard may waste one segment, beside the one that it is writing."""
+_LOG_PER_GRAVE = 4
+"""Half of a log may be waste, and as much again as is live may be waste that moving it would only renew."""
 
 
 class Purge:
@@ -30,7 +33,9 @@ class Purge:
         assert history.final
         listed = [row.rollout for row in history.final.rows]
         ended = [word.rollout for word in history.words if word.kind in ("cancel", "finish")]
-        await self._delete(listed + ended + sorted(history.doubted))
+        ended += [rollout for base in history.bases.values() for rollout in base.without]
+        last = max(history.kept(), key=lambda pause: pause.began_at)
+        await self._delete(listed + list(last.rollouts or ()) + ended + sorted(history.doubted))
         while kept := [each for each in await requests.checkpoints() if each.state == "committed"]:
             await requests.delete_checkpoint(history.pauses[kept[0].epoch])
         await self._await(self._rows_left)
@@ -42,6 +47,8 @@ class Purge:
         self._numbered = {shard: log.book.summary.numbered for shard, log in self._leading_logs().items()}
         upkeep.TOMBSTONE_ROLLOUTS = 0  # As if any number of rollouts had come since. `play` puts it back.
         await self._await(self._anything_left, busy=True)
+        for rollout in listed[-1:]:
+            await self._call_late(rollout)
         world.counts["trainer.purge"] += 1
 
     async def _delete(self, rollouts: list[str]) -> None:
@@ -103,8 +110,9 @@ class Purge:
             book, file = log.book, self._cluster.drives[host].files[shard]
             if left := [*book.rollouts, *(card.rollout for card in book.shelf.cards(None, 3))]:
                 return f"the copy of shard {shard} on {host} remembers {left}"
-            if book.summary.blocks or book.summary.live_bytes or len(file.index) > 1:
+            graves, size = book.shelf.graves("", 10**9), book.summary.grave_bytes
+            if book.summary.blocks or book.summary.live_bytes > size or len(file.index) > 1 + len(graves):
                 return f"the copy of shard {shard} on {host} still counts or indexes rollouts"
-            if len(file.segments) > _SEGMENTS_LEFT:
+            if len(file.segments) > _SEGMENTS_LEFT + _LOG_PER_GRAVE * size / janitor.SEGMENT_BYTES:
                 return f"the copy of shard {shard} on {host} has {len(file.segments)} segments"
         return None

@@ -1,9 +1,11 @@
 """The trainer's client: it repeats each control request, on any worker, until it has an answer."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import suppress
-from typing import Any, TypeVar
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, Generic, TypeVar
 
 from rollbook.core.cluster.retention import Outcome, Target
 from rollbook.core.cluster.run import Checkpoint, OnDoubt
@@ -18,8 +20,9 @@ from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.waiting import every
 from rollbook.protocol.workers.session import Session
 from rollbook.protocol.workers.worker import Worker
+from rollbook.sim import samples
 from rollbook.sim.cluster import Cluster
-from rollbook.sim.history import NEVER, Listing, Pause, Word
+from rollbook.sim.history import NEVER, Harvested, Listing, Pause, Word, Yield
 from rollbook.sim.oracle import live
 from rollbook.sim.world import World
 
@@ -32,6 +35,19 @@ class Gone(Exception):
     pass
 
 
+Handler = Callable[[Worker, Session], Awaitable[T]]
+
+
+@dataclass
+class OnArrival(Generic[T]):
+    """A request whose handling depends on when it reached the host, by that host's clock."""
+
+    handler: Callable[[float], Handler[T]]
+
+
+Work = Handler[T] | OnArrival[T]
+
+
 class Requests:
     def __init__(self, world: World, cluster: Cluster) -> None:
         self._world = world
@@ -41,9 +57,7 @@ class Requests:
         """0 while a restore is under way."""
         self._places: dict[int, Places] = {}
 
-    async def ask(
-        self, what: str, work: Callable[[Worker, Session], Awaitable[T]], gone: Callable[[], bool] = bool
-    ) -> T:
+    async def ask(self, what: str, work: Work[T], gone: Callable[[], bool] = bool) -> T:
         """Raises `ApiError` for any status but 200, 503 and a checkpoint's 409.
 
         Raises `Gone` if the error says that the subject was deleted, and `gone` that it may have been.
@@ -74,14 +88,15 @@ class Requests:
             else:
                 await asyncio.sleep(world.about(0.03))
 
-    def _arrive(
-        self, name: str, work: Callable[[Worker, Session], Awaitable[object]], answer: asyncio.Future[Any]
-    ) -> None:
-        world = self._world
+    def _arrive(self, name: str, work: Work[Any], answer: asyncio.Future[Any], queued_s: float = 0) -> None:
+        world, life = self._world, self._cluster.lives.get(name)
+        handler = work.handler(life.loop.time() if life else 0) if isinstance(work, OnArrival) else work
 
         async def handle(worker: Worker) -> None:
+            if queued_s:
+                await asyncio.sleep(queued_s)
             try:
-                result = await work(worker, await worker.enrolled())
+                result = await handler(worker, await worker.enrolled())
             except NotReached as missed:
                 result = missed.checkpoint
             except ControlUnavailable as error:
@@ -110,6 +125,8 @@ class Requests:
     async def prepare(self, name: str, drain_s: float, limit_s: float, on_doubt: OnDoubt) -> Checkpoint:
         if on_doubt == "cancel":
             self._history.cancelling_since = min(self._history.cancelling_since, self._world.now)
+        if on_doubt == "keep":
+            self._history.keeping_since = min(self._history.keeping_since, self._world.now)
         what = f"prepare {name} within {limit_s:g} s, on doubt {on_doubt}"
         id = f"{self._world.random.getrandbits(64):x}" if self._world.tends("request_ids", 0.8) else None
         checkpoint = await self._coordinate(
@@ -121,10 +138,13 @@ class Requests:
             self._world.moment("prepared", "trainer")
         return checkpoint
 
-    async def commit(self, name: str, epoch: int) -> Checkpoint:
+    async def commit(self, name: str, epoch: int, without: Sequence[str] = ()) -> Checkpoint:
         pause = self._history.pauses[epoch]
+        pause.without += without
         pause.commit_asked_at = min(pause.commit_asked_at, self._world.now)
-        return await self._coordinate(f"commit {name} {epoch}", name, lambda c: c.commit(name, epoch, b"{}"))
+        return await self._coordinate(
+            f"commit {name} {epoch} without {without}", name, lambda c: c.commit(name, epoch, b"{}", without)
+        )
 
     async def abort(self, name: str, epoch: int) -> Checkpoint:
         return await self._coordinate(f"abort {name} {epoch}", name, lambda c: c.abort(name, epoch))
@@ -213,18 +233,42 @@ class Requests:
         assert checkpoint
         if pause.archived:
             return
+
+        async def read(what: str, work: Callable[[Shards], Awaitable[T]]) -> T:
+            return await self.ask(
+                f"{what} of {pause.name}", lambda _, s: work(Shards(s)), lambda: pause.deleted_at < NEVER
+            )
+
         with suppress(Gone):
-            rows = await self.ask(
-                f"rows of {pause.name}",
-                lambda _, s: collect(records.checkpoint_calls(Shards(s), checkpoint, with_data=True)),
-                lambda: pause.deleted_at < NEVER,
+            contents = live.Contents(
+                await read(
+                    "rows", lambda s: collect(records.checkpoint_calls(s, checkpoint, with_data=True))
+                ),
+                await read("rollouts", lambda s: collect(records.checkpoint_rollouts(s, checkpoint))),
+                await read("unconfirmed calls", lambda s: unconfirmed_calls(s, checkpoint)),
+                await read("samples", lambda s: checkpoint_samples(s, checkpoint)),
             )
-            rollouts = await self.ask(
-                f"rollouts of {pause.name}",
-                lambda _, s: collect(records.checkpoint_rollouts(Shards(s), checkpoint)),
-                lambda: pause.deleted_at < NEVER,
-            )
-            live.check_reading(self._world, pause, rows, rollouts)
+            live.check_reading(self._world, pause, contents)
+
+    async def read_samples(self, rollout: str | None) -> None:
+        """Of the live run."""
+        timeline, asked_at = self.timeline, self._world.now
+
+        async def read(_: Worker, session: Session) -> dict[str, Yield]:
+            await (shards := Shards(session)).require_timeline(timeline)
+            harvest = Harvest(shards)
+            outlines = harvest.outlines_of([rollout]) if rollout else harvest.outlines(None)
+            return await samples.build(harvest, outlines, None)
+
+        with suppress(
+            Gone, ApiError
+        ):  # A restore has ended the timeline. Any other error has failed the run.
+            if timeline:
+                found = await self.ask(f"samples of {rollout}", read, lambda: self._may_be_deleted(rollout))
+                self._history.harvests.append(Harvested(timeline, asked_at, self._world.now, found))
+
+    def _may_be_deleted(self, rollout: str | None) -> bool:
+        return any(rollout in (None, each.rollout) for each in self._history.deletions)
 
     async def calls(self, rollout: str | None) -> list[Row]:
         timeline = self.timeline
@@ -237,6 +281,30 @@ class Requests:
         return rows
 
     async def declare(self, kind: str, rollout: str, ack: str | None = None) -> None:
+        word, tell = self._word(kind, rollout, ack, pinned=self._world.chance(0.7))
+        with suppress(Gone):
+            try:
+                if await self.ask(
+                    f"{kind} {rollout} {ack or ''}", tell, lambda: self._may_be_deleted(rollout)
+                ):
+                    word.answered_at = self._world.now
+                    self._world.counts[f"trainer.{kind}"] += 1
+            except ApiError as error:  # Any that a trainer should not get has failed the run.
+                word.unknown = error.code == "unknown_call"
+
+    def declare_late(self, kind: str, rollout: str, delay_s: float, *, pinned: bool) -> None:
+        """Once, and nobody waits for the answer. One that names no timeline is held up inside its host."""
+        world, (_, tell) = self._world, self._word(kind, rollout, None, pinned=pinned)
+        worker, answer = self._cluster.pick_worker(), world.loop.create_future()
+        world.note("trainer", "sends %s: %s %s, pinned %s", worker, kind, rollout, pinned)
+        if pinned:
+            world.scheduler.after(delay_s, self._arrive, worker, tell, answer)
+        else:
+            self._arrive(worker, tell, answer, delay_s)
+
+    def _word(
+        self, kind: str, rollout: str, ack: str | None, *, pinned: bool
+    ) -> tuple[Word, Work[str | None]]:
         word = Word(kind, rollout, ack, self.timeline, self._world.now)
         self._history.words.append(word)
         command = Declare(
@@ -245,22 +313,30 @@ class Requests:
         if kind in ("cancel", "finish"):
             command.ending = "cancelled" if kind == "cancel" else "finished"
 
-        async def tell(_: Worker, session: Session) -> str | None:
-            # Nothing in these requests names a timeline, so a trainer must let none straddle its restore.
-            return await records.declare(Shards(session), command) if self.timeline == word.timeline else None
+        async def obey(worker: Worker, session: Session, arrived: float) -> str | None:
+            shards = Shards(session)
+            if pinned:
+                await shards.require_timeline(word.timeline)
+            else:
+                worker.require_present(arrived)
+            return await records.declare(shards, command)
 
-        def gone() -> bool:
-            return any(each.rollout == rollout for each in self._history.deletions)
+        def arrive(now: float) -> Handler[str | None]:
+            # Nothing can date one that names no timeline and is still on its way, so a trainer lets none be.
+            sent = word.timeline and (pinned or self.timeline == word.timeline)
+            return partial(obey, arrived=now) if sent else lambda *_: asyncio.sleep(0)
 
-        try:
-            if await self.ask(f"{kind} {rollout} {ack or ''}", tell, gone):
-                word.answered_at = self._world.now
-                self._world.counts[f"trainer.{kind}"] += 1
-        except Gone:
-            pass
-        except ApiError as error:
-            if error.code != "rollout_ended":
-                raise
+        return word, OnArrival(arrive)
+
+
+async def unconfirmed_calls(shards: Shards, checkpoint: Checkpoint) -> list[tuple[str, str]]:
+    found = await collect(records.checkpoint_rollouts(shards, checkpoint, unconfirmed=True))
+    return [(call, each.rollout) for each in found for call in each.unconfirmed]
+
+
+async def checkpoint_samples(shards: Shards, checkpoint: Checkpoint) -> dict[str, Yield]:
+    harvest = Harvest(shards)
+    return await samples.build(harvest, harvest.outlines(checkpoint), checkpoint.scope)
 
 
 def _deleter(worker: Worker) -> CheckpointDeleter:

@@ -38,6 +38,7 @@ _CHURNING = (
     (janitor, "SEGMENT_SNAPSHOTS", 3),
     (janitor, "STEP_BYTES", 200),
     (janitor, "STEP_ROLLOUTS", 3),
+    (janitor, "STEP_GRAVES", 2),
     (lookup, "PAGE_ROLLOUTS", 3),
     (summary, "BLOCK_ROLLOUTS", 2),
     (upkeep, "TOMBSTONE_ROLLOUTS", upkeep.TOMBSTONE_ROLLOUTS),  # A purge lowers it.

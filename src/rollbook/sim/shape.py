@@ -21,11 +21,12 @@ DISK_FAULTS = (
 HABITS = (
     *("close", "reset", "hidden", "unmarked", "keys", "forks", "equal_replies", "rewritten_ids", "edits"),
     *("slow_reader", "pinned", "abort", "restore", "words", "drain", "request_ids"),
-    *("deletes", "prunes", "follows"),
+    *("deletes", "prunes", "follows", "reports", "late_words", "without"),
+    *("stopped", "freezes", "reruns", "old_snapshots", "reads_and_resets", "vanishes", "parallel", "held_up"),
 )
 BAD_HABITS = (
     *("silent", "never_reads", "lost_ack", "model_errors"),
-    *("walk_away", "rival", "lost_answers", "cancel_doubts"),
+    *("walk_away", "rival", "lost_answers", "cancel_doubts", "keep_doubts"),
 )
 
 

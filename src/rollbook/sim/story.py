@@ -81,8 +81,8 @@ class Story:
             await Purge(world, self._cluster, self._requests, self._fleet).run()
             check_books(world, self._cluster)
         if shape.churns:
-            logs = filter(None, self._cluster.confirmed.values())
-            world.counts["book.relocated"] += sum(Fold(bytes(log)).relocations for log in logs)
+            for fold in (Fold(bytes(log)) for log in self._cluster.confirmed.values() if log):
+                world.counts.update({"book.relocated": fold.relocations, "book.reburied": fold.reburials})
         world.scheduler.stopped = True
 
     def _set_deadline(self, paced_s: float = 0, spent_s: float = 0) -> None:
@@ -188,11 +188,12 @@ class Story:
                 await requests.read_checkpoint(pause)
                 world.counts["checkpoint.held_rows"] += pause.committed.counts.held
                 world.counts["checkpoint.carried_calls"] += pause.committed.counts.carried
-        while any(row.fate in ("open", "in_doubt") for row in await requests.calls(None)):
+        while unsettled := [row for row in await requests.calls(None) if row.fate in ("open", "in_doubt")]:
             self._goal = "a call stays open or in doubt"
             await asyncio.sleep(0.3)
-            await self._trainer.checkpoint()
+            await self._trainer.settle_doubts(dict.fromkeys(row.rollout for row in unsettled))
         world.history.final = Listing(requests.timeline, world.history.listings[-1].rows)
+        await requests.read_samples(None)
         if "follows" in world.shape.habits:
             await requests.follow_endings(0)
         for row in world.history.final.rows:

@@ -1,6 +1,7 @@
 """The trainer: it checkpoints, restores and ends rollouts, and on a bad day walks away or has a rival."""
 
 import asyncio
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -8,7 +9,7 @@ from typing import Any
 from rollbook.core.cluster.run import Checkpoint, OnDoubt
 from rollbook.sim.agents import Fleet
 from rollbook.sim.archives import Archives
-from rollbook.sim.history import Start
+from rollbook.sim.history import Prompt, Start
 from rollbook.sim.requests import Gone, Requests
 from rollbook.sim.retention import Housekeeper
 from rollbook.sim.world import World
@@ -46,6 +47,8 @@ class Trainer:
         world = self._world
         if "words" in world.habits:
             self._others.append(world.spawn(self._manage_rollouts()))
+        if "reports" in world.habits:
+            self._others.append(world.spawn(self._report_endings()))
         if "rival" in world.habits:
             self._others.append(world.spawn(self._meddle()))
         self._others += map(world.spawn, Housekeeper(world, self._requests, self._fleet).chores())
@@ -85,6 +88,16 @@ class Trainer:
             world.counts["archive.restored"] += 1
 
     async def checkpoint(self) -> Checkpoint:
+        world = self._world
+        if not world.tends("freezes", 0.6):
+            return await self._checkpoint()
+        thaw = self._fleet.freeze()
+        await asyncio.sleep(min(world.about(2 * world.shape.generate_s), 10))
+        checkpoint = await self._checkpoint()
+        thaw()
+        return checkpoint
+
+    async def _checkpoint(self) -> Checkpoint:
         while True:
             with suppress(Gone):  # A deletion took the attempt's record before its answer was repeated.
                 return await self._attempt()
@@ -94,6 +107,7 @@ class Trainer:
         self._round += 1
         name = f"c{self._round}"
         on_doubt: OnDoubt = "cancel" if world.tends("cancel_doubts", 0.6) else "refuse"
+        on_doubt = "keep" if world.tends("keep_doubts", 0.6) else on_doubt
         drain_s = world.random.uniform(0, 0.3) if world.tends("drain", 0.3) else 0
         checkpoint = await requests.prepare(name, drain_s, limit_s, on_doubt)
         if checkpoint.state == "prepared":
@@ -103,14 +117,17 @@ class Trainer:
         ] += 1
         if checkpoint.state == "refused":
             self._round -= world.chance(0.3)  # A refused name may be prepared again.
-            await self.settle_doubts(checkpoint)
+            await self.settle_doubts(checkpoint.doubted)
             await asyncio.sleep(0.1)
         return checkpoint
 
     async def _use_pause(self, prepared: Checkpoint) -> Checkpoint:
         world, shape = self._world, self._world.shape
         await asyncio.sleep(min(world.about(shape.generate_s / 2), 10) if self._busy else 0)
-        self._snapshots[prepared.epoch] = self._fleet.snapshot()
+        taken = self._fleet.snapshot()
+        failed = [prompt.rollout for prompt in taken if world.tends("without", 0.15)]
+        failed += [word.rollout for word in world.history.words[-1:] if world.tends("without", 0.2)]
+        self._snapshots[prepared.epoch] = [each for each in taken if each.rollout not in failed]
         mean_s = 1.5 if world.chance(0.1) else shape.generate_s / 2
         await asyncio.sleep(min(world.about(mean_s), 10) if self._busy else 0)
         if world.tends("walk_away", 0.6 if shape.duration_s > shape.pause_limit_s > 20 else 0.25):
@@ -120,12 +137,12 @@ class Trainer:
             await asyncio.sleep(began_at + shape.pause_limit_s + world.random.uniform(-0.05, 0.1) - world.now)
         if world.tends("abort", 0.15):
             return await self._requests.abort(prepared.name, prepared.epoch)
-        return await self._requests.commit(prepared.name, prepared.epoch)
+        return await self._requests.commit(prepared.name, prepared.epoch, failed)
 
-    async def settle_doubts(self, refused: Checkpoint) -> None:
-        """Do as the refusal advises: ack what the agents have, and abandon the rest."""
+    async def settle_doubts(self, rollouts: Iterable[str]) -> None:
+        """Do as a refusal advises: ack what the agents have, and abandon the rest."""
         requests = self._requests
-        for rollout in refused.doubted:
+        for rollout in rollouts:
             doubts = [row.id for row in await requests.calls(rollout) if row.fate == "in_doubt"]
             read = self._read_calls(rollout)
             for call in doubts:
@@ -148,13 +165,14 @@ class Trainer:
             await self._requests.read_checkpoint(base)
         reload = partial(self._archives.load, base) if base.archived else None
         stale, agents = fleet.snapshot(), fleet.agents
+        self._send_late_words(self._snapshots[epoch])
         fleet.stop(spare_pinned=world.chance(0.5))
         await asyncio.sleep(0.05)
         try:
             fleet.timeline = await self._requests.restore(base.name, reload)
         except Gone:
             del self._snapshots[epoch]  # A late try could land if it were loaded again.
-            fleet.agents += [agent for agent in agents if agent.task and not agent.task.done()]
+            fleet.agents += [agent for agent in agents if agent.loop.alive]
             if self._busy:
                 fleet.fill()
             return
@@ -163,12 +181,15 @@ class Trainer:
         if not self._busy:
             return
         for prompt in self._snapshots[epoch]:
-            fleet.launch(prompt)
+            fleet.resume(prompt)
+        for rollout in base.without:
+            if world.chance(0.3):
+                fleet.reuse(rollout)
         for prompt in stale:  # A sandbox that was not put back continues a call that may be gone.
             made = world.history.calls.get(prompt.parent or "")
             later = made and made.exchange.admitted_at > base.prepared_at
             if later and "equal_replies" not in world.habits and world.chance(0.2):
-                fleet.launch(prompt)
+                fleet.intrude(prompt)
         for word in world.history.deletions[-3:]:
             if world.chance(0.5):
                 fleet.reuse(word.rollout)
@@ -177,21 +198,44 @@ class Trainer:
                 fleet.reuse(word.rollout)
         fleet.fill()
 
+    def _send_late_words(self, prompts: list[Prompt]) -> None:
+        """What a trainer sent as it died comes after the restore."""
+        world = self._world
+        for prompt in prompts:
+            if world.tends("late_words", 0.2):
+                kind = world.random.choice(("finish", "cancel", "abandon"))
+                self._requests.declare_late(kind, prompt.rollout, world.about(0.5), pinned=world.chance(0.5))
+
+    async def _report_endings(self) -> None:
+        """End each rollout whose agent has gone, mostly naming the last reply that it read, and learn."""
+        world, requests, gone = self._world, self._requests, self._fleet.gone
+        while True:
+            await asyncio.sleep(world.about(world.shape.duration_s / 30))
+            while gone:
+                agent = gone.pop(0)
+                if agent.timeline == requests.timeline:
+                    kind = world.random.choice(("finish", "finish", "cancel"))
+                    last_call = agent.last_call if world.chance(0.75) else None
+                    await requests.declare(kind, agent.prompt.rollout, last_call)
+                    await requests.read_samples(agent.prompt.rollout)
+
     async def _manage_rollouts(self) -> None:
         world, requests = self._world, self._requests
         while True:
             await asyncio.sleep(world.about(world.shape.duration_s / 8))
             if not self._fleet.agents or not requests.timeline:
                 continue
-            rollout = world.random.choice(self._fleet.agents).prompt.rollout
-            kind = world.random.choice(("abandon", "cancel", "finish", "ack", "list"))
-            read = self._read_calls(rollout)
+            agent = world.random.choice(self._fleet.agents)
+            rollout = agent.prompt.rollout
+            kind = world.random.choice(("abandon", "cancel", "finish", "ack", "list", "samples"))
             if kind == "list":
                 await requests.calls(rollout if world.chance(0.7) else None)
-            elif kind in ("abandon", "cancel"):
+            elif kind == "samples":
+                await requests.read_samples(rollout if world.chance(0.7) else None)
+            elif kind == "abandon" or (kind == "cancel" and world.chance(0.5)):
                 await requests.declare(kind, rollout)
-            elif read:
-                await requests.declare(kind, rollout, read[-1])
+            elif agent.last_call and agent.timeline == requests.timeline:
+                await requests.declare(kind, rollout, agent.last_call)
 
     async def _meddle(self) -> None:
         """A second trainer, which uses the first one's checkpoint name as often as its own."""

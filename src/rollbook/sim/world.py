@@ -4,12 +4,17 @@ import traceback
 from collections import Counter
 from collections.abc import Callable, Coroutine
 from dataclasses import replace
+from hashlib import blake2b
 from random import Random
 from typing import Any, NamedTuple
 
 from rollbook.sim.history import History, Pause
 from rollbook.sim.loop import Loop, Scheduler
 from rollbook.sim.shape import Shape
+
+
+def digest(*parts: bytes) -> bytes:
+    return blake2b(b"|".join(parts), digest_size=6).digest()
 
 
 class Failure(NamedTuple):
@@ -23,7 +28,7 @@ class World:
         self.shape = replace(Shape.draw(self.random), **fixed)
         self.scheduler = Scheduler(self.shape.lag_s)
         self.loop = Loop(self.scheduler)
-        """Runs the agents, the trainers and the faults. It keeps true time and never fails."""
+        """Runs the trainers and the faults. It keeps true time and never fails."""
         self.history = History()
         self.counts: Counter[str] = Counter()
         self.habits = set(self.shape.habits)
@@ -75,8 +80,8 @@ class World:
         self.note(who, "%s", "".join(traceback.format_exception(error)))
         self.fail("exception", f"{who} raised {error!r}")
 
-    def spawn(self, work: Coroutine[Any, Any, None]) -> Any:
-        task = self.loop.create_task(work)
+    def spawn(self, work: Coroutine[Any, Any, object], loop: Loop | None = None) -> Any:
+        task = (loop or self.loop).create_task(work)
         task.add_done_callback(self._finished)
         return task
 

@@ -29,7 +29,7 @@ def check_rows(evidence: Evidence) -> None:
 
 def _check_parent(evidence: Evidence, row: Row, exchange: Exchange, has_equals: bool) -> None:
     link, prompt = row.parent, exchange.prompt
-    present = bool(prompt.parent and evidence.belongs(prompt.parent, exchange.timeline))
+    present = bool(prompt.parent and evidence.surely_has(prompt.parent, exchange.timeline, NEVER))
     if link.link == "root" or not prompt.quote:
         right = link.link == "root" and not prompt.quote
     elif link.link == "unresolved":
@@ -61,6 +61,7 @@ def check_final(evidence: Evidence) -> None:
             raise Violation("fate", f"The reply to {exchange} was taken, but is {row.fate}.")
     for row in listed:
         restored = row.id in inherited and not inherited[row.id].held
+        restored |= row.id in evidence.unconfirmed(timeline)
         taken = restored or any(each.taken_at < NEVER for each in evidence.by_call[timeline, row.id])
         if row.fate == "open" or (row.fate == "delivered" and not taken):
             raise Violation("fate", f"{row.id} is {row.fate}, though no client has it or waits for it.")
@@ -73,13 +74,17 @@ def check_restores(evidence: Evidence) -> None:
         if exchange.replay and not evidence.belongs(exchange.call, timeline):
             raise Violation("continuous", f"{exchange} was a replay of a discarded call.")
         turned_away = exchange.error == "discarded_history" and evidence.inherited(timeline) is not None
-        if turned_away and (not parent or evidence.belongs(parent, timeline)):
+        if turned_away and (not parent or evidence.surely_has(parent, timeline, NEVER)):
             raise Violation("continuous", f"{exchange} was wrongly told that {parent} is discarded.")
         successor = history.starts.get(timeline + 1)
-        if exchange.error == "timeline_ended" and history.final and history.final.timeline == timeline:
+        over = exchange.final and exchange.error == "timeline_ended"
+        if over and history.final and history.final.timeline == timeline:
             raise Violation("continuous", f"{exchange} was told that the present timeline has ended.")
         if successor and successor.answered_at < exchange.ready_at and exchange.written_at < NEVER:
             raise Violation("continuous", f"{exchange} was answered after its timeline had ended.")
+    for word in history.words:
+        if word.unknown and word.ack and evidence.surely_has(word.ack, word.timeline, NEVER):
+            raise Violation("continuous", f"The trainer was wrongly told that {word.ack} is unknown.")
     for timeline in history.starts:
         for row in (evidence.inherited(timeline) or {}).values():
             if row.held:
@@ -111,10 +116,10 @@ def check_evictions(evidence: Evidence) -> None:
     pauses = [pause for pause in evidence.history.pauses.values() if pause.committed]
     for exchange in evidence.written:
         rivals = [other for other in _equals(evidence, exchange.timeline, exchange) if other is not exchange]
-        if len(rivals) == 1 and (retry := rivals[0]).marked and retry.prompt == exchange.prompt:
-            replaced = exchange.admitted_at < retry.sent_at and retry.admitted_at < exchange.written_at
-            if replaced and not retry.replay and not exchange.replay:
-                raise Violation("abandoned", f"{exchange} was answered after {retry} had taken its place.")
+        for other in rivals:
+            _check_not_replaced(exchange, other, rivals)
+            _check_not_overtaken(exchange, other)
+        _check_own_reply(evidence, exchange)
         for word in evidence.words[exchange.timeline, exchange.prompt.rollout]:
             covered = word.kind in ("cancel", "finish") or exchange.admitted_at < word.asked_at
             unsent = word.answered_at < exchange.ready_at or any(
@@ -124,3 +129,36 @@ def check_evictions(evidence: Evidence) -> None:
             )
             if word.kind != "ack" and covered and unsent:
                 raise Violation("abandoned", f"{exchange} was answered after the trainer's {word.kind}.")
+
+
+def _check_not_replaced(earlier: Exchange, retry: Exchange, equals: list[Exchange]) -> None:
+    """A retry takes the place of the try with its key. With no key, that is the one that counts one less."""
+    within = earlier.admitted_at < retry.sent_at and retry.admitted_at < earlier.written_at
+    if not within or retry.replay or earlier.replay or not retry.marked or retry.prompt != earlier.prompt:
+        return
+    others = [each for each in equals if each is not retry and each.arrived_at < retry.admitted_at]
+    if retry.prompt.key:
+        only = not others
+    else:
+        count, last = earlier.retry or 0, (retry.retry or 0) - 1
+        only = count <= last and all(count == last != (each.retry or 0) for each in others)
+    if only:
+        raise Violation("abandoned", f"{earlier} was answered after {retry} had taken its place.")
+
+
+def _check_not_overtaken(late: Exchange, retry: Exchange) -> None:
+    """A keyless try that states its count makes no call while a higher count is open and unsent."""
+    if late.retry is None or late.prompt.key or retry.prompt.key or (retry.retry or 0) <= late.retry:
+        return
+    open_meanwhile = retry.admitted_at < late.arrived_at and late.admitted_at < retry.ready_at
+    if open_meanwhile and retry.written_at < NEVER and not late.replay and not retry.replay:
+        raise Violation("abandoned", f"{late} was answered, though {retry} had overtaken it.")
+
+
+def _check_own_reply(evidence: Evidence, replay: Exchange) -> None:
+    """A keyless try gets a delivered reply only if it counts higher. Or else that was another client's."""
+    first = evidence.history.calls[replay.call].exchange
+    if replay.replay and not replay.prompt.key and first.timeline == replay.timeline:
+        taken = first.seen == "taken" and not evidence.unsure(first, NEVER)
+        if taken and (replay.retry or 0) <= (first.retry or 0):
+            raise Violation("replay", f"{replay} was given the reply that {first} had taken.")

@@ -67,23 +67,32 @@ def check_rows(evidence: Evidence, pause: Pause) -> None:
             _check_no_orphan(evidence, pause, exchange, rows)
     for word in evidence.history.words:
         acked = word.ack and word.timeline == pause.timeline and word.answered_at < pause.began_at
-        if acked and word.ack not in rows and word.rollout not in omitted:
+        if acked and word.ack not in rows and not _gone_whole(evidence, pause, word.rollout):
             raise Violation("exact", f"{pause.name} lacks {word.ack}, which was acked before it.")
 
 
+def _gone_whole(evidence: Evidence, pause: Pause, rollout: str) -> bool:
+    absent = all(row.rollout != rollout for row in (pause.rows or {}).values())
+    return absent and evidence.ever_deleted(Moment.of(pause), rollout)
+
+
 def _snapshot_had(evidence: Evidence, pause: Pause, row: Row) -> bool:
-    """The owed reply was a replay for one agent, and another that had read it earlier has now quoted it."""
+    """The reply was owed or unconfirmed, and an agent that had read it before the restore has proven it."""
     exchanges, base = evidence.history.exchanges, evidence.history.starts[pause.timeline].base
     read = any(each.call == row.id and each.read and each.taken_at < base.prepared_at for each in exchanges)
     quoted = any(
         (each.timeline, each.prompt.parent) == (pause.timeline, row.id) and each.arrived_at < pause.ended_at
         for each in exchanges
     )
-    return read and quoted and not row.held
+    words = evidence.words[pause.timeline, row.rollout]
+    acked = any(word.ack == row.id and word.asked_at < pause.ended_at for word in words)
+    return read and (quoted or acked) and not row.held
 
 
 def _check_no_phantom(evidence: Evidence, pause: Pause, row: Row, inherited: dict[str, Row]) -> None:
     if row.id in inherited and (not inherited[row.id].held or _snapshot_had(evidence, pause, row)):
+        return
+    if row.id in evidence.unconfirmed(pause.timeline) and _snapshot_had(evidence, pause, row):
         return
     sends = [each for each in evidence.by_call[pause.timeline, row.id] if each.taken_at < pause.ended_at]
     if not sends:
@@ -99,26 +108,84 @@ def _check_no_orphan(evidence: Evidence, pause: Pause, exchange: Exchange, rows:
     row = rows.get(exchange.call)
     if exchange.taken_at < NEVER and exchange.ready_at < pause.commit_asked_at:
         early = exchange.written_at <= pause.prepared_at
-        due = exchange.seen != "cut" and not evidence.denied(exchange, pause.ended_at)
-        due &= not evidence.asked_again(exchange, pause.ended_at)
-        if due and (not row or (early and row.held)):
+        if exchange.seen == "taken" and not evidence.unsure(exchange, pause.ended_at):
+            lacking = not row or (early and row.held)
+        elif early and not (row and not row.held) and exchange.call not in pause.unconfirmed:
+            lacking = not evidence.denied(exchange, pause.ended_at)
+            lacking &= not evidence.asked_again(exchange, pause.ended_at)
+        else:
+            lacking = False
+        if lacking:
             when = "before the close" if early else "at the reopening"
             raise Violation("exact", f"{pause.name} lacks the reply to {exchange}, which was taken {when}.")
+
+
+def check_unconfirmed(evidence: Evidence, pause: Pause) -> None:
+    """They are the sends that began before the close, and whose outcome nobody can know."""
+    history, inherited = evidence.history, evidence.unconfirmed(pause.timeline)
+    if pause.rows is None or evidence.inherited(pause.timeline) is None or not pause.committed:
+        return
+    if pause.committed.counts.unconfirmed != len(pause.unconfirmed):
+        raise Violation("exact", f"{pause.name} has {pause.unconfirmed}, but says {pause.committed.counts}.")
+    for call in pause.unconfirmed:
+        sends = [
+            each for each in evidence.by_call[pause.timeline, call] if each.ready_at <= pause.prepared_at
+        ]
+        unknown = [each for each in sends if each.seen != "taken" or evidence.unsure(each, pause.ended_at)]
+        if call in pause.rows or not (unknown or call in inherited):
+            raise Violation("exact", f"{pause.name} has {call} as unconfirmed, though its outcome is known.")
+        if call in inherited and evidence.surely_given_up(call, Moment.of(pause)):
+            raise Violation("exact", f"{pause.name} has {call} as unconfirmed, though it was discarded.")
+        lost = sends and all(each.settled_at == NEVER for each in sends)
+        if lost and history.keeping_since > pause.ended_at:
+            raise Violation(
+                "guessed", f"{pause.name} is committed, though a lost worker left {call} in doubt."
+            )
+    for call in inherited:
+        kept = evidence.surely_has(call, pause.timeline, pause.ended_at)
+        if kept and call not in pause.rows and call not in pause.unconfirmed:
+            raise Violation("continuous", f"{pause.name} lacks {call}, which is still unconfirmed.")
 
 
 def check_rollouts(evidence: Evidence, pause: Pause) -> None:
     """It lists the rollouts that had not ended before its close."""
     if pause.rows is None or pause.rollouts is None:
         return
-    calls: dict[str, list[Row]] = {}
+    begun = _begun(evidence, pause)
+    calls: dict[str, list[Row]] = {rollout: [] for rollout in (*begun, *pause.rollouts)}
     for row in pause.rows.values():
         calls.setdefault(row.rollout, []).append(row)
     for rollout, rows in calls.items():
         listed = pause.rollouts.get(rollout)
         must_end, may_end = evidence.ended(Moment.of(pause), rollout)
-        if listed and must_end:
-            raise Violation("rollouts", f"{pause.name} resumes {rollout}, which had ended.")
-        if not listed and not may_end:
+        if listed and (must_end or rollout in pause.without):
+            raise Violation(
+                "rollouts", f"{pause.name} resumes {rollout}, which had ended or has no snapshot."
+            )
+        if not listed and not may_end and rollout not in pause.without:
             raise Violation("rollouts", f"{pause.name} does not resume {rollout}, which had not ended.")
-        if listed and (listed.last_call, listed.held) != (rows[-1].id, [row.id for row in rows if row.held]):
+        if listed and not rows and not _may_have_begun(evidence, pause, rollout):
+            raise Violation("rollouts", f"{pause.name} resumes {rollout}, which had made no call.")
+        due = rows[-1].id if rows else None, [row.id for row in rows if row.held]
+        if listed and (listed.last_call, listed.held) != due:
             raise Violation("rollouts", f"{pause.name} resumes {listed}, against its own rows.")
+
+
+def _begun(evidence: Evidence, pause: Pause) -> list[str]:
+    """The rollouts that its timeline began with, and those with a call that surely came before the close."""
+    start = evidence.history.starts.get(pause.timeline)
+    return [
+        *((start.base.rollouts or ()) if start else ()),
+        *(
+            each.prompt.rollout
+            for each in evidence.history.exchanges
+            if each.timeline == pause.timeline and evidence.surely_arrived(each, Moment.of(pause))
+        ),
+    ]
+
+
+def _may_have_begun(evidence: Evidence, pause: Pause, rollout: str) -> bool:
+    start = evidence.history.starts.get(pause.timeline)
+    if pause.timeline > 1 and (not start or start.base.rollouts is None or rollout in start.base.rollouts):
+        return True
+    return any(each.arrived_at <= pause.prepared_at for each in evidence.by_rollout[pause.timeline, rollout])

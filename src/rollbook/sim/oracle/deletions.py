@@ -42,12 +42,6 @@ def _inherits_tombstone(evidence: Evidence, moment: Moment, rollout: str) -> boo
     return evidence.deleted(Moment.of(start.base), rollout).must
 
 
-def _ever_deleted(evidence: Evidence, moment: Moment, rollout: str) -> bool:
-    start = evidence.history.starts.get(moment.timeline)
-    earlier = bool(start and _ever_deleted(evidence, Moment.of(start.base), rollout))
-    return earlier or evidence.deleted(moment, rollout).may
-
-
 def check_endings(evidence: Evidence) -> None:
     history = evidence.history
     for timeline, followed in history.endings.items():
@@ -57,6 +51,6 @@ def check_endings(evidence: Evidence) -> None:
     if history.final and history.final.timeline in history.endings:
         moment = Moment.last(history.final.timeline)
         for rollout in dict.fromkeys(exchange.prompt.rollout for exchange in history.exchanges):
-            due = evidence.ended(moment, rollout).must and not _ever_deleted(evidence, moment, rollout)
+            due = evidence.ended(moment, rollout).must and not evidence.ever_deleted(moment, rollout)
             if due and rollout not in history.endings[moment.timeline]:
                 raise Violation("endings", f"The ending of {rollout} was never given to its follower.")

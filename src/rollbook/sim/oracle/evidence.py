@@ -37,14 +37,18 @@ class Bounds(NamedTuple):
 
 
 class Evidence:
-    def __init__(self, history: History, clock_skew: float) -> None:
+    def __init__(self, history: History, clock_skew: float, *, calm: bool) -> None:
         self.history = history
         self.clock_skew = clock_skew
+        self.calm = calm
         self.by_call: dict[tuple[int, str], list[Exchange]] = defaultdict(list)
         self.by_rollout: dict[tuple[int, str], list[Exchange]] = defaultdict(list)
+        self.sends: dict[str, list[Exchange]] = defaultdict(list)
+        """By call, in every timeline."""
         self.words: dict[tuple[int, str], list[Word]] = defaultdict(list)
         for exchange in history.exchanges:
             self.by_call[exchange.timeline, exchange.call].append(exchange)
+            self.sends[exchange.call].append(exchange)
             self.by_rollout[exchange.timeline, exchange.prompt.rollout].append(exchange)
         for word in history.words:
             self.words[word.timeline, word.rollout].append(word)
@@ -61,7 +65,54 @@ class Evidence:
     def belongs(self, call: str, timeline: int) -> bool:
         """False if the call is known to be of another timeline, and not restored into this one."""
         made, inherited = self.history.calls.get(call), self.inherited(timeline)
-        return not made or made.exchange.timeline == timeline or inherited is None or call in inherited
+        if not made or made.exchange.timeline == timeline or inherited is None or call in inherited:
+            return True
+        return call in self.unconfirmed(timeline) and self._may_be_taken_up(call, timeline)
+
+    def surely_has(self, call: str, timeline: int, by: float) -> bool:
+        """Whether a quote or an ack that reached the ledger by then must have found the call."""
+        made = self.history.calls[call].exchange
+        if made.timeline == timeline or call in (self.inherited(timeline) or ()):
+            return True
+        return call in self.unconfirmed(timeline) and not self.may_be_given_up(made, timeline, by)
+
+    def unconfirmed(self, timeline: int) -> dict[str, str]:
+        """Those that a timeline started with."""
+        start = self.history.starts.get(timeline)
+        return start.base.unconfirmed if start else {}
+
+    def may_be_given_up(self, made: Exchange, timeline: int, by: float, since: float = 0) -> bool:
+        """An equal request, an abandon or an ending discards a call that is unconfirmed."""
+        key = timeline, made.prompt.rollout
+        repeats = (each for each in self.by_rollout[key] if each.prompt.digest == made.prompt.digest)
+        return (
+            any(each.arrived_at < by and each.admitted_at > since for each in repeats)
+            or any(word.kind != "ack" and word.asked_at < by for word in self.words[key])
+            or self.ended(Moment(timeline, by, by, by), made.prompt.rollout).may
+        )
+
+    def surely_given_up(self, call: str, moment: Moment) -> bool:
+        prompt = self.history.calls[call].exchange.prompt
+        key = moment.timeline, prompt.rollout
+        return any(
+            word.kind != "ack" and word.answered_at < moment.began_at for word in self.words[key]
+        ) or any(
+            each.prompt.digest == prompt.digest and self.surely_arrived(each, moment)
+            for each in self.by_rollout[key]
+        )
+
+    def _may_be_taken_up(self, call: str, timeline: int) -> bool:
+        """A quote or an ack of an unconfirmed call may have come before whatever discards it."""
+        made = self.history.calls[call]
+        key = timeline, made.exchange.prompt.rollout
+        asked = [word.asked_at for word in self.words[key] if word.ack == call]
+        discards = [word.answered_at for word in self.words[key] if word.kind != "ack"]
+        for each in self.by_rollout[key]:
+            if each.prompt.quote and each.prompt.quote.chain == made.mark.chain:
+                asked.append(each.arrived_at)
+            if each.prompt.digest == made.exchange.prompt.digest:
+                discards.append(each.written_at)
+        return min(asked, default=NEVER) < min(discards, default=NEVER)
 
     def ended(self, moment: Moment, rollout: str) -> Bounds:
         key = moment.timeline, rollout
@@ -78,6 +129,9 @@ class Evidence:
         freed = self.deleted(base, rollout).may
         if start.loaded and all(row.rollout != rollout for row in (start.base.rows or {}).values()):
             freed |= self._only_tombstone(base, rollout)
+        if rollout in start.base.without:
+            known = any(row.rollout == rollout for row in (start.base.rows or {}).values())
+            before = Bounds(before.must or known, True)
         return Bounds(must or (before.must and not freed), may or before.may)
 
     def _only_tombstone(self, moment: Moment, rollout: str) -> bool:
@@ -99,29 +153,30 @@ class Evidence:
         asked = any(word.asked_at < moment.prepared_at for word in words)
         return Bounds(must, asked and self.ended(moment, rollout).may)
 
+    def ever_deleted(self, moment: Moment, rollout: str) -> bool:
+        """It may have been, in this timeline or in one that this came from."""
+        start = self.history.starts.get(moment.timeline)
+        earlier = bool(start and self.ever_deleted(Moment.of(start.base), rollout))
+        return earlier or self.deleted(moment, rollout).may
+
     def omitted(self, moment: Moment, rows: Iterable[Row]) -> set[str]:
         """The rollouts that may have been deleted, and have gone whole."""
         absent = {word.rollout for word in self.history.deletions} - {row.rollout for row in rows}
         return {rollout for rollout in absent if self.deleted(moment, rollout).may}
 
     def may_be_forgotten(self, call: str, timeline: int) -> bool:
-        """A discarded call is remembered while any checkpoint from before the restore is kept."""
-        made, start = self.history.calls[call].exchange, self.history.starts.get(timeline)
-        deleted = any(word.rollout == made.prompt.rollout for word in self.history.deletions)
-        gone = deleted or made.sent_at < self.history.founded_at
-        gone |= self._forgotten_earlier(call, timeline)
-        return not self.belongs(call, timeline) and (gone or not start or start.base.deleted_at < NEVER)
+        """A cluster never forgets a discarded call of its own. It knows of no other cluster's."""
+        foreign = self.history.calls[call].exchange.sent_at < self.history.founded_at
+        return foreign and not self.surely_has(call, timeline, NEVER)
 
-    def _forgotten_earlier(self, call: str, timeline: int) -> bool:
-        """An earlier timeline lacked the call and outlived every older checkpoint. None has had it since."""
-        history = self.history
-        committed = [pause for pause in history.pauses.values() if pause.committed]
-        for earlier in range(timeline - 1, history.calls[call].exchange.timeline, -1):
-            if call in (self.inherited(earlier) or {}) or not (end := history.starts.get(earlier + 1)):
-                return False
-            if all(pause.deleted_at < end.answered_at for pause in committed if pause.timeline < earlier):
-                return True
-        return False
+    def surely_arrived(self, exchange: Exchange, moment: Moment) -> bool:
+        """The ledger has this request, as one from before the moment. Faults can lose one with no reply."""
+        if moment.prepared_at == moment.ended_at:
+            return exchange.written_at < moment.began_at
+        worker = exchange.admitted_by
+        counts = worker and self.history.left_roster.get(worker, NEVER) >= moment.began_at
+        early = exchange.admitted_at < (moment.prepared_at if counts else moment.began_at)
+        return early and (exchange.written_at < NEVER or self.calm)
 
     def unsure(self, exchange: Exchange, by: float) -> bool:
         """The ledger may never have learnt how this send ended."""
@@ -138,13 +193,22 @@ class Evidence:
         said = self.may_be_cancelled(exchange.prompt.rollout, by) or any(
             word.kind != "ack" and word.asked_at < by for word in words
         )
-        return said and self.unsure(exchange, by)
+        return said and (exchange.seen == "cut" or self.unsure(exchange, by))
 
     def asked_again(self, exchange: Exchange, by: float) -> bool:
         """Its outcome was unknown, and then a replay showed that the agent did not have the reply."""
         sends = self.by_call[exchange.timeline, exchange.call]
-        return self.unsure(exchange, by) and any(exchange.ready_at < each.ready_at < by for each in sends)
+        unknown = exchange.seen == "cut" or self.unsure(exchange, by)
+        return unknown and any(exchange.ready_at < each.ready_at < by for each in sends)
 
     def delivered(self, exchange: Exchange, by: float) -> bool:
         """The client's end took the reply, and the ledger has no excuse to think otherwise."""
-        return exchange.taken_at < by and exchange.seen != "cut" and not self.denied(exchange, by)
+        out = exchange.seen == "cut" or (not exchange.seen and self._may_be_released(exchange))
+        return exchange.taken_at < by and not out and not self.denied(exchange, by)
+
+    def _may_be_released(self, exchange: Exchange) -> bool:
+        """A send at a reopening that its worker does not see taken is simply out."""
+        pauses = self.history.pauses.values() if exchange.settled_at < NEVER else ()
+        return any(
+            each.began_at < exchange.written_at and exchange.ready_at < each.ended_at for each in pauses
+        )

@@ -1,6 +1,7 @@
 """Checks that are made at the moment that a client or a trainer sees something."""
 
 from collections.abc import Iterable
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -8,7 +9,7 @@ from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import Resumable, Row
 from rollbook.core.errors import ApiError
 from rollbook.sim.disk import Drive
-from rollbook.sim.history import NEVER, Exchange, Pause
+from rollbook.sim.history import NEVER, Exchange, Pause, Yield
 from rollbook.sim.world import World
 
 _MAX_WAIT_S = 30
@@ -49,11 +50,13 @@ def check_error(world: World, exchange: Exchange, error: ApiError) -> None:
     world.counts[f"error.{error.code}"] += 1
     if error.code == "call_abandoned" and not _was_called_off(world, exchange):
         world.fail("error", f"{exchange} got 410, and nobody had called it off.")
-    if error.code in _CLIENTS_OWN_DOING:
+    if error.code in _CLIENTS_OWN_DOING or (error.code == "client_silent" and exchange.silent_at < NEVER):
         return
-    explained = (
-        _was_overtaken(world, exchange) if error.code == "overtaken" else world.shape.weather != "calm"
-    )
+    explained = world.shape.weather != "calm"
+    if error.code == "overtaken":
+        explained = _was_overtaken(world, exchange)
+    elif error.code == "call_replaced":
+        explained = _was_replaced(world, exchange)
     if not explained or error.status not in (499, 503):
         world.fail("error", f"{exchange} got {error.status} {error.code}: {error.message}")
 
@@ -65,26 +68,37 @@ def _equals(world: World, exchange: Exchange) -> list[Exchange]:
 
 
 def _was_overtaken(world: World, exchange: Exchange) -> bool:
-    """It counts 0 and has a key, and a retry was still waiting, or took a reply that has been quoted."""
-    if not exchange.prompt.key or exchange.retry != 0:
+    """A higher count was still waiting. Or its reply has been quoted, and this is no keyless first try."""
+    if (count := exchange.retry) is None:
         return False
-    history, retries = world.history, [each for each in _equals(world, exchange) if each.marked]
+    history, key = world.history, exchange.prompt.key
+    retries = [each for each in _equals(world, exchange) if (each.retry or 0) > count]
     # A disaster may lose a permission to send, and the ledger then takes the retry to be waiting.
     since = -NEVER if world.shape.weather == "disaster" else exchange.arrived_at
-    if any(each.written_at >= since and each.prompt.key in (None, exchange.prompt.key) for each in retries):
+    if any(each.written_at >= since and (not key or each.prompt.key in (None, key)) for each in retries):
         return True
     quotes = (each.prompt.quote for each in history.exchanges if each.arrived_at < NEVER)
     quoted = {quote.chain for quote in quotes if quote}
-    return any(not each.call or history.calls[each.call].mark.chain in quoted for each in retries)
+    return bool(key or count) and any(
+        not each.call or history.calls[each.call].mark.chain in quoted for each in retries
+    )
+
+
+def _was_replaced(world: World, exchange: Exchange) -> bool:
+    """By a keyless retry that counts higher. A replay is not tied to any count."""
+    retries = [each.retry for each in _equals(world, exchange) if each.retry and not each.prompt.key]
+    return any(count > (exchange.retry or 0) or exchange.replay for count in retries)
 
 
 def _was_called_off(world: World, exchange: Exchange) -> bool:
-    """By the trainer, or by a repeat that does not say that it is an earlier try."""
+    """By the trainer or, if it has a key, by a repeat that does not say that it is an earlier try."""
     history, rollout, key = world.history, exchange.prompt.rollout, exchange.prompt.key
     if history.cancelling_since < NEVER and rollout in history.doubted:
         return True
-    return any(word.rollout == rollout and word.kind != "ack" for word in history.words) or any(
-        each.marked or (key and each.prompt.key == key and not (exchange.marked and each.retry == 0))
+    if any(word.rollout == rollout and word.kind != "ack" for word in history.words):
+        return True
+    return bool(key) and any(
+        each.prompt.key == key and (each.retry is None or each.retry >= (exchange.retry or 0))
         for each in _equals(world, exchange)
     )
 
@@ -96,7 +110,7 @@ def _may_be_loading(world: World, code: str | None, asked_at: float) -> bool:
 def check_control_error(world: World, what: str, error: ApiError, asked_at: float) -> None:
     if _may_be_loading(world, error.code, asked_at):
         return
-    if error.code not in ("rollout_ended", "timeline_ended") and (
+    if error.code not in ("rollout_ended", "timeline_ended", "unknown_call") and (
         world.shape.weather == "calm" or error.status != 503
     ):
         world.fail("error", f"{what} got {error.status} {error.code}: {error.message}")
@@ -107,6 +121,7 @@ def check_answer(world: World, checkpoint: Checkpoint, asked_at: float = 0) -> N
         check_loaded(world, world.history.pauses[checkpoint.epoch], checkpoint, whole=False)
     if checkpoint.loaded_from or _may_be_loading(world, checkpoint.reason, asked_at):
         return
+    _check_doubted(world, checkpoint)
     if checkpoint.state == "refused" and world.shape.weather == "calm":
         world.fail("refusal", f"{checkpoint.name} was refused with no fault: {checkpoint.detail}")
     if checkpoint.state != "committed":
@@ -119,14 +134,47 @@ def check_answer(world: World, checkpoint: Checkpoint, asked_at: float = 0) -> N
     pause.committed = checkpoint
 
 
-def check_reading(world: World, pause: Pause, rows: list[Row], rollouts: list[Resumable]) -> None:
-    by_id, by_rollout = {row.id: row for row in rows}, {each.rollout: each for each in rollouts}
-    if (len(by_id), len(by_rollout)) != (len(rows), len(rollouts)):
+def _check_doubted(world: World, checkpoint: Checkpoint) -> None:
+    """A client that resets or goes silent refuses no checkpoint, and has no rollout cancelled."""
+    history = world.history
+    for rollout in checkpoint.doubted:
+        if not any(
+            (each.timeline, each.prompt.rollout) == (checkpoint.timeline, rollout)
+            and each.sender in history.left_roster
+            for each in history.exchanges
+        ):
+            world.fail("refusal", f"{checkpoint.name} doubts {rollout}, of which no worker was lost.")
+
+
+class Contents(NamedTuple):
+    rows: list[Row]
+    rollouts: list[Resumable]
+    unconfirmed: list[tuple[str, str]]
+    samples: dict[str, Yield]
+
+
+def check_reading(world: World, pause: Pause, contents: Contents) -> None:
+    rows, rollouts, unconfirmed, samples = contents
+    read = (
+        {row.id: row for row in rows},
+        {each.rollout: each for each in rollouts},
+        dict(unconfirmed),
+        samples,
+    )
+    if len(read[0]) + len(read[1]) + len(read[2]) < len(rows) + len(rollouts) + len(unconfirmed):
         world.fail("exact", f"{pause.name} lists something twice.")
-    if pause.rows is not None and (pause.rows, pause.rollouts) != (by_id, by_rollout):
-        changed = [row for row in rows if pause.rows.get(row.id) != row] or rollouts
-        world.fail("immutable", f"{pause.name} reads differently the second time: {changed}.")
-    pause.rows, pause.rollouts = by_id, by_rollout
+    before = pause.rows, pause.rollouts, pause.unconfirmed, pause.samples
+    for part, old, new in zip(Contents._fields, before, read, strict=True):
+        if pause.rows is not None and old != new:
+            world.fail("immutable", f"The {part} of {pause.name} read differently: {_difference(old, new)}")
+    pause.rows, pause.rollouts, pause.unconfirmed, pause.samples = read
+    world.counts["checkpoint.unconfirmed_calls"] += len(unconfirmed)
+    world.counts["checkpoint.callless_rollouts"] += sum(not each.last_call for each in rollouts)
+
+
+def _difference(old: Any, new: Any) -> str:
+    key = next(key for key in old | new if old.get(key) != new.get(key))
+    return f"{key} was {old.get(key)}, and is {new.get(key)}."
 
 
 def check_loaded(world: World, pause: Pause, loaded: Checkpoint, *, whole: bool) -> None:
@@ -151,3 +199,11 @@ def check_loaded_rows(world: World, pause: Pause, rows: list[Row]) -> None:
     if saved != loaded:
         odd = [row for row in saved + loaded if row not in saved or row not in loaded]
         world.fail("archive", f"The rows of {pause.name} differ once it is loaded: {odd[:2] or 'in order'}.")
+
+
+def check_loaded_samples(
+    world: World, pause: Pause, unconfirmed: list[tuple[str, str]], samples: dict[str, Yield]
+) -> None:
+    for saved, loaded in (pause.unconfirmed, dict(unconfirmed)), (pause.samples, samples):
+        if saved != loaded:
+            world.fail("archive", f"{pause.name} differs once it is loaded: {_difference(saved, loaded)}")

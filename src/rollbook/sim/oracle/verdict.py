@@ -1,17 +1,18 @@
 """Every check of a finished history."""
 
-from rollbook.sim.oracle import calls, checkpoints, deletions
+from rollbook.sim.oracle import calls, checkpoints, deletions, samples
 from rollbook.sim.oracle.evidence import Evidence, Violation
 from rollbook.sim.world import World
 
 
 def judge(world: World) -> None:
-    evidence = Evidence(world.history, world.shape.clock_skew)
+    evidence = Evidence(world.history, world.shape.clock_skew, calm=world.shape.weather == "calm")
     try:
         for pause in world.history.pauses.values():
             checkpoints.check_silence(evidence, pause)
             checkpoints.check_roster(evidence, pause)
             checkpoints.check_rows(evidence, pause)
+            checkpoints.check_unconfirmed(evidence, pause)
             checkpoints.check_rollouts(evidence, pause)
             checkpoints.check_admission(evidence, pause)
         calls.check_rows(evidence)
@@ -21,5 +22,6 @@ def judge(world: World) -> None:
         deletions.check_omissions(evidence)
         deletions.check_late_calls(evidence)
         deletions.check_endings(evidence)
+        samples.check_samples(evidence, world.counts)
     except Violation as violation:
         world.fail(violation.check, str(violation))

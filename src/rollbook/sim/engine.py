@@ -1,0 +1,45 @@
+"""The model. It gives equal requests different replies, unless the seed makes some of them equal."""
+
+import struct
+
+from rollbook.core.lineage import Mark
+from rollbook.core.worker.samples import TOKEN_BYTES, Delta
+from rollbook.sim.history import Exchange, Generated, Prompt
+from rollbook.sim.world import World, digest
+
+_SIZES = struct.Struct("<HHB")
+
+
+def generate(world: World, exchange: Exchange, call: str, basis: bytes | None) -> Generated:
+    """Its row has only the tokens that the call named by `basis` lacks, as a real one does."""
+    prompt, calls, name = exchange.prompt, world.history.calls, call.encode()
+    equal = "equal_replies" in world.habits and prompt.digest[0] % 2
+    ids = digest(prompt.quote.ids if prompt.quote else b"", b"" if prompt.digest[1] % 2 else name)
+    mark = Mark(digest(prompt.digest, b"" if equal else name), ids, b"")
+    asked, reply = _render(prompt, calls), mark.chain[:TOKEN_BYTES] * (1 + mark.chain[-1] % 2)
+    base = calls.get(basis.decode()) if basis else None
+    known = base.prompt + base.reply if base else b""
+    shared = len(known) // TOKEN_BYTES
+    while not asked.startswith(known[: shared * TOKEN_BYTES]):
+        shared -= 1
+    rest = asked[shared * TOKEN_BYTES :]
+    padding = world.random.randbytes(world.random.randrange(32))
+    row = b"<%b>" % name + _SIZES.pack(shared, len(rest), len(reply)) + rest + reply + padding
+    return Generated(exchange, mark, row, asked, reply)
+
+
+def _render(prompt: Prompt, calls: dict[str, Generated]) -> bytes:
+    """One prompt in eight rewrites the end of the reply that it quotes, as some templates do."""
+    parent = calls.get(prompt.parent or "")
+    before = parent.prompt + parent.reply if parent else b""
+    return (before if prompt.digest[2] % 8 else before[:-TOKEN_BYTES]) + prompt.digest[:TOKEN_BYTES]
+
+
+def call_of(row: bytes) -> str:
+    return row[1 : row.find(b">")].decode(errors="replace")
+
+
+def delta_of(row: bytes) -> Delta:
+    body = row.partition(b">")[2]
+    (shared, prompt, reply), tokens = _SIZES.unpack_from(body), body[_SIZES.size :]
+    return Delta(shared, tokens[:prompt], tokens[prompt : prompt + reply], [-1.0] * (reply // TOKEN_BYTES))

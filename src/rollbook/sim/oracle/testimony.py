@@ -1,0 +1,175 @@
+"""What the ledger must have known of a rollout's calls at some moment, and what it may have.
+
+It is worked out from what agents and trainers sent. Requests race with one another and with the moment, so
+each answer is a pair of bounds.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+
+from rollbook.sim.history import NEVER, Exchange, Word
+from rollbook.sim.oracle.evidence import Bounds, Evidence, Moment
+
+_PROMPT_S = 0.2
+"""A send that is acknowledged within this long counts as delivered when it began."""
+
+
+class Testimony:
+    def __init__(
+        self, evidence: Evidence, moment: Moment, rollout: str, parents: dict[str, str | None]
+    ) -> None:
+        """`parents` has the link of each delivered call, which other checks have found to be right."""
+        self._evidence, self._moment, self._rollout, self._parents = evidence, moment, rollout, parents
+        self._calls = evidence.history.calls
+        key = moment.timeline, rollout
+        self.exchanges = [each for each in evidence.by_rollout[key] if each.arrived_at < moment.ended_at]
+        self.words = [word for word in evidence.words[key] if word.asked_at < moment.ended_at]
+        self.base: Testimony | None = None
+        self._restored: set[str] = set()
+        if start := evidence.history.starts.get(moment.timeline):
+            before = start.base.samples.get(rollout)
+            self.base = Testimony(evidence, Moment.of(start.base), rollout, before.parents if before else {})
+            self._restored = {*self.base._parents, *start.base.unconfirmed}
+        self.sends: dict[str, list[Exchange]] = defaultdict(list)
+        """Every request that had each call, in this timeline or one that it came from."""
+        for exchange in (each for past in self.pasts() for each in past.exchanges if each.call):
+            self.sends[exchange.call].append(exchange)
+        self._sure = [each for each in self.exchanges if evidence.surely_arrived(each, moment)]
+        self._equal_replies = Counter(self._calls[call].mark.chain for call in self.sends)
+        self._may_quote = {each.prompt.quote.chain for each in self.exchanges if each.prompt.quote}
+        self._must_quote = {each.prompt.parent for each in self._sure if self._is_plain_quote(each)}
+        self._linked = set(parents.values())
+        self._may_ack = self.with_ancestors(word.ack for past in self.pasts() for word in past.words)
+        self._must_ack = self.with_ancestors(word.ack for past in self.pasts() for word in past.answered())
+        self._may_use, self._must_use = self._used()
+
+    def pasts(self) -> Iterator["Testimony"]:
+        past: Testimony | None = self
+        while past:
+            yield past
+            past = past.base
+
+    def answered(self) -> list[Word]:
+        return [word for word in self.words if word.answered_at < self._moment.began_at]
+
+    def ancestry(self, call: str | None) -> Iterator[str]:
+        """The call, and then each that it descends from."""
+        while call:
+            yield call
+            call = self._parents.get(call)
+
+    def with_ancestors(self, calls: Iterable[str | None]) -> set[str]:
+        return {each for call in set(calls) for each in self.ancestry(call)}
+
+    def request(self, call: str) -> bytes:
+        return self._calls[call].exchange.prompt.digest
+
+    def _is_plain_quote(self, exchange: Exchange) -> bool:
+        quote = exchange.prompt.quote
+        return bool(quote and not exchange.replay and self._equal_replies[quote.chain] == 1)
+
+    def quoted(self, call: str) -> Bounds:
+        chain = self._calls[call].mark.chain
+        must = call in self._linked or any(call in past._must_quote for past in self.pasts())
+        return Bounds(must, any(chain in past._may_quote for past in self.pasts()))
+
+    def acked(self, call: str) -> Bounds:
+        return Bounds(
+            any(word.ack == call for past in self.pasts() for word in past.answered()),
+            any(word.ack == call for past in self.pasts() for word in past.words),
+        )
+
+    def proven(self, call: str) -> Bounds:
+        quoted, acked = self.quoted(call), self.acked(call)
+        return Bounds(quoted.must or acked.must, quoted.may or acked.may)
+
+    def vouched_for(self, call: str) -> Bounds:
+        """It is acked, or an acked call descends from it."""
+        return Bounds(call in self._must_ack, call in self._may_ack)
+
+    def counts(self, call: str) -> tuple[int, int]:
+        """The least and the most that its retry count can be."""
+        counts = [each.retry or 0 for each in self.sends[call] if each.ready_at < NEVER]
+        return min(counts), max(counts)
+
+    def surely_before(self, first: str, second: str) -> bool:
+        """Whether the one was delivered before the other."""
+        sends = [each for each in self.sends[first] if each.ready_at < NEVER]
+        if len(sends) == 1 and first != second and first in self.ancestry(second):
+            return True
+        return max(map(self._delivered_by, sends)) < min(each.ready_at for each in self.sends[second])
+
+    def _delivered_by(self, send: Exchange) -> float:
+        prompt = send.seen == "taken" and send.settled_at < send.written_at + _PROMPT_S
+        return send.written_at if prompt and not self._evidence.unsure(send, NEVER) else NEVER
+
+    def closed(self) -> Bounds:
+        """The rollout was cancelled, or ended with `last_call`."""
+        evidence, moment, rollout = self._evidence, self._moment, self._rollout
+        endings = [word for word in self.words if word.kind in ("cancel", "finish")]
+        closing = [word for word in endings if word.kind == "cancel" or word.ack]
+        may = bool(closing) or evidence.may_be_cancelled(rollout, moment.ended_at)
+        must = closing == endings and any(word.answered_at < moment.began_at for word in closing)
+        if not self.base:
+            return Bounds(must, may)
+        before, ended = self.base.closed(), evidence.ended(self.base._moment, rollout)
+        without = rollout in evidence.history.starts[moment.timeline].base.without
+        freed = evidence.deleted(self.base._moment, rollout).may or not self.base._parents
+        must = ((must or (without and not freed)) and not ended.may) or (before.must and not freed)
+        return Bounds(must, may or before.may or (without and not (ended.must and not freed)))
+
+    def _used(self) -> tuple[set[str], set[str]]:
+        """The calls at or under which this timeline may have quoted or replayed one, and surely has."""
+        replays = {each.call for each in self.exchanges if each.replay}
+        unserved = {each.prompt.digest for each in self.exchanges if not each.call}
+        may = [
+            call
+            for call in self.sends
+            if self._calls[call].mark.chain in self._may_quote
+            or call in replays
+            or self.request(call) in unserved
+        ]
+        taken = {
+            each.call
+            for each in self._sure
+            if each.replay and self._delivered_by(each) < self._moment.began_at
+        }
+        quoted = {self._parents[call] for call in self._parents if call not in self._restored}
+        return self._with_lost_ancestors(may), self.with_ancestors(self._must_quote | taken | quoted)
+
+    def _with_lost_ancestors(self, calls: list[str]) -> set[str]:
+        """An owed call is not among the delivered, and yet has a parent that is."""
+        quoted = {quote.chain for call in calls if (quote := self._calls[call].exchange.prompt.quote)}
+        return self.with_ancestors(
+            [*calls, *(c for c in self._parents if self._calls[c].mark.chain in quoted)]
+        )
+
+    def left_behind(self, call: str) -> Bounds:
+        if not self.base or call not in self.base._parents:
+            return Bounds(False, False)
+        before, vouched, proven = self.base.left_behind(call), self.vouched_for(call), self.proven(call)
+        requests, own = set(map(self.request, self.ancestry(call))), self._calls[call].exchange.prompt
+        must = before.must or any(
+            each.prompt.digest in requests or (not proven.may and self._has_parent_of(each, call))
+            for each in self._sure
+            if not each.replay
+        )
+        may = before.may or any(
+            each.prompt.digest in requests
+            or (not proven.must and _chain(each) == (own.quote and own.quote.chain))
+            for each in self.exchanges
+            if not each.replay
+        )
+        return Bounds(
+            must and call not in self._may_use and not vouched.may,
+            may and call not in self._must_use and not vouched.must,
+        )
+
+    def _has_parent_of(self, exchange: Exchange, call: str) -> bool:
+        if not exchange.prompt.quote:
+            return not self._calls[call].exchange.prompt.quote
+        return self._is_plain_quote(exchange) and (exchange.prompt.parent or "") == self._parents[call]
+
+
+def _chain(exchange: Exchange) -> bytes | None:
+    return exchange.prompt.quote.chain if exchange.prompt.quote else None
