@@ -550,12 +550,13 @@ def test_an_unmarked_first_try_that_came_after_its_retry_may_be_served(real_run,
     ("after_s", "cancel_s", "wrong"),
     [(14, 0.01, True), (14, 13.9, False), (14, None, False), (60, 59.9, True), (60, None, True)],
 )
-def test_a_cancel_counts_from_its_answer(real_run, after_s, cancel_s, wrong):
+def test_a_cancel_counts_from_its_answer_while_calls_are_slow_too(real_run, after_s, cancel_s, wrong):
     run = Run(records.load(real_run))
     run.record.faults.clear()
     late = run.after_the_pause()
     late.left, late.taken, late.cancel_s = "cancel", False, cancel_s
     late.gave_up, late.arrived = late.arrived, late.arrived + after_s
+    run.of_kind("held").arrived = late.arrived
     run.refused.released = None
     assert ("sent after it was called off" in run.violations()) == wrong
 
@@ -585,7 +586,7 @@ def test_a_cluster_that(real_run, doctor, promise, violation):
 def test_a_run_that_did_nothing_does_not_pass(real_run):
     start = records.load(real_run).start
     report = Report.of(Record(start, End(start.at)))
-    assert [verdict.outcome for verdict in report.verdicts] == ["untested"] * 5
+    assert [verdict.outcome for verdict in report.verdicts] == ["untested"] * 6
     assert not report.passed
 
 

@@ -30,7 +30,7 @@ def survivors(directory):
 def test_the_demo_passes_and_leaves_nothing(tmp_path):
     done = rollbook("demo", TMPDIR=str(tmp_path))
     assert done.returncode == 0, done.stdout + done.stderr
-    assert done.stdout.count(": HELD") == 5
+    assert done.stdout.count(": HELD") == 6
     assert (list(tmp_path.iterdir()), survivors(tmp_path)) == ([], [])
 
 

@@ -65,7 +65,7 @@ async def test_the_drill_catches_a_faulty_proxy(tmp_path, tiny):
             )
     finally:
         await cluster.stop()
-    exact, durable, continuous, never_wrong, _ = Report.of(record.load(tmp_path)).verdicts
+    exact, durable, continuous, never_wrong, *_ = Report.of(record.load(tmp_path)).verdicts
     assert {"phantom", "missing"} <= exact.violations.keys()
     assert "lost" in durable.violations
     assert "broken link" in continuous.violations

@@ -77,28 +77,12 @@ def repeats_a_sample_with_its_mask_cleared(record):
     found.append(replace(found[0], trained=[]))
 
 
-@lie("call in no sample")
-def drops_a_sample(record):
-    lone_sample(record).clear()
-
-
 @lie("undelivered call in a sample")
 def trains_on_an_abandoned_call(record):
     reading = record.samples[0]
     rows = History(record).audit(reading.timeline).values()
     row = next(row for row in rows if row.fate == "abandoned" and reading.rollouts[row.rollout])
     reading.rollouts[row.rollout][0].calls.append(row.id)
-
-
-@lie("dead branch in a sample")
-def keeps_a_reply_that_no_agent_read(record):
-    """The ledger gains a twin of a call, as a retry would leave, and a sample trains on it."""
-    history, found = History(record), lone_sample(record)
-    *before, call = found[0].calls
-    audit = [each for each in history.listings("audit") if each.timeline == record.samples[0].timeline][-1]
-    audit.rows.append(replace(history.audit(audit.timeline)[call], id="twin"))
-    record.attempts.append(replace(history.first_receipt[call], call="twin", taken=False))
-    found.append(replace(found[0], calls=[*before, "twin"], trained=found[0].trained[-1:]))
 
 
 def read_earlier(record):
@@ -140,6 +124,31 @@ def test_a_cluster_that(real_run, doctor, violation):
     assert not report.passed
 
 
+def test_a_cluster_that_drops_a_sample(real_run):
+    record = records.load(real_run)
+    [sample] = lone_sample(record)
+    record.samples[0].accounts[History(record).first_receipt[sample.calls[0]].rollout].trained.clear()
+    assert "used reply not trained on" in Report.of(record).verdicts[5].violations
+
+
+def test_a_cluster_that_keeps_a_reply_that_no_agent_read(real_run):
+    """The ledger gains a twin of a call, as a retry would leave, and a sample trains on it."""
+    record = records.load(real_run)
+    history, call = History(record), lone_sample(record)[0].calls[-1]
+    audit, made = next(history.listings("audit")), history.first_receipt[call]
+    audit.rows.append(replace(history.audit(audit.timeline)[call], id="twin"))
+    record.attempts.append(replace(made, call="twin", reply="another", taken=False))
+    record.samples[0].accounts[made.rollout].trained.append(("twin", "socket"))
+    assert "unread reply trained on" in Report.of(record).verdicts[5].violations
+
+
+def test_a_cluster_that_alters_a_checkpoints_sample(real_run):
+    record = records.load(real_run)
+    [reading] = [each for each in record.samples if each.checkpoint]
+    next(iter(reading.rollouts.values()))[0].tokens = records.digest([1, 2, 3])
+    assert "altered sample tokens" in Report.of(record).verdicts[1].violations
+
+
 def test_two_honest_readings_of_one_timeline_pass(real_run):
     record = records.load(real_run)
     read_earlier(record)
@@ -152,7 +161,7 @@ def test_every_sample_of_a_real_run_is_checked_and_right(real_run):
     assert verdict.outcome == "held", verdict.examples
     served = sum(len(found) for reading in record.samples for found in reading.rollouts.values())
     assert verdict.counts["samples checked"] == served
-    assert [reading.unread for reading in record.samples] == [0, 0]
+    assert [reading.unread for reading in record.samples] == [0, 0, 0]
 
 
 @pytest.mark.parametrize("array", ["token_ids", "loss_mask", "logprobs"])

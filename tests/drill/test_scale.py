@@ -65,7 +65,7 @@ def test_a_violation_found_in_a_fork_fails_the_run(spread_run, tmp_path):
             b"".join(lines if path.name == record.TRAINER_FILE else lines[::2])
         )
     result = judge(tmp_path)
-    assert not result["passed"] and len(result["verdicts"]) == 5
+    assert not result["passed"] and len(result["verdicts"]) == 6
     assert result["verdicts"][0].violations["phantom"]
 
 

@@ -67,38 +67,30 @@ def test_a_large_reply_that_is_never_read_is_left_out_and_replayed_to_a_retry(sc
     assert checkpoint.kinds() == {}
 
 
-def test_a_release_that_is_not_acknowledged_refuses_the_checkpoint(scene):
+@pytest.mark.parametrize("on_doubt", ["refuse", "cancel", "keep"])
+def test_a_release_that_is_not_acknowledged_is_left_out_and_costs_nothing_else(scene, on_doubt):
     agent, checkpoint = scene.agent(stub=LONG_REPLY), scene.checkpoint()
-    refused = stuck_at_the_reopening(scene, agent, checkpoint, "vanishes")
-    assert (refused.status, refused.json["reason"]) == (409, "in_doubt")
-    assert refused.json["doubted"] == [agent.rollout]
-
-    [call] = agent.rows()
-    assert agent.delivered(RETRY).id == call
-    assert checkpoint.take().kinds() == {call: "delivered"}
-
-
-def test_a_release_that_is_not_acknowledged_cancels_its_rollout_if_the_trainer_chose_that(scene):
-    agent, checkpoint = scene.agent(stub=LONG_REPLY), scene.checkpoint()
-    committed = stuck_at_the_reopening(scene, agent, checkpoint, "vanishes", on_doubt="cancel").ok()
-    assert (committed["state"], committed["doubted"]) == ("committed", [agent.rollout])
+    committed = stuck_at_the_reopening(scene, agent, checkpoint, "vanishes", on_doubt=on_doubt).ok()
+    assert (committed["state"], committed["doubted"]) == ("committed", [])
+    assert (committed["counts"]["abandoned"], committed["counts"]["unconfirmed"]) == (1, 0)
     assert checkpoint.kinds() == {}
-    assert list(agent.fates().values()) == ["abandoned"]
+    [(call, fate)] = agent.fates().items()
+    assert fate == "abandoned"
+
+    assert agent.delivered(RETRY).id == call
+    assert scene.checkpoint().take().kinds() == {call: "delivered"}
 
 
 @pytest.mark.parametrize("on_doubt", ["refuse", "cancel"])
 def test_a_client_that_vanishes_just_before_the_commit_is_never_in_it(scene, on_doubt):
-    """Nearly always it is in doubt. Now and then a probe comes in time, and it is abandoned."""
+    """Nearly always its reply is sent. Now and then a probe comes in time."""
     (gone, stays), checkpoint = scene.agents(2), scene.checkpoint()
     vanished, stayed = checkpoint.hold(gone, stays, on_doubt=on_doubt)
     vanished.vanish()
-    commit = checkpoint.commit()
-    if commit.status == 200:
-        assert checkpoint.kinds() == {stayed.answer().id: "held"}
-        assert list(gone.fates().values()) == ["abandoned"]
-    else:
-        assert (on_doubt, commit.json["reason"]) == ("refuse", "in_doubt")
-        assert list(gone.fates().values()) == ["in_doubt"]
+    committed = checkpoint.commit().ok()
+    assert (committed["doubted"], committed["counts"]["unconfirmed"]) == ([], 0)
+    assert checkpoint.kinds() == {stayed.answer().id: "held"}
+    assert list(gone.fates().values()) == ["abandoned"]
 
 
 def test_a_small_reply_that_is_never_read_counts_once_the_kernel_has_it(scene):

@@ -4,11 +4,11 @@ from rollbook.cli.drill import Json, conclude, drill_errors
 
 
 def demo(as_json: Json = False) -> None:
-    """Show the five promises holding on a real cluster, in under a minute.
+    """Show the six promises holding on a real cluster, in under a minute.
 
-    It starts three hosts on this machine, runs 300 rollouts, takes a checkpoint while clients quit, kills a
-    host in the middle of the next one, and restores. Then it checks the ledger against what the clients saw,
-    and exits 0 only if every promise held.
+    It starts three hosts on this machine, runs 300 rollouts, takes a checkpoint while clients quit, freeze
+    or vanish, kills a host in the middle of the next one, and restores. Then it checks the ledger and the
+    samples against what the agents read, and exits 0 only if every promise held.
 
     \b
     Example:

@@ -18,7 +18,7 @@ if TYPE_CHECKING:
     from rollbook.drill.settings import Phase
 
 app = typer.Typer(
-    help="Play agents and trainer against a cluster, and check the five promises.",
+    help="Play agents and trainer against a cluster, and check the six promises.",
     no_args_is_help=True,
     rich_markup_mode=None,
 )

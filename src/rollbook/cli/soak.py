@@ -81,6 +81,4 @@ def _print(result: "Result") -> None:
     )
     if result.failure:
         print(plain(result.failure))
-    print(
-        "PASSED: all five promises held, and no series grew past its margin." if result.passed else "FAILED"
-    )
+    print("PASSED: all six promises held, and no series grew past its margin." if result.passed else "FAILED")

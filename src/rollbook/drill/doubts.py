@@ -4,11 +4,11 @@ import asyncio
 import contextlib
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import NoReturn
 
 from rollbook.client import AsyncRollbook, RollbookError
-from rollbook.drill.record import Doubt, Writer
+from rollbook.drill.record import Doubt, Verb, Word, Writer
 from rollbook.drill.traffic.fleet import Fleet
 
 POLL_S = 0.5
@@ -30,9 +30,10 @@ class Doubts:
         self._open: dict[str, Doubt] = {}
         self._turn = asyncio.Lock()
 
-    async def watch(self) -> NoReturn:
+    async def watch(self, *, while_playing: bool = True) -> NoReturn:
         while True:
-            await self.settle()
+            if while_playing or not self._fleet.playing:
+                await self.settle()
             await asyncio.sleep(POLL_S)
 
     async def clear(self) -> None:
@@ -56,7 +57,10 @@ class Doubts:
                     await self._look()
 
     async def _look(self) -> None:
-        listed = {each.call: each.rollout for each in (await self._book.status()).in_doubt}
+        found = (await self._book.status()).in_doubt
+        # Only a doubt that would refuse a checkpoint makes the trainer look for an agent that has vanished.
+        vanished = await self._fleet.vanished() if found else []
+        listed = {each.call: each.rollout for each in found if each.refuses or each.rollout not in vanished}
         now = time.time()
         for call in self._open.keys() - listed.keys():
             self._open[call].gone = now
@@ -64,6 +68,16 @@ class Doubts:
         for call, rollout in listed.items():
             if rollout.startswith(self._prefix) and self._played_here(rollout):
                 self._open.setdefault(call, Doubt(rollout, call, now, now, "itself"))
+
+    @contextlib.contextmanager
+    def _saying(self, rollout: str, verb: Verb, call: str | None = None) -> Iterator[None]:
+        word = Word(rollout, self._fleet.timeline, verb, call, time.time())
+        try:
+            yield
+            word.status = 200
+        finally:
+            word.ended = time.time()
+            self._writer.write(word)
 
     async def _settle_rollout(self, rollout: str, doubts: list[Doubt]) -> None:
         overdue = all(time.time() - doubt.seen > GRACE_S for doubt in doubts)
@@ -73,11 +87,13 @@ class Doubts:
         denied = []
         for doubt in doubts:
             if await self._fleet.has_taken(doubt.call):
-                await self._book.ack(rollout, doubt.call)
+                with self._saying(rollout, "ack", doubt.call):
+                    await self._book.ack(rollout, doubt.call)
                 doubt.settled_by = "ack"
             else:
                 denied.append(doubt)
         if overdue and denied:
-            await self._book.abandon(rollout)
+            with self._saying(rollout, "abandon"):
+                await self._book.abandon(rollout)
             for doubt in denied:
                 doubt.settled_by = "abandon"

@@ -6,11 +6,11 @@ import time
 from rollbook.drill.faults import fault, kill_worker
 from rollbook.drill.readings import insist
 from rollbook.drill.record import Restore
-from rollbook.drill.scenarios import RECOVERY_LIMIT_S, SMALL, scenario
+from rollbook.drill.scenarios import AWKWARD, RECOVERY_LIMIT_S, scenario
 from rollbook.drill.trainer import Trainer
 
 
-@scenario("new-cluster", SMALL)
+@scenario("new-cluster", AWKWARD)
 async def new_cluster(trainer: Trainer) -> None:
     """Saves under load. Twice, the cluster is destroyed and a larger one goes on from the archive."""
     for _ in range(2):

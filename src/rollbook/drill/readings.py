@@ -7,7 +7,18 @@ from functools import partial
 from typing import TypeVar
 
 from rollbook.client import AsyncRollbook, Call, IncompleteListing, Unavailable
-from rollbook.drill.record import Catalogue, Link, Listing, Row, Subject, Writer, reply_digest, tokens_digest
+from rollbook.drill.record import (
+    Catalogue,
+    Endings,
+    Link,
+    Listing,
+    Register,
+    Row,
+    Subject,
+    Writer,
+    reply_digest,
+    tokens_digest,
+)
 
 T = TypeVar("T")
 
@@ -48,6 +59,31 @@ class Readings:
         listing = await self._read("checkpoint", timeline, lambda: self._book.checkpoint_calls(name))
         listing.checkpoint = name
         self._writer.write(listing)
+        await self.register(name)
+
+    async def register(self, name: str) -> Register:
+        async def ask() -> Register:
+            register = Register(name, {}, {})
+            async for each in self._book.checkpoint_rollouts(name):
+                if each.rollout.startswith(self._prefix):
+                    register.rollouts[each.rollout] = each.last_call
+            async for call in self._book.checkpoint_unconfirmed(name):
+                if call.rollout.startswith(self._prefix):
+                    register.unconfirmed[call.id] = call.rollout
+                else:
+                    register.foreign += 1
+            return register
+
+        self._writer.write(register := await insist(ask))
+        return register
+
+    async def endings(self, timeline: int) -> Endings:
+        ended = await insist(lambda: self._book.endings(timeline=timeline))
+        states: dict[str, str] = {
+            each.rollout: each.state for each in ended if each.rollout.startswith(self._prefix)
+        }
+        self._writer.write(endings := Endings(timeline, states))
+        return endings
 
     async def restored(self, timeline: int) -> None:
         self._writer.write(await self._read("restore", timeline, lambda: self._book.calls(reply=True)))

@@ -15,15 +15,20 @@ from msgspec import Struct
 
 from rollbook.drill.errors import DrillError
 
-FORMAT = 1
+FORMAT = 2
+"""Format 2 only adds to format 1, whose records say nothing of promise 6."""
 TRAINER_FILE = "trainer.jsonl"
 
-Way = Literal["close", "reset", "timeout", "retry", "cancel", "deaf", "silent"]
+Way = Literal["close", "reset", "timeout", "retry", "cancel", "deaf", "silent", "halt"]
 """How a client leaves. `retry` asks another worker and `cancel` tells another worker, while the first socket
-stays open. `deaf` never reads, then closes. `silent` stops answering packets, and sends no FIN."""
-Role = Literal["next", "resample", "fork", "stale"]
-"""`resample` repeats the last request, and `fork` does with another seed. `stale` comes from a client that
-missed a restore."""
+stays open. `deaf` never reads, then closes. `silent` stops answering packets, and sends no FIN. `halt`
+is a process that is stopped and later killed, whose kernel goes on taking what it is sent."""
+Role = Literal["next", "resample", "fork", "parallel", "stale"]
+"""`resample` repeats the last request, and `fork` does with another seed. `parallel` is one of several equal
+requests that are made at once. `stale` comes from a client that missed a restore."""
+Verb = Literal["ack", "abandon", "cancel", "finish"]
+DISPLACED = ("overtaken", "call_replaced")
+"""The codes of the 503 that a try gets when an equal one counts higher."""
 
 
 class Attempt(Struct, tag=True, omit_defaults=True):
@@ -71,6 +76,41 @@ class Attempt(Struct, tag=True, omit_defaults=True):
     """From `sent` until its last byte was given to the kernel, if it ever was."""
     cancel_s: float | None = 0.0
     """From `gave_up` until its rollout's cancel was answered. None if its own answer came first."""
+    cancel_sent_s: float | None = 0.0
+    """The same until that cancel was first sent, which is after the rollout's acks."""
+    reset: bool = False
+    """The agent read the reply and reset the connection, maybe before its kernel had acknowledged it."""
+    draw: str = ""
+    """The stub's draw, if the reply varied."""
+    rerun: int = 0
+    """The timeline in which the agent ran its last tool again, if it did."""
+
+    @property
+    def code(self) -> str:
+        """That of its error, which a stream that has begun carries without the status."""
+        return (self.error or "").rpartition(" ")[2]
+
+
+class Word(Struct, tag=True):
+    """What the trainer told the cluster about a rollout, from its first try to its last."""
+
+    rollout: str
+    timeline: int
+    verb: Verb
+    call: str | None
+    """The call that it acks, or names as `last_call`."""
+    began: float
+    ended: float = 0.0
+    status: int | None = None
+    """None if it was never answered, and so may or may not have taken effect."""
+
+
+class Resumed(Struct, tag=True):
+    """An agent was put back from its snapshot. It remembers these replies, and those that they continue."""
+
+    rollout: str
+    timeline: int
+    calls: list[str]
 
 
 class Lag(Struct, tag=True):
@@ -126,6 +166,29 @@ class Pause(Struct, tag=True):
     reason: str | None = None
     detail: str | None = None
     counts: dict[str, int] = {}
+    on_doubt: str = "refuse"
+    without: list[str] = []
+    """The rollouts whose snapshots failed."""
+    doubted: list[str] = []
+
+
+class Register(Struct, tag=True):
+    """What a checkpoint lists besides its rows."""
+
+    checkpoint: str
+    rollouts: dict[str, str | None]
+    """Those to resume, each with its `last_call`."""
+    unconfirmed: dict[str, str]
+    """The rollout of each such call."""
+    foreign: int = 0
+    """Unconfirmed calls of rollouts that are not this drill's, which are left out."""
+
+
+class Endings(Struct, tag=True):
+    """The state of each ended rollout, just after the restore that began this timeline."""
+
+    timeline: int
+    states: dict[str, str]
 
 
 class Restore(Struct, tag=True):
@@ -222,13 +285,27 @@ class SampleDigest(Struct):
     """Its arrays are equally long, its mask is zeros and ones, and its logprobs are 0 wherever that is."""
 
 
+class Account(Struct):
+    """Which calls one rollout's samples train on, and why not on the others."""
+
+    state: str
+    trained: list[tuple[str, str | None]]
+    """Each span that is not masked: its call and its proof."""
+    left_out: dict[str, str]
+
+
 class Samples(Struct, tag=True):
-    """By rollout, just after an audit."""
+    """By rollout: those of a checkpoint, or of the run just after an audit."""
 
     timeline: int
     at: float
     rollouts: dict[str, list[SampleDigest]]
+    """Those whose every token is to be checked."""
     unread: int
+    """How many others there are."""
+    accounts: dict[str, Account] = {}
+    """A checkpoint's are all here, but for those that have no sample."""
+    checkpoint: str | None = None
 
 
 class Catalogue(Struct, tag=True):
@@ -260,8 +337,12 @@ class End(Struct, tag=True):
 
 Event = (
     Attempt
+    | Word
+    | Resumed
     | Start
     | Pause
+    | Register
+    | Endings
     | Restore
     | Fault
     | Strike
@@ -311,6 +392,10 @@ class Record:
     attempts: list[Attempt] = field(default_factory=list)
     """In the order sent."""
     pauses: list[Pause] = field(default_factory=list)
+    words: list[Word] = field(default_factory=list)
+    resumed: list[Resumed] = field(default_factory=list)
+    registers: list[Register] = field(default_factory=list)
+    endings: list[Endings] = field(default_factory=list)
     restores: list[Restore] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     strikes: list[Strike] = field(default_factory=list)
@@ -330,12 +415,16 @@ def load(directory: Path) -> Record:
     if not trainer.is_file():
         raise DrillError(f"{directory} holds no drill record: it has no {TRAINER_FILE}.")
     events = [event for path in (trainer, *sorted(directory.glob("clients-*.jsonl"))) for event in read(path)]
-    if not events or not isinstance(start := events[0], Start) or start.format != FORMAT:
-        raise DrillError(f"{trainer} is not a drill record of format {FORMAT}.")
+    if not events or not isinstance(start := events[0], Start) or start.format > FORMAT:
+        raise DrillError(f"{trainer} is not a drill record of format {FORMAT} or earlier.")
     record = Record(start)
     lists: dict[type, list[Any]] = {
         Attempt: record.attempts,
         Pause: record.pauses,
+        Word: record.words,
+        Resumed: record.resumed,
+        Register: record.registers,
+        Endings: record.endings,
         Restore: record.restores,
         Fault: record.faults,
         Strike: record.strikes,

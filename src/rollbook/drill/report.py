@@ -80,7 +80,7 @@ def verdict_lines(verdicts: list[Verdict], failure: str | None, *, passed: bool)
             yield from (f"   - {example}" for example in verdict.examples)
     if failure:
         yield f"The scenario did not finish. {failure}"
-    yield "PASSED: all five promises held." if passed else "FAILED"
+    yield "PASSED: all six promises held." if passed else "FAILED"
 
 
 def _describe(pause: PauseFigures) -> str:

@@ -57,6 +57,7 @@ async def run(
                         run=setup.run,
                         settings=settings,
                         book=book,
+                        target=Cluster(setup.workers, setup.token),
                         fleet=fleet,
                         writer=writer,
                         timeline=setup.timeline,
@@ -64,7 +65,9 @@ async def run(
                         tasks=tasks,
                         say=say,
                     )
-                    watching = tasks.create_task(trainer.doubts.watch())
+                    watching = tasks.create_task(
+                        trainer.doubts.watch(while_playing=settings.on_doubt != "keep")
+                    )
                     try:
                         await scenario.script(trainer)
                     except* (DrillError, RollbookError) as errors:

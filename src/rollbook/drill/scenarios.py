@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from rollbook.drill.faults import after, kill_host, kill_worker, reopen_cluster, revive_host
 from rollbook.drill.sdk_agent import SdkAgent
 from rollbook.drill.settings import Settings
-from rollbook.drill.traffic.profile import Profile
+from rollbook.drill.traffic.profile import Profile, awkward
 from rollbook.drill.trainer import Action, Trainer
 
 RECOVERY_LIMIT_S = 30
@@ -34,10 +34,11 @@ def scenario(name: str, settings: Settings) -> Callable[[Action], Action]:
 
 
 SMALL = Settings(Profile(rollouts=200, first_kb=10, last_kb=60, latency_s=0.8, think_s=1))
+AWKWARD = replace(SMALL, profile=awkward(SMALL.profile))
 FULL_SIZE = Profile(rollouts=4000, latency_s=3, think_s=4.5)
 
 
-@scenario("steady", SMALL)
+@scenario("steady", AWKWARD)
 async def steady(trainer: Trainer) -> None:
     """Checkpoints while clients quit, with restores spread among them."""
     checkpoints, restores = trainer.settings.checkpoints, trainer.settings.restores
@@ -51,7 +52,7 @@ async def steady(trainer: Trainer) -> None:
 
 
 # More of each cycle is spent generating, so that a pause ends with about 2,000 calls held.
-_MOSTLY_GENERATING = Profile(rollouts=4000, latency_s=3.6, think_s=2.8)
+_MOSTLY_GENERATING = awkward(Profile(rollouts=4000, latency_s=3.6, think_s=2.8))
 
 
 @scenario("full-size", Settings(_MOSTLY_GENERATING, hosts=16, workers=4, play_s=30, drain_s=7, hold_s=20))
@@ -100,13 +101,13 @@ _POLYGLOT = Profile(
 )
 
 
-@scenario("dialects", Settings(_POLYGLOT, play_s=40, hold_s=15))
+@scenario("dialects", Settings(awkward(_POLYGLOT), play_s=40, hold_s=15))
 async def dialects(trainer: Trainer) -> None:
     """A third of the rollouts in each dialect, with some streams slow enough to need keep-alive events."""
     await steady(trainer)
 
 
-@scenario("refusals", SMALL)
+@scenario("refusals", AWKWARD)
 async def refusals(trainer: Trainer) -> None:
     """A worker killed mid-prepare, another during the snapshot, a trainer that walks away, and an abort."""
     await trainer.play()
@@ -126,7 +127,7 @@ async def refusals(trainer: Trainer) -> None:
     await trainer.play()
 
 
-@scenario("restores", SMALL)
+@scenario("restores", AWKWARD)
 async def restores(trainer: Trainer) -> None:
     """Restores of the latest checkpoint, an older one, one taken after a restore, and across a full stop."""
 
@@ -148,7 +149,7 @@ async def restores(trainer: Trainer) -> None:
     await checkpoint()
 
 
-@scenario("host-loss", SMALL)
+@scenario("host-loss", AWKWARD)
 async def host_loss(trainer: Trainer) -> None:
     """A host is killed under load. The ledger is read back without it, and then it returns."""
     await trainer.play()
@@ -180,7 +181,10 @@ async def sdk(trainer: Trainer) -> None:
     await trainer.play()
 
 
-_LAPTOP = Profile(rollouts=300, first_kb=2, last_kb=12, reply_tokens=40, latency_s=1, think_s=2)
+_LAPTOP = replace(
+    awkward(Profile(rollouts=300, first_kb=2, last_kb=12, reply_tokens=40, latency_s=1, think_s=2)),
+    notice_s=4,
+)
 
 
 @scenario("demo", Settings(_LAPTOP, workers=1, processes=1, play_s=4, hold_s=2.5, leave=0.3))

@@ -49,6 +49,8 @@ class Settings(Struct, frozen=True):
     """How long the trainer takes over its snapshots."""
     leave: float = 0.2
     """The share of the clients waiting at a close that give up during the pause."""
+    on_doubt: Literal["refuse", "keep"] = "refuse"
+    """With `keep`, the trainer settles no call in doubt while its agents play."""
     outside_faults: bool = False
     all_samples: bool = False
     """Check every rollout's samples, however long that takes."""

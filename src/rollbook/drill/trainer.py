@@ -10,12 +10,13 @@ from typing import Literal
 import msgspec
 
 from rollbook.client import AsyncRollbook, Checkpoint, CheckpointRefused
+from rollbook.client.cluster import Cluster
 from rollbook.drill.cluster import LocalCluster
 from rollbook.drill.doubts import Doubts
 from rollbook.drill.errors import DrillError
 from rollbook.drill.readings import PATIENCE_S, Readings, insist
 from rollbook.drill.record import Pause, Restore, Writer
-from rollbook.drill.samples import read_samples
+from rollbook.drill.samples import SampleReader
 from rollbook.drill.settings import Settings
 from rollbook.drill.traffic.fleet import Fleet
 
@@ -34,6 +35,7 @@ class Trainer:
         run: str,
         settings: Settings,
         book: AsyncRollbook,
+        target: Cluster,
         fleet: Fleet,
         writer: Writer,
         timeline: int,
@@ -48,8 +50,9 @@ class Trainer:
         self.committed: list[Pause] = []
         self.deleted: set[str] = set()
         """The rollouts deleted in this timeline."""
-        self._cluster, self._tasks = cluster, tasks
+        self._own_book, self._cluster, self._tasks = book, cluster, tasks
         self.readings = Readings(run, book, writer)
+        self.samples = SampleReader(run, target, settings)
         self._first_readings: list[asyncio.Task[None]] = []
         self._tries = 0
 
@@ -86,32 +89,41 @@ class Trainer:
         Each action starts with the phase that it is named for. The hold lasts at least until `prepared` ends.
         `prepare(name)` and `decide(name, epoch)` take the place of those requests, so that they can be raced.
         """
-        settings = self.settings
+        settings, profile = self.settings, self.settings.profile
         drain_s = settings.drain_s if drain_s is None else drain_s
         hold_s = settings.hold_s if hold_s is None else hold_s
-        ways = [way for way in settings.profile.ways if way != "deaf"]
+        ways = [way for way in profile.ways if way != "deaf"]
         self._tries += 1
         name = f"{self.run}-step-{self._tries}"
         self.say(f"Preparing checkpoint {name}")
+        if profile.frozen:
+            await self.fleet.freeze(profile.frozen)
+            await asyncio.sleep(profile.latency_s / 4)  # Some replies reach their kernels meanwhile.
         await self.fleet.leave(settings.leave, drain_s + hold_s, ways)
-        pause = Pause(name, self.timeline, expect, limit_s, began=time.time())
+        pause = Pause(name, self.timeline, expect, limit_s, began=time.time(), on_doubt=settings.on_doubt)
 
         async with asyncio.TaskGroup() as beside:
             beside.create_task(self._run(preparing))
-            close = prepare or partial(self.book.prepare, drain_s=drain_s, pause_limit_s=limit_s)
+            close = prepare or partial(
+                self.book.prepare, drain_s=drain_s, pause_limit_s=limit_s, on_doubt=settings.on_doubt
+            )
             found = await outcome(lambda: close(name))
             if found.state == "prepared":
                 pause.prepared, epoch = time.time(), found.epoch
-                await asyncio.gather(self.fleet.snapshot(name), asyncio.sleep(hold_s), prepared(self))
+                snapshot = self.fleet.snapshot(name, 0 if decide else profile.failed_snapshots)
+                pause.without, *_ = await asyncio.gather(snapshot, asyncio.sleep(hold_s), prepared(self))
                 await self.fleet.leave(settings.leave / 10, 0.05, ways)  # These race the reopening.
                 pause.released = time.time()
                 beside.create_task(self._run(committing))
-                usual = self.book.abort if expect == "aborted" else self.book.commit
+                commit = partial(self.book.commit, without=pause.without)
+                usual = self.book.abort if expect == "aborted" else commit
                 found = await outcome(lambda: decide(name, epoch) if decide else usual(name, epoch=epoch))
             pause.ended = time.time()
+            if profile.frozen:
+                await self.fleet.thaw()
 
         pause.state, pause.reason, pause.detail = found.state, found.reason, found.detail
-        pause.counts = msgspec.structs.asdict(found.counts)
+        pause.counts, pause.doubted = msgspec.structs.asdict(found.counts), found.doubted
         self.writer.write(pause)
         if pause.state == "committed":
             self.committed.append(pause)
@@ -144,12 +156,15 @@ class Trainer:
         await self.follow(restore)
 
     async def follow(self, restore: Restore) -> None:
-        """Record a restore of the ledger, and put the stopped agents back as they were."""
+        """Record a restore of the ledger, and put back the stopped agents of the rollouts that it lists."""
         name, self.timeline = restore.checkpoint, restore.timeline
         self.deleted.clear()
+        for book in (self.book, self._own_book):  # Another client may have made the restore.
+            book.enter_timeline(self.timeline)
         self.writer.write(restore)
         await self.readings.restored(self.timeline)
-        await self.fleet.restore(name, self.timeline)
+        register, endings = await self.readings.register(name), await self.readings.endings(self.timeline)
+        await self.fleet.restore(name, self.timeline, [*register.rollouts], [*endings.states])
         self.say(f"Restored {name} and its agents, as timeline {self.timeline}")
 
     async def stop_agents(self) -> None:
@@ -163,16 +178,18 @@ class Trainer:
         """Stop the agents, and record the ledger of this timeline."""
         await self.stop_agents()
         audited = await self.readings.audit(self.timeline)
-        self.writer.write(await read_samples(self.book, self.timeline, audited.rows, self.settings))
+        self.writer.write(await self.samples.of_run(self.timeline, audited.rows))
         sampled = [each for each in await self.fleet.token_samples() if each not in self.deleted]
         await self.readings.tokens(self.timeline, sampled)
 
     async def finish(self) -> None:
-        """Audit, and read every checkpoint a second time."""
+        """Audit, and read every checkpoint a second time, now with its samples."""
         self.say("Reading back the ledger and the checkpoints")
         await self.audit()
         for pause in self.committed:
             await self.readings.checkpoint(pause.name, pause.timeline)
+        for samples in await self.samples.of_checkpoints(self.committed):
+            self.writer.write(samples)
         await self.readings.catalogue()
 
     async def _run(self, action: Action) -> None:

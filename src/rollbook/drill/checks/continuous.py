@@ -1,13 +1,15 @@
 """Promise 3. Rollouts go on from their last committed call, and nothing discarded comes back."""
 
+import math
 from collections import defaultdict
 
+from rollbook.drill.checks import resumable, unconfirmed
 from rollbook.drill.checks.history import History
+from rollbook.drill.checks.moment import Moment
 from rollbook.drill.checks.verdict import Verdict
-from rollbook.drill.record import Attempt, Restore
+from rollbook.drill.record import DISPLACED, Attempt, Restore
 
 _GONE = ("call_abandoned", "rollout_ended", "timeline_ended", "discarded_history")
-"""A stream that has begun carries the code without its 410."""
 
 
 def check(history: History) -> Verdict:
@@ -22,14 +24,20 @@ def check(history: History) -> Verdict:
         _check_nothing_returns(history, restore, verdict)
     for attempt in history.record.attempts:
         _check_not_turned_away(history, attempt, verdict)
+        _check_displaced(history, attempt, verdict)
+    resumable.check(history, verdict)
     return verdict
 
 
 def _check_not_turned_away(history: History, attempt: Attempt, verdict: Verdict) -> None:
     """No SDK retries a 410, so one that a waiting client did nothing to earn ends its rollout."""
-    code, record = (attempt.error or "").rpartition(" ")[2], history.record
+    code, record = attempt.code, history.record
     if attempt.left or attempt.role == "stale" or not (attempt.status == 410 or code in _GONE):
         return
+    moment = Moment(history, attempt.timeline, attempt.ended, attempt.ended)
+    asked_again = attempt.parent in history.unconfirmed(
+        history.origins.get(attempt.timeline)
+    ) and unconfirmed.may_be_discarded(moment, attempt.parent or "", attempt.rollout)
     restored = any(
         each.timeline > attempt.timeline and each.began < attempt.ended for each in record.restores
     )
@@ -38,10 +46,26 @@ def _check_not_turned_away(history: History, attempt: Attempt, verdict: Verdict)
         each.rollout == attempt.rollout and each.seen < attempt.ended and attempt.sent < each.gone
         for each in record.doubts
     )
-    if {"timeline_ended": restored, "call_abandoned": doubted}.get(code):
+    if {"timeline_ended": restored, "call_abandoned": doubted, "discarded_history": asked_again}.get(code):
         verdict.count(f"waiting clients told {code}")
     else:
         verdict.violate("wrongly turned away", history.describe(attempt))
+
+
+def _check_displaced(history: History, attempt: Attempt, verdict: Verdict) -> None:
+    """A try with no key that a retry displaces may be another client's, so it must get an error to retry."""
+    if attempt.code in DISPLACED:
+        tries = history.tries[attempt.timeline, attempt.request]
+        if any(each.retry > attempt.retry and each.sent < attempt.ended for each in tries):
+            verdict.count("tries displaced by a retry")
+        else:
+            verdict.violate("displaced by no retry", history.describe(attempt))
+    elif attempt.code == "call_abandoned" and attempt.left == "retry" and not attempt.keyed:
+        words = Moment(history, attempt.timeline, attempt.ended, attempt.ended).words(
+            attempt.rollout, surely=False
+        )
+        if all(word.verb == "ack" for word in words):
+            verdict.violate("wrongly turned away", history.describe(attempt))
 
 
 def _check_first_continuations(history: History, timeline: int, since: float, verdict: Verdict) -> None:
@@ -64,7 +88,12 @@ def _check_first_continuations(history: History, timeline: int, since: float, ve
 
 def _check_starts_as_the_checkpoint(history: History, restore: Restore, verdict: Verdict) -> None:
     base = history.base(restore.timeline)
-    expected = {call: "owed" if row.kind == "held" else "delivered" for call, row in base.items()}
+    origin = history.origins[restore.timeline]
+    cancelled = set(origin.without if origin else ())
+    expected = {
+        call: "delivered" if row.kind != "held" else "abandoned" if row.rollout in cancelled else "owed"
+        for call, row in base.items()
+    }
     for listing in history.listings("restore"):
         if listing.timeline != restore.timeline:
             continue
@@ -92,6 +121,15 @@ def _check_replays(history: History, restore: Restore, verdict: Verdict) -> None
         unclear = any(not each.keyed and not each.retry for each in tries)
         answers = [each for each in tries if each.call and not (unclear and history.was_overtaken(each))]
         held = {call for call in calls if base[call].kind == "held"}
+        if answers and answers[0].role == "parallel":
+            # Which of them gets which is free, but none is generated anew while a held reply is owed.
+            given = {each.call for each in answers}
+            replayed += len(held & given)
+            if len(answers) == len(tries) and held - given and given - calls:
+                verdict.violate(
+                    "not replayed", f"{sorted(held - given)} was due: {history.describe(answers[0])}"
+                )
+            continue
         # An agent that already had one reply to this request, and asks again, wants a new one.
         if not answers or (answers[0].role == "resample" and not held):
             continue
@@ -112,7 +150,8 @@ def _check_nothing_returns(history: History, restore: Restore, verdict: Verdict)
     earlier.update(
         row.id for listing in listings if listing.timeline < restore.timeline for row in listing.rows
     )
-    discarded = earlier - base.keys()
+    confirmable = unconfirmed.confirmable(Moment(history, restore.timeline, math.inf, math.inf))
+    discarded = earlier - base.keys() - confirmable
     verdict.count("discarded calls", len(discarded))
     # Those of earlier timelines too, since a checkpoint may hold them.
     stale = {each.call for each in history.record.attempts if each.role == "stale" and each.call}

@@ -3,8 +3,9 @@
 import math
 from collections import defaultdict
 
-from rollbook.drill.checks import samples
+from rollbook.drill.checks import samples, unconfirmed
 from rollbook.drill.checks.history import History
+from rollbook.drill.checks.moment import Moment
 from rollbook.drill.checks.verdict import Verdict
 
 
@@ -14,6 +15,7 @@ def check(history: History) -> Verdict:
         _check_timeline(history, timeline, verdict)
         _check_sample_of_replies(history, timeline, verdict)
     _check_contents(history, verdict)
+    _check_acks(history, verdict)
     samples.check(history, verdict)
     return verdict
 
@@ -28,6 +30,7 @@ def _check_timeline(history: History, timeline: int, verdict: Verdict) -> None:
     last_fault = max((fault.began for fault in history.record.faults), default=0.0)
     audited = max(listing.at for listing in history.listings("audit") if listing.timeline == timeline)
     began, over = _restore_after(history, timeline)
+    moment = Moment(history, timeline, audited, audited)
     for attempt in taken:
         row = rows.get(attempt.call or "")
         if began < attempt.arrived < over:
@@ -37,11 +40,25 @@ def _check_timeline(history: History, timeline: int, verdict: Verdict) -> None:
                 verdict.violate("lost", history.describe(attempt))
         elif not row:
             verdict.violate("lost", history.describe(attempt))
+        elif row.fate != "delivered" and unconfirmed.may_be_undelivered(moment, attempt):
+            verdict.count("replies found, of which the cluster has no proof")
         elif row.fate != "delivered":
             verdict.violate("taken but not delivered", f"{row.fate}: {history.describe(attempt)}")
         else:
             verdict.count("replies found")
             verdict.count("found after a later fault", attempt.arrived < last_fault < audited)
+
+
+def _check_acks(history: History, verdict: Verdict) -> None:
+    """The trainer names only replies that an agent has read, so the cluster must know each of them."""
+    deleted = {rollout for each in history.record.deletions for rollout in each.rollouts}
+    for word in history.record.words:
+        if not word.call or word.status not in (404, 409) or word.rollout in deleted:
+            continue
+        restored = history.unconfirmed(history.origins.get(word.timeline))
+        moment = Moment(history, word.timeline, word.began, word.began)
+        if not (word.call in restored and unconfirmed.may_be_discarded(moment, word.call, word.rollout)):
+            verdict.violate("ack refused", str(word))
 
 
 def _check_sample_of_replies(history: History, timeline: int, verdict: Verdict) -> None:

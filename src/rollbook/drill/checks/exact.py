@@ -6,11 +6,12 @@ A client cannot see the close, only that it lies between `began` and `prepared`.
 
 import math
 
-from rollbook.drill.checks import deleted
+from rollbook.drill.checks import deleted, unconfirmed
 from rollbook.drill.checks.history import History
+from rollbook.drill.checks.moment import Moment
 from rollbook.drill.checks.proxied import Proxied
 from rollbook.drill.checks.verdict import Verdict
-from rollbook.drill.record import Attempt, Pause, Row
+from rollbook.drill.record import DISPLACED, Attempt, Pause, Row
 
 _ON_THE_EDGE = "left out on the edge of the pause, not judged"
 _NEAR_A_FAULT = "left out near a fault, not judged"
@@ -28,9 +29,11 @@ def check(history: History) -> Verdict:
             verdict.violate("unreadable", f"checkpoint {pause.name} committed, but its rows were never read")
         else:
             _Cut(history, pause, verdict).check()
+            unconfirmed.check(history, pause, verdict)
     _check_unchanged(history, verdict)
     _check_ledger(history, verdict)
     _check_called_off(history, verdict)
+    _check_parallel(history, verdict)
     deleted.check(history, verdict)
     return verdict
 
@@ -43,6 +46,8 @@ class _Cut:
         self._base = history.base(pause.timeline)
         self._receipts = history.receipts[pause.timeline]
         self._proxied = Proxied(history, pause.timeline)
+        self._moment = Moment.of_close(history, pause)
+        self._confirmable = unconfirmed.confirmable(self._moment)
 
     def check(self) -> None:
         self._verdict.count("checkpoints")
@@ -61,6 +66,9 @@ class _Cut:
 
     def _check_belongs(self, row: Row) -> None:
         if row.id in self._base and self._base[row.id].kind == "delivered":
+            return
+        if row.id in self._confirmable and row.kind == "delivered":
+            self._verdict.count("rows confirmed after a restore")
             return
         due = self._prepared if row.kind == "delivered" else self._pause.ended
         timely = any(
@@ -102,13 +110,15 @@ class _Cut:
                 self._verdict.violate("missing", f"{self._pause.name} lacks {call}, which was restored")
         for call, receipts in self._receipts.items():
             taken = next((receipt for receipt in receipts if receipt.taken), None)
-            if (
-                taken
-                and taken.arrived < self._released
-                and call not in self._rows
-                and taken.rollout not in gone
-            ):
+            if not taken or taken.arrived >= self._released or call in self._rows or taken.rollout in gone:
+                continue
+            if call in self._history.unconfirmed(self._pause):
+                self._verdict.count("unconfirmed calls that their agents had read")
+            elif not unconfirmed.disowned(self._moment, taken):
                 self._violate("missing", taken, "lacks a reply that was taken before the reopening")
+        for row in self._rows.values():
+            if row.parent.id and row.parent.id not in self._rows:
+                self._verdict.violate("missing", f"{self._pause.name} lacks the parent of {row}")
 
     def _check_held_against_left_out(self) -> None:
         """Judge the calls that clients waited on across the reopening: each was held, carried or queued."""
@@ -121,7 +131,8 @@ class _Cut:
             and not history.may_be_replay(first)
         ]
         held = [attempt for attempt in across if attempt.call in self._rows]
-        left_out = [attempt for attempt in across if attempt.call not in self._rows]
+        # A send at the reopening is out if the client reset before its kernel had acknowledged it.
+        left_out = [attempt for attempt in across if attempt.call not in self._rows and not attempt.reset]
 
         # A reply that came sooner after the reopening than it takes to generate was not queued at the gate.
         admitted = [
@@ -233,9 +244,10 @@ def _check_ledger(history: History, verdict: Verdict) -> None:
     for listing in history.listings("audit", "ended"):
         receipts, base = history.receipts[listing.timeline], history.base(listing.timeline)
         proxied = Proxied(history, listing.timeline)
+        confirmable = unconfirmed.confirmable(Moment(history, listing.timeline, math.inf, math.inf))
         for row in listing.rows:
             restored = row.id in base and base[row.id].kind == "delivered"
-            if row.fate != "delivered" or row.id in receipts or restored:
+            if row.fate != "delivered" or row.id in receipts or restored or row.id in confirmable:
                 continue
             if proxied.excuses(row):
                 verdict.count("delivered to a proxy only")
@@ -257,10 +269,44 @@ def _check_called_off(history: History, verdict: Verdict) -> None:
             each.sent > attempt.sent and each.arrived < attempt.arrived for each in _sharers(history, attempt)
         ):
             verdict.count("late tries replayed what their retry had got")
-        elif attempt.left == "retry" and not _marked(attempt) and history.was_overtaken(attempt):
+        elif attempt.left == "retry" and not _marked(attempt) and _came_too_late_to_tell(history, attempt):
             verdict.count("unmarked first tries that came after their retry")
         elif _beside_its_retry(history, attempt) or _long_after(history, attempt, slack_s):
             verdict.violate("sent after it was called off", history.describe(attempt))
+
+
+def _came_too_late_to_tell(history: History, attempt: Attempt) -> bool:
+    """A first try with no key is a second sample, unless its retry is open and unsent when it arrives."""
+    at_the_model = (history.generated(attempt) or attempt.arrived) - attempt.latency_s
+    return history.was_overtaken(attempt) and not _retry_was_generating(history, attempt, at_the_model)
+
+
+def _retry_was_generating(history: History, attempt: Attempt, at: float) -> bool:
+    tries, places = history.tries[attempt.timeline, attempt.request], history.places(attempt.timeline)
+    return any(
+        later.retry > attempt.retry
+        and at < later.sent + later.latency_s
+        and places.get(later.call, math.inf) < places[attempt.call]
+        and later.call not in history.base(attempt.timeline)
+        for later in tries[1:2]
+        if tries[0] is attempt
+    )
+
+
+def _check_parallel(history: History, verdict: Verdict) -> None:
+    """Equal requests that state equal counts are samples side by side, so none ends or answers another."""
+    for first, *others in history.tries.values():
+        if first.role != "parallel":
+            continue
+        verdict.count("turns sampled in parallel")
+        tries = [each for each in history.of_rollout[first.rollout] if each.request == first.request]
+        if tries[0] is not first or history.slack_s(first.sent, max(each.ended for each in tries)) is None:
+            continue
+        together = [first, *others]
+        if any(each.left or (each.error and each.code not in DISPLACED) for each in together):
+            continue
+        if len({each.call for each in together if each.call}) < len(together):
+            verdict.violate("parallel samples mixed up", "; ".join(map(history.describe, together[:3])))
 
 
 def _sharers(history: History, attempt: Attempt) -> list[Attempt]:
@@ -289,14 +335,21 @@ def _beside_its_retry(history: History, attempt: Attempt) -> bool:
     return fresh and ordered and retry.retry > attempt.retry and retry.role == attempt.role
 
 
+def _cancel_s(history: History, attempt: Attempt) -> float:
+    """Until the cancel was answered. Its own slowness is excused only as far as calls were slow as well."""
+    if attempt.cancel_sent_s is None:
+        return math.inf
+    answered_s = math.inf if attempt.cancel_s is None else attempt.cancel_s
+    return min(answered_s, attempt.cancel_sent_s + history.worst_lag_s(attempt.gave_up, attempt.arrived))
+
+
 def _long_after(history: History, attempt: Attempt, slack_s: float) -> bool:
     if attempt.left == "cancel":
         # A cancel may have to wait for a busy ledger, but never for the trainer to end a hold.
         due = attempt.gave_up + slack_s
         if any(due < (pause.released or 0) < attempt.arrived for pause in history.record.pauses):
             return True
-        cancel_s = math.inf if attempt.cancel_s is None else attempt.cancel_s
-        return attempt.arrived > due + min(cancel_s, _LONGEST_CANCEL_S)
+        return attempt.arrived > due + min(_cancel_s(history, attempt), _LONGEST_CANCEL_S)
     tries = history.tries[attempt.timeline, attempt.request]
     # A request that is given up at once may never arrive, and the ledger does not say which row is whose.
     if not all(each.call or (each.gave_up or each.ended) - each.sent > slack_s / 4 for each in tries):

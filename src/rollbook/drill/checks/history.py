@@ -5,8 +5,9 @@ import math
 import os
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import cached_property
 
-from rollbook.drill.record import Attempt, Listing, Pause, Record, Row
+from rollbook.drill.record import Attempt, Listing, Pause, Record, Register, Row, Word
 
 LONGEST_WAIT_S = 30.0
 RECOVERY_S = 10.0
@@ -18,6 +19,8 @@ class History:
         self.committed = [pause for pause in record.pauses if pause.state == "committed"]
         self.attempts: dict[int, list[Attempt]] = defaultdict(list)
         """By timeline, in the order sent."""
+        self.of_rollout: dict[str, list[Attempt]] = defaultdict(list)
+        """In any timeline, in the order sent."""
         self.tries: dict[tuple[int, str], list[Attempt]] = defaultdict(list)
         """By timeline and request, in the order sent."""
         self.receipts: dict[int, dict[str, list[Attempt]]] = defaultdict(dict)
@@ -34,6 +37,7 @@ class History:
         self._twins: dict[tuple[str, str | None], set[str]] = defaultdict(set)
         for attempt in record.attempts:
             self.attempts[attempt.timeline].append(attempt)
+            self.of_rollout[attempt.rollout].append(attempt)
             self.tries[attempt.timeline, attempt.request].append(attempt)
         for attempt in sorted(record.attempts, key=lambda each: each.arrived):
             if attempt.call:
@@ -64,6 +68,16 @@ class History:
             self.checkpoints.setdefault(listing.checkpoint or "", {row.id: row for row in listing.rows})
         self._places: dict[int, dict[str | None, int]] = {}
         self._bases = {each.timeline: self.checkpoints.get(each.checkpoint, {}) for each in record.restores}
+        by_name = {pause.name: pause for pause in self.committed}
+        self.origins = {each.timeline: by_name.get(each.checkpoint) for each in record.restores}
+        """The checkpoint that each timeline was restored from."""
+        self.registers: dict[str, Register] = {each.checkpoint: each for each in reversed(record.registers)}
+        """By checkpoint, as first read."""
+        self.remembered = {(each.timeline, each.rollout): each.calls for each in record.resumed}
+        self.words: dict[str, list[Word]] = defaultdict(list)
+        """By rollout, in any timeline."""
+        for word in record.words:
+            self.words[word.rollout].append(word)
 
     def listings(self, *of: str) -> Iterator[Listing]:
         return (listing for listing in self.record.listings if listing.of in of)
@@ -71,6 +85,23 @@ class History:
     def base(self, timeline: int) -> dict[str, Row]:
         """The rows of the checkpoint that this timeline was restored from."""
         return self._bases.get(timeline, {})
+
+    def unconfirmed(self, pause: Pause | None) -> dict[str, str]:
+        """That checkpoint's unconfirmed calls, each with its rollout."""
+        return self.registers[pause.name].unconfirmed if pause and pause.name in self.registers else {}
+
+    def ancestry(self, call: str | None) -> Iterator[str]:
+        """That call, and each that its agent had continued from, back to the first."""
+        while call:
+            yield call
+            call = self.first_receipt[call].parent if call in self.first_receipt else None
+
+    def was_struck(self, attempt: Attempt) -> bool:
+        """Whether a fault may have cost it its worker before the ledger knew what became of the reply."""
+        return self.record.start.outside_faults or any(
+            attempt.sent - RECOVERY_S < fault.ended and fault.began < attempt.arrived + RECOVERY_S
+            for fault in self.record.faults
+        )
 
     def audit(self, timeline: int, before: float = math.inf) -> dict[str, Row] | None:
         """The ledger as last read in this timeline, once its clients had stopped, with the rows that
@@ -127,6 +158,28 @@ class History:
         ):
             return None
         return _margin_s(self._worst_delay_s, start, end)
+
+    def worst_lag_s(self, start: float, end: float) -> float:
+        """A second, plus the worst delay of any reply around that span, those after a reopening included."""
+        return _margin_s(self._worst_lag_s, start, end)
+
+    @cached_property
+    def _worst_lag_s(self) -> dict[int, float]:
+        worst: dict[int, float] = defaultdict(float)
+        for attempt in self.record.attempts:
+            if attempt.taken:
+                worst[int(attempt.arrived)] = max(worst[int(attempt.arrived)], self._lag_s(attempt))
+        return worst
+
+    def _lag_s(self, attempt: Attempt) -> float:
+        """How much later its reply came than its generation and the pauses account for."""
+        start = ready = attempt.sent
+        for pause in self.record.pauses:
+            reopened = pause.released or pause.ended
+            start = reopened if pause.began < start < reopened else start
+            ready = max(ready, start + attempt.latency_s)
+            ready = reopened if pause.began < ready < reopened else ready
+        return attempt.arrived - max(ready, start + attempt.latency_s)
 
     def generated(self, attempt: Attempt) -> float | None:
         """The latest that the stub can have finished its reply, by the drill's clock, if the reply says."""

@@ -62,6 +62,16 @@ def _check_outcome(history: History, pause: Pause, verdict: Verdict) -> None:
         verdict.violate("unexpected outcome", f"{story}, and should be {pause.expect}")
     elif pause.state == "refused" and not pause.reason:
         verdict.violate("no reason given", story)
+    elif pause.reason == "in_doubt" and (pause.on_doubt == "keep" or not _follows_a_fault(history, pause)):
+        verdict.violate(
+            "refused for a doubt", f"{story}, though only a lost worker's doubts refuse, and not if kept"
+        )
+
+
+def _follows_a_fault(history: History, pause: Pause) -> bool:
+    return history.record.start.outside_faults or any(
+        each.began < pause.ended for each in history.record.faults
+    )
 
 
 def reopening_s(history: History, pause: Pause) -> float | None:
@@ -88,7 +98,7 @@ def _check_admitted_between(history: History, first: Pause, second: Pause, verdi
     for attempt in history.attempts[second.timeline]:
         queued = first.prepared < attempt.sent < first.released - slack_s
         ready = first.ended + attempt.latency_s + slack_s < second.released
-        if queued and ready and attempt.taken and attempt.arrived > second.released:
+        if queued and ready and attempt.taken and not attempt.reset and attempt.arrived > second.released:
             if attempt.call in history.checkpoints.get(second.name, ()):
                 verdict.count("queued by one pause and held by the next")
             else:

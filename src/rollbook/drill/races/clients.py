@@ -11,6 +11,7 @@ from rollbook.drill.faults import after, kill_worker
 from rollbook.drill.record import Way
 from rollbook.drill.scenarios import RECOVERY_LIMIT_S, SMALL, scenario, steady
 from rollbook.drill.settings import Proxy, Settings
+from rollbook.drill.traffic.profile import awkward
 from rollbook.drill.trainer import Action, Trainer
 
 PROBED_S = 2.5
@@ -33,14 +34,10 @@ async def vanish_early(trainer: Trainer) -> None:
 
 @scenario("vanish-late", _CALM)
 async def vanish_late(trainer: Trainer) -> None:
-    """Held clients vanish too late for a probe to show it. The trainer settles the doubts, or is refused."""
+    """Held clients vanish too late for a probe to show it. They are left out, and refuse nothing."""
     for _ in range(trainer.settings.checkpoints):
         await trainer.play()
-        pause = await trainer.try_checkpoint(expect="any", prepared=after(2, _leave(0.5, 0, ["silent"])))
-        if pause.reason not in (None, "in_doubt"):
-            raise DrillError(f"Checkpoint {pause.name} was refused: {pause.reason}: {pause.detail}")
-        if pause.state != "committed":
-            await trainer.checkpoint(within_s=RECOVERY_LIMIT_S)
+        await trainer.try_checkpoint(prepared=after(2, _leave(0.5, 0, ["silent"])))
     await trainer.play()
     await trainer.restore(trainer.committed[-1].name)
     await trainer.play()
@@ -62,6 +59,23 @@ _VERBOSE = replace(_DEAF, rollouts=100, leave=0.04, turns=5, reply_tokens=3000, 
 async def never_read_large(trainer: Trainer) -> None:
     """The same with replies that get stuck half sent, before the close and at the reopening."""
     await steady(trainer)
+
+
+_STUCK = awkward(replace(_VERBOSE, leave=0.3, ways=("deaf",) * 6))
+
+
+@scenario("kept-doubts", replace(SMALL, profile=_STUCK, on_doubt="keep", checkpoints=3))
+async def kept_doubts(trainer: Trainer) -> None:
+    """Workers are killed with replies half sent. The trainer commits those doubts as unconfirmed calls."""
+    for _ in range(trainer.settings.checkpoints):
+        await trainer.play()
+        await kill_worker(trainer)
+        name = await trainer.checkpoint(within_s=RECOVERY_LIMIT_S)
+        await trainer.play()
+        await trainer.restore(name)
+    await trainer.play()
+    if not any(pause.doubted for pause in trainer.committed):
+        raise DrillError("No worker was killed with a call in doubt, so nothing was tested.")
 
 
 @scenario("leave-at-release", replace(_CALM, checkpoints=16, play_s=1.5, hold_s=1.5))

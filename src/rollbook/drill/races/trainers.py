@@ -146,8 +146,8 @@ async def commit_against_timer(trainer: Trainer) -> None:
     _require_outcomes(trainer, edge.outcomes, "committed", "pause_limit")
 
 
-# These agents outlive a restore. Their calls name their timeline, but a cancel or a finish could not.
-_PINNED = replace(SMALL.profile, pinned=True, turns=1000, ways=("close", "reset", "timeout", "retry", "deaf"))
+# These agents outlive a restore, so their calls name their timeline, as their cancels and finishes always do.
+_PINNED = replace(SMALL.profile, pinned=True)
 
 
 @scenario("commit-vs-restore", replace(BRISK, profile=_PINNED, checkpoints=14, play_s=1.5))

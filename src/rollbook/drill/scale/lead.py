@@ -23,7 +23,6 @@ from rollbook.drill.cluster import free_ports
 from rollbook.drill.errors import DrillError
 from rollbook.drill.readings import few_at_a_time
 from rollbook.drill.record import End, Pause, Restore, Start, Writer
-from rollbook.drill.samples import read_samples
 from rollbook.drill.scale import member
 from rollbook.drill.scale.clock import Teller
 from rollbook.drill.scale.plan import SNAPSHOT_AFTER_S, SNAPSHOT_HOLD_S, Plan
@@ -74,7 +73,8 @@ async def lead(plan: Plan, target: Cluster | None, directory: Path, say: Callabl
                 run=plan.run,
                 settings=plan.settings,
                 book=book,
-                fleet=Fleet([]),
+                target=target,
+                fleet=Fleet([], setup.timeline),
                 writer=writer,
                 timeline=setup.timeline,
                 cluster=None,
@@ -193,5 +193,5 @@ class _Run:
         await few_at_a_time([partial(trainer.readings.replies, timeline, each) for each in chosen], 16)
         profile = trainer.settings.profile
         most_kb = 1 + round(SAMPLED_CALLS * (profile.first_kb + profile.last_kb) / 2)
-        trainer.writer.write(await read_samples(trainer.book, timeline, rows, trainer.settings, most_kb))
+        trainer.writer.write(await trainer.samples.of_run(timeline, rows, most_kb))
         trainer.say("Read some rollouts' replies and samples")

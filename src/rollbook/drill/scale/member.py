@@ -15,7 +15,7 @@ from rollbook.client.cluster import Cluster
 from rollbook.drill import record, runner
 from rollbook.drill.doubts import Doubts
 from rollbook.drill.errors import DrillError
-from rollbook.drill.record import Attempt, Clock, Doubt, Lag, Usage, Writer
+from rollbook.drill.record import Attempt, Clock, Doubt, Lag, Usage, Word, Writer
 from rollbook.drill.scale.clock import Asker
 from rollbook.drill.scale.plan import LEAVING_PER_S, SNAPSHOT_AFTER_S, SNAPSHOT_HOLD_S, Plan
 from rollbook.drill.scale.usage import note_usage
@@ -121,6 +121,8 @@ def _converted(event: record.Event, convert: Callable[[float], float]) -> record
     if isinstance(event, Attempt):
         times = event.sent, event.ended, event.gave_up, event.arrived
         event.sent, event.ended, event.gave_up, event.arrived = map(convert, times)
+    elif isinstance(event, Word):
+        event.began, event.ended = convert(event.began), convert(event.ended)
     elif isinstance(event, Doubt):
         event.seen, event.gone = convert(event.seen), convert(event.gone)
     elif isinstance(event, Lag | Usage):

@@ -3,9 +3,11 @@
 import asyncio
 import random
 import time
+from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 
-from rollbook.drill.record import Attempt, Way
+from rollbook.drill.record import Attempt, Verb, Way, Word
 from rollbook.drill.traffic.episode import Episode, Request
 from rollbook.drill.traffic.exchange import Exchange, Harness
 
@@ -13,6 +15,10 @@ PATIENCE_S = 65.0
 """How long past its generation a client waits: enough to be queued in one pause and held in the next."""
 LINGER_S = 40.0
 BUSY_SPEED = 20
+BLIP = 0.25
+"""The share of parallel turns whose first tries all find the port closed, so that only retries arrive."""
+_FATAL: dict[str | None, float] = {"close": 0.3, "reset": 0.3, "silent": 0.3, "halt": 1}
+"""How often each way of leaving is the agent's death."""
 
 
 class Agent:
@@ -22,15 +28,19 @@ class Agent:
         self._busy = self._rng.random() < self._profile.busy
         self._keyed = self._rng.random() < 0.2
         self._worker = ""
-        self._wake = asyncio.Event()
-        self._rest_s = 0.0
         self._last_slow = ""
         self._cancelling: Attempt | None = None
-        self.waiting: Exchange | None = None
-        self.episode = harness.script.begin(index, 0)
+        self._awake = asyncio.Event()
+        self._awake.set()
+        self._overdue: list[Callable[[], None]] = []
+        self.waiting: list[Exchange] = []
+        self.begin(0)
+
+    def begin(self, number: int) -> None:
+        self.episode = self._harness.script.begin(self._index, number)
 
     async def play(self, within_s: float | None = None) -> None:
-        """Run until cancelled. Cancelling closes the open request, and leaves `episode` whole."""
+        """Run until cancelled. Cancelling closes the open requests, and leaves `episode` whole."""
         await asyncio.sleep(self._rng.uniform(0, self._profile.think_s if within_s is None else within_s))
         # After a restore, some agents see a broken connection and retry, and others start the step afresh.
         retry = self._rng.randint(0, 1) if self.episode.parent else 0
@@ -38,22 +48,43 @@ class Agent:
             if self.episode.ending:
                 await self._end_rollout()
                 retry = 0
-            before = self.episode
-            exchange = await self._call(before, self._next_request(before), retry)
-            retry = retry + 1 if self.episode is before else 0
-            if rest_s := self._rest_after(exchange):
-                await asyncio.sleep(rest_s)
+            episode = self.episode
+            request = self._next_request(episode)
+            if request.role == "parallel":
+                retry = retry or int(self._rng.random() < BLIP)
+                lacking = len(self._harness.script.roles(episode)) - len(episode.replies)
+                async with asyncio.TaskGroup() as beside:
+                    tasks = [beside.create_task(self._ask(episode, request, retry)) for _ in range(lacking)]
+                exchange = tasks[0].result()
+            else:
+                exchange = await self._ask(episode, request, retry)
+            await self._rest(exchange)
+            retry = 0
 
     async def send_stale(self, episode: Episode) -> None:
         """Go on from a state that a restore has discarded, like a sandbox that nobody stopped."""
         await self._call(episode, replace(self._next_request(episode), role="stale"), 0)
 
+    def freeze(self) -> None:
+        """Its kernel still takes replies, but it reads none and sends nothing."""
+        self._awake.clear()
+
+    def thaw(self) -> None:
+        self._awake.set()
+        while self._overdue:
+            self._overdue.pop()()
+
     def leave(self, exchange: Exchange, way: Way, rest_s: float = 0.0) -> None:
         """Give up on that request, if the agent is still waiting on it."""
-        if exchange is self.waiting and not exchange.attempt.left:
-            exchange.attempt.left, exchange.attempt.gave_up = way, time.time()
-            self._rest_s = rest_s
-            self._wake.set()
+        if exchange not in self.waiting or exchange.attempt.left:
+            return
+        if not self._awake.is_set():
+            self._overdue.append(partial(self.leave, exchange, way, rest_s))
+            return
+        if exchange.attempt.role == "parallel" and way not in ("close", "reset"):
+            way = "timeout"  # The other ways are those of a whole process.
+        exchange.attempt.left, exchange.attempt.gave_up, exchange.rest_s = way, time.time(), rest_s
+        exchange.over.set()
 
     def _next_request(self, episode: Episode) -> Request:
         return self._harness.script.request(episode, BUSY_SPEED if self._busy else 1)
@@ -66,36 +97,49 @@ class Agent:
                 break
         return self._worker
 
+    async def _ask(self, episode: Episode, request: Request, retry: int) -> Exchange:
+        """Try until the reply is read or the rollout is over, counting like an SDK. Returns the last try."""
+        while not (exchange := await self._call(episode, request, retry)).attempt.taken:
+            if request.role != "parallel" and self._rng.random() < _FATAL.get(exchange.attempt.left, 0):
+                await self._die(exchange)
+            if self.episode.ending or self.episode.rollout != episode.rollout:
+                break
+            await self._rest(exchange)
+            retry += 1
+        return exchange
+
     async def _call(self, episode: Episode, request: Request, retry: int) -> Exchange:
+        await self._awake.wait()
         way, after_s = self._plan(request)
-        self._wake.clear()
-        self._rest_s = 0.0
-        exchange = self.waiting = Exchange(
+        exchange = Exchange(
             self._harness,
             episode,
             request,
             self._another_worker(),
             self._rng,
             retry=retry,
-            keyed=self._keyed,
+            keyed=self._keyed and request.role != "parallel",
             read=way != "deaf",
             upload_s=self._upload_s(request, way, after_s),
-            on_done=self._wake.set,
+            resets=self._resets(episode),
         )
+        self.waiting.append(exchange)
         timer = asyncio.get_running_loop().call_later(after_s, self.leave, exchange, way)
         try:
-            await self._wake.wait()
+            await exchange.over.wait()
+            if not exchange.attempt.left:
+                await self._awake.wait()
         except asyncio.CancelledError:
             exchange.attempt.left = "stopped"
             exchange.leave()
             raise
         finally:
             timer.cancel()
-            self.waiting = None
+            self.waiting.remove(exchange)
         if exchange.attempt.left:
             self._walk_away(exchange)
         elif (reply := exchange.take()) and request.role != "stale":
-            self.episode = self._harness.script.advance(episode, reply)
+            self.episode = self._harness.script.advance(self.episode, reply)
         return exchange
 
     def _plan(self, request: Request) -> tuple[Way, float]:
@@ -109,6 +153,11 @@ class Agent:
         # A third leave just as the reply is being recorded and sent.
         return way, latency_s + rng.uniform(0, 0.02) if rng.random() < 1 / 3 else rng.uniform(0, latency_s)
 
+    def _resets(self, episode: Episode) -> bool:
+        """Not in a turn that is asked again, since an equal request says that its client lacks the reply."""
+        share = self._profile.resets
+        return bool(share) and self._rng.random() < share and len(self._harness.script.roles(episode)) == 1
+
     def _upload_s(self, request: Request, way: Way, after_s: float) -> float:
         """Only one try is slow. Two with no key would look just like another client and its retry."""
         share = self._profile.overtaken
@@ -118,26 +167,44 @@ class Agent:
         return after_s + self._rng.uniform(0, 3 * request.latency_s)
 
     def _walk_away(self, exchange: Exchange) -> None:
-        way = exchange.attempt.left
-        if way == "silent":
+        attempt = exchange.attempt
+        if attempt.left == "silent":
             exchange.connection.go_silent()
-        if way in ("retry", "cancel", "silent") and not exchange.connection.done:
+        if attempt.left == "cancel":
+            self.episode = replace(self.episode, ending="cancel")
+            self._cancelling, attempt.cancel_sent_s, attempt.cancel_s = attempt, None, None
+        stays_open = attempt.left in ("retry", "cancel", "silent") and not exchange.connection.done
+        if stays_open or attempt.left == "halt":
             self._harness.linger(exchange, LINGER_S)
         else:
             exchange.leave()
-        if way == "cancel":
-            self.episode = replace(self.episode, ending="cancel")
-            self._cancelling, exchange.attempt.cancel_s = exchange.attempt, None
-        elif way in ("close", "reset", "silent") and self._rng.random() < 0.3:
-            # Stopped for good. Only its socket tells the cluster.
-            self.episode = self._harness.script.begin(self._index, self.episode.number + 1)
+
+    async def _die(self, exchange: Exchange) -> None:
+        """Only its socket tells the cluster, until the trainer notices and ends the rollout, if it does."""
+        harness, attempt = self._harness, exchange.attempt
+        if not self._profile.notice_s or attempt.left in ("close", "reset"):
+            return self.begin(self.episode.number + 1)
+        if attempt.left == "silent":
+            harness.vanished.add(attempt.rollout)
+        try:
+            await asyncio.sleep(self._rng.uniform(0, self._profile.notice_s))
+        finally:
+            harness.vanished.discard(attempt.rollout)
+        harness.drop(exchange)
+        rewarded = self.episode.parent and self._rng.random() < 0.5
+        self.episode = replace(self.episode, ending="finish" if rewarded else "cancel")
+        return None
+
+    async def _rest(self, exchange: Exchange) -> None:
+        if rest_s := self._rest_after(exchange):
+            await asyncio.sleep(rest_s)
 
     def _rest_after(self, exchange: Exchange) -> float:
         attempt, rng = exchange.attempt, self._rng
         if attempt.left:
             if attempt.left in ("retry", "cancel", "timeout"):
-                return self._rest_s
-            return self._rest_s + rng.uniform(0, self._profile.think_s)
+                return exchange.rest_s
+            return exchange.rest_s + rng.uniform(0, self._profile.think_s)
         if not attempt.taken:
             return min(0.05 * 2 ** min(attempt.retry, 10), 2) * rng.uniform(0.5, 1)
         if self._busy or not self._profile.think_s or rng.random() < self._profile.hasty:
@@ -146,17 +213,28 @@ class Agent:
 
     async def _end_rollout(self) -> None:
         """Play the trainer's part in ending a rollout. It is safe to repeat, as a restored agent may."""
-        episode = self.episode
-        path, finished = f"/v1/rollouts/{episode.rollout}", episode.ending == "finish"
+        episode, attempt = self.episode, self._cancelling
+        assert episode.ending
         # Ending it says that no call in doubt reached the client, so those that nothing quotes are acked.
-        for call in (*episode.sampled, None if finished else episode.parent):
+        acks = episode.side_calls if self._harness.script.acks(episode) else []
+        names_it = episode.ending == "finish" or self._rng.random() < 0.5
+        for call in (*acks, None if names_it else episode.parent):
             if call:
-                await self._tell(f"{path}/ack", {"call": call})
-        await self._tell(f"{path}/{episode.ending}", {"last_call": episode.parent} if finished else {})
-        if attempt := self._cancelling:
+                await self._tell("ack", call)
+        if attempt:
+            attempt.cancel_sent_s = time.time() - attempt.gave_up
+        await self._tell(episode.ending, episode.parent if names_it else None)
+        if attempt:
             self._cancelling, attempt.cancel_s = None, time.time() - attempt.gave_up
-        self.episode = self._harness.script.begin(self._index, episode.number + 1)
+        self.begin(episode.number + 1)
 
-    async def _tell(self, path: str, body: dict[str, str | None]) -> None:
-        while (await self._harness.tell(self._another_worker(), path, body) or 503) >= 500:
-            await asyncio.sleep(self._rng.uniform(0.05, 0.5))
+    async def _tell(self, verb: Verb, call: str | None) -> None:
+        harness = self._harness
+        word = Word(self.episode.rollout, harness.timeline, verb, call, time.time())
+        try:
+            while (status := await harness.tell(self._another_worker(), word) or 503) >= 500:
+                await asyncio.sleep(self._rng.uniform(0.05, 0.5))
+            word.status = status
+        finally:
+            word.ended = time.time()
+            harness.writer.write(word)

@@ -81,7 +81,7 @@ class Connection:
         self._fd = self._socket.fileno()
         self._address: tuple[str, int] | None = address
         self._unsent = memoryview(b"")
-        self._deaf = False
+        self._deaf = self._withholding = False
         self._connecting: asyncio.TimerHandle | None = None
         self._on_done: Callable[[], None] = lambda: None
         self.response = Response()
@@ -130,15 +130,20 @@ class Connection:
         return None
 
     def _on_readable(self) -> None:
+        if self._withholding:
+            self._withholding = False
+            self._read(socket.MSG_PEEK)
+            if not self.done:
+                self.response = Response()
         error = self._read()
         if error or self.done:
             self._finish(error)
 
-    def _read(self) -> str | None:
+    def _read(self, flags: int = 0) -> str | None:
         """Parse what the kernel has. Returns why no more will come, if the answer is cut short."""
         while not self.done:
             try:
-                data, stamps, _, _ = self._socket.recvmsg(1 << 16, 64)
+                data, stamps, _, _ = self._socket.recvmsg(1 << 16, 64, flags)
             except BlockingIOError:
                 return None
             except OSError as error:
@@ -154,6 +159,8 @@ class Connection:
                 self.response.feed(data)
             except (ValueError, IndexError):
                 return "Not HTTP"
+            if flags:
+                break
         return None
 
     def _no_data_since(self) -> float:
@@ -189,6 +196,15 @@ class Connection:
     def narrow(self) -> None:
         """Before the first request: have the kernel take only a few KB unread."""
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+
+    def delay_acknowledgement(self) -> None:
+        """Once the request is sent: acknowledge the answer late, so that a reset can overtake that.
+
+        Taking bytes from the kernel makes it acknowledge them, so an answer that comes whole is only peeked
+        at. The connection is then of no further use.
+        """
+        self._withholding = True
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
 
     def go_silent(self) -> None:
         """Ignore every packet from now on, like a machine that has vanished."""

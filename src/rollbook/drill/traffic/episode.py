@@ -49,11 +49,29 @@ class Episode:
     history: str
     """A digest of the messages."""
     parent: str | None = None
-    first_sample: Reply | None = None
-    """The reply to this turn, while the agent asks for a second."""
+    replies: tuple[Reply, ...] = ()
+    """Those to this turn, while the agent asks for more."""
     sampled: tuple[str, ...] = ()
-    """The calls of turns that were asked twice. A later request quotes only one of each pair."""
+    """The calls of earlier turns that were asked more than once. A later request quotes only one of each."""
+    rerun: int = 0
+    """The timeline in which the last tool was run again, which its output shows."""
     ending: Literal["finish", "cancel"] | None = None
+
+    @property
+    def side_calls(self) -> list[str]:
+        """The replies that it has read, and that its history may not show."""
+        return [*self.sampled, *(reply.call for reply in self.replies)]
+
+    def from_disk(self, timeline: int) -> "Episode":
+        """Its log ends with the last tool call, so it runs that again, and has lost this turn's replies."""
+        return replace(self, replies=(), rerun=timeline) if self.parent else self
+
+    def transcript(self) -> tuple[tuple[bytes, ...], str]:
+        """`messages` and `history`, as the last run of the tool leaves them."""
+        if not self.rerun:
+            return self.messages, self.history
+        ending = b'Done in 0.%d s."}' % self.rerun
+        return (*self.messages[:-1], ending), digest(self.history, self.rerun)
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,6 +83,7 @@ class Request:
     """An idempotency key: unlike `identity`, it tells a resample from the request that it repeats."""
     role: Role
     latency_s: float
+    varied: bool
 
     def parts(self, *, stream: bool) -> list[bytes]:
         return [*self.body, b',"stream":true}' if stream else b"}"]
@@ -99,30 +118,53 @@ class Script:
         )
         return Episode(number, rollout, turn, messages, digest(task, turn))
 
-    def request(self, episode: Episode, speed: float) -> Request:
-        profile = self._profile
-        rng = self._rng(episode, "request")
-        role = (self._second_sample(episode) if episode.first_sample else None) or "next"
+    def roles(self, episode: Episode) -> list[Role]:
+        """One for each reply that the agent wants to this turn."""
+        profile, rng = self._profile, self._rng(episode, "second")
+        draw = rng.random()
+        if draw < profile.resample:
+            return ["next", "resample"]
+        if draw < profile.resample + profile.fork:
+            return ["next", "fork"]
+        if draw < profile.resample + profile.fork + profile.parallel and self._varies(episode):
+            return ["parallel"] * rng.choice((2, 3, 4, 8))
+        return ["next"]
+
+    def acks(self, episode: Episode) -> bool:
+        """Whether its trainer wants every side call trained on."""
+        return self._habit(episode) >= self._profile.varied / 2
+
+    def request(self, episode: Episode, speed: float, role: Role | None = None) -> Request:
+        profile, role = self._profile, role or self.roles(episode)[len(episode.replies)]
+        rng, varied = self._rng(episode, "request"), self._varies(episode)
         seed = rng.getrandbits(31) + (role == "fork")
         latency_s = (
             min(profile.latency_s * rng.lognormvariate(0, _LATENCY_SIGMA), profile.max_latency_s) / speed
         )
         steering = {"latency_s": round(latency_s, 4), "tokens": profile.reply_tokens, "reasoning": False}
         steering["tool_calls"] = rng.choices((0, 1, 2), (3, 6, 1))[0]
+        if varied:
+            steering["vary"] = True
         rest = b'],"tools":%b,"seed":%d' % (_TOOLS, seed) + profile.steered * (
             b',"stub":' + _encode(steering)
         )
-        body = [b'{"model":"stub","messages":[', *episode.messages, rest]
-        identity = digest(episode.rollout, episode.history, seed)
-        return Request(body, identity, f"{identity}-{role}", role, round(latency_s, 4))
+        messages, history = episode.transcript()
+        body = [b'{"model":"stub","messages":[', *messages, rest]
+        identity = digest(episode.rollout, history, seed)
+        return Request(body, identity, f"{identity}-{role}", role, round(latency_s, 4), varied)
 
     def advance(self, episode: Episode, reply: Reply) -> Episode:
-        if not episode.first_sample and self._second_sample(episode):
-            return replace(episode, first_sample=reply, sampled=(*episode.sampled, reply.call))
-        rng = self._rng(episode, "advance")
-        sampled = (*episode.sampled, reply.call) if episode.first_sample else episode.sampled
-        if episode.first_sample and rng.random() < 0.5:
-            reply = episode.first_sample
+        """Take a reply. With the last that this turn wants, go on from one of them."""
+        wanted = len(self.roles(episode))
+        if wanted == 1:
+            return self.go_on(episode, reply)
+        episode = replace(episode, replies=(*episode.replies, reply))
+        if len(episode.replies) < wanted:
+            return episode
+        return self.go_on(episode, self._rng(episode, "choice").choice(episode.replies))
+
+    def go_on(self, episode: Episode, reply: Reply) -> Episode:
+        rng, (messages, history) = self._rng(episode, "advance"), episode.transcript()
         heads = [
             b',{"role":"tool","tool_call_id":%b,"content":"' % _encode(call["id"])
             for call in reply.message.get("tool_calls") or ()
@@ -133,19 +175,21 @@ class Script:
         return replace(
             episode,
             turn=episode.turn + 1,
-            messages=(*episode.messages, said, *results),
-            history=digest(episode.history, reply_digest(reply.message)),
+            messages=(*messages, said, *results),
+            history=digest(history, reply_digest(reply.message)),
             parent=reply.call,
-            first_sample=None,
-            sampled=sampled,
+            replies=(),
+            sampled=tuple(episode.side_calls),
+            rerun=0,
             ending="finish" if episode.turn + 1 >= self._profile.turns else None,
         )
 
-    def _second_sample(self, episode: Episode) -> Role | None:
-        draw = self._rng(episode, "second").random()
-        if draw < self._profile.resample:
-            return "resample"
-        return "fork" if draw < self._profile.resample + self._profile.fork else None
+    def _varies(self, episode: Episode) -> bool:
+        return self._habit(episode) < self._profile.varied
+
+    def _habit(self, episode: Episode) -> float:
+        """From 0 to 1, and the same for a whole rollout."""
+        return int(digest(self._seed, episode.rollout.removeprefix(self._run))[:8], 16) / 16**8
 
     def _rng(self, episode: Episode, purpose: str) -> random.Random:
         return random.Random(

@@ -5,13 +5,12 @@ import hmac
 import random
 import re
 import time
-from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import msgspec
 
 from rollbook import stub
-from rollbook.drill.record import Attempt, Writer, reply_digest, tokens_digest
+from rollbook.drill.record import Attempt, Word, Writer, reply_digest, tokens_digest
 from rollbook.drill.traffic.connection import Pool, post
 from rollbook.drill.traffic.dialects import dialect_of
 from rollbook.drill.traffic.episode import Episode, Reply, Request, Script
@@ -38,6 +37,8 @@ class Harness:
     token_samples: list[str] = field(default_factory=list)
     """Rollouts that have a call with `Attempt.tokens`, in this timeline."""
     lingering: dict["Exchange", asyncio.TimerHandle] = field(default_factory=dict)
+    vanished: set[str] = field(default_factory=set)
+    """Rollouts whose agents have gone silent for good, which the trainer has yet to notice."""
 
     def linger(self, exchange: "Exchange", seconds: float) -> None:
         """Keep a socket open although its client has moved on."""
@@ -48,8 +49,11 @@ class Harness:
             timer.cancel()
             exchange.leave()
 
-    async def tell(self, worker: str, path: str, body: dict[str, str | None]) -> int | None:
-        """Send a control request, and return its status if it has one."""
+    async def tell(self, worker: str, word: Word) -> int | None:
+        """Send it once, and return its status if it has one."""
+        path = f"/v1/rollouts/{word.rollout}/{word.verb}"
+        named = {"call" if word.verb == "ack" else "last_call": word.call} if word.call else {}
+        body = {"timeline": word.timeline, **named}
         connection, done = self.pool.take(worker, reuse=False), asyncio.Event()
         try:
             connection.send(post(worker, path, self.token, [msgspec.json.encode(body)]), done.set)
@@ -77,10 +81,13 @@ class Exchange:
         keyed: bool,
         read: bool,
         upload_s: float = 0,
-        on_done: Callable[[], None],
+        resets: bool = False,
     ) -> None:
         profile = harness.profile
-        self._harness, self._request, self._on_done = harness, request, on_done
+        self._harness, self._request, self._resets = harness, request, resets
+        self.over = asyncio.Event()
+        """Set when the answer has come, or the client has given up."""
+        self.rest_s = 0.0
         self._dialect = dialect_of(episode.rollout, profile.translated)
         self._keep_alive = rng.random() < profile.keep_alive
         self._sampled = rng.random() < profile.token_sample or not harness.token_samples
@@ -107,11 +114,14 @@ class Exchange:
             stream=stream,
             size=len(data),
             keyed=keyed,
+            rerun=episode.rerun,
         )
         self._withheld = data[-1:] if upload_s else b""
         if upload_s:
             asyncio.get_running_loop().call_later(upload_s, self._send_the_rest)
         self.connection.send(data[:-1] if upload_s else data, self._done, read=read)
+        if resets:
+            self.connection.delay_acknowledgement()
 
     def _send_the_rest(self) -> None:
         if not self.attempt.ended:  # Its connection may be another request's by now.
@@ -119,32 +129,35 @@ class Exchange:
             self._withheld = b""
 
     def _done(self) -> None:
-        if self in self._harness.lingering:
+        if self not in self._harness.lingering:
+            self.over.set()
+        elif self.attempt.left != "halt":  # A stopped process keeps its socket until it is killed.
             asyncio.get_running_loop().call_soon(self._harness.drop, self)
-        else:
-            self._on_done()
 
     def take(self) -> Reply | None:
         """Read the answer of a connection that is done."""
         harness, reply = self._harness, self._note_answer()
+        if self._resets:
+            self.attempt.reset = bool(reply)
+            self.connection.reset()
+        elif self._keep_alive:
+            harness.pool.give_back(self.attempt.worker, self.connection)
+        else:
+            self.connection.close()
         if reply:
             self.attempt.taken = True
             harness.taken.add(reply.call)
             harness.replies += 1
             if self._sampled:
                 body = msgspec.json.decode(b"".join(self._request.parts(stream=False)))
-                made = stub.generate(body, harness.stub_seed)
+                made = stub.generate(body, harness.stub_seed, self.attempt.draw)
                 self.attempt.tokens = tokens_digest(made.prompt_token_ids, made.token_ids, made.logprobs)
                 harness.token_samples.append(self.attempt.rollout)
-        if self._keep_alive:
-            harness.pool.give_back(self.attempt.worker, self.connection)
-        else:
-            self.connection.close()
         harness.writer.write(self.attempt)
         return reply
 
     def leave(self) -> None:
-        if self.attempt.left in ("reset", "silent"):
+        if self.attempt.left in ("reset", "silent", "halt"):
             self.connection.reset()
         else:
             self.connection.close()
@@ -161,6 +174,8 @@ class Exchange:
             attempt.error = answer
             return None
         attempt.call, attempt.reply = answer.call, reply_digest(answer.message)
+        if self._request.varied:
+            attempt.draw = stub.draw_of(answer.message)
         if stamp := _STUB_STAMP.search(response.body):
             attempt.stub, attempt.generated = stamp[1].decode(), float(stamp[2])
             attempt.stub_late_s = float(stamp[3] or 0)

@@ -18,8 +18,8 @@ from rollbook.drill.traffic.generator import Setup
 class Fleet:
     """Every method gives an order to all the processes. `generator.Generator` says what each does."""
 
-    def __init__(self, processes: list[Process]) -> None:
-        self._processes = processes
+    def __init__(self, processes: list[Process], timeline: int) -> None:
+        self._processes, self.timeline = processes, timeline
         self._turn = asyncio.Lock()
         self.playing = False
 
@@ -34,17 +34,29 @@ class Fleet:
     async def route(self, workers: Sequence[str]) -> None:
         await self._order("route", workers=workers)
 
-    async def snapshot(self, name: str) -> None:
-        await self._order("snapshot", name=name)
+    async def freeze(self, share: float) -> None:
+        await self._order("freeze", share=share)
 
-    async def restore(self, name: str, timeline: int) -> None:
-        await self._order("restore", name=name, timeline=timeline)
+    async def thaw(self) -> None:
+        await self._order("thaw")
+
+    async def snapshot(self, name: str, failing: float = 0) -> list[str]:
+        return await self._gather("snapshot", name=name, failing=failing)
+
+    async def restore(
+        self, name: str, timeline: int, listed: Sequence[str] | None = None, ended: Sequence[str] = ()
+    ) -> None:
+        self.timeline = timeline
+        await self._order("restore", name=name, timeline=timeline, listed=listed, ended=ended)
 
     async def leave(self, share: float, within_s: float, ways: Sequence[Way]) -> None:
         await self._order("leave", share=share, within_s=within_s, ways=ways)
 
     async def has_taken(self, call: str) -> bool:
         return any(await self._order("has_taken", call=call))
+
+    async def vanished(self) -> list[str]:
+        return await self._gather("vanished")
 
     async def hang_up(self, rollout: str) -> None:
         await self._order("hang_up", rollout=rollout)
@@ -53,7 +65,10 @@ class Fleet:
         return sum(await self._order("replies"))
 
     async def token_samples(self) -> list[str]:
-        return [rollout for rollouts in await self._order("token_samples") for rollout in rollouts]
+        return await self._gather("token_samples")
+
+    async def _gather(self, name: str, /, **arguments: Any) -> list[str]:
+        return [rollout for rollouts in await self._order(name, **arguments) for rollout in rollouts]
 
     async def _order(self, name: str, /, **arguments: Any) -> list[Any]:
         # Shielded: an answer left unread by a cancelled caller would be taken for the next order's.
@@ -90,7 +105,7 @@ async def open_fleet(setup: Setup, indexes: range | None = None) -> AsyncIterato
             )
             processes.append(process)
             _write(process, msgspec.structs.replace(setup, index=index))
-        fleet = Fleet(processes)
+        fleet = Fleet(processes, setup.timeline)
         await fleet.replies()  # Answered once every process is ready.
         yield fleet
     finally:

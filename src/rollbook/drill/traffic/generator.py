@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import math
 import random
 import resource
 import sys
@@ -12,7 +13,7 @@ from typing import Any
 import msgspec
 import uvloop
 
-from rollbook.drill.record import Lag, Way, Writer
+from rollbook.drill.record import Lag, Resumed, Way, Writer
 from rollbook.drill.traffic.agent import Agent
 from rollbook.drill.traffic.connection import Pool
 from rollbook.drill.traffic.episode import Episode, Script
@@ -58,6 +59,7 @@ class Generator:
         self._tasks = tasks
         self._playing: list[asyncio.Task[None]] = []
         self._snapshots: dict[str, list[Episode]] = {}
+        self._failed: dict[str, set[str]] = {}
         self._went_stale: set[str] = set()
 
     async def start(self, within_s: float | None) -> None:
@@ -90,42 +92,76 @@ class Generator:
         """Send new requests only to these, as a load balancer would once its health checks had failed."""
         self._harness.workers = workers
 
-    async def snapshot(self, name: str) -> None:
-        self._snapshots[name] = [agent.episode for agent in self._agents]
+    async def freeze(self, share: float) -> None:
+        for agent in self._agents:
+            if self._rng.random() < share:
+                agent.freeze()
 
-    async def restore(self, name: str, timeline: int) -> None:
-        """Put stopped agents back as they were. First, a few try to go on as if there had been no restore."""
+    async def thaw(self) -> None:
+        for agent in self._agents:
+            agent.thaw()
+
+    async def snapshot(self, name: str, failing: float) -> list[str]:
+        """That share of the snapshots fail. Returns their rollouts."""
+        self._snapshots[name] = [agent.episode for agent in self._agents]
+        chosen = self._rng.sample(self._agents, math.ceil(failing * len(self._agents)))
+        self._failed[name] = {agent.episode.rollout for agent in chosen}
+        return sorted(self._failed[name])
+
+    async def restore(self, name: str, timeline: int, listed: list[str] | None, ended: list[str]) -> None:
+        """Put stopped agents back, going by what the cluster lists as `listed` to resume (None is all) and as
+        `ended`. First, a few try to go on as if there had been no restore."""
         self._harness.timeline = timeline
         self._harness.taken.clear()
         self._harness.token_samples.clear()
-        stale = []
+        stale, over = [], self._failed[name].union(ended)
+        resumable = None if listed is None else set(listed)
         for agent, saved in zip(self._agents, self._snapshots[name], strict=True):
             # The checkpoint may have the turn that the agent was waiting on, and none after that.
             if agent.episode.rollout == saved.rollout and agent.episode.turn > saved.turn + 1:
                 stale.append((agent, agent.episode))
-            agent.episode = saved
+            if saved.rollout in over:
+                agent.begin(saved.number + 1)
+            elif resumable is None or saved.rollout in resumable or saved.ending:
+                self._resume(agent, saved)
+            else:
+                agent.begin(saved.number)
         # A rollout's second stale client could quote the very reply that its first was given.
         stale = [each for each in stale if each[1].rollout not in self._went_stale][:STALE_CLIENTS]
         self._went_stale.update(episode.rollout for _, episode in stale)
         await asyncio.gather(*(agent.send_stale(episode) for agent, episode in stale))
 
+    def _resume(self, agent: Agent, saved: Episode) -> None:
+        harness = self._harness
+        if self._rng.random() < harness.profile.reruns:
+            saved = saved.from_disk(harness.timeline)
+        agent.episode = saved
+        calls = [call for call in (saved.parent, *saved.side_calls) if call]
+        harness.taken.update(calls)
+        harness.writer.write(Resumed(saved.rollout, harness.timeline, calls))
+
     async def leave(self, share: float, within_s: float, ways: list[Way]) -> None:
         """Have that share of the waiting clients give up, each at some moment in the next `within_s`."""
         loop = asyncio.get_running_loop()
         for agent in self._agents:
-            if agent.waiting and self._rng.random() < share:
-                loop.call_later(
-                    self._rng.uniform(0, within_s), agent.leave, agent.waiting, self._rng.choice(ways)
-                )
+            for exchange in agent.waiting:
+                if self._rng.random() < share:
+                    loop.call_later(
+                        self._rng.uniform(0, within_s), agent.leave, exchange, self._rng.choice(ways)
+                    )
 
     async def has_taken(self, call: str) -> bool:
         return call in self._harness.taken
 
+    async def vanished(self) -> list[str]:
+        return sorted(self._harness.vanished)
+
     async def hang_up(self, rollout: str) -> None:
-        """Close this rollout's request, and give the trainer a second before it is retried."""
+        """Close this rollout's requests, and give the trainer a second before they are retried."""
         for agent in self._agents:
-            if agent.waiting and agent.waiting.attempt.rollout == rollout:
-                agent.leave(agent.waiting, "timeout", rest_s=1)
+            for exchange in agent.waiting:
+                if exchange.attempt.rollout == rollout:
+                    agent.leave(exchange, "timeout", rest_s=1)
         await asyncio.sleep(0.001)
 
     async def replies(self) -> int:

@@ -1,6 +1,7 @@
 """The shape of a drill's traffic."""
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from rollbook.drill.record import Way
 
@@ -47,7 +48,36 @@ class Profile(Struct, frozen=True):
     """Requests tell the stub how long to take and what to say, in a field that other gateways may refuse."""
     route: str = "/r/{rollout}"
     """What comes before `/v1`. Other gateways have their own."""
+    varied: float = 0
+    """The share of rollouts whose equal requests get different replies. Half of them ack no side call."""
+    parallel: float = 0
+    """The share of their turns that ask for 2 to 8 replies at once, with no key, and go on from one."""
+    resets: float = 0
+    """The share of replies whose client reads them whole, and at once resets the connection."""
+    frozen: float = 0
+    """The share of agents that are frozen before each prepare, and read nothing until the pause is over."""
+    reruns: float = 0
+    """The share of agents that a restore brings back from disk. They run their last tool again, and its
+    output differs."""
+    failed_snapshots: float = 0
+    notice_s: float = 0
+    """The longest that the trainer takes to notice a dead agent and end its rollout. 0 is never."""
 
     @property
     def cycle_s(self) -> float:
         return 1.5 * self.latency_s + self.think_s
+
+
+def awkward(profile: Profile) -> Profile:
+    """The same traffic, with every kind of agent whose process does not have what its kernel took."""
+    return replace(
+        profile,
+        ways=(*profile.ways, "silent", "halt"),
+        varied=0.75,
+        parallel=0.03,
+        resets=0.05,
+        frozen=0.15,
+        reruns=0.3,
+        failed_snapshots=0.02,
+        notice_s=3 * profile.cycle_s,
+    )

@@ -1,0 +1,74 @@
+"""What the cluster had been told about a rollout, and what its agent had read, at one point of a run.
+
+A client cannot see when a request takes effect, so each question is asked in two ways: `surely`, of what was
+answered by then, and otherwise of whatever had been sent.
+"""
+
+import math
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from rollbook.drill.checks.history import History
+from rollbook.drill.record import Attempt, Pause, Word
+
+
+class _Until(NamedTuple):
+    surely: float
+    possibly: float
+
+
+class Moment:
+    """It sees its own timeline so far, and each that it descends from as far as the checkpoint between."""
+
+    def __init__(self, history: History, timeline: int, surely: float, possibly: float) -> None:
+        self.history, self.timeline = history, timeline
+        self.timelines = {timeline: _Until(surely, possibly)}
+        self._without: set[str] = set()
+        while origin := history.origins.get(timeline):
+            timeline = origin.timeline
+            self.timelines[timeline] = _Until(origin.began, origin.prepared or origin.ended)
+            self._without.update(origin.without)
+
+    @classmethod
+    def of_close(cls, history: History, pause: Pause) -> "Moment":
+        return cls(history, pause.timeline, pause.began, pause.prepared or pause.ended)
+
+    def attempts(self, rollout: str) -> list[Attempt]:
+        """Those that may have arrived."""
+        return [
+            attempt
+            for attempt in self.history.of_rollout.get(rollout, ())
+            if attempt.timeline in self.timelines and attempt.sent < self.timelines[attempt.timeline].possibly
+        ]
+
+    def words(self, rollout: str, *, surely: bool) -> Iterator[Word]:
+        for word in self.history.words.get(rollout, ()):
+            if not (until := self.timelines.get(word.timeline)):
+                continue
+            if (word.status == 200 and word.ended < until.surely) if surely else word.began < until.possibly:
+                yield word
+
+    def acked(self, rollout: str, *, surely: bool) -> set[str]:
+        return {word.call for word in self.words(rollout, surely=surely) if word.call}
+
+    def claimed(self, rollout: str) -> set[str]:
+        """The calls that a request may have quoted, or the trainer may have acked."""
+        return self.acked(rollout, surely=False) | {a.parent for a in self.attempts(rollout) if a.parent}
+
+    def ended(self, rollout: str, *, surely: bool) -> bool:
+        """The drill names `last_call` in every finish, so an ending always disowns what came later."""
+        words = self.words(rollout, surely=surely)
+        return rollout in self._without or any(word.verb in ("cancel", "finish") for word in words)
+
+    def read(self, rollout: str) -> set[str]:
+        """The replies that the agent's process reads in this timeline, or remembers from its snapshot."""
+        history, calls = self.history, set[str]()
+        timeline, until = self.timeline, math.inf
+        while True:
+            tries = (each for each in history.of_rollout.get(rollout, ()) if each.timeline == timeline)
+            calls.update(each.call for each in tries if each.call and each.taken and each.ended < until)
+            if (remembered := history.remembered.get((timeline, rollout))) is not None:
+                return calls.union(*map(history.ancestry, remembered))
+            if not (origin := history.origins.get(timeline)):
+                return calls
+            timeline, until = origin.timeline, origin.released or origin.ended

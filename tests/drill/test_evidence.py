@@ -1,0 +1,241 @@
+"""Unconfirmed calls, the rollouts to resume, and retries with no key, on records written by hand."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.drill.story import ROLLOUT, Story
+
+
+@pytest.fixture
+def story():
+    story = Story()
+    story.call("a")
+    return story
+
+
+def read_and_reset(story):
+    story.call("b", "a", fate="abandoned", reset=True)
+
+
+def restored_unconfirmed(story):
+    read_and_reset(story)
+    story.checkpoint(unconfirmed=["b"])
+    cut_off = story.rows["b"]
+    story.restore("b")
+    return cut_off
+
+
+@pytest.mark.parametrize(("unconfirmed", "violations"), [(["b"], set()), ([], {"missing"})])
+def test_a_reply_that_was_read_and_reset_is_not_guessed_out(story, unconfirmed, violations):
+    read_and_reset(story)
+    story.checkpoint(unconfirmed=unconfirmed)
+    assert story.violations() == violations
+
+
+def test_a_reply_that_was_read_and_closed_is_not_unconfirmed(story):
+    story.call("b", "a", fate="abandoned")
+    story.checkpoint(unconfirmed=["b"])
+    assert story.violations() == {"wrongly unconfirmed", "taken but not delivered"}
+
+
+@pytest.mark.parametrize("proof", ["quote", "ack"])
+def test_a_proven_reply_is_not_unconfirmed(story, proof):
+    read_and_reset(story)
+    story.call("c", "b") if proof == "quote" else story.tell("ack", "b")
+    story.checkpoint(unconfirmed=["b"])
+    assert {"wrongly unconfirmed", "taken but not delivered"} <= story.violations()
+
+
+@pytest.mark.parametrize(("left", "violations"), [("silent", set()), (None, {"wrongly unconfirmed"})])
+def test_a_call_that_reached_no_socket_is_unconfirmed_only_if_a_client_went(story, left, violations):
+    story.ask("b", "a", left=left)
+    story.checkpoint(unconfirmed=["unknown"])
+    assert story.violations() == violations
+
+
+@pytest.mark.parametrize(("on_doubt", "violations"), [("keep", set()), ("refuse", {"wrongly unconfirmed"})])
+def test_a_lost_workers_doubt_is_committed_only_if_the_trainer_keeps_it(story, on_doubt, violations):
+    story.ask("b", "a", error="Connection reset by peer")
+    story.fault()
+    story.checkpoint(unconfirmed=["unknown"], on_doubt=on_doubt)
+    assert story.violations() == violations
+
+
+def test_a_doubt_that_is_kept_is_named(story):
+    story.ask("b", "a", error="Connection reset by peer")
+    story.fault()
+    story.checkpoint(on_doubt="keep", doubted=[ROLLOUT])
+    assert story.violations() == {"missing"}
+
+
+@pytest.mark.parametrize(
+    ("fault", "on_doubt", "wrong"), [(True, "refuse", False), (False, "refuse", True), (True, "keep", True)]
+)
+def test_only_a_lost_workers_doubt_refuses_a_checkpoint(story, fault, on_doubt, wrong):
+    if fault:
+        story.fault()
+    story.checkpoint(state="refused", reason="in_doubt", on_doubt=on_doubt)
+    assert story.violations() == ({"refused for a doubt"} if wrong else set())
+
+
+def test_the_unconfirmed_calls_are_counted_and_never_change(story):
+    read_and_reset(story)
+    story.checkpoint(unconfirmed=["b"])
+    [first] = story.record.registers
+    story.record.registers.append(replace(first, unconfirmed={}))
+    assert story.violations() == {"changed", "miscounted"}
+
+
+def test_a_quote_after_a_restore_confirms_a_call(story):
+    story.rows["b"] = restored_unconfirmed(story)
+    story.rows["b"].fate = "delivered"
+    story.call("c", "b")
+    story.checkpoint("later")
+    assert not story.violations()
+
+
+def test_an_unconfirmed_call_does_not_return_without_evidence(story):
+    story.rows["b"] = restored_unconfirmed(story)
+    story.rows["b"].fate = "delivered"
+    assert story.violations() == {"phantom", "reappeared"}
+
+
+def test_an_unconfirmed_call_is_not_replayed(story):
+    restored_unconfirmed(story)
+    story.call("b", "a")
+    assert "reappeared" in story.violations()
+
+
+@pytest.mark.parametrize(("asked_again", "violations"), [(False, {"wrongly turned away"}), (True, set())])
+def test_an_agent_goes_on_from_an_unconfirmed_call_unless_it_asked_again(story, asked_again, violations):
+    restored_unconfirmed(story)
+    if asked_again:
+        story.call("twin", "a", request="b")
+    story.ask("c", "b", status=410, error="410 discarded_history")
+    assert story.violations() == violations
+
+
+def test_an_ack_of_an_unconfirmed_call_is_accepted(story):
+    restored_unconfirmed(story)
+    story.tell("ack", "b", status=404)
+    assert story.violations() == {"ack refused"}
+
+
+@pytest.mark.parametrize(
+    ("abandoned", "unconfirmed", "violations"),
+    [(False, ["b"], set()), (False, [], {"missing"}), (True, [], set())],
+)
+def test_an_unconfirmed_call_lasts_through_later_checkpoints(story, abandoned, unconfirmed, violations):
+    restored_unconfirmed(story)
+    if abandoned:
+        story.tell("abandon")
+    story.checkpoint("later", unconfirmed=unconfirmed)
+    assert story.violations() == violations
+
+
+@pytest.mark.parametrize(
+    ("listed", "violations"),
+    [({ROLLOUT: None}, set()), ({}, {"rollout not listed"}), ({ROLLOUT: "a"}, {"rollout wrongly listed"})],
+)
+def test_a_rollout_whose_first_call_is_carried_is_listed(listed, violations):
+    story = Story()
+    carried = story.call("a", fate="open")
+    story.checkpoint(listed=listed).counts["carried"] = 1
+    carried.latency_s, carried.arrived, story.rows["a"].fate = 15, carried.sent + 15, "delivered"
+    assert story.violations() == violations
+
+
+def test_a_rollout_with_rows_is_listed_with_one_of_them(story):
+    story.checkpoint(listed={ROLLOUT: None})
+    assert story.violations() == {"rollout wrongly listed"}
+
+
+def test_an_ended_rollout_is_not_listed(story):
+    story.tell("finish", "a")
+    story.checkpoint()
+    assert story.violations() == {"rollout wrongly listed"}
+
+
+@pytest.mark.parametrize(
+    ("listed", "ended", "violations"),
+    [
+        ({}, "cancelled", set()),
+        (None, "cancelled", {"rollout wrongly listed"}),
+        ({}, None, {"not cancelled"}),
+    ],
+)
+def test_a_rollout_with_no_snapshot_is_not_resumed(story, listed, ended, violations):
+    story.checkpoint(without=[ROLLOUT], listed=listed)
+    story.restore(ended=ended)
+    assert story.violations() == violations
+
+
+def test_a_restore_undoes_a_later_ending(story):
+    story.checkpoint()
+    story.tell("cancel")
+    story.restore(ended="cancelled")
+    assert story.violations() == {"restored wrongly"}
+
+
+@pytest.mark.parametrize(
+    ("keyed", "error", "violations"),
+    [
+        (False, "503 call_replaced", set()),
+        (False, "410 call_abandoned", {"wrongly turned away"}),
+        (True, "410 call_abandoned", set()),
+    ],
+)
+def test_a_try_with_no_key_that_is_replaced_may_try_again(story, keyed, error, violations):
+    first = story.ask("b", "a", keyed=keyed, left="retry", status=int(error[:3]), error=error)
+    first.ended = story.call("b", "a", keyed=keyed, retry=1).ended
+    assert story.violations() == violations
+
+
+@pytest.mark.parametrize(
+    ("second", "violations"),
+    [
+        ({"call": "two"}, set()),
+        ({"call": "one"}, {"parallel samples mixed up"}),
+        ({"status": 410, "error": "410 call_abandoned"}, {"wrongly turned away"}),
+        (
+            {"status": 503, "error": "503 call_replaced"},
+            {"parallel samples mixed up", "displaced by no retry"},
+        ),
+    ],
+)
+def test_parallel_retries_with_equal_counts_each_get_a_reply(story, second, violations):
+    lane = {"request": "q", "parent": "a", "role": "parallel", "retry": 1}
+    story.call("one", **lane)
+    (story.call if "call" in second else story.ask)(**lane, **second)
+    assert story.violations() == violations
+
+
+@pytest.mark.parametrize(("late_s", "violations"), [(0.5, {"sent after it was called off"}), (5, set())])
+def test_a_first_try_is_served_after_its_retry_only_once_that_was_sent(story, late_s, violations):
+    first = story.ask("q", "a", left="retry", status=200, call="first", reply="first")
+    retry = story.call("retry", "a", request="q", retry=1)
+    first.gave_up, first.arrived = retry.sent, retry.sent + late_s + first.latency_s
+    story.rows["first"] = replace(story.rows["retry"], id="first")
+    assert story.violations() == violations
+
+
+@pytest.mark.parametrize(
+    ("after_s", "sent_s", "answered_s", "others_late_s", "wrong"),
+    [
+        pytest.param(5, 0, 0.1, 0, True, id="long after the answer"),
+        pytest.param(1.5, 0, 1.4, 0, False, id="a cancel that takes a moment"),
+        pytest.param(5, 0, 4.9, 0, True, id="a slow cancel among quick calls"),
+        pytest.param(5, 0, None, 0, True, id="an unanswered cancel among quick calls"),
+        pytest.param(5, 0, 4.9, 2.5, False, id="a slow cancel among slow calls"),
+        pytest.param(5, 4.8, 4.9, 0, False, id="a cancel that waited for its acks"),
+        pytest.param(20, None, None, 0, True, id="acks that never end"),
+    ],
+)
+def test_a_slow_cancel_is_excused_only_as_far_as_calls_were_slow(
+    story, after_s, sent_s, answered_s, others_late_s, wrong
+):
+    story.call("other").sent -= others_late_s
+    late = story.call("b", "a", read=False, left="cancel", cancel_sent_s=sent_s, cancel_s=answered_s)
+    late.sent = late.gave_up = late.sent - 9
+    late.arrived = late.gave_up + after_s
+    assert story.violations() == ({"sent after it was called off"} if wrong else set())
