@@ -32,7 +32,7 @@ class Process:
     """The tightest bound on a keeper's disk, as last measured."""
 
     def __post_init__(self) -> None:
-        self.routes = Routes(self.host, self.network, self.view, self.random)
+        self.routes = Routes(self.host, self.network, self.view, self.random, self.crew)
         self.reach = Reach(self.name, self.network, self.view, self.random, self.crew)
 
     @property

@@ -173,8 +173,6 @@ class Reach:
         """None if this host could not knock at all."""
         if request.problem:
             self._reports[request.process] = now(), request.problem
-        else:
-            self._reports.pop(request.process, None)
         try:
             obstacle = await self._network.knock(request.process)
         except Unreachable:

@@ -1,37 +1,44 @@
-"""Getting past one cut link. Two hosts that the others can still reach are neither fenced nor replaced."""
+"""Getting past cut links. Two hosts that the others can still reach are neither fenced nor replaced."""
 
 import asyncio
+from contextlib import suppress
 from random import Random
 from typing import Any, NamedTuple
 
 from rollbook.core.cluster.placement import host_of, keeper_name
 from rollbook.protocol import timing
-from rollbook.protocol.messages import Relay, Relayed, Reply, Unanswered
+from rollbook.protocol.messages import CallBack, CalledBack, Relay, Relayed, Reply, Unanswered
 from rollbook.protocol.ports import Network, Unreachable
 from rollbook.protocol.view import View
-from rollbook.protocol.waiting import ask, now, within
+from rollbook.protocol.waiting import Crew, Signal, ask, now, within
+
+_ASKED_AT_ONCE = 3
 
 
 class _Route(NamedTuple):
     since: float
     via: str | None
+    checked: bool = False
+    """That keeper has said that it can reach the host."""
 
 
 class Routes:
     """A host that fails to answer is tried through another host's keeper, and then directly again."""
 
-    def __init__(self, host: str, network: Network, view: View, random: Random) -> None:
+    def __init__(self, host: str, network: Network, view: View, random: Random, crew: Crew) -> None:
         self._host = host
         self._network = network
         self._view = view
         self._random = random
+        self._crew = crew
+        self._checked = Signal()
         self._routes: dict[str, _Route] = {}
         self._answered: dict[str, float] = {}
 
-    def third_keeper(self, peer: str) -> str | None:
-        """Any keeper that is on neither this host nor the peer's."""
+    def third_keepers(self, peer: str) -> list[str]:
+        """A few keepers that are on neither this host nor the peer's."""
         hosts = [host for host in self._view.run.hosts if host not in (self._host, host_of(peer))]
-        return keeper_name(self._random.choice(hosts)) if hosts else None
+        return [keeper_name(host) for host in self._random.sample(hosts, min(_ASKED_AT_ONCE, len(hosts)))]
 
     def _via(self, peer: str) -> str | None:
         route = self._routes.get(host_of(peer))
@@ -61,8 +68,36 @@ class Routes:
         route = self._routes.get(host)
         # Many requests fail together, and only the first of them changes the route.
         if host != self._host and (not route or route.since <= asked):
-            self._routes[host] = _Route(now(), None if self._via(peer) else self.third_keeper(peer))
+            self._reroute(peer, silent=now() - asked > timing.PING_REPLY / 2)
+        if self._via(peer) and now() - asked > timing.PING_REPLY / 2:
+            await self._checked.until(lambda: self._routes[host].checked, timing.PING)
         return None
+
+    def _reroute(self, peer: str, *, silent: bool) -> None:
+        """A refusal comes at once, so then it costs little to try the keepers in turn."""
+        keepers = [] if self._via(peer) else self.third_keepers(peer)
+        route = self._routes[host_of(peer)] = _Route(now(), keepers[0] if keepers else None, len(keepers) < 2)
+        if silent and keepers:
+            self._crew.spawn(self._prolong(peer, route.since))
+            for keeper in () if route.checked else keepers:
+                self._crew.spawn(self._check(peer, route, keeper))
+
+    async def _check(self, peer: str, route: _Route, keeper: str) -> None:
+        """Its link to the peer may be cut too. The first keeper that gets through becomes the detour."""
+        answer = await ask(self._network, keeper, CallBack(peer, None), timing.PEER)
+        if isinstance(answer, CalledBack) and not answer.obstacle and self._routes[host_of(peer)] is route:
+            self._routes[host_of(peer)] = _Route(route.since, keeper, checked=True)
+            self._checked.fire()
+
+    async def _prolong(self, peer: str, since: float) -> None:
+        """Trying the direct way with a knock spares the requests a wait whenever the detour would end."""
+        host = host_of(peer)
+        with suppress(Unreachable):
+            while True:
+                await asyncio.sleep(timing.DETOUR / 2)
+                if not await self._network.knock(peer) or self._routes[host].since != since:
+                    return
+                self._routes[host] = self._routes[host]._replace(since=(since := now()))
 
     async def ask(self, peer: str, request: Relayed, seconds: float) -> Reply | None:
         return await self.wait(peer, self.send(peer, request, seconds), seconds)

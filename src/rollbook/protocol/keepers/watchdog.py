@@ -12,7 +12,7 @@ from rollbook.protocol.messages import Alive, Ping, Relay
 from rollbook.protocol.ports import ControlUnavailable, Unreachable
 from rollbook.protocol.process import Process
 from rollbook.protocol.trouble import Trouble
-from rollbook.protocol.waiting import ask, now, within
+from rollbook.protocol.waiting import ask, every, now, within
 
 logger = logging.getLogger(__name__)
 
@@ -87,14 +87,14 @@ class Watchdog:
         return "alive" if reply == Alive(target.number) else None
 
     async def _others_agree(self, target: Incarnation) -> bool:
-        """Keeps a keeper that is itself cut off from evicting workers that everyone else can reach."""
+        """Keeps a keeper that is itself cut off from evicting workers that the others can reach."""
         process = self._process
         if host_of(target.worker) == process.host:
             return True
-        witness = process.routes.third_keeper(target.worker)
+        witnesses = process.routes.third_keepers(target.worker)
         ping = Relay(target.worker, Ping(), timing.PING_REPLY / 2)
-        reply = witness and await ask(process.network, witness, ping, timing.PING_REPLY)
-        return reply not in (None, Alive(target.number))
+        replies = await every(ask(process.network, witness, ping, timing.PING_REPLY) for witness in witnesses)
+        return any(replies) and Alive(target.number) not in replies
 
     async def _evict(self, target: Incarnation, how: str) -> None:
         view = self._process.view
