@@ -99,7 +99,7 @@ class Book(Lookup):
             case facts.Buried():
                 self._bury(fact, position)
             case facts.Reburied():
-                self.shelf.bury(fact.graves, position)
+                self.shelf.rebury(fact.graves, position)
                 shard.graves_from = fact.since or shard.graves_from
             case facts.Exhumed():
                 id = fact.grave.rollout
@@ -157,7 +157,7 @@ class Book(Lookup):
 
     def _bury(self, fact: facts.Buried, position: int) -> None:
         shard, grown = self.summary, graves.size_of(fact.grave) - fact.replaced
-        self.shelf.bury([fact.grave], position)
+        self.shelf.bury(fact.grave, position)
         self._graves.pop(fact.grave.rollout, None)
         self._borrowed.pop(fact.grave.rollout, None)
         shard.graves_from = shard.graves_from or position

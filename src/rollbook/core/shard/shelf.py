@@ -35,6 +35,10 @@ def _id_key(rollout: str) -> bytes:
     return _BY_ID + rollout_digest(rollout) + rollout.encode()
 
 
+def _grave_key(rollout: str) -> bytes:
+    return _GRAVE + rollout.encode()
+
+
 def _other_keys(card: Card) -> list[bytes]:
     endings = [_BY_ENDING + place.to_bytes(8) for place in card.places]
     return [_BY_NUMBER + card.number.to_bytes(8), _BY_AGE + card.oldest.to_bytes(8), *endings]
@@ -63,17 +67,21 @@ class Shelf:
         self._changes.append((position, changes))
         self._recent |= changes
 
-    def bury(self, graves: list[Grave], position: int) -> None:
-        """Most graves in a log are copies of ones that the index has, and those take no memory or writes."""
-        items = ((_GRAVE + grave.rollout.encode(), msgpack.encode(grave)) for grave in graves)
-        self._change({key: value for key, value in items if self._get(key) != value}, position)
+    def bury(self, grave: Grave, position: int) -> None:
+        self._change({_grave_key(grave.rollout): msgpack.encode(grave)}, position)
+
+    def rebury(self, graves: list[Grave], position: int) -> None:
+        """They come in order. The index usually has them all, and then they take no memory or writes."""
+        items = {_grave_key(grave.rollout): msgpack.encode(grave) for grave in graves}
+        if items and (missing := items.items() - self._scan(min(items), len(items))):
+            self._change(dict(missing), position)
 
     def grave(self, rollout: str) -> Grave | None:
-        value = self._get(_GRAVE + rollout.encode())
+        value = self._get(_grave_key(rollout))
         return _decode_grave(value) if value else None
 
     def graves(self, after: str, most: int) -> list[Grave]:
-        return [_decode_grave(value) for _, value in self._scan(_GRAVE + after.encode() + b"\0", most)]
+        return [_decode_grave(value) for _, value in self._scan(_grave_key(after) + b"\0", most)]
 
     def changes_before(self, position: int) -> Changes:
         return {key: value for at, each in self._changes if at < position for key, value in each.items()}
