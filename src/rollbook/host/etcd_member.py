@@ -116,7 +116,7 @@ class Member:
         """
         marker, frozen, looks = narrow_marker(self._config, self._host), False, 0
         while etcd.returncode is None and (frozen or looks < LOOK_S / POLL_S):
-            if marker.exists() != frozen:
+            if paths.exists(marker) != frozen:
                 frozen = not frozen
                 send(etcd, signal.SIGSTOP if frozen else signal.SIGCONT)
                 log.warning("etcd %s", "is frozen while large packets are dropped" if frozen else "goes on")

@@ -6,6 +6,7 @@ from typing import Any, Protocol
 
 import msgspec
 
+from rollbook import paths
 from rollbook.config import ConfigError
 from rollbook.wire.engine_tokens import Conversation, Parsed
 
@@ -63,7 +64,8 @@ def generation_config(tokenizer: str) -> dict[str, Any] | None:
 
     name = "generation_config.json"
     try:
-        path = Path(tokenizer, name) if Path(tokenizer).is_dir() else Path(hf_hub_download(tokenizer, name))
+        local = paths.is_directory(Path(tokenizer))
+        path = Path(tokenizer, name) if local else Path(hf_hub_download(tokenizer, name))
         return msgspec.json.decode(path.read_bytes(), type=dict[str, Any])
     except (FileNotFoundError, errors.EntryNotFoundError, errors.GatedRepoError):
         return None
