@@ -284,6 +284,14 @@ def test_a_higher_retry_count_outranks_a_later_delivery(run):
         run.round_trip()
 
 
+def test_a_reply_that_is_first_quoted_in_the_pause_keeps_its_retry_count(run):
+    """That quote puts it in the checkpoint, and proves it only for later ones."""
+    run.call("stale", "q", retry=1)
+    run.call("read", "q", retry=1, outcome=CUT)
+    run.arrive("next", after="read", epoch=2)
+    assert run.left_out(run.seal()) == {"stale": "superseded"}
+
+
 def test_a_replay_raises_the_count_only_for_later_checkpoints(run):
     run.call("twin", "q", retry=1)
     run.call("x", "q", retry=1)

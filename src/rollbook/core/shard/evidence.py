@@ -28,11 +28,12 @@ def note_outcome(entry: Entry, call: Call, event: Event, cause: str) -> None:
     if not claim or not send:
         return
     epoch = _unsealed(entry, send.epoch)
+    may_have_arrived = event in (CUT, UNKNOWN) and cause != NO_ROOM
+    if (event is TAKEN or may_have_arrived) and claim.retry > count_in(call.tries, None):
+        entry.add(facts.Counted(call.rollout, call.id, epoch, claim.retry))
     if event is TAKEN:
         note_use(entry, call, epoch)
-        if claim.retry > count_in(call.tries, None):
-            entry.add(facts.Counted(call.rollout, call.id, epoch, claim.retry))
-    elif event in (CUT, UNKNOWN) and cause != NO_ROOM and call.state is not DELIVERED:
+    elif may_have_arrived and call.state is not DELIVERED:
         # A send at a reopening came after that checkpoint's snapshots, so only later ones can have it.
         note_unconfirmed(entry, call, send.epoch + send.held)
 
