@@ -8,7 +8,6 @@ import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
-from itertools import compress
 
 from msgspec.structs import replace
 
@@ -169,16 +168,28 @@ class Coordinator:
         deadline = now() + timing.REPORT
         pings = Fanout(self._process, run.roster, Ping(), timing.PING_REPLY)
 
-        async def absent(worker: str) -> bool:
-            number = run.roster[worker]
-            while self._view.run.roster.get(worker) == number and now() < deadline:
-                if await pings.ask(worker) == Alive(number):
-                    return False
-                await self._view.changed.wait(timing.HEARTBEAT)
-            # One that has left of its own accord has settled its calls, and is not missed.
-            return self._view.run.roster.get(worker) == number or self._view.run.last_loss > run.serial
+        silent = dict(run.roster)
 
-        if missing := list(compress(run.roster, await every(map(absent, run.roster)))):
+        def counts(worker: str) -> bool:
+            return self._view.run.roster.get(worker) == run.roster[worker]
+
+        async def call(worker: str) -> None:
+            while counts(worker) and now() < deadline:
+                if await pings.ask(worker) == Alive(run.roster[worker]):
+                    del silent[worker]
+                    return
+                await self._view.changed.wait(timing.HEARTBEAT)
+
+        with beside(every(map(call, run.roster))) as calls:
+            # A ping to a worker that has been dropped meanwhile is not waited out.
+            while not calls.done() and (not silent or any(map(counts, silent))):
+                await asyncio.wait([calls], timeout=timing.HEARTBEAT)
+            if calls.done():
+                calls.result()
+        # One that has left of its own accord has settled its calls, and is not missed.
+        if missing := [
+            worker for worker in silent if counts(worker) or self._view.run.last_loss > run.serial
+        ]:
             raise _Refusal("worker_unreachable", f"No answer came from {some_of(missing)}.")
 
     async def _close(self, run: Run, drained: float) -> Checkpoint:
