@@ -38,7 +38,7 @@ was thrown away after 1 s, so the worker was evicted, all its calls failed, and 
 | --- | --- |
 | `workers/line.py` | A worker has its share of 1 MiB under way to a shard, and at least one row. The rest wait there. Rows over 32 KiB have their own line |
 | | Once rows wait 2 s, calls that would join them wait before generating, and start as rows leave. After 12 s they get 503 `ledger_busy` |
-| `keepers/dock.py` | A row above a worker's share is offered first, and again before it is sent again. The leader calls in 1 MiB, plus what it stored in the last 0.6 s, up to 4 MiB |
+| `keepers/dock.py` | A row above a worker's share is offered first, and again before it is sent again. The leader calls in 512 KiB, plus what it stored in the last 0.6 s, up to 4 MiB |
 | `keepers/log.py` | An `Append` has about 2 MiB at most, and a leader keeps up to 16 MiB in memory for a follower |
 | `keepers/replica.py` | A follower waits longer for a leader that has lately been late, up to 2 s. So a failover under such load is that much slower |
 | `routes.py` | No detour around a keeper that answers other requests |
@@ -103,3 +103,10 @@ A follower has one `Append` in flight, so on a busy shard an arrival also waits 
 - That the takeovers in two late runs came from the load. They were shards going home, before it began.
 - That a keeper at 89% of a core was full.
 - Twice, that the simulator had found a collapse when the test's model of the network had made it. The second look did lead to the rows that can come every 50 ms.
+
+## A smaller floor for the dock
+
+With 180 workers and keepers that store 50 rows a second, a small command should wait under 3 s. The test of that ran one seed, and a change to the
+simulator dealt it afresh. It had passed by luck: at `0f3e9b8`, three of the first six seeds fail it. The floor of 1 MiB is ten such rows, or 0.6 s of a
+shard's work, on top of the 0.6 s that the dock aims at. After a burst the wait then reaches the 2 s at which a worker sends its command again.
+With a floor of 512 KiB, one of the first twelve seeds still fails. We measured this only in the simulator.

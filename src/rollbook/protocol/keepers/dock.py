@@ -14,7 +14,7 @@ from rollbook.protocol.messages import Offer, Reply
 from rollbook.protocol.waiting import Signal, now
 
 DOCK_BYTES = 2**22
-"""The most that may have been called in and not be confirmed yet. A quarter of it always may."""
+"""The most that may have been called in and not be confirmed yet. An eighth of it always may."""
 
 
 @dataclass(slots=True)
@@ -73,5 +73,5 @@ class Dock:
 
     def _has_room(self) -> bool:
         return sum(row.size for row in self._called.values()) < min(
-            DOCK_BYTES / 4 + self._cleared, DOCK_BYTES
+            DOCK_BYTES / 8 + self._cleared, DOCK_BYTES
         )
