@@ -14,6 +14,7 @@ from rollbook.adapters.etcd_gateway import encode
 from rollbook.protocol.ports import ControlUnavailable
 from tests.control.support import read_when_up, values
 from tests.host.etcd_cluster import HOSTS, etcd_cluster
+from tests.support.waiting import PATIENCE_S
 
 
 @pytest.fixture
@@ -39,6 +40,20 @@ async def test_swaps_and_waits_go_on_when_the_preferred_member_and_leader_is_los
         assert await store.swap({"live/a": revision}, {"live/a": b"2"})
         await asyncio.wait_for(woken, 30)
         assert await values(store, "live/") == {"live/a": b"2"}
+
+
+async def test_a_swap_that_went_to_a_lost_leader_is_given_up_once_there_is_another(cluster, monkeypatch):
+    monkeypatch.setattr(etcd, "FRESH_S", 3600)
+    leader = await cluster.leader()
+    store = EtcdStore(list(cluster.urls.values()), "x/", initialize=True, limit_s=3600, tls=cluster.tls)
+    async with aclosing(store):
+        await store.read("a")
+        store._urls.sort(key=lambda url: url != cluster.urls[leader])
+        cluster.signal(leader, signal.SIGSTOP)
+        await asyncio.sleep(0.1)
+        with pytest.raises(ControlUnavailable):
+            await asyncio.wait_for(store.swap({}, {"a": b"1"}), PATIENCE_S)
+        assert await store.swap({}, {"b": b"2"})
 
 
 async def test_a_minority_answers_nothing(cluster):

@@ -13,6 +13,7 @@ from ssl import SSLContext
 from rollbook.adapters.etcd_gateway import Gateway, Json, encode, key_range
 from rollbook.config import public_url
 from rollbook.protocol.ports import ControlUnavailable, Snapshot, Versioned
+from rollbook.protocol.waiting import beside
 
 FORMAT = b"1"
 REQUEST_LIMIT_S = 3.0
@@ -21,6 +22,7 @@ WATCH_LIMIT_S = 60.0
 FIRST_HEDGE_S = 0.15
 RETRY_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 1.0
+SLOW_WRITE_S = 0.75
 FRESH_S = 0.1
 """A member that answered this recently is taken to work."""
 
@@ -66,6 +68,8 @@ class EtcdStore:
         """The member that answered last comes first."""
         random.shuffle(self._urls)
         self._answered_at = -math.inf
+        self._term: str | None = None
+        """Raft's, as of that answer."""
         self._failing_since = math.inf
         self._data = namespace + "data/"
         self._format_key = encode(namespace + "format")
@@ -121,18 +125,30 @@ class EtcdStore:
         # A swap can be sent only once, so first find a member that works at this moment.
         if time.monotonic() > self._answered_at + FRESH_S:
             await self._ask_any(self._gateway.probe)
-        url = self._urls[0]
+        url, began = self._urls[0], time.monotonic()
         try:
-            async with asyncio.timeout(self._limit_s):
-                answer = await self._transact(url, compare, writes)
+            async with asyncio.timeout(self._limit_s) as limit:
+                with beside(self._cut_short(url, self._term, limit)):
+                    answer = await self._transact(url, compare, writes)
         except TimeoutError as error:
             self._urls.sort(key=lambda each: each == url)  # It may answer every request that is smaller.
-            raise ControlUnavailable(
-                f"etcd at {public_url(url)}: no answer in {self._limit_s:g} s"
-            ) from error
+            waited = f"no answer in {time.monotonic() - began:.2g} s"
+            raise ControlUnavailable(f"etcd at {public_url(url)}: {waited}") from error
         if url == self._urls[0]:
             self._answered_at = time.monotonic()
         return int(answer["header"]["revision"]) if answer.get("succeeded") else None
+
+    async def _cut_short(self, url: str, term: str | None, limit: asyncio.Timeout) -> None:
+        """Ends the wait for a write once etcd has gone on without its member, or under another leader.
+
+        etcd drops such a write without a word, and whoever waits for it is probably handling that failure.
+        """
+        await asyncio.sleep(SLOW_WRITE_S)
+        while (self._urls[0], self._term) == (url, term):
+            await self._ask_any(self._gateway.probe)
+            await asyncio.sleep(RETRY_PAUSE_S)
+        if not limit.expired():
+            limit.reschedule(0)
 
     async def wait(self, prefix: str, after: int) -> None:
         """Watches two members, since a frozen one looks the same as a quiet store."""
@@ -216,6 +232,7 @@ class EtcdStore:
                             else:
                                 self._urls.sort(key=lambda url: (url != member, url in failures))
                                 self._answered_at = time.monotonic()
+                                self._term = answer.get("header", {}).get("raft_term")
                                 self._failing_since = math.inf
                                 return answer
                         self._failing_since = min(self._failing_since, time.monotonic())

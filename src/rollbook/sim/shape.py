@@ -10,7 +10,10 @@ PROCESS_FAULTS = (
     *("crash", "freeze", "coma", "straggler", "stop"),
     *("host_crash", "host_freeze", "host_off", "power_cut"),
 )
-NETWORK_FAULTS = ("isolate", "partition", "one_way", "lossy", "delays")
+NETWORK_FAULTS = (
+    *("isolate", "partition", "one_way", "lossy", "delays"),
+    *("undialable", "cannot_dial", "blocked_port", "large_in", "large_out"),
+)
 CONTROL_FAULTS = ("control_down", "control_cut", "control_slow", "control_flaky")
 DISK_FAULTS = (
     *("slow_disk", "full_disk", "failing_sync", "empty_disk", "old_disk", "flipped_bit"),

@@ -1,0 +1,40 @@
+"""Real processes behind real firewall rules. `measure.py` times them, and the simulator has the limit."""
+
+import pytest
+
+from tests.network.rig import FAULTS, running_rig
+from tests.support.http import fetch
+from tests.support.waiting import until
+
+
+@pytest.fixture(scope="module")
+def rig(namespaces, tmp_path_factory):
+    with running_rig(tmp_path_factory.mktemp("rig")) as running:
+        yield running
+
+
+@pytest.mark.parametrize(
+    "fault", ["undialable", "cannot_dial_afresh", "keeper_port", "worker_port", "large_in", "large_out"]
+)
+def test_the_host_with_etcds_leader_is_ridden_out_and_named(rig, fault):
+    rig.wait_until_whole()
+    victim, (_, _, role, words) = rig.etcd_leader(), FAULTS[fault]
+    healthy = [host for host in rig.hosts if host is not victim]
+    with rig.fault(fault, victim):
+        for host in 8 * healthy:
+            rig.call(host).ok()
+        process = f"{victim.name}/{role}"
+        until(lambda: words in rig.status(healthy[0])["cut_off"].get(process, ""), "the status to say why")
+        until(lambda: words in fetch("GET", f"{victim.worker}/healthz").json.get("problem", ""), "/healthz")
+        if role != "k":
+            refusal = rig.call(victim)
+            assert refusal.error == (503, "ledger_unavailable")
+            assert words in refusal.json["error"]["message"]
+        until(lambda: rig.checkpoint(healthy[0]), rig.log)
+        for host in 8 * healthy:
+            rig.call(host).ok()
+        assert {name.partition("/")[0] for name in rig.status(healthy[1])["cut_off"]} == {victim.name}
+        if fault.startswith("large"):
+            until(lambda: rig.etcd_is_frozen(victim), "its etcd member to be frozen")
+    until(lambda: rig.call(victim).status == 200, "the host to return")
+    until(lambda: not rig.etcd_is_frozen(victim), "its etcd member to go on")

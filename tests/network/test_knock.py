@@ -1,0 +1,50 @@
+import asyncio
+import ctypes
+import socket
+import struct
+import time
+
+import pytest
+
+from rollbook.adapters.knock import Knocker
+from rollbook.protocol import timing
+
+_SO_ATTACH_FILTER = 26
+
+
+@pytest.fixture
+def listener():
+    """Nobody ever accepts from it, as with a frozen process."""
+    with socket.create_server(("127.0.0.1", 0)) as sock:
+        yield sock
+
+
+def drop_what_is_over(sock, size):
+    # BPF: load the length, and return 0 if it is greater.
+    steps = [(0x80, 0, 0, 0), (0x25, 0, 1, size), (0x06, 0, 0, 0), (0x06, 0, 0, 2**32 - 1)]
+    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+    sock.setsockopt(
+        socket.SOL_SOCKET, _SO_ATTACH_FILTER, struct.pack("HP", len(steps), ctypes.addressof(program))
+    )
+
+
+@pytest.mark.parametrize(("limit", "obstacle"), [(2**20, None), (1400, "large"), (0, "silent")])
+async def test_a_knock_says_what_is_dropped(listener, limit, obstacle):
+    drop_what_is_over(listener, limit)
+    assert await Knocker().knock(*listener.getsockname()) == obstacle
+
+
+async def test_a_port_that_has_closed_refuses(listener):
+    knocker, port = Knocker(), listener.getsockname()[1]
+    assert await knocker.knock("localhost", port) is None
+    listener.shutdown(socket.SHUT_RDWR)
+    assert await knocker.knock("127.0.0.1", port) == "refused"
+
+
+async def test_a_process_that_runs_late_does_not_blame_the_network(listener, monkeypatch):
+    monkeypatch.setattr(timing, "KNOCK", 0.01)
+    knock = asyncio.ensure_future(Knocker().knock(*listener.getsockname()))
+    while not knock.done():
+        time.sleep(0.1)
+        await asyncio.sleep(0)
+    assert knock.result() is None
