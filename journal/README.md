@@ -12,6 +12,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [Buffered streams](buffered-streams.md)
 - [Keep-alive events](keep-alives.md)
 - [The checkpoint stall](stall.md)
+- [One deadline, and the order of a rollout's requests](deadline.md)
 
 ## The ledger
 
@@ -45,6 +46,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 
 - [Changing hosts](changing-hosts.md)
 - [A first start with many workers](first-start.md)
+- [Watching the model servers](engine-health.md)
 - [Security](security.md)
 - [Limits](limits.md)
 - [The status page and `explain`](status-page.md)

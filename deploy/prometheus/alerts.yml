@@ -50,6 +50,22 @@ groups:
           summary: "Some workers stay out of the roster."
           description: "`rollbook status` names them, and their host's log says why."
 
+      - alert: RollbookEngineDown
+        expr: max by (job, engine, state) (rollbook_cluster_engine_state{state=~"hung|unreachable|failing"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Model server {{ $labels.engine }} is {{ $labels.state }}."
+          description: "Restart it. Its rollouts use the others meanwhile, and return by themselves."
+
+      - alert: RollbookNoEngine
+        expr: max by (job) (rollbook_cluster_engine_state{state=~"ok|paused|unknown"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No model server works, so every call fails or waits."
+          description: "`rollbook status` says what is wrong with each."
+
       - alert: RollbookDiskLow
         expr: max by (job, host) (rollbook_cluster_disk_low) == 1
         for: 1m

@@ -88,6 +88,36 @@ tests:
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 40m15s, exp_samples: []}
 
+  - name: RollbookEngineDown fires
+    interval: 1m
+    input_series:
+      - {series: 'rollbook_cluster_engine_state{job="rollbook", engine="a", state="hung"}', values: 1x60}
+      - {series: 'rollbook_cluster_engine_state{job="rollbook", engine="b", state="ok"}', values: 1x60}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 40m15s, exp_samples: [{value: 1, labels: 'ALERTS{alertname="RollbookEngineDown", alertstate="firing", job="rollbook", engine="a", severity="warning", state="hung"}'}]}
+  - name: RollbookEngineDown stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'rollbook_cluster_engine_state{job="rollbook", engine="a", state="paused"}', values: 1x60}
+      - {series: 'rollbook_cluster_engine_state{job="rollbook", engine="b", state="hung"}', values: 0x39 1x20}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 40m15s, exp_samples: []}
+
+  - name: RollbookNoEngine fires
+    interval: 1m
+    input_series:
+      - {series: 'rollbook_cluster_engine_state{job="rollbook", engine="a", state="ok"}', values: 0x60}
+      - {series: 'rollbook_cluster_engine_state{job="rollbook", engine="a", state="paused"}', values: 0x60}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 40m15s, exp_samples: [{value: 1, labels: 'ALERTS{alertname="RollbookNoEngine", alertstate="firing", job="rollbook", severity="critical"}'}]}
+  - name: RollbookNoEngine stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'rollbook_cluster_engine_state{job="rollbook", engine="a", state="ok"}', values: 0x60}
+      - {series: 'rollbook_cluster_engine_state{job="rollbook", engine="a", state="paused"}', values: 1x60}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 40m15s, exp_samples: []}
+
   - name: RollbookDiskLow fires
     interval: 1m
     input_series:

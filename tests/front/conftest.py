@@ -14,6 +14,7 @@ from rollbook.adapters.upstream import Upstreams
 from rollbook.core.errors import ApiError
 from rollbook.server.intake import HANDLER_ARGS
 from rollbook.server.model_api import add_routes
+from rollbook.server.port import open_port
 from tests.wire.samples import answer
 
 
@@ -21,10 +22,10 @@ from tests.wire.samples import answer
 async def serving(app):
     runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
     await runner.setup()
-    sock = listen("127.0.0.1", 0)
-    await web.SockSite(runner, sock).start()
     try:
-        yield sock.getsockname()[1]
+        with listen("127.0.0.1", 0) as sock:
+            async with open_port(runner, sock, None):
+                yield sock.getsockname()[1]
     finally:
         await runner.cleanup()
 
@@ -56,7 +57,7 @@ class Engine:
 
 class Worker:
     def __init__(self):
-        self.requests, self.drafts = [], []
+        self.requests, self.waits, self.drafts = [], [], []
         self.error = self.replay = None
         self.gate = asyncio.Event()
         """Replies are held while this is clear."""
@@ -65,6 +66,7 @@ class Worker:
 
     async def serve(self, request, caller, waited_s):
         self.requests.append(request)
+        self.waits.append(waited_s)
         if self.error:
             raise self.error
         if self.replay:

@@ -9,6 +9,7 @@ from rollbook.adapters import turns
 from rollbook.adapters.turns import Turns
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
+from rollbook.server.arrival import Arrival
 
 
 @pytest.fixture
@@ -18,7 +19,8 @@ async def full(monkeypatch):
 
 
 async def test_a_worker_that_keeps_up_never_waits():
-    assert await Turns().for_request(retry=False) == 0
+    with pytest.raises(StopIteration):
+        Turns().for_request(retry=False).send(None)
 
 
 async def test_a_crowd_goes_a_few_to_a_turn_and_replies_go_first(full):
@@ -61,13 +63,17 @@ async def test_a_request_that_waits_too_long_is_refused_and_a_reply_never(full, 
     assert isinstance(request, ApiError) and (request.status, request.code) == (503, "worker_busy")
 
 
-async def test_a_wait_for_a_turn_shortens_the_wait_for_a_named_parent(front, monkeypatch):
+async def test_the_wait_before_a_request_was_read_counts_too(full):
+    waits = (full.for_request(retry=False, waited_s=s) for s in (0, 0, turns.PATIENCE_S))
+    *in_time, late = await asyncio.gather(*waits, return_exceptions=True)
+    assert in_time == [None, None] and late.code == "worker_busy"
+
+
+async def test_earlier_waits_shorten_the_wait_for_a_named_parent(front, monkeypatch):
     """Each has a limit of its own, and the two together would pass 30 s."""
 
-    async def late_turn(_, *, retry):
-        return timing.ADMISSION - 0.05
-
-    monkeypatch.setattr(Turns, "for_request", late_turn)
+    reached = asyncio.get_running_loop().time() - timing.INTAKE + 0.05
+    monkeypatch.setattr(Arrival, "reached", reached)
     front.worker.ancestry = lambda *_: asyncio.Event().wait()
     body = {"model": "m", "input": "Go on.", "previous_response_id": "resp_1"}
     headers = {"Authorization": f"Bearer {front.token}"}

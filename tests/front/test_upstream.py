@@ -19,16 +19,16 @@ def dead_url():
 def test_rollouts_spread_out_and_move_only_when_their_server_goes():
     urls = [f"http://engine-{i}/v1" for i in range(4)]
     everyone, reordered, fewer = Upstreams(urls), Upstreams(urls[::-1]), Upstreams(urls[1:])
-    homes = {f"r{i}": everyone.ranking(f"r{i}")[0] for i in range(400)}
+    homes = {f"r{i}": everyone.pool.ranking(f"r{i}")[0] for i in range(400)}
     assert all(70 < list(homes.values()).count(url) < 130 for url in urls)
-    assert all(reordered.ranking(rollout)[0] == home for rollout, home in homes.items())
-    assert all(fewer.ranking(rollout)[0] == home for rollout, home in homes.items() if home != urls[0])
+    assert all(reordered.pool.ranking(rollout)[0] == home for rollout, home in homes.items())
+    assert all(fewer.pool.ranking(rollout)[0] == home for rollout, home in homes.items() if home != urls[0])
 
 
 async def test_a_rollout_sticks_to_a_live_server(start_engine, dead_url):
     engines = [await start_engine(), await start_engine()]
     async with Upstreams([dead_url, *(engine.url for engine in engines)]) as upstreams:
-        rollout = next(r for r in map(str, range(999)) if upstreams.ranking(r)[0] == dead_url)
+        rollout = next(r for r in map(str, range(999)) if upstreams.pool.ranking(r)[0] == dead_url)
         for _ in range(4):
             await upstreams.generate(rollout, b"{}")
     assert sorted(len(engine.seen) for engine in engines) == [0, 4]

@@ -86,7 +86,7 @@ async def ride_out(fault, role, stage):
     assert committed.done(), "No checkpoint committed in time."
     settled = standing(stage)
 
-    status = await stage.start(healthy[0], cluster_status(stage.program(healthy[0]).process, 1))
+    status = await stage.start(healthy[0], cluster_status(stage.program(healthy[0]), 1))
     named = {*map(host_of, status["cut_off"]), *status["silent_hosts"]}
     assert victim in status["cut_off"] or fault == "cannot_dial", f"The status has {status['cut_off']}."
     assert named == {host_of(victim)}, f"The status blames {named}."

@@ -4,7 +4,7 @@ import asyncio
 import socket
 import ssl
 from base64 import b64encode
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cache
 from typing import Any, NamedTuple, cast
@@ -21,6 +21,7 @@ from rollbook.wire.setbacks import unusable
 _IDLE_S = 3  # vLLM and SGLang close idle connections after 5 s.
 _TOP_UP_S = 0.25
 _CONNECT_S = 5
+_SILENCE_S = 20
 _NEXT_ADDRESS_S = 0.25
 _RESOLVED_S = 10
 _received = memoryview(bytearray(limits.MIB))
@@ -169,16 +170,25 @@ class Server:
                 while len(self._idle) < self._expected:
                     self._put(await self._connect())
 
-    async def exchange(self, path: bytes, body: bytes | None, *, root: bool = False) -> Answer:
+    async def exchange(
+        self,
+        path: bytes,
+        body: bytes | None,
+        *,
+        root: bool = False,
+        sending: Callable[[], None] = lambda: None,
+    ) -> Answer:
         """A POST of `body`, or a GET. Cancelling it closes the connection, which stops the engine.
 
-        With `root`, the path lies beside `/v1` and not under it.
+        With `root`, the path lies beside `/v1` and not under it. `sending` is called once there is a
+        connection.
         """
         base = self._base.removesuffix(b"/v1") if root else self._base
         start = b"%b %b%b HTTP/1.1" % (b"GET" if body is None else b"POST", base, path)
         length = b"" if body is None else b"Content-Length: %d\r\n" % len(body)
         connection = self._take() or await self._connect()
         try:
+            sending()
             answer = await connection.ask(b"%b\r\n%b\r\n%b\r\n" % (start, self._headers, length), body or b"")
         except BaseException:
             connection.abort()
@@ -268,7 +278,8 @@ def _trusting() -> ssl.SSLContext:
 
 
 def _new_socket(address: tuple[Any, ...]) -> socket.socket:
-    """A generation has no time limit, so only keep-alive probes reveal a server that lost power."""
+    """A generation has no time limit, so the kernel must notice when a server is out of reach."""
     sock = socket.socket(*address[:3])
     keep_alive(sock, every_s=5, count=6)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _SILENCE_S * 1000)
     return sock

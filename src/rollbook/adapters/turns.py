@@ -10,7 +10,8 @@ from bisect import insort
 from collections import deque
 from itertools import count
 
-from rollbook.core.errors import ApiError
+from rollbook.core.errors import WorkerBehind
+from rollbook.protocol import timing
 from rollbook.protocol.precedence import Precedence
 from rollbook.protocol.waiting import resolve
 
@@ -20,7 +21,7 @@ WOKEN_PER_TURN = 4
 """These go on however long the turn is."""
 MOST_PER_TURN = 24
 """And these while it has time left, since calls that take a step together cost less."""
-PATIENCE_S = 20.0
+PATIENCE_S = timing.OVERLOADED
 
 _Queue = deque[tuple[float, int, asyncio.Future[None]]]
 
@@ -28,7 +29,8 @@ _Queue = deque[tuple[float, int, asyncio.Future[None]]]
 class Turns:
     """The engines' replies go first, so that a worker starts only as many calls as it finishes.
 
-    Retries are next, since each may have an earlier try to call off.
+    Retries are next, since each may have an earlier try to call off. One whose earlier try is still here
+    waits for it after being parsed.
     """
 
     def __init__(self) -> None:
@@ -47,15 +49,14 @@ class Turns:
         if self._is_full():
             await self._wait(self._replies, time.monotonic())
 
-    async def for_request(self, *, retry: bool) -> float:
-        """Returns how long it waited. Raises a 503 once that is too long."""
+    async def for_request(self, *, retry: bool, waited_s: float = 0.0) -> None:
+        """Raises a 503 once its wait, with what it has `waited_s` already, is too long."""
         if not self._is_full():
-            return 0.0
-        asked = time.monotonic()
+            return
+        asked = time.monotonic() - waited_s
         await self._wait(self._retries if retry else self._requests, asked)
-        if (waited_s := time.monotonic() - asked) > PATIENCE_S:
-            raise ApiError(503, "worker_busy", "This worker cannot keep up. Try again, or try another.")
-        return waited_s
+        if time.monotonic() - asked > PATIENCE_S:
+            raise WorkerBehind
 
     async def _wait(self, queue: _Queue, asked: float) -> None:
         place = next(self._places)

@@ -1,15 +1,15 @@
 """The model servers behind a worker."""
 
 import asyncio
-import logging
 import random
+from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import AbstractContextManager
 from functools import lru_cache
-from hashlib import sha256
 from typing import Self, TypeVar
 
-from rollbook.adapters.engine_http import Server, Unfinished, Unreached
+from rollbook.adapters.engine_http import Unfinished, Unreached
+from rollbook.adapters.engine_pool import Pool
 from rollbook.adapters.hidden_endings import HiddenEndings
 from rollbook.adapters.tries import Tally, Tries
 from rollbook.adapters.turns import Turns
@@ -18,16 +18,13 @@ from rollbook.core.errors import ApiError
 from rollbook.wire.engine import Generation, asking_for_experts, read_generation
 from rollbook.wire.setbacks import Dropped, Setback, failure
 
-log = logging.getLogger(__name__)
 T = TypeVar("T")
 
-_AVOID_S = 5
 _BACK_OFF_S = 0.25
 _LONGEST_BACK_OFF_S = 1.0
 _RETRIES = 3
 """Servers that refuse a connection do not use these up, so a call gets past any number of dead ones. Nor do
 aborts and 503s, which last as long as a weight update does."""
-_RANKINGS = 4096
 _DEFAULTS = Engine()
 
 
@@ -56,27 +53,19 @@ class Upstreams:
         """`weight_version` gives the one that the trainer last set."""
         self._settings = settings
         self._weight_version = weight_version
-        self._urls = list(dict.fromkeys(url.rstrip("/") for url in urls))
-        self._avoid_until = dict.fromkeys(self._urls, float("-inf"))
-        self._servers = {url: Server(url, settings.api_key) for url in self._urls}
+        self.pool = Pool(urls, settings)
         self.turns = Turns()
         self.tally = Tally()
         self._endings = HiddenEndings()
-        self.ranking = lru_cache(_RANKINGS)(self._ranking)
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        for server in self._servers.values():
-            server.close()
-
-    def _ranking(self, rollout: str) -> list[str]:
-        """Rendezvous hashing: the same in every process, and a lost server moves only its own rollouts."""
-        return sorted(self._urls, key=lambda url: sha256(f"{rollout} {url}".encode()).digest())
+        self.pool.close()
 
     def expecting(self, rollout: str) -> AbstractContextManager[None]:
-        return self._servers[self.ranking(rollout)[0]].expecting()
+        return self.pool.members[self.pool.choose(rollout, {})].server.expecting()
 
     async def generate(
         self, rollout: str, body: bytes, call: str = "", basis: bytes | None = None
@@ -102,7 +91,7 @@ class Upstreams:
                 await self.turns.for_reply()
                 made = read_generation(answer, chat=chat, experts_from=experts_from)
                 if chat:
-                    await self._endings.reveal(self._servers[url], body, made)
+                    await self._endings.reveal(self.pool.members[url].server, body, made)
             return made.labelled(version)._replace(restarts=restarts)
 
         return await self._ask(rollout, once)
@@ -111,13 +100,11 @@ class Upstreams:
         return await self._ask(rollout, lambda url: self._exchange(url, b"/models", None))
 
     async def _ask(self, rollout: str, once: Callable[[str], Awaitable[T]]) -> T:
-        now = asyncio.get_running_loop().time
-        ranking = self.ranking(rollout)
-        tries = dict.fromkeys(ranking, 0)
+        tries: Counter[str] = Counter()
         failures = unreached = 0
         waited = 0.0  # Time spent generating is left out, or an abort would end any long generation.
         while True:
-            url = min(ranking, key=lambda url: (self._avoid_until[url] > now(), tries[url]))
+            url = self.pool.choose(rollout, tries)
             if tries[url]:
                 delay = min(_BACK_OFF_S * tries[url], _LONGEST_BACK_OFF_S) * random.uniform(0.75, 1.25)
                 await asyncio.sleep(delay)
@@ -127,21 +114,18 @@ class Upstreams:
                 return await once(url)
             except Unreached as error:
                 problem = f"could not be reached ({error})"
-                if self._avoid_until[url] <= now():
-                    log.warning("Model server %r %s", _public(url), problem)
-                self._avoid_until[url] = now() + _AVOID_S
                 unreached += 1
             except Setback as setback:
                 problem, unreached = str(setback), 0
                 failures += not setback.passing
             impatient = waited >= self._settings.update_patience_s
-            if failures > _RETRIES or unreached >= len(ranking) + _RETRIES or impatient:
+            if failures > _RETRIES or unreached >= len(self.pool.members) + _RETRIES or impatient:
                 what = f"No model server gave a reply in {sum(tries.values())} tries."
                 raise ApiError(503, "upstream_unavailable", f"{what} The last, {_public(url)}, {problem}.")
 
     async def _exchange(self, url: str, path: bytes, body: bytes | None) -> bytes:
         try:
-            status, headers, answer = await self._servers[url].exchange(path, body)
+            status, headers, answer = await self.pool.exchange(url, path, body)
         except Unfinished as error:
             raise Dropped(f"did not finish its answer ({error})") from None
         if 400 <= status < 500:

@@ -2,6 +2,7 @@
 
 import sys
 import time
+from collections import Counter
 from contextlib import suppress
 from typing import TYPE_CHECKING, Annotated
 
@@ -21,11 +22,11 @@ WATCH_S = 1.0
 @with_target()
 def status(
     target: Target,
-    verbose: Annotated[bool, Option("--verbose", "-v", help="List every worker and shard.")] = False,
+    verbose: Annotated[bool, Option("--verbose", "-v", help="List every worker, shard and engine.")] = False,
     watch: Annotated[bool, Option("--watch", "-w", help="Ask again every second, until Ctrl-C.")] = False,
     as_json: Json = False,
 ) -> None:
-    """Show the gate, the workers, the ledger and anything that is wrong.
+    """Show the gate, the workers, the model servers, the ledger and anything that is wrong.
 
     Exits with 0 if all is well, 5 if the cluster answers but has a problem, and 4 if no worker answers.
     With --watch it outlasts a silent cluster, and Ctrl-C exits with the code of the last answer.
@@ -96,6 +97,9 @@ def _print_summary(found: "Status") -> None:
     print(f"cluster  {found.cluster}, timeline {found.timeline}, epoch {found.epoch}")
     print(f"gate     {gate}")
     print(f"workers  {sum(worker.state != 'missing' for worker in workers)} of {len(workers)} reporting")
+    states = Counter(engine.state for engine in found.engines)
+    others = "".join(f", {count} {state}" for state, count in states.items() if state != "ok")
+    print(f"engines  {states['ok']} of {len(found.engines)} ok{others}")
     print(f"calls    {', '.join(in_flight)}")
     print(
         f"rate     {traffic.delivered_per_s:,.1f} delivered/s, {traffic.undelivered_per_s:,.1f} not{latency}"
@@ -117,6 +121,8 @@ def _print_members(found: "Status") -> None:
         ["SHARD", "TERM", "LEADER", "COPIES", "CALLS"],
         ([one.shard, one.term, one.leader, ",".join(one.copies), one.calls] for one in found.shards),
     )
+    print()
+    print_table(["ENGINE", "STATE"], ([one.url, one.state] for one in found.engines))
 
 
 def _print_troubles(title: str, problems: list[str]) -> None:

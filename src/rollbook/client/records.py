@@ -204,6 +204,20 @@ class Disk(Struct):
     size_bytes: int
 
 
+class EngineHealth(Struct):
+    url: str
+    state: str
+    """`ok`, `paused`, `hung`, `unreachable`, `failing`, or `unknown` until it has been asked."""
+    detail: str | None = None
+    for_s: float = 0.0
+    """How long it has been paused or unwell."""
+
+
+class Engines(Record):
+    upstreams: list[str]
+    health: list[EngineHealth]
+
+
 class Status(Record):
     cluster: str
     epoch: int
@@ -225,6 +239,7 @@ class Status(Record):
     traffic: Traffic = field(default_factory=Traffic)
     unresolved: list[Unresolved] = []
     recent_rollouts: list[str] = []
+    engines: list[EngineHealth] = []
     workers: list[WorkerStatus] = []
     shards: list[ShardStatus] = []
     in_doubt: list[Doubt] = []
@@ -238,6 +253,10 @@ class Status(Record):
         found += self._cuts()
         found += [f"the keeper of host {host} does not answer" for host in self.silent_hosts]
         found += self._disks("full", "is full, so new calls are refused")
+        ailing = [engine for engine in self.engines if engine.state in ("hung", "unreachable", "failing")]
+        if len(ailing) == len(self.engines) > 1:
+            found.append("no model server works")
+        found += [f"model server {engine.url} {engine.detail}" for engine in ailing]
         found += [f"worker {worker.name} is missing" for worker in self.workers if worker.state == "missing"]
         found += [f"shard {shard.shard}: {shard.problem}" for shard in self.shards if shard.problem]
         lost = [doubt for doubt in self.in_doubt if doubt.refuses]

@@ -16,6 +16,11 @@ class NotAdmitted(ApiError):
         super().__init__(503, "not_admitted", "The call could not be admitted within 30 s. Try again.")
 
 
+class WorkerBehind(ApiError):
+    def __init__(self) -> None:
+        super().__init__(503, "worker_busy", "This worker cannot keep up. Try again, or try another.")
+
+
 class TurnedAway(ApiError):
     """The ledger refused a request, and made no call of it."""
 

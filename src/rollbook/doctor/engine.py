@@ -16,7 +16,7 @@ from rollbook.core.errors import ApiError
 from rollbook.doctor.finding import Check, Finding
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.dialect import engine_error
-from rollbook.wire.engine import ASK_FOR, Generation
+from rollbook.wire.engine import ASK_FOR, Generation, first_model
 from rollbook.wire.jsontext import dumps, loads
 from rollbook.wire.setbacks import Setback
 
@@ -34,7 +34,7 @@ async def tokens(url: str, settings: Engine, model: str | None) -> Finding:
     settings = replace(settings, update_patience_s=0.5)
     try:
         async with _client(url, settings) as engine, asyncio.timeout(PATIENCE_S):
-            if not (model := model or _first_model(await engine.models(_ROLLOUT))):
+            if not (model := model or first_model(await engine.models(_ROLLOUT))):
                 return check.fail("It lists no model.", "Check that the URL ends in /v1, or give --model.")
             return await _converse(check, engine, model, url, settings)
     except Rejected as error:
@@ -65,14 +65,6 @@ def _client(url: str, settings: Engine) -> Upstreams:
         if settings.tokenizer
         else Upstreams([url], settings)
     )
-
-
-def _first_model(listing: bytes) -> str | None:
-    with suppress(ValueError):
-        match loads(listing):
-            case {"data": [{"id": str(name)}, *_]}:
-                return name
-    return None
 
 
 async def _converse(check: Check, engine: Upstreams, model: str, url: str, settings: Engine) -> Finding:

@@ -11,6 +11,7 @@ from rollbook.core.cluster.space import Room
 from rollbook.core.commands import Answer, Command, Message, Refused
 from rollbook.core.shard.census import Kind, Sealed
 from rollbook.core.shard.takeover import Standing, Terms
+from rollbook.core.worker.engines import Health, Sighting
 from rollbook.core.worker.gate import Report
 from rollbook.core.worker.pulse import Traffic
 from rollbook.protocol.ports import Obstacle
@@ -315,6 +316,16 @@ class Vitals(Message):
     """Those of its latest calls."""
 
 
+class Sighted(Message):
+    """For the worker that watches the model servers. Answered by `Verdicts`."""
+
+    sightings: list[Sighting]
+
+
+class Verdicts(Message):
+    health: list[Health]
+
+
 class Poll(Message):
     """Close for the pause in `run` or, with `release`, reopen for its commit. Answered by `Polled`."""
 
@@ -375,7 +386,7 @@ class Gathered(Message):
 Verifying = Measure | Examine | Remake
 Replication = Survey | Fetch | Peek | Follow | Append
 KeeperRequest = Ask | Offer | Inspect | CallBack | Listen | Enrol | Gather | Relay | Replication | Verifying
-WorkerRequest = Ping | Evict | Observe | Look | Poll | Errand
+WorkerRequest = Ping | Evict | Observe | Look | Sighted | Poll | Errand
 Request = KeeperRequest | WorkerRequest
 Reply = (
     Answer
@@ -397,6 +408,7 @@ Reply = (
     | Alive
     | WorkerState
     | Vitals
+    | Verdicts
     | Polled
     | Ran
 )

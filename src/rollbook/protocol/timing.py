@@ -93,7 +93,11 @@ IN_LINE = 22.0
 STORED = 26.0
 """The same, until the row's last try."""
 ADMISSION = 29.5
-"""The longest wait from a call's arrival to the model. It then gets a 503."""
+"""A call's deadline: the longest that it waits from reaching the host to reaching the model."""
+OVERLOADED = 20.0
+"""When a worker that is behind gives up on a call that it may not get to the model by then."""
+INTAKE = ADMISSION - CONTROL_PATIENCE - JOIN_PATIENCE
+"""The most of it that may pass before the call starts, since starting can take those two waits."""
 PROBE = 1.3
 """Long enough for a second keep-alive probe, in case the first was lost."""
 CLIENT_SILENCE = 3.0

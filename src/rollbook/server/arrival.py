@@ -7,8 +7,10 @@ at its sender meanwhile, and so the waits of all its reads add up.
 
 import asyncio
 import ctypes
+import fcntl
 import math
 import socket
+import termios
 from collections.abc import Callable
 from contextvars import ContextVar
 from typing import Any, cast
@@ -21,12 +23,15 @@ TICK_S = 0.01
 """The kernel counts in ticks, which are at most this long."""
 _SENDER_IDLE_S = 1.0
 """A sender that has had room for this long and sent nothing was not being kept back."""
+_REFILL_S = 0.1
+"""How long a sender that was kept back may take to fill the socket again."""
 
 _libc = ctypes.PyDLL(None)  # Keeps the GIL, since the call does not block.
 _info = (ctypes.c_uint32 * 14)()  # Linux's `struct tcp_info`, as far as tcpi_last_data_recv.
 _info_size = ctypes.pointer(ctypes.c_uint(ctypes.sizeof(_info)))
 _received = memoryview(bytearray(2**18))
 """Shared, since what is read into it is copied at once."""
+Newcomers = asyncio.Future[None] | None
 _current: ContextVar["Arrival"] = ContextVar("arrival")
 
 
@@ -36,16 +41,33 @@ def current() -> "Arrival":
 
 
 class Arrival:
-    def __init__(self, connection: "Timed") -> None:
+    def __init__(self, connection: "Timed", newcomers: Newcomers) -> None:
         self.earliest = connection.reached - TICK_S
         """The request had not reached the host before this."""
         self._connection = connection
+        self._newcomers = newcomers
         self._reached: float | None = None
 
     @property
     def reached(self) -> float:
         """When its last byte came, or would have if it had been read at once. It grows until then."""
         return self._connection.reached if self._reached is None else self._reached
+
+    @property
+    def whole(self) -> bool:
+        return self._reached is not None
+
+    @property
+    def flowing(self) -> bool:
+        """Whether more of its body is on its way, as opposed to waiting for its sender."""
+        return self._connection.flowing
+
+    async def earlier_ones_begun(self) -> None:
+        """Returns once the requests that reached the host before this one are in their handlers."""
+        if self._newcomers and not self._newcomers.done():
+            await asyncio.shield(self._newcomers)
+        elif asyncio.get_running_loop().time() - self.reached > TICK_S:
+            await asyncio.sleep(0)  # For those that were read in the same turn.
 
     def _end(self) -> None:
         self._reached = self._connection.end_request()
@@ -61,6 +83,12 @@ class Timed(asyncio.BufferedProtocol):
         self._read_at = -math.inf
         self._unread_s = self._kept_back_s = 0.0
         self.reached = self._now()
+
+    @property
+    def flowing(self) -> bool:
+        if self._now() < self._read_at + _REFILL_S:
+            return True
+        return self._descriptor >= 0 and any(fcntl.ioctl(self._descriptor, termios.FIONREAD, bytes(4)))
 
     def end_request(self) -> float:
         self._kept_back_s = 0.0
@@ -88,6 +116,7 @@ class Timed(asyncio.BufferedProtocol):
         return self._above.eof_received()
 
     def connection_lost(self, error: Exception | None) -> None:
+        self._descriptor = -1
         self._above.connection_lost(error)
 
     def pause_writing(self) -> None:
@@ -97,7 +126,7 @@ class Timed(asyncio.BufferedProtocol):
         self._above.resume_writing()
 
 
-def note_arrivals(server: web.Server) -> None:
+def note_arrivals(server: web.Server, newcomers: Callable[[], Newcomers]) -> None:
     """Each of the server's connections must be `Timed`."""
     make = server.request_factory
 
@@ -105,7 +134,7 @@ def note_arrivals(server: web.Server) -> None:
         request = make(*parts)
         if transport := request.transport:  # Otherwise its client has gone, and it is being cancelled.
             tcp = transport.tcp if isinstance(transport, ClientTls) else transport
-            _current.set(arrival := Arrival(cast(Timed, tcp.get_protocol())))
+            _current.set(arrival := Arrival(cast(Timed, tcp.get_protocol()), newcomers()))
             request.content.on_eof(arrival._end)
         return request
 

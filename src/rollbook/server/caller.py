@@ -10,9 +10,13 @@ from aiohttp import HttpVersion11, web
 from prometheus_client import Histogram
 
 from rollbook.adapters.client_socket import ClientSocket
+from rollbook.adapters.engine_pool import reaching_by
 from rollbook.adapters.upstream import Upstreams
 from rollbook.core.errors import ApiError
+from rollbook.core.request import CallRequest
+from rollbook.protocol import timing
 from rollbook.protocol.ports import Draft, Presence, Progress
+from rollbook.protocol.waiting import now
 from rollbook.server import meters
 from rollbook.wire import rows
 from rollbook.wire.chat import ChatRequest
@@ -37,16 +41,21 @@ class HttpCaller:
     def __init__(
         self,
         http: web.Request,
-        rollout: str,
+        request: CallRequest,
         dialect: Dialect,
         chat: ChatRequest,
         upstreams: Upstreams,
         holding: Callable[[int], None],
+        reached: float,
     ) -> None:
-        """`holding` is told how many bytes the reply takes while it waits here."""
+        """`holding` is told how many bytes the reply takes while it waits here.
+
+        `reached` is when the request reached this host.
+        """
+        self._deadline = reached + timing.ADMISSION
         self._holding = holding
         self.socket = ClientSocket(http.transport)
-        self._rollout = rollout
+        self._rollout, self._retry = request.rollout, request.retry or 0
         self._dialect = dialect
         self._chat = chat
         self._upstreams = upstreams
@@ -57,7 +66,7 @@ class HttpCaller:
             _EVENTS if dialect.stream else _JSON,
         )
         self._call: str | None = None
-        self._waits_since = time.monotonic()
+        self._waits_since = reached
         self._reply = self._body = b""
         self._timer: asyncio.TimerHandle | None = None
 
@@ -67,7 +76,8 @@ class HttpCaller:
     async def generate(self, call: str, basis: bytes | None) -> Draft:
         self._call = call
         self._lap(meters.ADMISSION_WAIT)
-        generation = await self._upstreams.generate(self._rollout, self._chat.for_engine, call, basis)
+        async with reaching_by(self._deadline, self._retry):
+            generation = await self._upstreams.generate(self._rollout, self._chat.for_engine, call, basis)
         self._lap(meters.GENERATION)
         mark = self._chat.mark(generation)
         reply = dumps(self._chat.reply(call, generation))
@@ -91,7 +101,7 @@ class HttpCaller:
         self._holding(len(self._body))
 
     def _lap(self, stage: Histogram) -> None:
-        began, self._waits_since = self._waits_since, time.monotonic()
+        began, self._waits_since = self._waits_since, now()
         stage.observe(self._waits_since - began)
 
     def _keep(self, reply: bytes) -> None:

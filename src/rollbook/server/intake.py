@@ -77,16 +77,16 @@ class Seat:
         """A rollout with no more requests than this is not held to its share."""
         self._bytes = 0
         self._given_up = False
-        self.waited_s = 0.0
+        self._rested_s = 0.0
 
     @asynccontextmanager
     async def turn(self) -> AsyncIterator[None]:
         """Goes around parsing, which must not `await`. A rollout gets at most half of the loop's time."""
         while (rest := self._rollout.resting_until - (asked := time.monotonic())) > 0:
-            if self.waited_s + rest > limits.TURN_PATIENCE_S:
+            if self._rested_s + rest > limits.TURN_PATIENCE_S:
                 raise _rollout_busy("requests waiting to be parsed")
             await asyncio.sleep(max(rest, 0.001))
-            self.waited_s += time.monotonic() - asked
+            self._rested_s += time.monotonic() - asked
         started = time.thread_time()
         try:
             yield

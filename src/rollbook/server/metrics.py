@@ -9,6 +9,7 @@ import logging
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from importlib.metadata import version
+from itertools import product
 from typing import Any, get_args
 
 from aiohttp import web
@@ -21,6 +22,7 @@ from rollbook.config import Config
 from rollbook.core.call import Event
 from rollbook.core.cluster.placement import host_of
 from rollbook.core.cluster.run import Checkpoint, Reason, Run
+from rollbook.core.worker.engines import State
 from rollbook.core.worker.gate import Phase
 from rollbook.protocol import timing
 from rollbook.protocol.control.status import cluster_status
@@ -54,7 +56,7 @@ class Exporter:
         process = self._worker.process
         families = [*self._own(), *meters.REGISTRY.collect(), *self._process.collect()]
         if process.view.run.first_worker == process.name:
-            status = await cluster_status(process, self._config.workers)
+            status = await cluster_status(self._worker, self._config.workers)
             families += _cluster(status, process.view.run)
             if status["control"] != "unavailable":
                 await self._read_checkpoints()
@@ -136,6 +138,11 @@ def _cluster(status: dict[str, Any], run: Run) -> Iterator[Metric]:
     for level in "low", "full":
         short = {host: run.crowded.get(host) == level for host in run.hosts}
         yield _gauges(f"cluster_disk_{level}", f"Whether a host's disk is {level}.", "host", short)
+    labels = ["engine", "state"]
+    engines = GaugeMetricFamily("rollbook_cluster_engine_state", "Each model server's state.", labels=labels)
+    for engine, state in product(status["engines"], get_args(State)):
+        engines.add_metric([engine["url"], state], engine["state"] == state)
+    yield engines
     shards = Counter(
         "leaderless" if not shard["leader"] else "degraded" if shard["problem"] else "sound"
         for shard in status["shards"]

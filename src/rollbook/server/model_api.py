@@ -15,10 +15,12 @@ from rollbook.core.errors import ApiError, NotAdmitted, ensure
 from rollbook.core.request import CallRequest, checked_name
 from rollbook.protocol import timing
 from rollbook.protocol.ports import Caller
-from rollbook.server import intake, meters
+from rollbook.protocol.waiting import now
+from rollbook.server import arrival, intake, meters
 from rollbook.server.auth import require_rollout_key
 from rollbook.server.caller import HttpCaller
 from rollbook.server.intake import Intake, Seat
+from rollbook.server.order import Order
 from rollbook.text import utf8
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.chat_dialect import Chat
@@ -73,31 +75,37 @@ def add_routes(
     room: Intake | None = None,
 ) -> None:
     """The app must run with `handler_cancellation=True`, or a client that leaves stops no generation."""
-    room, bookmarks = room or Intake(), Bookmarks()
+    room, order, bookmarks = room or Intake(), Order(), Bookmarks()
     meters.BUFFERED.set_function(lambda: room.used.bytes)
     meters.BUFFER_LIMIT.set(room.most.bytes)
 
-    async def understand(
+    async def take_in(
         kind: type[Dialect], http: web.Request, rollout: str, seat: Seat
     ) -> tuple[Dialect, ChatRequest]:
-        """Its waits add up in the seat, and count as waiting for admission."""
-        text = await intake.read(http, http.client_max_size, seat)
+        came = arrival.current()
+        with order.place(rollout, came) as place:
+            text = await intake.read(http, http.client_max_size, seat)
+            try:
+                async with asyncio.timeout_at(came.reached + timing.INTAKE):
+                    await upstreams.turns.for_request(retry=seat.retry, waited_s=now() - came.reached)
+                    understood = await understand(kind, text, rollout, seat)
+                    del text
+                    await place.wait()
+            except TimeoutError:
+                raise NotAdmitted from None
+        return understood
+
+    async def understand(
+        kind: type[Dialect], text: bytes, rollout: str, seat: Seat
+    ) -> tuple[Dialect, ChatRequest]:
         earlier: list[bytes] = []
-        seat.waited_s += await upstreams.turns.for_request(retry=seat.retry)
         while True:  # Twice for a request that names its parent: a parsed body is too large to wait.
             async with seat.turn():
                 dialect, chat = _parse(kind, text, earlier, Place(bookmarks, rollout))
             if chat:
                 seat.grow(len(chat.for_engine))
                 return dialect, chat
-            now = asyncio.get_running_loop().time
-            asked = now()
-            try:
-                async with asyncio.timeout(timing.ADMISSION - seat.waited_s):
-                    earlier = await worker.ancestry(rollout, dialect.follows or "")
-            except TimeoutError:
-                raise NotAdmitted from None
-            seat.waited_s += now() - asked
+            earlier = await worker.ancestry(rollout, dialect.follows or "")
             ensure(earlier, "A call that a client may have received has no row")
             seat.grow(len(text) + sum(map(len, earlier)))
 
@@ -107,11 +115,12 @@ def add_routes(
         key = http.headers.get("Idempotency-Key")
         retry = _whole_number(http.headers.get("x-stainless-retry-count", ""))
         with room.seat(rollout, retry=bool(retry or key)) as seat:
-            dialect, chat = await understand(kind, http, rollout, seat)
+            dialect, chat = await take_in(kind, http, rollout, seat)
             digest = sha256(utf8(key)).digest()[:16] if key else None
             request = CallRequest(rollout, chat.fingerprint, digest, retry, timeline, kind.id_prefix)
-            caller = HttpCaller(http, rollout, dialect, chat, upstreams, seat.add)
-            return await answer(http, request, caller, seat.waited_s)
+            reached = arrival.current().reached
+            caller = HttpCaller(http, request, dialect, chat, upstreams, seat.add, reached)
+            return await answer(http, request, caller, now() - reached)
 
     async def answer(
         http: web.Request, request: CallRequest, caller: HttpCaller, waited_s: float

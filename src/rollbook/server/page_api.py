@@ -61,7 +61,7 @@ class _Feed:
         async with self._asking:
             if now() >= self._stale_at:
                 process = self._worker.process
-                status = await cluster_status(process, self._workers_per_host, HISTORY_S)
+                status = await cluster_status(self._worker, self._workers_per_host, HISTORY_S)
                 judged = Status.from_json(status)  # So that the page and `rollbook status` agree.
                 self._status = status | {
                     "problems": judged.problems(),

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import socket
 import ssl
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager
 from functools import partial
 
@@ -18,6 +18,8 @@ logger = logging.getLogger(__name__)
 
 _MOST_AT_ONCE = 1024
 _OUT_OF_FILES_S = 0.1
+_TURNS_TO_A_HANDLER = 3
+"""A new connection is read, its task wakes, and its handler starts, each in a turn of the loop."""
 
 
 @asynccontextmanager
@@ -27,8 +29,8 @@ async def open_port(
     assert runner.server
     logging.getLogger("aiohttp.server").addFilter(_without_the_request)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    note_arrivals(runner.server)
     door = _Door(sock, partial(Timed, partial(ClientTls, tls, runner.server) if tls else runner.server))
+    note_arrivals(runner.server, lambda: door.newcomers)
     door.open()
     try:
         yield
@@ -45,6 +47,8 @@ class _Door:
         self._listener = listener
         self._protocol = protocol
         self._starting: set[asyncio.Task[None]] = set()
+        self.newcomers: asyncio.Task[None] | None = None
+        """Done once the requests that lay in the accept queue have reached their handlers."""
         self._reopening: asyncio.TimerHandle | None = None
         self._failing = False
 
@@ -57,6 +61,12 @@ class _Door:
             self._reopening.cancel()
 
     def _accept_all(self) -> None:
+        if connections := list(self._accepted()):
+            self._starting.add(task := self._loop.create_task(self._start_all(connections)))
+            task.add_done_callback(self._starting.discard)
+            self.newcomers = task
+
+    def _accepted(self) -> Iterator[socket.socket]:
         for _ in range(_MOST_AT_ONCE):
             try:
                 connection, _ = self._listener.accept()
@@ -72,8 +82,12 @@ class _Door:
                 self.close()
                 self._reopening = self._loop.call_later(_OUT_OF_FILES_S, self.open)
                 return
-            self._starting.add(task := self._loop.create_task(self._start(connection)))
-            task.add_done_callback(self._starting.discard)
+            yield connection
+
+    async def _start_all(self, connections: list[socket.socket]) -> None:
+        await asyncio.gather(*map(self._start, connections))
+        for _ in range(_TURNS_TO_A_HANDLER):
+            await asyncio.sleep(0)
 
     async def _start(self, connection: socket.socket) -> None:
         try:

@@ -82,6 +82,7 @@ def make_app(
     app.router.add_get("/v1/models", models)
     app.router.add_get("/stats", stats)
     app.router.add_get("/health", health)
+    app.router.add_get("/health_generate", health)
     updates.add_routes(app, sglang=engine.sglang)
     return app
 

@@ -91,6 +91,15 @@ class Updates:
             self._set_version(version)
             return web.json_response({"success": True, "new_version": version})
 
+        async def is_paused(_: web.Request) -> web.Response:
+            paused = self._state[_NEW] != _SERVE
+            return (
+                web.Response(status=503 if paused else 200)
+                if sglang
+                else web.json_response({"is_paused": paused})
+            )
+
+        app.router.add_get("/ready" if sglang else "/is_paused", is_paused)
         app.router.add_post("/pause_generation" if sglang else "/pause", pause)
         app.router.add_post("/continue_generation" if sglang else "/resume", resume)
         app.router.add_post("/update_weight_version", update)

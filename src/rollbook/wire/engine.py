@@ -6,6 +6,7 @@ know which of them it is talking to.
 
 import math
 import re
+from contextlib import suppress
 from typing import Annotated, Any, NamedTuple
 
 import msgspec
@@ -240,3 +241,11 @@ def _logprobs(choice: dict[str, Any]) -> list[float]:
         return [value + 0.0 if type(value) is not float else value for value in values]
     except (AttributeError, KeyError, TypeError, OverflowError):
         raise unusable("its logprobs are not all numbers") from None
+
+
+def first_model(listing: bytes) -> str | None:
+    with suppress(ValueError, RecursionError):
+        match loads(listing):
+            case {"data": [{"id": str(name)}, *_]}:
+                return name
+    return None

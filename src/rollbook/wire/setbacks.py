@@ -50,6 +50,13 @@ class Dropped(Setback):
     outcome = "dropped"
 
 
+class Hung(Setback):
+    outcome, passing = "hung", True
+
+    def __init__(self) -> None:
+        super().__init__("had hung")
+
+
 def unusable(why: str, code: str = "bad_upstream_reply") -> ApiError:
     return ApiError(502, code, f"The model server's answer cannot be recorded: {why}.")
 

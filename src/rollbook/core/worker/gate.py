@@ -56,6 +56,8 @@ class _Ballot:
 class Gate:
     def __init__(self, epoch: int) -> None:
         self.epoch = epoch
+        self.reopens_by = 0.0
+        """The latest pause's limit, on the worker's clock."""
         self.outcomes: Counter[Event | None] = Counter()
         self._phases: dict[str, Phase] = {}
         self._stamps: dict[str, Stamp] = {}

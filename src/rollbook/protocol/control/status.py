@@ -10,7 +10,6 @@ from rollbook.core.worker.pulse import combined
 from rollbook.protocol import timing
 from rollbook.protocol.messages import CopyState, Inspect, KeeperState, Look, Vitals
 from rollbook.protocol.ports import ControlFull, ControlUnavailable
-from rollbook.protocol.process import Process
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import ask, every
 from rollbook.protocol.workers.worker import Worker
@@ -43,7 +42,8 @@ async def health_problem(worker: Worker) -> str | None:
     return None
 
 
-async def cluster_status(process: Process, workers_per_host: int, history_s: int = 0) -> dict[str, Any]:
+async def cluster_status(worker: Worker, workers_per_host: int, history_s: int = 0) -> dict[str, Any]:
+    process = worker.process
     control, problem = await _control(process.view)
     run, network = process.view.run, process.network
     look = Look(max(history_s, RATE_WINDOW_S))
@@ -92,6 +92,7 @@ async def cluster_status(process: Process, workers_per_host: int, history_s: int
             for host, reply in zip(run.hosts, replies, strict=False)
             if isinstance(reply, KeeperState) and reply.room
         },
+        "engines": engines(worker),
         "workers": [_worker(name, workers.get(name)) for name in dict.fromkeys([*expected, *workers])],
         "shards": [
             _shard(shard, placement, copies, min(COPIES, len(run.hosts)))
@@ -111,6 +112,13 @@ async def _control(view: View) -> tuple[str, str | None]:
     except (ControlUnavailable, TimeoutError) as error:
         return "unavailable", str(error) or view.problem or "It did not answer in time."
     return "ok", None
+
+
+def engines(worker: Worker) -> list[dict[str, Any]]:
+    return [
+        {"url": each.url, "state": each.state, "detail": each.detail, "for_s": each.for_s}
+        for each in (worker.lookout.health if worker.lookout else ())
+    ]
 
 
 def _gate(vitals: list[Vitals]) -> dict[str, float | None]:

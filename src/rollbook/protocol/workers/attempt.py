@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from rollbook.core import commands
 from rollbook.core.call import CUT, NO_ROOM, TAKEN, TAKEN_SLOWLY, UNKNOWN, UNSENT, Event, Stamp
-from rollbook.core.errors import ApiError, NotAdmitted, TurnedAway
+from rollbook.core.errors import ApiError, NotAdmitted, TurnedAway, WorkerBehind
 from rollbook.core.lineage import Link
 from rollbook.core.request import CallRequest
 from rollbook.core.worker.gate import Gate, Phase
@@ -17,6 +17,7 @@ from rollbook.protocol.ports import Caller, Presence
 from rollbook.protocol.waiting import Signal, fail, now, resolve
 from rollbook.protocol.workers.ledger import Fenced, Ledger, TimelineEnded
 from rollbook.protocol.workers.line import Line
+from rollbook.protocol.workers.tries import Tries
 
 logger = logging.getLogger(__name__)
 
@@ -36,6 +37,7 @@ class Attempt:
         caller: Caller,
         gate: Gate,
         ledger: Ledger,
+        tries: Tries,
         timeline: int,
         progressed: Signal,
     ) -> None:
@@ -53,6 +55,7 @@ class Attempt:
         """As it enters the gate. The gate may close before its task first runs."""
         self._progressed = progressed
         self._ledger = ledger
+        self._tries = tries
         self._shard = ledger.shard_of(request.rollout)
         self._error: ApiError | None = None
         self._interruptible: asyncio.Task[object] | None = None
@@ -120,24 +123,38 @@ class Attempt:
 
     async def _admission(self, arrived: float) -> commands.Answer:
         """Arrive in the ledger at once, in a pause too, and then wait for the gate."""
-        if self._caller.presence() is Presence.GONE:
-            raise ClientLeft  # It waited in a stalled worker's socket, and must not displace its own retry.
         timer = asyncio.get_running_loop().call_at(arrived + timing.ADMISSION, self._too_late)
         try:
-            arrive = commands.Arrive(self.id, self._request, self._epoch)
-            while isinstance(step := await self._ask(arrive), commands.Wait):
-                await asyncio.sleep(0.02)
+            async with self._tries.in_order(self._request):
+                step = await self._arrive()
             if isinstance(step, commands.Generate):
                 self.unresolved, self._told = step.unresolved, commands.Generate(step.basis)
                 await self._let_ledger_catch_up(large=not step.basis)
             if self._gate.phase(self.id) is Phase.QUEUED:
-                with self._caller.standing_by():
-                    await self.gate_moved.until(lambda: self._gate.phase(self.id) is not Phase.QUEUED)
+                await self._wait_at_gate(arrived)
             self._gate.start(self.id)
             self._progressed.fire()
             return step
         finally:
             timer.cancel()
+
+    async def _arrive(self) -> commands.Answer:
+        if self._caller.presence() is Presence.GONE:
+            raise ClientLeft  # It waited in a stalled worker's socket, and must not displace its own retry.
+        arrive = commands.Arrive(self.id, self._request, self._epoch)
+        while isinstance(step := await self._ask(arrive), commands.Wait):
+            await asyncio.sleep(0.02)
+        return step
+
+    async def _wait_at_gate(self, arrived: float) -> None:
+        """A pause fits in any call's deadline, unless the call was far behind. Then its 503 comes early."""
+        fits = self._gate.reopens_by <= arrived + timing.ADMISSION
+        patience = None if fits else arrived + timing.OVERLOADED - now()
+        with self._caller.standing_by():
+            if not await self.gate_moved.until(
+                lambda: self._gate.phase(self.id) is not Phase.QUEUED, patience
+            ):
+                raise WorkerBehind
 
     async def _let_ledger_catch_up(self, *, large: bool) -> None:
         """It steps out of the gate's way meanwhile, or a prepare would wait for it to start."""

@@ -20,6 +20,7 @@ from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.waiting import Signal, now
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.ledger import Fenced, Ledger, TimelineEnded
+from rollbook.protocol.workers.tries import Tries
 
 logger = logging.getLogger(__name__)
 
@@ -34,6 +35,7 @@ class Session:
         self.gate = Gate(process.view.run.epoch)
         self.ledger = Ledger(process, incarnation)
         self.timeline = process.view.run.timeline
+        self._tries = Tries()
         self.attempts: dict[str, Attempt] = {}
         self.settled = Signal()
         self.unresolved: Counter[tuple[str, str]] = Counter()
@@ -64,6 +66,7 @@ class Session:
         self._wake(self.gate.catch_up(run.epoch))
         if run.pause and not self.fenced and self.gate.close(run.epoch):
             self._closed_at = now()
+            self.gate.reopens_by = now() + run.pause.limit_s
             self._start_timer(run.epoch, run.pause.limit_s)
 
     def stop_all(self, error: ApiError) -> None:
@@ -83,7 +86,7 @@ class Session:
         # The random part keeps ids apart across clusters. With the digest, an id alone finds its call.
         id = f"{request.id_prefix}{self._process.random.getrandbits(64):016x}-{unique}"
         attempt = self.attempts[id] = Attempt(
-            id, request, caller, self.gate, self.ledger, self.timeline, self.settled
+            id, request, caller, self.gate, self.ledger, self._tries, self.timeline, self.settled
         )
         self.gate.enter(id)
         self._last_rollouts.append(request.rollout)

@@ -21,6 +21,7 @@ from rollbook.protocol.messages import (
     Ping,
     Polled,
     Reply,
+    Sighted,
     WorkerRequest,
     WorkerState,
 )
@@ -31,6 +32,7 @@ from rollbook.protocol.waiting import now
 from rollbook.protocol.workers.attempt import ClientLeft
 from rollbook.protocol.workers.catalogue import Catalogue
 from rollbook.protocol.workers.ledger import Fenced, TimelineEnded, require_reach
+from rollbook.protocol.workers.lookout import Lookout
 from rollbook.protocol.workers.session import Session
 
 logger = logging.getLogger(__name__)
@@ -49,6 +51,7 @@ class Worker:
         self._stopping = False
         self._timeline, self._timeline_since = 1, -math.inf
         self._next_look: asyncio.Task[ControlUnavailable | None] | None = None
+        self.lookout: Lookout | None = None
         self.run_errand: Callable[[bytes], Awaitable[Reply]] | None = None
 
     @property
@@ -201,6 +204,8 @@ class Worker:
         self._stopping = True
 
     async def handle(self, request: WorkerRequest) -> Reply:
+        if isinstance(request, Sighted):
+            return self.lookout.hear(request) if self.lookout else Declined()
         if not isinstance(request, Ping | Evict | Look):
             self.process.view.learn(request.run)
         session = self.session

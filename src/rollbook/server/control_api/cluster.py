@@ -8,7 +8,7 @@ from aiohttp import web
 from rollbook.core.commands import ListDoubts
 from rollbook.core.limits import MIB
 from rollbook.protocol.control import announcements
-from rollbook.protocol.control.status import cluster_status
+from rollbook.protocol.control import status as reports
 from rollbook.protocol.control.verification import Verification
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.request import Request
@@ -32,7 +32,12 @@ async def timeline(request: Request) -> dict[str, int]:
 
 
 async def status(request: Request) -> dict[str, Any]:
-    return await cluster_status(request.worker.process, request.config.workers)
+    return await reports.cluster_status(request.worker, request.config.workers)
+
+
+async def engines(request: Request) -> dict[str, Any]:
+    health = reports.engines(request.worker)
+    return {"upstreams": [each["url"] for each in health], "health": health}
 
 
 async def verify(request: Request) -> web.StreamResponse:

@@ -63,6 +63,7 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
         ("POST", "/v1/weights", cluster.set_weights),
         ("GET", "/v1/weights", cluster.weights),
         ("GET", "/v1/timeline", cluster.timeline),
+        ("GET", "/v1/engines", cluster.engines),
         ("POST", "/v1/verify", cluster.verify),
         ("GET", "/v1/status", cluster.status),
         ("GET", "/metrics", lambda _: exporter.response()),

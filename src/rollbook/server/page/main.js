@@ -3,6 +3,7 @@
 import { get, signIn, signOut, signedIn } from "./api.js";
 import { loadCheckpoints } from "./checkpoints.js";
 import { $, fill, place } from "./dom.js";
+import { showEngines } from "./engines.js";
 import { showOverview, showSilence, showVerdict } from "./overview.js";
 import { showRollout } from "./rollout.js";
 
@@ -19,6 +20,7 @@ async function poll() {
     answeredAt = new Date();
     showVerdict(status);
     showOverview(status);
+    showEngines(status);
     if (!$("#overview").hidden) loadCheckpoints(status);
   } catch (error) {
     if (error.status === 401) refuse();

@@ -14,7 +14,7 @@ export function showVerdict(status) {
   const weights = status.weight_version !== null && ` · weights ${status.weight_version}`;
   fill($("#run"), `cluster ${status.cluster} · timeline ${status.timeline} · epoch ${status.epoch}`, weights);
   if (!troubles.length) {
-    const all = `${several(workers.length, "worker")} and ${several(shards.length, "shard")}`;
+    const all = `${several(workers.length, "worker")}, ${several(shards.length, "shard")} and ${several(status.engines.length, "model server")}`;
     return verdict("well", "All is well", span("soft", `${all} are sound. No call is in doubt.`));
   }
   const more = troubles.length - PROBLEMS_SHOWN;

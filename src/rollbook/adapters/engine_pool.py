@@ -1,0 +1,230 @@
+"""Which model server a call goes to, and taking it back from one that has hung."""
+
+import asyncio
+import logging
+import math
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
+from contextvars import ContextVar
+from dataclasses import dataclass
+from functools import lru_cache
+from hashlib import sha256
+
+from rollbook.adapters.engine_http import Answer, Server, Unreached
+from rollbook.adapters.engine_probe import EngineProbe
+from rollbook.config import Engine, public_url
+from rollbook.core.errors import ApiError
+from rollbook.core.worker.engines import AILING, Health, Sighting
+from rollbook.protocol.waiting import now
+from rollbook.protocol.workers.lookout import Probe
+from rollbook.wire.setbacks import Hung
+
+log = logging.getLogger(__name__)
+
+AVOID_S = 5.0
+LATE_S = 20.0
+"""A call with less than this left of its deadline cannot wait for the cluster's verdict on its server."""
+PING_AFTER_S = 0.1
+LEAST_PATIENCE_S = 0.5
+SECOND_TRY_S = 0.4
+"""What such a call keeps for reaching another."""
+MOVE_AGAIN_S = 60.0
+"""A call that has been moved stays put for this long, and twice as long each time, so that it does end."""
+RETRY_ELSEWHERE = 2
+"""From this retry on, the SDKs' last, a call avoids its rollout's server, whatever that says of itself."""
+_RANKINGS = 4096
+
+
+@dataclass(slots=True)
+class _Journey:
+    deadline: float
+    timeout: asyncio.Timeout
+    retry: int
+    reached: bool = False
+    hurried: bool = False
+    """It has left one server for the sake of its deadline."""
+    moves: int = 0
+
+
+_journey: ContextVar[_Journey | None] = ContextVar("journey", default=None)
+
+
+@asynccontextmanager
+async def reaching_by(deadline: float, retry: int = 0) -> AsyncIterator[None]:
+    """Goes around one call's generation. Raises a 503 at `deadline`, unless a server has been sent it.
+
+    `retry` is its client's count.
+    """
+    try:
+        async with asyncio.timeout_at(deadline) as timeout:
+            token = _journey.set(_Journey(deadline, timeout, retry))
+            try:
+                yield
+            finally:
+                _journey.reset(token)
+    except TimeoutError:
+        if not timeout.expired():
+            raise
+        raise ApiError(503, "upstream_unavailable", "The call reached no model server within 30 s.") from None
+
+
+@dataclass(slots=True, eq=False)
+class _Try:
+    journey: _Journey | None
+    timeout: asyncio.Timeout
+    generates: bool
+    began: float
+    sent: bool = False
+
+    def send(self) -> None:
+        self.sent = True
+        if (
+            self.generates
+            and self.journey
+            and not self.journey.reached
+            and not self.journey.timeout.expired()
+        ):
+            self.journey.reached = True
+            self.journey.timeout.reschedule(None)
+
+    def end(self) -> None:
+        if not self.timeout.expired():
+            self.timeout.reschedule(now())
+
+
+class Member:
+    """One server, as this worker knows it."""
+
+    def __init__(self, url: str, settings: Engine) -> None:
+        self.url = public_url(url)
+        self.server = Server(url, settings.api_key)
+        self.probe = EngineProbe(self.server, token_in=bool(settings.tokenizer))
+        self.ailing = False
+        self.avoid_until = self.heard = self.replied = self.waited = -math.inf
+        self.longest_s = 0.0
+        self.tries: set[_Try] = set()
+        self.pinging: asyncio.Task[None] | None = None
+
+    @property
+    def shunned(self) -> bool:
+        return self.ailing or self.avoid_until > now()
+
+    def avoid(self, problem: str) -> None:
+        if not self.shunned:
+            log.warning("Model server %r %s", self.url, problem)
+        self.avoid_until = now() + AVOID_S
+
+    def ping_unless_heard(self, since: float) -> None:
+        if self.heard < since and (not self.pinging or self.pinging.done()):
+            self.pinging = asyncio.create_task(self._ping())
+
+    async def _ping(self) -> None:
+        if await self.probe.ping() is True:
+            self.heard = now()
+
+    def sighting(self) -> Sighting:
+        moment, longest_s, self.longest_s = now(), self.longest_s, 0.0
+        waiting = any(each.generates for each in self.tries)
+        return Sighting(self.url, moment - self.replied, 0.0 if waiting else moment - self.waited, longest_s)
+
+
+class Pool:
+    """Its last three methods are those of `lookout.Servers`."""
+
+    def __init__(self, urls: Sequence[str], settings: Engine) -> None:
+        self.members = {url: Member(url, settings) for url in dict.fromkeys(url.rstrip("/") for url in urls)}
+        self.ranking = lru_cache(_RANKINGS)(self._ranking)
+
+    def close(self) -> None:
+        for member in self.members.values():
+            member.server.close()
+            if member.pinging:
+                member.pinging.cancel()
+
+    def _ranking(self, rollout: str) -> list[str]:
+        """Rendezvous hashing: the same in every process, and a lost server moves only its own rollouts."""
+        return sorted(self.members, key=lambda url: sha256(f"{rollout} {url}".encode()).digest())
+
+    def choose(self, rollout: str, tries: dict[str, int]) -> str:
+        """The rollout's best server among the sound ones that this call has tried least."""
+        ranking = self.ranking(rollout)
+        if (journey := _journey.get()) and journey.retry >= RETRY_ELSEWHERE:
+            first = next((url for url in ranking if not self.members[url].shunned), ranking[0])
+            ranking = sorted(ranking, key=first.__eq__)
+        if not tries and not self.members[ranking[0]].shunned:
+            return ranking[0]
+        return min(ranking, key=lambda url: (self.members[url].shunned, tries.get(url, 0)))
+
+    async def exchange(self, url: str, path: bytes, body: bytes | None) -> Answer:
+        """Like `Server.exchange`. Raises `Hung` if it was given up for another server."""
+        member, timers = self.members[url], []
+        this = _Try(_journey.get(), asyncio.timeout(None), body is not None, now())
+        try:
+            async with this.timeout:
+                member.tries.add(this)
+                timers = self._guard(member, this)
+                answer = await member.server.exchange(path, body, sending=this.send)
+        except BaseException as error:
+            if this.generates:
+                member.waited = now()
+            if isinstance(error, Unreached):
+                member.avoid(f"could not be reached ({error})")
+            elif isinstance(error, TimeoutError):
+                raise (Hung() if this.sent else Unreached("timed out")) from None
+            raise
+        finally:
+            member.tries.discard(this)
+            for timer in timers:
+                timer.cancel()
+        member.heard = now()
+        if this.generates and answer.status == 200:
+            member.replied, member.longest_s = member.heard, max(member.longest_s, member.heard - this.began)
+        elif this.generates and answer.status >= 500:
+            member.waited = member.heard
+        return answer
+
+    def _guard(self, member: Member, this: _Try) -> list[asyncio.TimerHandle]:
+        """A connection proves nothing: it may be old, and a frozen process's kernel still makes new ones."""
+        journey, loop = this.journey, asyncio.get_running_loop()
+        if not journey or journey.reached or journey.hurried or len(self.members) == 1:
+            return []
+        patience_s = journey.deadline - SECOND_TRY_S - this.began
+        if not LEAST_PATIENCE_S < patience_s < LATE_S:
+            return []
+
+        def leave_unless_heard() -> None:
+            if member.heard < this.began and self._has_other(member):
+                journey.hurried = True
+                member.avoid("did not answer in time for a call that had waited")
+                this.end()
+
+        return [
+            loop.call_later(PING_AFTER_S, member.ping_unless_heard, this.began),
+            loop.call_later(patience_s, leave_unless_heard),
+        ]
+
+    def _has_other(self, member: Member) -> bool:
+        return any(other is not member and not other.shunned for other in self.members.values())
+
+    def probes(self) -> dict[str, Probe]:
+        return {member.url: member.probe for member in self.members.values()}
+
+    def sightings(self) -> list[Sighting]:
+        return [member.sighting() for member in self.members.values()]
+
+    def obey(self, verdicts: list[Health]) -> None:
+        ailing = {health.url: health for health in verdicts if health.state in AILING}
+        for member in self.members.values():
+            member.ailing = member.url in ailing
+        for member in self.members.values():
+            if member.ailing and ailing[member.url].move and self._has_other(member):
+                for this in member.tries:
+                    _move(this)
+
+
+def _move(this: _Try) -> None:
+    if journey := this.journey:
+        if now() - this.began < MOVE_AGAIN_S * (2**journey.moves - 1):
+            return
+        journey.moves += this.sent
+    this.end()

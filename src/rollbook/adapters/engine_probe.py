@@ -1,0 +1,96 @@
+"""Asking a model server whether it is there, whether it is paused, and whether it generates."""
+
+import asyncio
+import re
+from contextlib import suppress
+from typing import Any
+
+from rollbook.adapters.engine_http import Answer, Server, Unfinished, Unreached
+from rollbook.core.errors import ApiError
+from rollbook.core.worker.engines import State
+from rollbook.protocol.waiting import beside
+from rollbook.protocol.workers.lookout import Sign
+from rollbook.wire.engine import first_model
+from rollbook.wire.jsontext import dumps
+
+PING_S = 4.0
+QUESTION_S = 2.0
+PROGRESS_S = 25.0
+"""Both engines give up on their own check after 20 s."""
+_COUNT_EVERY_S = 1.0
+_TOKENS = re.compile(rb"^(?:vllm:(?:generation|prompt)|sglang:realtime)_tokens_total\b.*", re.MULTILINE)
+_SAYS_SO = re.compile(rb'"is_(?:paused|sleeping)"\s*:\s*true')
+_NO_ANSWER = (TimeoutError, Unreached, Unfinished, ApiError)
+
+
+class EngineProbe:
+    """The methods are those of `lookout.Probe`."""
+
+    def __init__(self, server: Server, *, token_in: bool) -> None:
+        self._server = server
+        self._token_in = token_in
+        self._model: str | None = None
+
+    async def ping(self) -> tuple[State, str] | bool:
+        try:
+            async with asyncio.timeout(PING_S):
+                status, _, listing = await self._server.exchange(b"/models", None)
+        except TimeoutError:
+            return False
+        except Unreached as error:
+            return "unreachable", f"cannot be reached ({error})"
+        except (Unfinished, ApiError):
+            return "failing", "does not finish its answers"
+        if status >= 500 and status != 501:  # As from a proxy with nothing behind it.
+            return "failing", f"answers {status}"
+        self._model = first_model(listing) or self._model
+        return True
+
+    async def paused(self) -> bool | None:
+        try:
+            async with asyncio.timeout(QUESTION_S):
+                for vllm in b"/is_paused", b"/is_sleeping":
+                    if _SAYS_SO.search((await self._get(vllm)).body):
+                        return True
+                return (await self._get(b"/ready")).status == 503  # SGLang's.
+        except _NO_ANSWER:
+            return None
+
+    async def progress(self) -> Sign:
+        """The engine's own check is best, since it does not queue behind calls. Older ones have none."""
+        with suppress(*_NO_ANSWER):
+            async with asyncio.timeout(PROGRESS_S):
+                status, _, body = await self._get(b"/health_generate")
+                if status == 503:
+                    return Sign.FAILED
+                return Sign.PROGRESS if status == 200 and not body else await self._one_token()
+        return Sign.NONE
+
+    async def _one_token(self) -> Sign:
+        """A full server keeps the request in its queue, but its counts of tokens go on rising."""
+        path, request = self._smallest_request()
+        with beside(self._server.exchange(path, dumps(request))) as asking:
+            first = None
+            while not (await asyncio.wait([asking], timeout=_COUNT_EVERY_S))[0]:
+                counts = await self._token_counts()
+                if counts and counts != (first := first or counts):
+                    return Sign.PROGRESS
+            status = asking.result().status
+        # A 4xx says nothing against it, and nothing else can be asked.
+        return Sign.PROGRESS if status < 500 else Sign.PAUSED if status == 503 else Sign.NONE
+
+    def _smallest_request(self) -> tuple[bytes, dict[str, Any]]:
+        request: dict[str, Any] = {"model": self._model} if self._model else {}
+        request |= {"max_tokens": 1, "user": "rollbook-health"}
+        if self._token_in:  # The server may have no chat template.
+            return b"/completions", request | {"prompt": [0]}
+        return b"/chat/completions", request | {"messages": [{"role": "user", "content": "Hi"}]}
+
+    async def _token_counts(self) -> list[bytes]:
+        with suppress(*_NO_ANSWER):
+            async with asyncio.timeout(QUESTION_S):
+                return sorted(_TOKENS.findall((await self._get(b"/metrics")).body))
+        return []
+
+    async def _get(self, path: bytes) -> Answer:
+        return await self._server.exchange(path, None, root=True)

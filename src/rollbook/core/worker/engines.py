@@ -1,0 +1,139 @@
+"""Judging the model servers, from what the workers' calls met and from what one worker asks them.
+
+Replies are not streamed, so a long generation is as silent as a hang. No call's age is therefore evidence.
+A server is hung only if it fails to answer a question that takes a sound one no time.
+"""
+
+import math
+from collections.abc import Collection
+from dataclasses import dataclass
+from typing import Literal
+
+from msgspec import Struct
+
+State = Literal["ok", "paused", "hung", "unreachable", "failing", "unknown"]
+AILING: tuple[State, ...] = ("hung", "unreachable", "failing")
+
+SILENT_S = 3.0
+"""A server that answers nothing for this long gets no new calls."""
+STALLED_S = 4.0
+"""Nor does one that has been asked this long ago to show that it generates, and has not."""
+SILENT_MOVE_S = 10.0
+"""The calls that wait on it are moved later, since a mistake there throws generations away."""
+STALLED_MOVE_S = (20.0, 120.0)
+"""Between these, it is half again the longest generation of late. A full server may just be queueing."""
+STEADY_S = 10.0
+"""Calls move only to a server that has been well for this long, since an update ends on each in turn."""
+LATELY_S = 600.0
+
+
+class Sighting(Struct, array_like=True, gc=False):
+    """What one worker's calls have met at one server. Times are seconds ago, and infinite for never."""
+
+    url: str
+    replied_s: float
+    waited_s: float
+    """Since a call last waited there in vain. It is 0 while one is waiting."""
+    longest_s: float
+    """How long the longest generation since the last sighting took."""
+
+
+class Health(Struct, frozen=True, array_like=True, gc=False):
+    url: str
+    state: State = "unknown"
+    detail: str | None = None
+    """It follows the server's name in a sentence."""
+    for_s: float = 0.0
+    move: bool = False
+    """The calls that wait on it should start again elsewhere."""
+
+
+@dataclass(slots=True)
+class Case:
+    """All that is known of one server. Times are on the watcher's clock."""
+
+    url: str
+    heard: float = -math.inf
+    generated: float = -math.inf
+    wanted: float = -math.inf
+    """When a call last waited on it."""
+    owing_since: float = math.inf
+    """Since when calls have waited, with no sign that it generates."""
+    pinged_since: float = math.inf
+    """The first ping since it was last heard."""
+    refusal: tuple[State, str] | None = None
+    """How the last ping failed, unless by silence."""
+    examined_since: float = math.inf
+    paused: bool = False
+    failed: bool = False
+    """These two are by its own account."""
+    state: State = "unknown"
+    state_since: float = -math.inf
+
+    def answered(self, at: float) -> None:
+        if at > self.heard:
+            self.heard = at
+        if at >= self.pinged_since:
+            self.pinged_since, self.refusal = math.inf, None
+
+    def showed_progress(self, at: float) -> None:
+        self.answered(at)
+        self.generated = max(self.generated, at)
+        if at >= self.owing_since:
+            self.owing_since = math.inf
+        if at >= self.examined_since:
+            self.examined_since, self.paused = math.inf, False
+
+    def doubted(self, now: float) -> bool:
+        silent = now - self.pinged_since > SILENT_S and not self.refusal
+        return silent or (now - self.examined_since > STALLED_S and not self.paused)
+
+    def is_refuge_from(self, other: "Case", now: float) -> bool:
+        """Whether it has gone on generating while `other` has not, as it would not in an update of both."""
+        steady = self.state == "ok" and self.state_since <= now - STEADY_S <= self.generated
+        return steady and self.generated > min(other.pinged_since, other.examined_since) + SILENT_S
+
+
+class Judge:
+    def __init__(self, update_patience_s: float) -> None:
+        self._update_patience_s = update_patience_s
+        self._longest_s, self._longest_at = 0.0, -math.inf
+        self.weights_changed = -math.inf
+
+    def note(self, case: Case, seen: Sighting, now: float) -> None:
+        case.showed_progress(now - seen.replied_s)
+        case.wanted = max(case.wanted, now - seen.waited_s)
+        if case.wanted > case.generated:
+            case.owing_since = min(case.owing_since, now)
+        if seen.longest_s > self._longest_s or now > self._longest_at + LATELY_S:
+            self._longest_s, self._longest_at = seen.longest_s, now
+
+    def verdicts(self, cases: Collection[Case], now: float) -> list[Health]:
+        found = []
+        for case in cases:
+            asked = min(case.pinged_since, case.examined_since) < now - SILENT_S
+            refuge = asked and any(other.is_refuge_from(case, now) for other in cases)
+            state, detail, move = self._verdict(case, now, refuge=refuge)
+            if state != case.state:
+                first = case.state == "unknown" and state == "ok"
+                case.state, case.state_since = state, -math.inf if first else now
+            for_s = 0.0 if state in ("ok", "unknown") else round(now - case.state_since, 1)
+            found.append(Health(case.url, state, detail, for_s, move and refuge))
+        return found
+
+    def _verdict(self, case: Case, now: float, *, refuge: bool) -> tuple[State, str | None, bool]:
+        silent_s, stalled_s = now - case.pinged_since, now - case.examined_since
+        if case.refusal and now - case.generated > SILENT_S:
+            return *case.refusal, False  # One that is shutting down may yet finish its generations.
+        if silent_s > SILENT_S:
+            return "hung", "does not answer", silent_s > SILENT_MOVE_S
+        patient = stalled_s < self._update_patience_s
+        if case.paused and patient:
+            return "paused", "is paused", False
+        if stalled_s <= STALLED_S:
+            return "ok" if case.heard > -math.inf else "unknown", None, False
+        if patient and self.weights_changed > case.generated and not refuge:
+            return "paused", "has generated nothing since the weights were changed", False
+        least_s, most_s = STALLED_MOVE_S
+        move = stalled_s > (least_s if case.failed else min(max(least_s, 1.5 * self._longest_s), most_s))
+        return "hung", "answers but generates nothing", move

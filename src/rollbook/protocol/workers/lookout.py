@@ -1,0 +1,204 @@
+"""Watching the model servers.
+
+The first worker of the roster does it for all, so that the servers' load does not grow with the cluster.
+Each worker tells it what its calls have met, and is told the verdicts. A server that is giving replies is
+asked nothing at all.
+"""
+
+import asyncio
+import logging
+import math
+from collections.abc import Coroutine
+from enum import Enum, auto
+from typing import Any, Protocol
+
+from rollbook.core.worker.engines import AILING, STALLED_S, STEADY_S, Case, Health, Judge, Sighting, State
+from rollbook.protocol import timing
+from rollbook.protocol.messages import Declined, Sighted, Verdicts
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import ask, now
+
+logger = logging.getLogger(__name__)
+
+TICK_S = 0.25
+PING_S = 1.0
+QUIET_S = 2.0
+"""A server that has kept calls waiting for this long, with no reply to any worker, is examined."""
+QUIET_ALONE_S = 30.0
+"""The same for a cluster's only server, where nothing but the status depends on it."""
+REPORTS_PER_S = 200
+"""From all the workers together. In a smaller cluster, each reports about once a second."""
+STALE_S = 15.0
+"""A worker forgets verdicts that have not been renewed for this long."""
+
+
+class Sign(Enum):
+    PROGRESS = auto()
+    PAUSED = auto()
+    FAILED = auto()
+    """Its own check says so, which a full server's would not."""
+    NONE = auto()
+
+
+class Probe(Protocol):
+    """Questions for one server. Each gives up in its own time."""
+
+    async def ping(self) -> tuple[State, str] | bool:
+        """Whether it answered, or else how it refused to."""
+
+    async def paused(self) -> bool | None:
+        """What it says of itself. None if it did not answer."""
+
+    async def progress(self) -> Sign:
+        """Whether it is generating, or can."""
+
+
+class Servers(Protocol):
+    def probes(self) -> dict[str, Probe]: ...
+
+    def sightings(self) -> list[Sighting]: ...
+
+    def obey(self, verdicts: list[Health]) -> None: ...
+
+
+class Lookout:
+    def __init__(self, process: Process, servers: Servers, update_patience_s: float) -> None:
+        self._process = process
+        self._servers = servers
+        self._judge = Judge(update_patience_s)
+        self._cases: dict[str, Case] = {}
+        """Empty unless this worker is the watcher."""
+        self._verdicts: list[Health] = []
+        self._asking: dict[tuple[str, str], asyncio.Task[None]] = {}
+        self._weights = process.view.run.weight_version
+        self.health: list[Health] = []
+        """As this worker was last told."""
+        self._forget()
+
+    def start(self) -> None:
+        self._process.crew.spawn(self._report())
+        self._process.crew.spawn(self._watch())
+
+    # Every worker
+
+    async def _report(self) -> None:
+        process, told = self._process, now()
+        await asyncio.sleep(self._period_s * process.random.random())
+        while True:
+            if watcher := process.view.run.first_worker:
+                sighted = Sighted(self._servers.sightings())
+                if watcher == process.name:
+                    answer = self.hear(sighted)
+                else:
+                    answer = await ask(process.network, watcher, sighted, timing.PEER)
+                if isinstance(answer, Verdicts):
+                    told = now()
+                    self._adopt(answer.health)
+            if now() - told > STALE_S:
+                self._forget()
+            await asyncio.sleep(self._period_s * process.random.uniform(0.8, 1))
+
+    @property
+    def _period_s(self) -> float:
+        return max(1.0, len(self._process.view.run.roster) / REPORTS_PER_S)
+
+    def _forget(self) -> None:
+        self._adopt([])
+
+    def _adopt(self, verdicts: list[Health]) -> None:
+        known = {health.url: health for health in verdicts}
+        self.health = [known.get(url) or Health(url) for url in self._servers.probes()]
+        self._servers.obey(self.health)
+
+    # The watcher
+
+    def hear(self, sighted: Sighted) -> Verdicts | Declined:
+        if not self._cases:
+            return Declined()
+        moment = now()
+        for sighting in sighted.sightings:
+            if case := self._cases.get(sighting.url):
+                self._judge.note(case, sighting, moment)
+        return Verdicts(self._verdicts)
+
+    async def _watch(self) -> None:
+        while True:
+            run = self._process.view.run
+            if self._cases and self._weights != run.weight_version:
+                self._judge.weights_changed = now()
+            self._weights = run.weight_version
+            if run.first_worker == self._process.name:
+                self._tend()
+            else:
+                self._cases.clear()
+                while self._asking:
+                    self._asking.popitem()[1].cancel()
+            await asyncio.sleep(TICK_S)
+
+    def _tend(self) -> None:
+        probes, moment = self._servers.probes(), now()
+        self._cases = {url: self._cases.get(url) or self._inherit(url) for url in probes}
+        cases = self._cases.values()
+        quiet_s = QUIET_S if len(cases) > 1 else QUIET_ALONE_S
+        refuge_needed = any(case.doubted(moment) and moment - case.wanted < STEADY_S for case in cases)
+        for case in cases:
+            if moment - case.heard >= PING_S:
+                self._unless_under_way("ping", case, self._ping(case, probes[case.url]))
+            suspect = moment - case.owing_since >= quiet_s or case.examined_since < math.inf
+            unproven = refuge_needed and moment - case.generated > STEADY_S / 2
+            # A checkpoint's pause lets nothing new reach the model.
+            if (suspect or unproven) and not case.refusal and not self._process.view.run.pause:
+                self._unless_under_way("examination", case, self._examine(case, probes[case.url]))
+        before = {case.url: case.state for case in cases}
+        self._verdicts = self._judge.verdicts(cases, moment)
+        for health in self._verdicts:
+            if health.state in AILING and health.state != before[health.url]:
+                logger.warning("Model server %r %s.", health.url, health.detail)
+            elif health.state == "ok" and before[health.url] in AILING:
+                logger.info("Model server %r is well again.", health.url)
+
+    def _inherit(self, url: str) -> Case:
+        """A server that the last watcher had doubts about must prove itself to this one."""
+        for health in self.health:
+            if health.url == url and health.state in ("hung", "paused"):
+                since = now() - health.for_s
+                paused = health.state == "paused"
+                return Case(
+                    url,
+                    examined_since=since - STALLED_S,
+                    paused=paused,
+                    state=health.state,
+                    state_since=since,
+                )
+        return Case(url)
+
+    def _unless_under_way(self, kind: str, case: Case, work: Coroutine[Any, Any, None]) -> None:
+        if (task := self._asking.get((kind, case.url))) and not task.done():
+            work.close()
+        else:
+            self._asking[kind, case.url] = self._process.crew.spawn(work)
+
+    async def _ping(self, case: Case, probe: Probe) -> None:
+        case.pinged_since = min(case.pinged_since, now())
+        answer = await probe.ping()
+        if answer is True:
+            case.answered(now())
+        else:
+            case.refusal = answer or None
+            await asyncio.sleep(PING_S)
+
+    async def _examine(self, case: Case, probe: Probe) -> None:
+        first = case.examined_since == math.inf
+        case.failed &= not first
+        since = case.examined_since = min(case.examined_since, now())
+        # SGLang also says that it is not ready once it has failed an examination.
+        paused = await probe.paused() if first or case.paused else False
+        if paused is False or (paused is None and not case.paused):
+            sign = await probe.progress()
+            if sign is Sign.PROGRESS:
+                case.showed_progress(now())
+                return
+            paused, case.failed = sign is Sign.PAUSED, sign is Sign.FAILED
+        if paused is not None and case.examined_since == since:  # Or a reply has come meanwhile.
+            case.paused = paused
+        await asyncio.sleep(PING_S)

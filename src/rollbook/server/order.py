@@ -1,0 +1,61 @@
+"""A rollout's requests go on to the ledger in the order in which they reached the host.
+
+Otherwise a try that its client has given up on could follow its own retry, and be taken for a new call.
+Requests are read and parsed in any order, and wait here afterwards.
+"""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from rollbook.protocol.waiting import resolve
+from rollbook.server.arrival import TICK_S, Arrival
+
+_LOOK_AGAIN_S = 0.02
+
+
+class Order:
+    def __init__(self) -> None:
+        self._rollouts: dict[str, list[Place]] = {}
+
+    @contextmanager
+    def place(self, rollout: str, arrival: Arrival) -> Iterator["Place"]:
+        """Goes around reading and parsing. Nothing may be awaited between its end and the call's start."""
+        places = self._rollouts.setdefault(rollout, [])
+        places.append(place := Place(arrival, places))
+        try:
+            yield place
+        finally:
+            places.remove(place)
+            resolve(place.left)
+            if not places:
+                del self._rollouts[rollout]
+
+
+class Place:
+    def __init__(self, arrival: Arrival, places: list["Place"]) -> None:
+        self._arrival = arrival
+        self._places = places
+        self.left: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        # Within a tick, the order of reading says more than the kernel's clock does.
+        last = places[-1]._at if places else 0.0
+        self._least = last if last < arrival.reached + TICK_S else 0.0
+
+    @property
+    def _at(self) -> float:
+        return max(self._arrival.reached, self._least)
+
+    async def wait(self) -> None:
+        """Returns once no earlier request is left. An upload that waits for its sender is not earlier."""
+        await self._arrival.earlier_ones_begun()
+        while ahead := self._next_ahead():
+            await asyncio.wait([ahead.left], timeout=None if ahead._arrival.whole else _LOOK_AGAIN_S)
+
+    def _next_ahead(self) -> "Place | None":
+        at, passed = self._at, False
+        for other in reversed(self._places):
+            passed |= other is self
+            earlier = other._at < at or (other._at == at and passed and other is not self)
+            if earlier and (other._arrival.whole or other._arrival.flowing):
+                return other
+        return None
