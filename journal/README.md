@@ -38,6 +38,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 ## Training
 
 - [Samples](samples.md)
+- [Which timeline a client speaks for](client-timeline.md)
 - [Token-in mode](token-in.md)
 - [How a generation ended, and when to try again](endings.md)
 - [Weight versions, updates and routed experts](weight-versions.md)

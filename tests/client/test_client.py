@@ -9,6 +9,7 @@ import socket
 import subprocess
 import sys
 from contextlib import ExitStack
+from urllib.parse import parse_qs, urlsplit
 
 import pytest
 from aiohttp import web
@@ -21,15 +22,18 @@ from rollbook import (
     RequestRejected,
     Rollbook,
     RollbookError,
+    TimelineEnded,
     Unavailable,
 )
 from rollbook.cli.main import app
 from rollbook.client import transport
 from tests.support.threaded import serving
+from tests.support.waiting import until
 
 TOKEN = "a-token-for-these-tests"
 STATUS = {"cluster": "c", "epoch": 9, "timeline": 3, "control": "ok", "novelty": 1}
 NOT_NOW = 503, {"error": {"code": "unavailable", "message": "No quorum."}}
+ENDED = 410, {"error": {"code": "timeline_ended", "message": "Restored."}}
 ROW = {"id": "c1", "rollout": "r", "fate": "delivered", "parent": {"link": "root"}}
 
 
@@ -41,11 +45,16 @@ def lines(*objects):
     return "".join(json.dumps(each) + "\n" for each in objects)
 
 
+def no_endings(timeline):
+    return lines({"end": True, "count": 0, "cursor": "next", "timeline": timeline, "more": False})
+
+
 class Worker:
     """Gives its answers in order, repeating the last. An answer is a body, or a status and a body."""
 
     def __init__(self, answers, probes_first):
         self.requests = []
+        self.timeline = 3
         self._answers = list(answers)
         self._probes_left = probes_first
 
@@ -54,6 +63,8 @@ class Worker:
             self._probes_left -= 1
             return web.Response(status=503)
         assert request.headers["Authorization"] == f"Bearer {TOKEN}"
+        if request.path == "/v1/timeline":
+            return web.json_response({"timeline": self.timeline})
         self.requests.append((request.raw_path, await request.json() if request.can_read_body else None))
         while self._probes_left > 0:
             await asyncio.sleep(0.01)
@@ -217,6 +228,101 @@ def test_an_epoch_or_timeline_that_is_not_given_is_looked_up_once(worker):
     assert [body for _, body in only.requests if body] == [{"from_timeline": 3}] * 2 + [{"epoch": 7}]
 
 
+def timelines_named(worker):
+    return [
+        body["timeline"] if body else int(parse_qs(urlsplit(path).query)["timeline"][0])
+        for path, body in worker.requests
+    ]
+
+
+@pytest.mark.parametrize(
+    "ask",
+    [
+        lambda book, **named: book.finish("r", **named),
+        lambda book, **named: book.cancel("r", **named),
+        lambda book, **named: book.ack("r", "c1", **named),
+        lambda book, **named: book.abandon("r", **named),
+        lambda book, **named: book.samples("r", **named),
+        lambda book, **named: book.tree("r", **named),
+        lambda book, **named: list(book.calls("r", **named)),
+        lambda book, **named: book.delete_rollout("r", **named),
+        lambda book, **named: book.delete_rollouts(["r"], **named),
+    ],
+)
+def test_every_request_about_a_rollout_names_the_timeline_of_the_first(worker, ask):
+    only = worker(NOT_NOW, ENDED)
+    book = Rollbook(only.url, TOKEN)
+    for named in {}, {}, {"timeline": 9}, {}:
+        with pytest.raises(TimelineEnded):
+            ask(book, **named)
+        only.timeline += 1
+    assert timelines_named(only) == [3, 3, 3, 9, 3]
+
+
+@pytest.mark.parametrize(
+    ("use", "answer"),
+    [
+        (lambda book: book.base_url("r"), None),
+        (lambda book: book.key("r"), None),
+        (lambda book: book.status(), STATUS),
+        (lambda book: book.prepare("step"), checkpoint("prepared", timeline=3)),
+        (lambda book: book.endings(), no_endings(3)),
+    ],
+)
+def test_a_client_and_its_copies_stay_in_the_timeline_of_its_first_use(worker, use, answer):
+    only = worker(answer)
+    book = Rollbook(only.url, TOKEN)
+    use(book)
+    only.timeline = 4
+    assert book.timeline() == pickle.loads(pickle.dumps(book)).timeline() == 3
+
+
+def test_a_status_that_may_lag_sets_no_timeline(worker):
+    book = Rollbook(worker(STATUS | {"timeline": 2, "control": "unavailable"}).url, TOKEN)
+    assert (book.status().timeline, book.timeline()) == (2, 3)
+
+
+@pytest.mark.parametrize(
+    ("step", "answer", "timeline"),
+    [
+        (lambda book: book.restore("step", from_timeline=3), {"timeline": 4}, 4),
+        (lambda book: book.enter_timeline(4), None, 4),
+        (lambda book: book.base_url("r", timeline=4), None, 4),
+        (lambda book: book.cancel("r", timeline=4), {"rollout": "r", "state": "cancelled"}, 4),
+        (lambda book: list(book.follow("saved", timeline=4, wait=False)), no_endings(4), 4),
+        (lambda book: book.base_url("r", timeline=2), None, 3),
+        (lambda book: book.status(), STATUS | {"timeline": 4}, 3),
+        (lambda book: book.prepare("step"), checkpoint("prepared", timeline=4), 3),
+    ],
+)
+def test_only_its_own_program_moves_a_client_to_a_later_timeline(worker, step, answer, timeline):
+    book = Rollbook(worker(answer).url, TOKEN)
+    assert book.timeline() == 3
+    step(book)
+    assert book.timeline() == timeline
+
+
+async def test_a_retry_keeps_its_timeline_though_the_client_has_moved_on(worker):
+    only = worker(NOT_NOW)
+    book = AsyncRollbook(only.url, TOKEN)
+    finishing = asyncio.create_task(book.finish("r"))
+    await asyncio.to_thread(until, lambda: only.requests, "the first try")
+    book.enter_timeline(4)
+    tries = len(only.requests)
+    await asyncio.to_thread(until, lambda: len(only.requests) > tries + 1, "a retry")
+    finishing.cancel()
+    assert set(timelines_named(only)) == {3}
+
+
+def test_following_names_the_clients_timeline_unless_a_cursor_has_its_own(worker):
+    only = worker(no_endings(3))
+    book = Rollbook(only.url, TOKEN)
+    book.enter_timeline(3)
+    book.endings()
+    book.endings("old")
+    assert [parse_qs(urlsplit(path).query).get("timeline") for path, _ in only.requests] == [["3"], None]
+
+
 def test_a_name_stays_one_path_segment(worker):
     only = worker(checkpoint("prepared"))
     Rollbook(only.url, TOKEN).get_checkpoint("../a b?#")
@@ -227,7 +333,7 @@ def test_a_listing_gives_long_rows_whole(worker):
     rows = [{**ROW, "token_ids": list(range(n))} for n in (0, 300_000, 5)]
     only = worker(lines(*rows, {"end": True, "count": 3}))
     assert [call.as_json() for call in Rollbook(only.url, TOKEN).calls("r", reply=True, tokens=True)] == rows
-    assert only.requests == [("/v1/rollouts/r/calls?include=reply,tokens", None)]
+    assert only.requests == [("/v1/rollouts/r/calls?include=reply,tokens&timeline=3", None)]
 
 
 @pytest.mark.parametrize(
@@ -281,10 +387,10 @@ def test_a_used_client_works_after_a_fork_and_after_pickling(worker):
     assert child.exitcode == pickle.loads(pickle.dumps(book)).status().timeline == 3
 
 
-def test_agents_get_a_url_and_their_own_key():
-    book = Rollbook("gate:8400/v1/", f"{TOKEN}\n")
-    assert book.base_url("task:1") == "http://gate:8400/r/task:1/v1"
-    assert book.base_url("task:1", timeline=2) == "http://gate:8400/t/2/r/task:1/v1"
+def test_agents_get_a_url_and_their_own_key_even_while_the_cluster_is_down(dead):
+    book = Rollbook(f"{dead.removeprefix('http://')}/v1/", f"{TOKEN}\n", timeout_s=0.2)
+    assert book.base_url("task:1") == f"{dead}/r/task:1/v1"
+    assert book.base_url("task:1", timeline=2) == f"{dead}/t/2/r/task:1/v1"
     assert book.key("task:1") == hmac.new(TOKEN.encode(), b"task:1", "sha256").hexdigest()
     with pytest.raises(ValueError, match="not a rollout id"):
         book.base_url("repo/task")
@@ -304,6 +410,30 @@ def test_a_cluster_is_found_from_its_directory_or_its_file(worker, dead, tmp_pat
 def test_the_command_starts_without_loading_the_client():
     script = "import sys, rollbook.cli.main; sys.exit('aiohttp' in sys.modules)"
     assert subprocess.run([sys.executable, "-c", script]).returncode == 0
+
+
+@pytest.mark.parametrize(
+    ("arguments", "body"),
+    [
+        (
+            "checkpoint commit step --epoch 7 --without a --without -",
+            {"epoch": 7, "metadata": {}, "without": ["a", "b", "c"]},
+        ),
+        ("rollout cancel r --last-call c1", {"last_call": "c1", "timeline": 3}),
+        (
+            "rollout finish r --last-call c1 --metadata 1 --timeline 2",
+            {"last_call": "c1", "metadata": 1, "timeline": 2},
+        ),
+        ("rollout ack r c1 --timeline 2", {"call": "c1", "timeline": 2}),
+        ("rollout delete r --timeline 2", {"rollouts": ["r"], "timeline": 2, "dry_run": False}),
+    ],
+)
+def test_commands_send_their_options(worker, arguments, body):
+    only = worker(ENDED)
+    result = CliRunner().invoke(
+        app, [*arguments.split(), "--url", only.url], "b\nc\n", env={"ROLLBOOK_TOKEN": TOKEN}
+    )
+    assert (result.exit_code, [sent for _, sent in only.requests]) == (1, [body])
 
 
 @pytest.mark.parametrize(

@@ -8,8 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 import openai
 import pytest
 
-from rollbook import AsyncRollbook, CheckpointRefused, RequestRejected, Rollbook
+from rollbook import AsyncRollbook, CheckpointRefused, RequestRejected, Rollbook, TimelineEnded
 from rollbook.stub import generate
+from tests.cluster.test_deletion import command
 from tests.support.cluster import ROLLBOOK, health, running_cluster
 from tests.support.http import bearer, fetch
 from tests.support.scene import RETRY
@@ -104,6 +105,36 @@ def test_the_client_checkpoints_and_restores(scene, book):
     assert book.finish(agent.rollout, last_call=held.id, metadata={"reward": 1}).state == "finished"
     with pytest.raises(RequestRejected, match="404"):
         book.restore("never-taken")
+
+
+def test_the_client_keeps_a_doubt_apart_until_it_is_named_as_the_last_call(scene, book):
+    agent, name = scene.agent(), scene.checkpoint().name
+    first = agent.turn()
+    _, doubted = agent.in_doubt()
+    with book.checkpoint(name, on_doubt="keep") as attempt:
+        pass
+    unconfirmed = {each.id: each.rollout for each in book.checkpoint_unconfirmed(name)}
+    assert (unconfirmed[doubted], attempt.committed.counts.unconfirmed) == (agent.rollout, len(unconfirmed))
+    assert f"{agent.rollout}\t{doubted}" in command(scene.cluster, "checkpoint", "unconfirmed", name)
+    [listed] = [each for each in book.checkpoint_rollouts(name) if each.rollout == agent.rollout]
+    assert (listed.last_call, listed.unconfirmed) == (first, [doubted])
+
+    book.restore(name)
+    assert [sample.calls for sample in book.samples(agent.rollout)] == [[first]]
+    book.cancel(agent.rollout, last_call=doubted)
+    proofs = {span.call: span.proof for sample in book.samples(agent.rollout) for span in sample.spans}
+    assert proofs == {first: "quoted", doubted: "acked"}
+
+
+def test_a_harness_ends_no_restored_rollout_until_it_enters_the_new_timeline(scene, book):
+    agent, harness = scene.agent(), Rollbook.from_dir(scene.cluster.dir)
+    harness.base_url(agent.rollout)
+    call = agent.turn()
+    timeline = book.restore(scene.checkpoint().take().name)
+    with pytest.raises(TimelineEnded):
+        harness.cancel(agent.rollout)
+    harness.enter_timeline(timeline)
+    assert harness.finish(agent.rollout, last_call=call).state == "finished"
 
 
 async def test_the_async_client_aborts_on_an_error_and_explains_a_refusal(scene):

@@ -23,7 +23,7 @@ class Session(ExitStack):
     def __init__(self, directory):
         super().__init__()
         self.directory = directory
-        self.names = dict(stand_ins.FUNCTIONS)
+        self.names = stand_ins.functions()
         self._environment = {
             name: value for name, value in os.environ.items() if not name.startswith(("AWS_", "ROLLBOOK_"))
         }

@@ -18,12 +18,22 @@ def does_nothing(*arguments):
     pass
 
 
-FUNCTIONS = {
-    "run_agent": lambda base_url, api_key: ask(base_url, api_key).id,
-    "snapshot_sandboxes": lambda: {"task-17": "snap-17"},
-    **dict.fromkeys(["train", "stop_agents", "resume_sandbox", "delete_snapshots"], does_nothing),
-    **dict.fromkeys(["pause_engines", "load_new_weights", "resume_engines"], does_nothing),
-}
+def functions():
+    """A sandbox is the id of its agent's one reply."""
+    sandboxes = {}
+
+    def start_sandbox(rollout, task, base_url, api_key):
+        sandboxes[rollout] = ask(base_url, api_key).id
+
+    return {
+        "start_sandbox": start_sandbox,
+        "snapshot_sandboxes": sandboxes.copy,
+        "stop_sandboxes": lambda: sandboxes.clear() or [],
+        "resume_sandbox": sandboxes.__setitem__,
+        "wait_for_agents": lambda: [(*sandboxes.popitem(), 1.0)],
+        **dict.fromkeys(["train", "save_trainer", "load_trainer", "delete_snapshots"], does_nothing),
+        **dict.fromkeys(["pause_engines", "load_new_weights", "resume_engines"], does_nothing),
+    }
 
 
 def run_under_way(book, directory):

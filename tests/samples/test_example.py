@@ -9,6 +9,8 @@ from rollbook import Rollbook
 from tests.support.cluster import running_cluster
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "training_loop.py"
+ROLLOUTS = 8
+"""In each step."""
 
 
 def train(cluster, *options, status=0):
@@ -52,3 +54,11 @@ def test_a_run_that_crashes_twice_ends_as_one_that_never_did(tmp_path):
         kept = [each.name for each in Rollbook.from_dir(cluster.dir).checkpoints()]
         assert kept == sorted(file.stem for file in (cluster.dir / "snapshots").iterdir())
         assert kept == ["step-2.2", "step-3.2"]
+
+    with running_cluster(tmp_path / "unsnapped", workers=1) as cluster:
+        options = "--crash-in-step=2", f"--fail-snapshots={ROLLOUTS - 1}"
+        for _ in range(2):
+            assert train(cluster, *options, status=-signal.SIGKILL)[-1] == "crashing"
+        lines = train(cluster)
+        assert any(line.endswith("starts again") for line in lines)
+        assert lines[-1] == result

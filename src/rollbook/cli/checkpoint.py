@@ -95,10 +95,7 @@ def commit(
       rollbook checkpoint commit step-120 --dir run --metadata '{"snapshots": "s3://runs/120"}'
       rollbook checkpoint commit step-120 --dir run --without task-7 --without task-9
     """
-    try:
-        value = json.loads(metadata)
-    except ValueError as error:
-        raise typer.BadParameter(f"it is not JSON: {error}", param_hint="--metadata") from error
+    value = metadata_in(metadata)
     with target.connect(as_json) as book:
         print_checkpoint(book.commit(name, epoch=epoch, metadata=value, without=with_stdin(without)), as_json)
 
@@ -218,6 +215,8 @@ def calls(
 def rollouts(target: Target, name: Name, as_json: Json = False) -> None:
     """Stream a checkpoint's unended rollouts: id, last call and held calls, separated by tabs.
 
+    A rollout whose first call is not in the checkpoint has - for its last call.
+
     \b
     Example:
       rollbook checkpoint rollouts step-120 --dir run | cut -f1
@@ -245,6 +244,13 @@ def unconfirmed(target: Target, name: Name, as_json: Json = False) -> None:
                 print_json(call.as_json())
             else:
                 _print_fields([call.rollout, call.id])
+
+
+def metadata_in(text: str) -> object:
+    try:
+        return json.loads(text)
+    except ValueError as error:
+        raise typer.BadParameter(f"it is not JSON: {error}", param_hint="--metadata") from error
 
 
 def with_stdin(names: list[str] | None) -> list[str]:

@@ -10,6 +10,7 @@ from typer import Argument, Option
 from rollbook.cli.checkpoint import STEP_TIMEOUT_S, with_stdin
 from rollbook.cli.connect import Exit, Json, Target, fail, with_target
 from rollbook.cli.output import plain, print_json
+from rollbook.cli.rollout import Timeline
 
 if TYPE_CHECKING:
     from rollbook.client import Deletion
@@ -63,6 +64,7 @@ def rollouts(
     ended: Annotated[
         bool, Option("--ended", help="Every ended rollout, whether or not the trainer has read it.")
     ] = False,
+    timeline: Timeline = None,
     dry_run: DryRun = False,
     as_json: Json = False,
 ) -> None:
@@ -79,10 +81,10 @@ def rollouts(
     if bool(ids) == ended:
         fail("Give either the rollouts' ids, or --ended.", Exit.USAGE)
     with target.connect(as_json) as book:
-        endings = book.endings() if ended else []
+        endings = book.endings(timeline=timeline) if ended else []
         outcomes = book.delete_rollouts(
             with_stdin(ids) + [each.rollout for each in endings],
-            timeline=endings[0].timeline if endings else None,
+            timeline=timeline,
             dry_run=dry_run,
         )
     _report("rollout", outcomes, dry_run, as_json, named=bool(ids))

@@ -21,6 +21,7 @@ from rollbook.cli import (
     matrix,
     node,
     recover,
+    rollout,
     scale,
     simulate,
     soak,
@@ -88,10 +89,9 @@ app.add_typer(checkpoint.app, name="checkpoint")
 checkpoint.app.command()(archive.save)
 checkpoint.app.command()(archive.load)
 checkpoint.app.command("delete")(delete.checkpoints)
-rollout = typer.Typer(no_args_is_help=True, help="Look into a rollout, or delete ended ones.")
-app.add_typer(rollout, name="rollout")
-rollout.command("delete")(delete.rollouts)
-rollout.command()(explain.show)
+app.add_typer(rollout.app, name="rollout")
+rollout.app.command("delete")(delete.rollouts)
+rollout.app.command()(explain.show)
 app.add_typer(host.app, name="host")
 app.add_typer(archive.app, name="archive")
 app.add_typer(drill.app, name="drill")

@@ -2,8 +2,8 @@
 
 import os
 import uuid
-from collections.abc import Callable, Iterable
-from contextlib import aclosing
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable
+from contextlib import aclosing, asynccontextmanager
 from functools import cached_property
 from types import TracebackType
 from typing import Any, Literal, Self
@@ -30,7 +30,7 @@ from rollbook.client.records import (
     WeightVersion,
 )
 from rollbook.client.samples import Ending, Sample
-from rollbook.client.transport import Listing, Transport, parse
+from rollbook.client.transport import Listing, Rows, Transport, parse
 from rollbook.client.verification import Verification
 from rollbook.config import archive_location
 
@@ -73,10 +73,12 @@ class AsyncRollbook(ClientBase):
         body = {"drain_s": drain_s, "pause_limit_s": pause_limit_s, "on_doubt": on_doubt}
         request_id = self._unanswered.pop(name, None) or uuid.uuid4().hex
         try:
-            return await self._step(name, "prepare", body | {"request_id": request_id})
+            prepared = await self._step(name, "prepare", body | {"request_id": request_id})
         except Unavailable:
             self._unanswered[name] = request_id  # Or the next try would find its own pause in the way.
             raise
+        self._timeline.first_seen(prepared.timeline)
+        return prepared
 
     async def commit(
         self, name: str, *, epoch: int | None = None, metadata: Any = None, without: Iterable[str] = ()
@@ -107,7 +109,13 @@ class AsyncRollbook(ClientBase):
             from_timeline = (await self.status()).timeline
         path = f"{_checkpoint(name)}/restore"
         _, answer = await self._transport.request("POST", path, {"from_timeline": from_timeline})
-        return parse(Restored, answer).timeline
+        timeline = parse(Restored, answer).timeline
+        self.enter_timeline(timeline)
+        return timeline
+
+    async def timeline(self) -> int:
+        """The timeline that this client works in: the run's at its first use, or one that it has entered."""
+        return await self._timeline.resolve(self._transport)
 
     async def save(
         self, name: str, to: Location | None = None, *, timeout_s: float = TRANSFER_TIMEOUT_S
@@ -148,7 +156,8 @@ class AsyncRollbook(ClientBase):
 
     def checkpoint_calls(self, name: str, *, reply: bool = False, tokens: bool = False) -> Listing[Call]:
         """A committed checkpoint's rows."""
-        return Listing(self._transport, f"{_checkpoint(name)}/calls{_include(reply, tokens)}", Call)
+        path = f"{_checkpoint(name)}/calls{query(include=_include(reply, tokens))}"
+        return Listing(self._transport, path, Call)
 
     def checkpoint_rollouts(self, name: str) -> Listing[CheckpointRollout]:
         """The unended rollouts of a committed checkpoint: those to resume after restoring it."""
@@ -159,18 +168,34 @@ class AsyncRollbook(ClientBase):
         return Listing(self._transport, f"{_checkpoint(name)}/unconfirmed", UnconfirmedCall)
 
     def calls(
-        self, rollout: str | None = None, *, reply: bool = False, tokens: bool = False
-    ) -> Listing[Call]:
+        self,
+        rollout: str | None = None,
+        *,
+        reply: bool = False,
+        tokens: bool = False,
+        timeline: int | None = None,
+    ) -> Rows[Call]:
         """The present timeline's rows of every fate: one rollout's, or all."""
         prefix = "/v1" if rollout is None else _rollout(rollout)
-        return Listing(self._transport, f"{prefix}/calls{_include(reply, tokens)}", Call)
+
+        async def batches() -> AsyncGenerator[list[Call], None]:
+            named = timeline if rollout is None else await self._timeline.resolve(self._transport, timeline)
+            path = f"{prefix}/calls{query(include=_include(reply, tokens), timeline=named)}"
+            async with aclosing(Listing(self._transport, path, Call).batches()) as listing:
+                async for batch in listing:
+                    self._timeline.named(timeline)
+                    yield batch
+
+        return _Batched(batches)
 
     async def samples(
         self, rollout: str, *, timeline: int | None = None, routed_experts: bool = False
     ) -> list[Sample]:
-        """The rollout's samples. With `timeline`, raises `TimelineEnded` once the run has been restored."""
-        path = f"{_rollout(rollout)}/samples{samples_query(routed_experts, timeline=timeline)}"
-        samples, _ = await self._transport.whole(path, Sample)
+        """The rollout's samples."""
+        path = f"{_rollout(rollout)}/samples"
+        async with self._in(timeline) as timeline:
+            options = samples_query(routed_experts, timeline=timeline)
+            samples, _ = await self._transport.whole(path + options, Sample)
         return samples
 
     def all_samples(
@@ -199,7 +224,7 @@ class AsyncRollbook(ClientBase):
         cursor that was saved with the restored checkpoint, and the new `timeline`.
         """
         wait_s = self._timeout_s / 4 if wait else 0
-        return Feed(self._transport, cursor, timeline, wait_s, routed_experts)
+        return Feed(self._transport, self._timeline, cursor, timeline, wait_s, routed_experts)
 
     async def set_weights(self, version: str | int, *, request_id: str | None = None) -> str | None:
         """Label the calls admitted from now on, unless their engine names a version. Returns the run's."""
@@ -207,37 +232,47 @@ class AsyncRollbook(ClientBase):
         _, answer = await self._transport.request("POST", "/v1/weights", body)
         return parse(WeightVersion, answer).version
 
-    async def abandon(self, rollout: str, *, request_id: str | None = None) -> Rollout:
+    async def abandon(
+        self, rollout: str, *, request_id: str | None = None, timeline: int | None = None
+    ) -> Rollout:
         """Declare that the rollout's unsent and in-doubt calls reached no client. It may go on."""
-        return await self._tell(rollout, "abandon", {"request_id": request_id or uuid.uuid4().hex})
+        return await self._tell(rollout, "abandon", timeline, request_id=request_id or uuid.uuid4().hex)
 
-    async def cancel(self, rollout: str, *, last_call: str | None = None) -> Rollout:
+    async def cancel(
+        self, rollout: str, *, last_call: str | None = None, timeline: int | None = None
+    ) -> Rollout:
         """End the rollout, after acking `last_call`. First `ack` any other doubted call that did arrive."""
-        return await self._tell(rollout, "cancel", _given(last_call=last_call))
+        return await self._tell(rollout, "cancel", timeline, last_call=last_call)
 
-    async def finish(self, rollout: str, *, last_call: str | None = None, metadata: Any = None) -> Rollout:
+    async def finish(
+        self, rollout: str, *, last_call: str | None = None, metadata: Any = None, timeline: int | None = None
+    ) -> Rollout:
         """End the rollout as complete, after acking `last_call`. `metadata` (the reward) is stored."""
-        return await self._tell(rollout, "finish", _given(last_call=last_call, metadata=metadata))
+        return await self._tell(rollout, "finish", timeline, last_call=last_call, metadata=metadata)
 
-    async def ack(self, rollout: str, call: str) -> Rollout:
+    async def ack(self, rollout: str, call: str, *, timeline: int | None = None) -> Rollout:
         """Declare that the client has this reply."""
-        return await self._tell(rollout, "ack", {"call": call})
+        return await self._tell(rollout, "ack", timeline, call=call)
 
     async def endings(self, cursor: str | None = None, *, timeline: int | None = None) -> list[Ending]:
         """The rollouts that have ended and are not deleted, without their samples. See `follow`."""
-        return [each async for page in ending_pages(self._transport, cursor, timeline) for each in page]
+        pages = ending_pages(self._transport, self._timeline, cursor, timeline)
+        return [each async for page in pages for each in page]
 
     async def delete_rollout(self, rollout: str, *, timeline: int | None = None) -> None:
         """Delete an ended rollout. Earlier checkpoints keep it, and later ones omit it."""
-        await self._transport.request("DELETE", _rollout(rollout) + query(timeline=timeline))
+        path = _rollout(rollout)
+        async with self._in(timeline) as timeline:
+            await self._transport.request("DELETE", path + query(timeline=timeline))
 
     async def delete_rollouts(
         self, rollouts: Iterable[str], *, timeline: int | None = None, dry_run: bool = False
     ) -> list[Deletion]:
-        """Any that has not ended is `kept`. With `timeline`, raises `TimelineEnded` after a restore."""
-        options = {"timeline": timeline, "dry_run": dry_run}
-        bodies = [options | {"rollouts": batch} for batch in _batches(rollouts)]
-        return await self._delete("rollouts", bodies)
+        """Any that has not ended is `kept`."""
+        batches = _batches(rollouts)
+        async with self._in(timeline) as timeline:
+            options = {"timeline": timeline, "dry_run": dry_run}
+            return await self._delete("rollouts", [options | {"rollouts": batch} for batch in batches])
 
     async def delete_checkpoint(self, name: str, *, epoch: int | None = None, force: bool = False) -> None:
         """Delete it, if it exists. With `force`, even if the cluster's `archive` has not got it yet."""
@@ -281,14 +316,19 @@ class AsyncRollbook(ClientBase):
         _, answer = await self._transport.request("GET", f"/v1/calls/{_segment(call, 'call id')}{options}")
         return parse(Explanation, answer)
 
-    async def tree(self, rollout: str) -> Tree:
+    async def tree(self, rollout: str, *, timeline: int | None = None) -> Tree:
         """The rollout's calls in the present timeline, and the checkpoints that cut across them."""
-        _, answer = await self._transport.request("GET", f"{_rollout(rollout)}/tree")
+        path = f"{_rollout(rollout)}/tree"
+        async with self._in(timeline) as timeline:
+            _, answer = await self._transport.request("GET", path + query(timeline=timeline))
         return parse(Tree, answer)
 
     async def status(self) -> Status:
         _, answer = await self._transport.request("GET", "/v1/status")
-        return parse(Status, answer)
+        status = parse(Status, answer)
+        if status.control == "ok":  # Otherwise that worker may have missed a restore.
+            self._timeline.first_seen(status.timeline)
+        return status
 
     async def verify(
         self, *, mib_s: float | None = None, progress: Callable[[Verification], object] | None = None
@@ -337,9 +377,25 @@ class AsyncRollbook(ClientBase):
             raise CheckpointRefused(checkpoint, action, body.get("epoch"))
         return checkpoint
 
-    async def _tell(self, rollout: str, action: str, body: dict[str, Any]) -> Rollout:
-        _, answer = await self._transport.request("POST", f"{_rollout(rollout)}/{action}", body)
+    async def _tell(self, rollout: str, action: str, timeline: int | None, **fields: Any) -> Rollout:
+        path = f"{_rollout(rollout)}/{action}"
+        async with self._in(timeline) as timeline:
+            _, answer = await self._transport.request("POST", path, _given(**fields, timeline=timeline))
         return parse(Rollout, answer)
+
+    @asynccontextmanager
+    async def _in(self, given: int | None) -> AsyncIterator[int]:
+        """The timeline for a request about a rollout. The client follows one that the cluster accepts."""
+        yield await self._timeline.resolve(self._transport, given)
+        self._timeline.named(given)
+
+
+class _Batched(Rows[Call]):
+    def __init__(self, batches: Callable[[], AsyncGenerator[list[Call], None]]) -> None:
+        self._batches = batches
+
+    def batches(self) -> AsyncGenerator[list[Call], None]:
+        return self._batches()
 
 
 class Attempt:
@@ -416,9 +472,8 @@ def _segment(text: str, what: str) -> str:
     return quote(text, safe=":")
 
 
-def _include(reply: bool, tokens: bool) -> str:
-    wanted = ["reply"] * reply + ["tokens"] * tokens
-    return f"?include={','.join(wanted)}" if wanted else ""
+def _include(reply: bool, tokens: bool) -> str | None:
+    return ",".join(["reply"] * reply + ["tokens"] * tokens) or None
 
 
 def _given(**fields: Any) -> dict[str, Any]:

@@ -56,11 +56,14 @@ class ClientBase:
         """
         url = self._cluster.base_url(rollout, timeline)
         self._timeline.named(timeline)
+        self._timeline.glance(self._cluster, self._timeout_s)
         return url
 
     def key(self, rollout: str) -> str:
         """The API key that opens this rollout's model calls and nothing else."""
-        return self._cluster.key(rollout)
+        key = self._cluster.key(rollout)
+        self._timeline.glance(self._cluster, self._timeout_s)
+        return key
 
     def enter_timeline(self, timeline: int) -> None:
         """Work in the timeline that another client's restore began. First drop all work from before it."""

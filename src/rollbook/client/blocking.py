@@ -77,6 +77,7 @@ class Rollbook(ClientBase):
     commit = _blocking(AsyncRollbook.commit)
     abort = _blocking(AsyncRollbook.abort)
     restore = _blocking(AsyncRollbook.restore)
+    timeline = _blocking(AsyncRollbook.timeline)
     save = _blocking(AsyncRollbook.save)
     load = _blocking(AsyncRollbook.load)
     get_checkpoint = _blocking(AsyncRollbook.get_checkpoint)

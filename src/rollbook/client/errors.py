@@ -21,7 +21,7 @@ class RequestRejected(RollbookError):
 
 
 class TimelineEnded(RequestRejected):
-    """The run was restored, so rollouts that were read from the earlier timeline may have been undone."""
+    """The run was restored, so what this program knows of its rollouts may have been undone."""
 
 
 class Unavailable(RollbookError):

@@ -7,6 +7,7 @@ import msgspec
 
 from rollbook.client.errors import RequestRejected
 from rollbook.client.samples import EndedRollout, Ending, LeftOut, Sample
+from rollbook.client.timeline import Timeline
 from rollbook.client.transport import Rows, Transport
 
 AT_ONCE = 32
@@ -18,10 +19,16 @@ class Feed(Rows[EndedRollout]):
     """Its place is a cursor that any worker understands, so losing a worker loses and repeats nothing."""
 
     def __init__(
-        self, transport: Transport, cursor: str | None, timeline: int | None, wait_s: float, experts: bool
+        self,
+        transport: Transport,
+        own: Timeline,
+        cursor: str | None,
+        timeline: int | None,
+        wait_s: float,
+        experts: bool,
     ) -> None:
         self._transport = transport
-        self._start = cursor, timeline
+        self._start = own, cursor, timeline
         self._wait_s = min(wait_s, MAX_WAIT_S)
         self._experts = experts
 
@@ -55,15 +62,18 @@ class Feed(Rows[EndedRollout]):
 
 
 async def ending_pages(
-    transport: Transport, cursor: str | None, timeline: int | None, wait_s: float = 0
+    transport: Transport, own: Timeline, cursor: str | None, timeline: int | None, wait_s: float = 0
 ) -> AsyncIterator[list[Ending]]:
     """With no `wait_s`, it stops when it has caught up."""
+    if timeline is None and not cursor:  # A cursor names its own, which only the caller may override.
+        timeline = own.number
     while True:
         # The first answer fixes the timeline, so it must not wait: a restore meanwhile would go unseen.
         path = f"/v1/endings{query(cursor=cursor, timeline=timeline, wait_s=cursor and wait_s)}"
         endings, end = await transport.whole(path, Ending)
-        yield endings
         cursor, timeline = end["cursor"], end["timeline"]
+        own.named(timeline)
+        yield endings
         if not wait_s and not end["more"]:
             return
 

@@ -1,0 +1,50 @@
+# Which timeline a client speaks for
+
+## The problem
+
+A restore brings rollouts back under their old ids. A `finish` that had waited in a frozen worker then ended the restored rollout, with the
+reward of a trajectory that the restore had discarded. The server's part is to take `timeline` on every request about a rollout. That helps
+only if the client sends the right one without being asked.
+
+## Options
+
+None of these was timed. They were judged by whom they stop.
+
+| The client sends | A delayed request | A trainer that wakes after a restore | A harness that is meant to outlive a restore |
+| --- | --- | --- | --- |
+| the present timeline, looked up for each request | stopped | **not stopped** | works |
+| for each rollout, the timeline in which it first dealt with it | stopped | **starts and ends rollouts of the new run** | works for new rollouts only |
+| the timeline of its first use, until its program names a later one | stopped | stopped | works if it names the new timeline, else needs one call |
+
+The last two columns are the same program as far as its requests show. All that tells them apart is whether it has heard of the restore. So the third
+option takes any sign of that: its own `restore`, `enter_timeline`, or a later timeline given to `base_url` or to a request. A program that gave the
+new timeline to `base_url` or `follow`, as the guide showed, needs no change. One that never mentions it does, which is an upgrade step.
+
+## The first use
+
+My first design learnt the timeline at the client's first request. That misses the commonest harness: one process for a rollout, which calls `base_url`,
+runs the agent, and makes its first request at the end. After a restore its agent gets 410, it calls `cancel`, learns the *new* timeline, and cancels the
+restored rollout. So the timeline has to be known when the URL or the key is given out.
+
+| Way | Why not |
+| --- | --- |
+| Note the time, and later ask how old the timeline is | It compares two hosts' clocks, and an error fails a healthy client that starts just after a restore |
+| Ask from a background thread | Harnesses fork right after `base_url`, while that thread would be holding locks |
+| Ask in the constructor | A client is often made long before its work begins, and before the restore that begins it |
+
+`base_url` and `key` now make one blocking request in a client's life, if nothing else has told it the timeline. They give up after 3 s, since both worked
+with no cluster before. A client whose cluster was down just then is unprotected until its next request.
+
+`/v1/status` was the obvious source, but it asks every keeper and worker, and may lag while the control store is away. `GET /v1/timeline` has one
+shard confirm the worker's timeline.
+
+`follow` does not add the client's timeline to a cursor. Naming a later timeline is how a caller says that this cursor is the one saved with the checkpoint.
+Adding it by default would let a cursor from after the checkpoint skip endings in silence.
+
+`prepare` names no timeline, so an old trainer that wakes can still take a checkpoint of the new run. Its `prepared.timeline` shows that.
+
+## Agents that keep their URL
+
+A memory image with `/t/1/` in its URL gets 410 in timeline 2, just as the agent that it was copied from does. Without `/t/`, an old agent that has had no reply
+since the checkpoint sends the same bytes as its copy, so no rule at the server can stop one and serve the other. `base_url` therefore still names no timeline by default,
+and the guide cancels the rollout of any sandbox that it cannot confirm is gone, and starts the task under a new id. That costs one rollout's progress for each such sandbox.
