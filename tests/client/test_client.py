@@ -323,6 +323,12 @@ def test_following_names_the_clients_timeline_unless_a_cursor_has_its_own(worker
     assert [parse_qs(urlsplit(path).query).get("timeline") for path, _ in only.requests] == [["3"], None]
 
 
+def test_checkpoints_can_be_listed_without_their_metadata(worker):
+    only = worker(lines(checkpoint("committed"), {"end": True, "count": 1}))
+    assert [each.name for each in Rollbook(only.url, TOKEN).checkpoints(metadata=False)] == ["step"]
+    assert only.requests == [("/v1/checkpoints?metadata=false", None)]
+
+
 def test_a_name_stays_one_path_segment(worker):
     only = worker(checkpoint("prepared"))
     Rollbook(only.url, TOKEN).get_checkpoint("../a b?#")

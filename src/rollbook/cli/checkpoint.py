@@ -150,11 +150,12 @@ def list_checkpoints(target: Target, as_json: Json = False) -> None:
       rollbook checkpoint list --config cluster.toml
     """
     with target.connect(as_json) as book:
-        found = list(book.checkpoints())
-    if as_json:
-        for checkpoint in found:
-            print_json(checkpoint.as_json())
-    elif found:
+        if as_json:
+            for checkpoint in book.checkpoints():
+                print_json(checkpoint.as_json())
+            return
+        found = list(book.checkpoints(metadata=False))
+    if found:
         print_table(
             ["NAME", "STATE", "TIMELINE", "EPOCH", "DELIVERED", "HELD", "REASON"],
             (

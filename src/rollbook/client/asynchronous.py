@@ -151,8 +151,10 @@ class AsyncRollbook(ClientBase):
         _, answer = await self._transport.request("GET", _checkpoint(name))
         return parse(Checkpoint, answer)
 
-    def checkpoints(self) -> Listing[Checkpoint]:
-        return Listing(self._transport, "/v1/checkpoints", Checkpoint)
+    def checkpoints(self, *, metadata: bool = True) -> Listing[Checkpoint]:
+        """Every name's latest attempt. Without `metadata`, which may be large, each has None for it."""
+        path = f"/v1/checkpoints{query(metadata=None if metadata else 'false')}"
+        return Listing(self._transport, path, Checkpoint)
 
     def checkpoint_calls(self, name: str, *, reply: bool = False, tokens: bool = False) -> Listing[Call]:
         """A committed checkpoint's rows."""
@@ -289,7 +291,7 @@ class AsyncRollbook(ClientBase):
     ) -> list[Deletion]:
         """Any that is being prepared, or that the cluster's `archive` has not got yet, is `kept`."""
         batches = _batches(names)
-        epochs = {each.name: each.epoch async for each in self.checkpoints()}
+        epochs = {each.name: each.epoch async for each in self.checkpoints(metadata=False)}
         options = {"force": force, "dry_run": dry_run}
         bodies = [
             options | {"names": batch, "epochs": {name: epochs[name] for name in batch if name in epochs}}
