@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import fcntl
 import functools
 import select
 import socket
@@ -10,11 +11,13 @@ import struct
 import pytest
 import uvloop
 
-from rollbook.adapters.client_socket import ClientSocket, listen
+from rollbook.adapters.client_socket import ClientSocket, keep_alive, listen
 from rollbook.protocol.ports import Presence
 
 LARGE = bytes(2**20)  # Far more than the two small kernel buffers hold.
+LEASE_S = 60
 SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
+SIOCOUTQNSD = 0x894B
 
 
 def connected(scenario):
@@ -47,8 +50,21 @@ async def until(condition):
 
 
 async def settled(reply):
-    await until(lambda: (now := reply.progress()).closed or not now.unacknowledged)
-    return reply.progress()
+    """Sends the rest, as a worker does."""
+    while (now := reply.progress()).unacknowledged and not now.closed:
+        reply.resume(LEASE_S)
+        await asyncio.sleep(0.002)
+    return now
+
+
+async def stuck(reply):
+    """Sends all that the client has room for, and waits until that is acknowledged."""
+    while True:
+        await until(lambda: (now := reply.progress()).unacknowledged == now.unsent)
+        before = reply.progress()
+        reply.resume(LEASE_S)
+        if reply.progress() == before:
+            return before.unsent
 
 
 async def take(client, size):
@@ -79,7 +95,7 @@ async def test_a_close_is_seen_before_the_loop_sees_it(client, transport):
     client.close()
     block_until(transport.get_extra_info("socket"), select.POLLRDHUP)
     assert not transport.is_closing()
-    assert reply.presence() is Presence.GONE and not reply.write(b"reply")
+    assert reply.presence() is Presence.GONE and not reply.write(b"reply", LEASE_S)
 
 
 @connected
@@ -105,7 +121,7 @@ async def test_a_client_that_thaws_is_probed_without_waiting_for_the_next_turn(c
 @connected
 async def test_a_reply_leaves_at_once_and_stays_delivered_after_the_close(client, transport):
     reply = ClientSocket(transport)
-    assert reply.write(b"reply")
+    assert reply.write(b"reply", LEASE_S)
     block_until(client, select.POLLIN)
     assert client.recv(9) == b"reply"
     client.close()
@@ -118,12 +134,12 @@ async def test_a_reply_leaves_at_once_and_stays_delivered_after_the_close(client
 @connected
 async def test_a_fin_from_a_client_that_goes_on_reading_is_not_closed(client, transport):
     reply = ClientSocket(transport)
-    assert reply.write(LARGE) and transport.get_write_buffer_size()
+    assert reply.write(LARGE, LEASE_S) and reply.progress().unsent
     client.shutdown(socket.SHUT_WR)
     await until(transport.is_closing)
     assert reply.progress().unacknowledged > len(LARGE) / 2 and not reply.progress().closed
     reading = asyncio.create_task(take(client, len(LARGE) + 1))
-    assert await settled(reply) == (0, False)
+    assert await settled(reply) == (0, False, 0)
     reply.release(reset=False)
     assert await reading == len(LARGE)
 
@@ -131,7 +147,7 @@ async def test_a_fin_from_a_client_that_goes_on_reading_is_not_closed(client, tr
 @connected
 async def test_a_client_that_leaves_part_way_cuts_the_reply_off(client, transport):
     reply = ClientSocket(transport)
-    assert reply.write(LARGE)
+    assert reply.write(LARGE, LEASE_S)
     await take(client, 1000)
     client.close()
     progress = await settled(reply)
@@ -140,12 +156,14 @@ async def test_a_client_that_leaves_part_way_cuts_the_reply_off(client, transpor
 
 
 @connected
-async def test_bytes_that_the_transport_threw_away_cut_the_reply_off(client, transport):
+async def test_a_reply_waits_for_what_the_transport_has_yet_to_send(client, transport):
+    transport.write(LARGE)
     reply = ClientSocket(transport)
-    assert reply.write(LARGE)
-    transport.abort()
-    progress = await settled(reply)
-    assert progress.closed and progress.unacknowledged
+    assert reply.write(b"reply", LEASE_S) and reply.progress() == (5, False, 5)
+    sending = asyncio.create_task(settled(reply))
+    client.setblocking(True)
+    assert await asyncio.to_thread(client.makefile("rb").read, len(LARGE) + 5) == LARGE + b"reply"
+    assert await sending == (0, False, 0)
     reply.release(reset=False)
 
 
@@ -153,14 +171,15 @@ async def test_bytes_that_the_transport_threw_away_cut_the_reply_off(client, tra
 async def test_replies_on_one_connection_are_counted_apart(client, transport):
     first, second, third = (ClientSocket(transport) for _ in range(3))
     transport.write(b"an error response")
-    assert first.write(LARGE) and second.write(LARGE) and third.write(b"small")
-    assert second.progress() == (len(LARGE), False) and third.progress() == (5, False)
-    await take(client, len(b"an error response") + len(LARGE))
-    assert await settled(first) == (0, False)
+    assert first.write(LARGE, LEASE_S) and second.write(LARGE, LEASE_S) and third.write(b"small", LEASE_S)
+    assert second.progress() == (len(LARGE), False, len(LARGE)) and third.progress() == (5, False, 5)
+    reading = asyncio.create_task(take(client, len(b"an error response") + len(LARGE)))
+    assert await settled(first) == (0, False, 0)
+    await reading
     assert second.progress().unacknowledged
 
     second.release(reset=True)
-    assert first.progress().unacknowledged == 0 and third.progress() == (5, True)
+    assert first.progress().unacknowledged == 0 and third.progress() == (5, True, 5)
     first.release(reset=False)
     third.release(reset=True)
 
@@ -169,7 +188,7 @@ async def test_replies_on_one_connection_are_counted_apart(client, transport):
 async def test_after_a_reset_a_client_that_comes_back_gets_nothing(client, transport):
     reply = ClientSocket(transport)
     deafen(client)
-    assert reply.write(b"reply") and reply.progress() == (5, False)
+    assert reply.write(b"reply", LEASE_S) and reply.progress() == (5, False, 0)
     assert not reply.release(reset=True)  # Those bytes left, so it may have them.
     client.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
     client.send(b"still there?")
@@ -181,7 +200,8 @@ async def test_after_a_reset_a_client_that_comes_back_gets_nothing(client, trans
 @connected
 async def test_a_reset_ends_a_transport_that_was_still_flushing(client, transport):
     reply, theirs = ClientSocket(transport), transport.get_extra_info("socket")
-    assert reply.write(LARGE)
+    transport.write(LARGE)
+    assert reply.write(LARGE, LEASE_S)
     transport.close()
     reply.release(reset=True)
     await until(lambda: theirs.fileno() == -1)
@@ -191,9 +211,9 @@ async def test_a_reset_ends_a_transport_that_was_still_flushing(client, transpor
 
 @connected
 async def test_a_client_with_no_room_for_the_end_of_a_reply_is_known_to_lack_it(client, transport):
-    reply, theirs = ClientSocket(transport), transport.get_extra_info("socket")
-    assert reply.write(LARGE)
-    await until(lambda: theirs.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 8)[4])  # Probing for room.
+    reply = ClientSocket(transport)
+    assert reply.write(LARGE, LEASE_S)
+    await stuck(reply)
     assert reply.release(reset=True)
     with pytest.raises(ConnectionResetError):
         await take(client, len(LARGE))
@@ -202,10 +222,72 @@ async def test_a_client_with_no_room_for_the_end_of_a_reply_is_known_to_lack_it(
 @connected
 async def test_a_reset_spares_a_connection_that_has_taken_the_reply(client, transport):
     reply = ClientSocket(transport)
-    assert reply.write(b"reply")
+    assert reply.write(b"reply", LEASE_S)
     await settled(reply)
     reply.release(reset=True)
     assert ClientSocket(transport).presence() is Presence.THERE
+
+
+@connected
+async def test_the_kernel_keeps_nothing_for_a_reader_that_makes_room_later(client, transport):
+    """A frozen worker calls nothing, so this is all that would reach such a reader."""
+    reply, theirs = ClientSocket(transport), transport.get_extra_info("socket")
+    assert reply.write(LARGE, LEASE_S)
+    sent = len(LARGE) - await stuck(reply)
+    assert fcntl.ioctl(theirs.fileno(), SIOCOUTQNSD, bytes(4)) == bytes(4)
+    assert await take(client, sent) == sent < len(LARGE)
+    await asyncio.sleep(0.1)
+    with pytest.raises(BlockingIOError):
+        client.recv(1)
+    reply.release(reset=True)
+
+
+@connected
+async def test_the_kernel_stops_retransmitting_when_the_lease_ends(client, transport):
+    reply = ClientSocket(transport)
+    deafen(client)
+    assert reply.write(b"reply", 0.5)
+    await asyncio.wait_for(until(transport.is_closing), 20)
+    assert reply.progress() == (5, False, 0)  # The client is silent. It has not closed.
+    client.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+    client.send(b"still there?")
+    block_until(client, select.POLLIN)
+    with pytest.raises(ConnectionResetError):
+        client.recv(9)
+    assert not reply.release(reset=True)
+
+
+@connected
+async def test_a_dead_workers_kernel_retransmits_nothing(client, transport):
+    reply, theirs = ClientSocket(transport), transport.get_extra_info("socket")
+    deafen(client)
+    assert reply.write(b"reply", LEASE_S)
+    reply.release(reset=False)  # This and the next line close the descriptors, as a death does.
+    transport.abort()
+    await until(lambda: theirs.fileno() == -1)
+    client.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+    keep_alive(client, every_s=1, count=60)  # Data would be answered with a reset in any case.
+    block_until(client, select.POLLIN)
+    with pytest.raises(ConnectionResetError):
+        client.recv(9)
+
+
+@connected
+async def test_a_lease_does_not_outlast_its_bytes_and_cut_off_a_frozen_sandbox(client, transport):
+    reply, theirs = ClientSocket(transport), transport.get_extra_info("socket")
+    assert reply.write(b"reply", 0.5)
+    await settled(reply)
+    reply.release(reset=False)
+    deafen(client)
+
+    def probes():
+        return theirs.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)[3]
+
+    await until(lambda: transport.is_closing() or probes() >= 2)
+    assert not transport.is_closing()
+    client.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+    transport.close()
+    assert await take(client, 9) == 5
 
 
 def test_a_port_in_use_is_named():
@@ -221,7 +303,7 @@ async def test_a_client_that_reads_and_resets_a_busy_connection_has_acknowledged
     for turn in range(40):
         client.send(b"request")
         reply = ClientSocket(transport)
-        assert reply.write(bytes(2000))
+        assert reply.write(bytes(2000), LEASE_S)
         assert await take(client, 2000) == 2000
         if turn < 39:
             reply.release(reset=False)

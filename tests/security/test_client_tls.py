@@ -13,7 +13,7 @@ from rollbook import tls
 from rollbook.adapters.client_socket import ClientSocket, listen
 from rollbook.adapters.client_tls import ClientTls
 from rollbook.protocol.ports import Presence
-from tests.front.test_client_socket import block_until, settled, until
+from tests.front.test_client_socket import LEASE_S, block_until, settled, until
 from tests.security.support import new_certificates, trusting
 
 
@@ -55,7 +55,7 @@ async def test_a_goodbye_with_no_fin_is_seen_before_the_loop_sees_it(client, ser
         client.unwrap()
     block_until(server.get_extra_info("socket"), select.POLLIN)
     assert not server.is_closing()
-    assert not ClientSocket(server).write(b"reply")
+    assert not ClientSocket(server).write(b"reply", LEASE_S)
 
 
 @secured
@@ -71,16 +71,17 @@ async def test_looking_for_a_goodbye_loses_none_of_the_next_request(client, serv
 @secured
 async def test_a_reply_is_counted_in_ciphertext(client, server, above):
     size, reply = 2**24, ClientSocket(server)
-    assert reply.write(b"first")
+    assert reply.write(b"first", LEASE_S)
     await settled(reply)
     reply.release(reset=False)
     earlier, later = ClientSocket(server), ClientSocket(server)
-    assert earlier.write(bytes(size)) and later.write(b"small")
+    assert earlier.write(bytes(size), LEASE_S) and later.write(b"small", LEASE_S)
     assert later.progress().unacknowledged > len(b"small")
+    sending = asyncio.gather(settled(earlier), settled(later))
     got = await asyncio.to_thread(client.makefile("rb").read, size + 10)
     assert got == b"first" + bytes(size) + b"small"
+    assert await sending == [(0, False, 0)] * 2
     for each in earlier, later:
-        assert await settled(each) == (0, False)
         each.release(reset=False)
 
 
@@ -88,9 +89,9 @@ async def test_a_reply_is_counted_in_ciphertext(client, server, above):
 async def test_a_trailer_can_follow_after_the_server_has_closed(client, server, above):
     reply = ClientSocket(server)
     reply.write_aside(b"keep-alive, ")
-    assert reply.write(b"reply, ", b"trailer")
+    assert reply.write(b"reply, ", LEASE_S, b"trailer")
     server.close()
-    assert await settled(reply) == (0, False)
+    assert await settled(reply) == (0, False, 0)
     reply.release(reset=False)
     assert await asyncio.to_thread(client.makefile("rb").read) == b"keep-alive, reply, trailer"
 

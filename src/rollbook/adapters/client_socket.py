@@ -2,10 +2,15 @@
 
 The event loop's view of a connection lags the kernel's, and ends when it closes its transport, so this
 asks the socket. It reads Linux's `struct tcp_info`.
+
+A kernel goes on sending after its process has died or frozen, and a pause must be silent. So it is given
+only those bytes of a reply that it can send at once, under a lease: it must stop retransmitting them at a
+set time, or as soon as the process dies.
 """
 
 import asyncio
 import ctypes
+import errno
 import fcntl
 import logging
 import math
@@ -26,11 +31,16 @@ from rollbook.protocol.ports import Presence, Progress
 
 log = logging.getLogger(__name__)
 
-_TCP_INFO = struct.Struct("=B2xB20xI92xQ")  # tcpi_state, tcpi_probes, tcpi_unacked, tcpi_bytes_acked
+_TCP_INFO = struct.Struct("=BxBB4xI4xI4xI16xI32xI36xQ100xI")
+"""The fields of `_TcpInfo`. The last came with Linux 5.4."""
 _PROBES = 30
 _ESTABLISHED, _CLOSE = 1, 7
+_FIRST_FLIGHT = 10
+"""The packets that a connection may send at once after it has been idle."""
+_SMALL_SEGMENTS = 3
 _BACKLOG = 65535  # The kernel lowers it to net.core.somaxconn.
-_SIOCOUTQNSD, _SO_ATTACH_FILTER = 0x894B, 26
+_SO_ATTACH_FILTER = 26
+_RESET_ON_CLOSE, _FLUSH_ON_CLOSE = struct.pack("ii", 1, 0), struct.pack("ii", 0, 0)
 _DROP_EVERYTHING = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))  # BPF: return 0.
 _libc = ctypes.PyDLL(None, use_errno=True)  # Keeps the GIL. None of these calls blocks.
 _info, _info_size = ctypes.create_string_buffer(_TCP_INFO.size), ctypes.pointer(ctypes.c_uint(_TCP_INFO.size))
@@ -49,6 +59,8 @@ def listen(address: str, port: int) -> socket.socket:
         keep_alive(sock, every_s=1, count=_PROBES)
         sock.bind(where)
         sock.listen(_BACKLOG)
+        if len(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)) < _TCP_INFO.size:
+            raise OSError(errno.ENOSYS, "workers need Linux 5.4 or later, to ask how much room a client has")
     except OSError as error:
         sock.close()
         raise OSError(error.errno, f"Cannot listen on {address}:{port}: {error.strerror}") from None
@@ -71,11 +83,26 @@ def ignore_peer(sock: socket.SocketType) -> None:
 
 class _TcpInfo(Struct, gc=False):
     state: int
+    timeouts: int
+    """Retransmissions in a row that nothing has answered."""
     probes: int
+    timeout_us: int
+    """How long the kernel waits before it retransmits."""
+    packet_size: int
     in_flight: int
     """Packets sent and not acknowledged."""
+    idle_ms: int
+    most_in_flight: int
     acknowledged: int
     """Bytes, over the connection's whole life."""
+    window: int
+    """How many more bytes than that the client has room for."""
+
+    @property
+    def spare_packets(self) -> int:
+        """The kernel narrows an idle connection's flight only when it next sends."""
+        idle = not self.in_flight and self.idle_ms * 1000 > self.timeout_us
+        return (min(self.most_in_flight, _FIRST_FLIGHT) if idle else self.most_in_flight) - self.in_flight
 
 
 def _tcp_info(descriptor: int) -> _TcpInfo:
@@ -85,22 +112,27 @@ def _tcp_info(descriptor: int) -> _TcpInfo:
     return _TcpInfo(*_TCP_INFO.unpack(_info))
 
 
-def _bytes_in(sock: socket.SocketType, queue: int) -> int:
-    return int.from_bytes(fcntl.ioctl(sock, queue, b"\0\0\0\0"), sys.byteorder)
+def _unacknowledged(sock: socket.SocketType) -> int:
+    return int.from_bytes(fcntl.ioctl(sock, termios.TIOCOUTQ, b"\0\0\0\0"), sys.byteorder)
 
 
-def _send_for_prompt_ack(sock: socket.SocketType, data: bytes) -> int:
+def _give_up_after(sock: socket.SocketType, milliseconds: int) -> None:
+    """How long the kernel retransmits or probes before it drops the connection. 0 leaves that to it."""
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, milliseconds)
+
+
+def _send_for_prompt_ack(sock: socket.SocketType, data: memoryview) -> int:
     """Like `send`, with the last three bytes in segments of their own.
 
     A Linux client delays its acknowledgement by 40 ms, in which a reset or our crash would hide that it
     took the reply. But it acknowledges as soon as it has read two small segments. The third is for when
     the first of them happens to be acknowledged along with the rest.
     """
-    view, sent = memoryview(data), 0
-    for end in range(max(1, len(data) - 3), len(data) + 1):
+    sent = 0
+    for end in range(max(1, len(data) - _SMALL_SEGMENTS), len(data) + 1):
         flags = _EOR_AND_MORE if sent and end < len(data) else _EOR  # Holds each until the next is queued.
         try:
-            sent += sock.send(view[sent:end], flags)
+            sent += sock.send(data[sent:end], flags)
         except OSError:
             if not sent:
                 raise
@@ -117,36 +149,67 @@ class _Connection:
         theirs = transport.get_extra_info("socket")
         self.sock = socket.SocketType(theirs.family, _STREAM, socket.IPPROTO_TCP, os.dup(theirs.fileno()))
         self.replies = 0
+        self.end = 0
+        """Where its last reply ends. Places are counts of bytes over the connection's whole life."""
+        self._leased_until: float | None = None
+        """When the kernel may drop the connection, if the bytes that it has stay unacknowledged."""
+        self._leased_to = 0
         self._final: _TcpInfo | None = None
 
     def info(self) -> _TcpInfo:
         return self._final or _tcp_info(self.sock.fileno())
 
     def measure(self) -> tuple[_TcpInfo, int]:
-        """The kernel's view, and how many bytes will have been acknowledged once all buffers are empty."""
+        """The kernel's view, and the place of the next byte that it is given."""
         if self._final:
             return self._final, self._final.acknowledged
         before = None
         while True:  # Until no acknowledgement lands between the two readings.
-            queued = _bytes_in(self.sock, termios.TIOCOUTQ)
+            queued = _unacknowledged(self.sock)
             info = _tcp_info(self.sock.fileno())
             if not queued or before == info.acknowledged:
-                return info, info.acknowledged + queued + self.transport.get_write_buffer_size()
+                return info, info.acknowledged + queued
             before = info.acknowledged
 
-    def stall(self) -> bool:
-        """Hear no more from the client, and say whether it has no room for what is left to send.
+    def send(self, data: memoryview, info: _TcpInfo, place: int, lease_s: float) -> int:
+        """Gives the kernel what can leave now, to be sent within `lease_s` or never. Returns how much.
 
-        With nothing in flight, only word from the client that it has room again could send the rest.
+        Its timeout alone would not do, since that starts again whenever a slow reader takes a little more.
         """
-        if self._final:
-            return False
+        packets = info.spare_packets
+        room = min(info.acknowledged + info.window - place, packets * info.packet_size)
+        if room <= 0:
+            return 0
+        # The timeout counts from the first retransmission, and a probe for a lost tail can precede that.
+        patience_ms = max(1, int(lease_s * 1000) - 2 * info.timeout_us // 1000)
+        _give_up_after(self.sock, patience_ms)
+        self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+        self._leased_until = time.monotonic() + patience_ms / 1000
         try:
-            ignore_peer(self.sock)
-        except OSError as error:
-            log.warning("Could not tell whether a client that stopped reading has its reply: %s", error)
-            return False
-        return 0 < _bytes_in(self.sock, termios.TIOCOUTQ) == _bytes_in(self.sock, _SIOCOUTQNSD)
+            if len(data) <= min(room, (packets - _SMALL_SEGMENTS) * info.packet_size):
+                sent = _send_for_prompt_ack(self.sock, data)
+            else:
+                sent = self.sock.send(data[:room])
+        except BlockingIOError:
+            sent = 0
+        self._leased_to = place + sent
+        return sent
+
+    def end_lease(self, info: _TcpInfo) -> None:
+        """Once the kernel has nothing to send, since its timeout would also cut keep-alive probes short."""
+        if self._leased_until and info.acknowledged >= self._leased_to:
+            self._leased_until = None
+            _give_up_after(self.sock, 0)
+            self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _FLUSH_ON_CLOSE)
+
+    def closed(self, info: _TcpInfo) -> bool:
+        """Not if the kernel gave up, which says nothing of what the client has."""
+        gave_up = info.timeouts and self._leased_until and time.monotonic() >= self._leased_until
+        return info.state == _CLOSE and not gave_up
+
+    def is_drained(self) -> bool:
+        """The client is connected and has acknowledged all that it was sent."""
+        return self.info().state != _CLOSE and not _unacknowledged(self.sock)
 
     def reset(self) -> None:
         """Connecting to AF_UNSPEC empties the send queue and sends RST now, whoever has the socket open.
@@ -155,7 +218,7 @@ class _Connection:
         """
         if self._final:
             return
-        self._final = replace(self.info(), state=_CLOSE)  # The kernel will zero its counts.
+        self._final = replace(self.info(), state=_CLOSE, timeouts=0)  # The kernel will zero its counts.
         nowhere = bytes(16)
         if _libc.connect(self.sock.fileno(), nowhere, len(nowhere)):
             log.error("Could not reset a client's connection: %s", os.strerror(ctypes.get_errno()))
@@ -179,8 +242,8 @@ class ClientSocket:
         self._size = 0
         self._end = 0
         """The connection's count of acknowledged bytes at which this reply is complete."""
-        self._buffered = False
-        """The transport got some of the reply, and may drop it. The kernel drops none while connected."""
+        self._unsent = memoryview(b"")
+        """The end of the reply, which the kernel has not been given."""
         self._trailer = b""
         self._probed_at = -math.inf
         self.begun = False
@@ -218,15 +281,15 @@ class ClientSocket:
         if self._transport is None or self._transport.is_closing():
             return
         if not self.begun:  # Otherwise the kernel would retransmit to a vanished client for 15 minutes.
-            sock = self._transport.get_extra_info("socket")
-            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _PROBES * 1000)
+            _give_up_after(self._transport.get_extra_info("socket"), _PROBES * 1000)
         self.begun = True
         self._transport.write(self._sealed(data))
 
-    def write(self, response: bytes, trailer: bytes = b"") -> bool:
+    def write(self, response: bytes, lease_s: float, trailer: bytes = b"") -> bool:
         """`trailer` follows once the client's end has all of `response`. The connection cannot be reused.
 
         A client that closed with the trailer unread would send a reset in place of its acknowledgement.
+        Nothing may be written to the transport while any of the reply is unsent.
         """
         ensure(not self.written, "A reply was written twice")
         if not (transport := self._open_transport()):
@@ -238,45 +301,51 @@ class ClientSocket:
             return False
         _unsettled[transport] = self._connection = connection
         connection.replies += 1
-        info, start = connection.measure()
+        info, place = connection.measure()
         if info.state != _ESTABLISHED:
             self.release(reset=False)
             return False
-        response = self._sealed(response)
+        self._unsent = memoryview(self._sealed(response))
+        size, start = len(self._unsent), max(place + transport.get_write_buffer_size(), connection.end)
+        self._end = connection.end = start + size
         try:
-            # Directly, because a transport does not tell us when a send fails and no byte has left.
-            sent = 0 if transport.get_write_buffer_size() else _send_for_prompt_ack(connection.sock, response)
-        except BlockingIOError:
-            sent = 0
+            self._send(info, place, lease_s)
         except OSError:
             self.release(reset=False)
             return False
-        self._buffered = sent < len(response)
-        if self._buffered:
-            transport.write(memoryview(response)[sent:])
-        self._size, self._end = len(response), start + len(response)
-        self._trailer = trailer
+        self._size, self._trailer = size, trailer
         return True
+
+    def resume(self, lease_s: float) -> None:
+        assert self._connection is not None
+        with suppress(OSError):  # `progress` shows a connection that has ended, or else no progress.
+            self._send(*self._connection.measure(), lease_s)
+
+    def _send(self, info: _TcpInfo, place: int, lease_s: float) -> None:
+        """Past the transport, which would go on writing with no permission."""
+        assert self._connection is not None
+        if info.state != _CLOSE and place == self._end - len(self._unsent):  # Or other bytes are ahead.
+            self._unsent = self._unsent[self._connection.send(self._unsent, info, place, lease_s) :]
 
     def progress(self) -> Progress:
         """A FIN does not count as closed: its sender may still read, and resets the connection if not."""
         connection = self._connection
         assert connection is not None
-        info, reachable = connection.measure() if self._buffered else (connection.info(), self._end)
+        connection.end_lease(info := connection.info())
         missing = min(self._size, max(0, self._end - info.acknowledged))
-        return Progress(missing, closed=info.state == _CLOSE or reachable < self._end)
+        return Progress(missing, connection.closed(info), len(self._unsent))
 
     def release(self, *, reset: bool) -> bool:
         connection, withheld = self._connection, False
         if connection is None:
             return withheld
         if reset and self.progress().unacknowledged:  # Otherwise it may be serving the next request by now.
-            withheld = connection.stall() and self.progress().unacknowledged > 0
+            withheld = bool(self._unsent) and connection.is_drained()
             connection.reset()
         elif self._trailer and not self.progress().unacknowledged:
             with suppress(OSError):  # The client need not have waited for it.
                 connection.sock.send(self._sealed(self._trailer))
-        self._connection = None
+        self._connection, self._unsent = None, memoryview(b"")
         connection.replies -= 1
         if not connection.replies:
             del _unsettled[connection.transport]

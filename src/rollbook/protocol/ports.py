@@ -161,6 +161,8 @@ class Progress(NamedTuple):
     """Bytes of this reply that the client's end has not acknowledged."""
     closed: bool
     """The client has closed or reset the connection, so that it will take no more."""
+    unsent: int = 0
+    """Those of the unacknowledged bytes that the worker still has. Only `resume` sends them."""
 
 
 class Caller(Protocol):
@@ -181,8 +183,14 @@ class Caller(Protocol):
     def presence(self) -> Presence:
         """What the kernel knows of the client now."""
 
-    def write(self) -> bool:
-        """Start sending the whole reply, unless the client has gone. False means that no byte was sent."""
+    def write(self, lease_s: float) -> bool:
+        """Start sending the reply, unless the client has gone. False means that no byte was sent.
+
+        What this sends leaves the machine within `lease_s` or never, even if the worker dies or freezes.
+        """
+
+    def resume(self, lease_s: float) -> None:
+        """Send as much more of it as there is room for now, on the same terms."""
 
     def progress(self) -> Progress:
         """How the reply has fared since `write`, even if the connection has closed or been reused."""

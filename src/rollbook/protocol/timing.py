@@ -106,9 +106,12 @@ DELAYED_ACK = 0.25
 FRESH_PERMISSION = 2.0
 """An older permission is asked for again. It is below `WORKER_SILENCE`, so that a worker that was frozen
 for long enough to be fenced finds that out before it sends."""
+SEND_LEASE = 3.5
+"""How long after a permission was asked for the kernel may still retransmit what was sent under it. It is far
+enough above `FRESH_PERMISSION` for several retransmissions."""
 CLOCK_RATIO = 1.4
 """How much faster one host's clock may run than another's. The silence of a pause rests on this and on
-`FRESH_PERMISSION`: a checkpoint waits until every fenced worker's permissions have run out."""
+`SEND_LEASE`: a checkpoint waits until every fenced worker's permissions have run out."""
 
 FOLLOW = 0.1
 """How often a worker asks the shards for ended rollouts, while a trainer waits for one."""

@@ -144,14 +144,17 @@ class HttpCaller:
     def presence(self) -> Presence:
         return self.socket.presence()
 
-    def write(self) -> bool:
+    def write(self, lease_s: float) -> bool:
         """A stream that needed no keep-alive has a Content-Length, and so no trailer to leave unread."""
         self.quieten()
         self._lap(meters.REPLY_WAIT)
         body = self._body
         if self.socket.begun:
-            return self.socket.write(_chunk(body), _STREAM_END)
-        return self.socket.write(b"%bContent-Length: %d\r\n\r\n%b" % (self._head, len(body), body))
+            return self.socket.write(_chunk(body), lease_s, _STREAM_END)
+        return self.socket.write(b"%bContent-Length: %d\r\n\r\n%b" % (self._head, len(body), body), lease_s)
+
+    def resume(self, lease_s: float) -> None:
+        self.socket.resume(lease_s)
 
     def progress(self) -> Progress:
         return self.socket.progress()

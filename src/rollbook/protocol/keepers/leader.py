@@ -183,5 +183,5 @@ class Leader(Quorum):
         self._synced.push_within(timing.HEARTBEAT)
         if self._lost_sends != log.book.summary.lost_sends:
             self._lost_sends = log.book.summary.lost_sends
-            self._straggling_until = now() + timing.FRESH_PERMISSION * timing.CLOCK_RATIO
+            self._straggling_until = now() + timing.SEND_LEASE * timing.CLOCK_RATIO
         return log.end - start

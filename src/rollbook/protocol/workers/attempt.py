@@ -21,6 +21,7 @@ from rollbook.protocol.workers.tries import Tries
 
 logger = logging.getLogger(__name__)
 
+_FIRST_LOOK_S = 0.001
 _CAUSES = {TAKEN: "taken", CUT: "cut_off", UNKNOWN: "client_silent"}
 
 
@@ -44,7 +45,7 @@ class Attempt:
         self.id = id
         self.timeline = timeline
         self.answered: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        """Done once the reply has been written, or with the error to answer instead."""
+        """Done once the connection may serve another request, or with the error to answer instead."""
         self.gate_moved = Signal()
         self.unresolved: Link | None = None
         self._told: commands.Generate | None = None
@@ -60,6 +61,8 @@ class Attempt:
         self._error: ApiError | None = None
         self._interruptible: asyncio.Task[object] | None = None
         self._written = False
+        self._permitted_at = -math.inf
+        """When the latest permission was asked for."""
         self._held_up = self._withheld = False
         self._line: Line | None = None
         self._delayed_s = 0.0
@@ -116,10 +119,9 @@ class Attempt:
             await self._check_presence()
         await self._permission(draft)
         # Nothing may come between a fresh permission and the write.
-        if not self._caller.write():
+        if not self._caller.write(self._lease_s):
             raise ClientLeft
         self._written = True
-        resolve(self.answered)
 
     async def _admission(self, arrived: float) -> commands.Answer:
         """Arrive in the ledger at once, in a pause too, and then wait for the gate."""
@@ -216,10 +218,15 @@ class Attempt:
             asked = now()
             await self._record(draft, self._gate.stamp(self.id))
             if now() - asked < timing.FRESH_PERMISSION:
+                self._permitted_at = asked
                 return
             if now() > deadline:
                 raise ApiError(503, "ledger_unavailable", "The ledger is too slow to answer. Try again.")
             draft = None
+
+    @property
+    def _lease_s(self) -> float:
+        return self._permitted_at + timing.SEND_LEASE - now()
 
     async def _record(self, draft: commands.Draft | None, stamp: Stamp | None) -> None:
         record = commands.Record(self._request.rollout, self.id, draft, stamp, self._told if draft else None)
@@ -231,7 +238,7 @@ class Attempt:
         """Watch the socket until the client's end has taken the whole reply, or never will."""
         stamp = self._gate.stamp(self.id)
         assert stamp
-        left, deadline, delay, written = math.inf, 0.0, 0.001, now()
+        left, deadline, delay, written = math.inf, 0.0, _FIRST_LOOK_S, now()
         while (progress := self._caller.progress()).unacknowledged and not progress.closed:
             self._held_up = now() > written + timing.DELAYED_ACK
             # A slow reader may take as long as it likes, unless a checkpoint is waiting for it.
@@ -240,10 +247,29 @@ class Attempt:
                 left, deadline = progress.unacknowledged, now() + timing.CLIENT_SILENCE
             if now() > deadline or self._error:
                 break
+            if not progress.unsent:
+                resolve(self.answered)
+            elif now() - self._permitted_at < timing.FRESH_PERMISSION:
+                self._caller.resume(self._lease_s)
+                if self._caller.progress().unsent < progress.unsent:
+                    delay = _FIRST_LOOK_S
+            else:
+                deadline += await self._renew_permission()
+                continue
             await asyncio.sleep(delay)
             delay = min((1.25 if awaited else 2) * delay, 0.016)
         self._withheld = self._caller.release(reset=bool(progress.unacknowledged))
+        resolve(self.answered)
         return TAKEN if not progress.unacknowledged else CUT if progress.closed or self._withheld else UNKNOWN
+
+    async def _renew_permission(self) -> float:
+        """Returns how long it took, which is not the client's silence."""
+        began = now()
+        try:
+            await self._permission(None)
+        except ApiError as error:
+            self._error = self._error or error
+        return now() - began
 
     def _ask(self, command: commands.Command) -> Awaitable[commands.Answer]:
         return self._ledger.ask(self._shard, command, self.timeline)
