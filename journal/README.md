@@ -7,6 +7,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 
 - [Release before the last vote](release-before-the-last-vote.md)
 - [What TCP shows about a client](what-tcp-shows.md)
+- [Sockets that outlive their worker](lost-workers-sockets.md)
 - [Evidence outranks the socket](evidence.md)
 - [Retries with no key](keyless-retries.md)
 - [Buffered streams](buffered-streams.md)
@@ -27,6 +28,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [Full disks and deletion](full-disks.md)
 - [Verifying](verifying.md)
 - [Archives](archives.md)
+- [Errors that looked like absence, and fencing a prune](absent-or-unreadable.md)
 
 ## Lineage
 

@@ -55,8 +55,8 @@ it, so nothing relies on it: what is left is still cut off until a quote, replay
 ## No room
 
 A client that stops reading a large reply is not silent: it acknowledges what it has and offers no more room. Nothing is
-in flight, and the end of the reply is still in our queue. The worker waits 3 s, stops listening to that socket, checks
-that this is still so, and resets it. The client then cannot have the reply, so the call is cut off and not in doubt.
+in flight, and the worker [still has the end of the reply](lost-workers-sockets.md). It waits 3 s, and resets the
+connection. The client then cannot have the reply, so the call is cut off and not in doubt.
 
 Our first guess was to treat this as silence. With 2% of calls never read, 16 of 19 checkpoints were refused.
 
