@@ -61,3 +61,16 @@ def test_a_reader_that_trickles_past_its_permission_gets_its_reply_before_the_ne
             time.sleep(1.5 * timing.SEND_LEASE / steps)
         assert stream.readline().startswith(b"HTTP/1.1 200")
     agent.wait_for_fate(json.loads(reply)["id"], "delivered")
+
+
+def test_no_more_of_a_reply_leaves_once_its_permission_cannot_be_renewed(own_scene):
+    own, *others = own_scene.cluster.hosts
+    unread, _ = own_scene.agent().being_sent(at=own.workers[0])
+    with ThreadPoolExecutor() as pool:
+        for host in others:
+            host.freeze()
+        time.sleep(timing.FRESH_PERMISSION)
+        done, _ = wait([answer := pool.submit(unread.answer)], timeout=1.5)
+        for host in others:
+            host.thaw()
+    assert not done or isinstance(answer.exception(), ConnectionError | HTTPException)
