@@ -14,6 +14,7 @@ from rollbook.protocol.keepers.keeper import Keeper
 from rollbook.protocol.keepers.quorum import Quorum
 from rollbook.protocol.keepers.watchdog import Watchdog
 from rollbook.protocol.reach import Reach
+from rollbook.protocol.routes import Routes
 from rollbook.protocol.workers import ledger
 from rollbook.protocol.workers.worker import Worker
 from rollbook.sim.network import Firewall
@@ -145,6 +146,55 @@ UNDONE = [
 def test_it_is_caught_with_a_part_of_the_fix_undone(fault, role, undone, symptom):
     failures = (perform(partial(ride_out, fault, role), seed, undone, **SHAPE) for seed in range(1, 41))
     assert any(failure and symptom in failure.message for failure in failures)
+
+
+async def cut_from_some(fault, far, stage):
+    """Only the links between h0 and these hosts have the fault, so h0 may stay in use."""
+    world, cluster, inward = stage.world, stage.cluster, stage.faults._inward
+    stage.faults._inward = lambda inside: frozenset(
+        link for link in inward(inside) if host_of(link[0]) in far
+    )
+    stage.faults._perhaps_with_control = lambda _, undo: undo
+    healthy = stage.workers[1:]
+    cluster.pick_worker = partial(world.random.choice, healthy)
+    await asyncio.sleep(1)
+    heal, began = getattr(stage.faults, fault)("h0/k"), world.now
+    callers = [world.spawn(keep_calling(stage, worker, began + 2 * LASTS_S)) for worker in healthy]
+    while not all(caller.done() for caller in callers):
+        asked = world.now
+        await commit_one(stage, cluster.pick_worker())
+        assert world.now < asked + RIDE_OUT_S, "No checkpoint committed in time."
+        assert world.counts["worker.fenced"] <= 1 and world.counts["shard.takeover"] <= 3, "It flaps."
+        await asyncio.sleep(1)
+    assert max(caller.result() for caller in callers) < began + RIDE_OUT_S, "Calls waited too long."
+    heal()
+    await stage.health()
+
+
+@pytest.mark.parametrize(
+    ("fault", "far", "undone", "symptom"),
+    [
+        (
+            "undialable",
+            "h1 h2 h4",
+            Plant(Watchdog._others_agree, "in witnesses)", "in witnesses[:1])"),
+            "It flaps",
+        ),
+        ("undialable", "h1 h2 h4", Plant(Routes._check, "not answer.obstacle", "False"), "waited too long"),
+        (
+            "large_in",
+            "h3",
+            Plant(Routes._prolong, "not await self._network.knock(peer)", "True"),
+            "waited too long",
+        ),
+        ("large_out", "h1 h2", Plant(Candidate._survey, "bytes(FULL_PACKET_BYTES)", 'b""'), "It flaps"),
+    ],
+)
+def test_a_cut_from_only_some_hosts_is_ridden_out(fault, far, undone, symptom):
+    run = partial(perform, partial(cut_from_some, fault, far.split()), hosts=5, **SHAPE)
+    for seed in range(1, 4):
+        assert run(seed) is None, f"seed {seed}"
+    assert any(symptom in str(run(seed, undone)) for seed in range(1, 21))
 
 
 async def nobody_stands_aside(stage, seconds, names=None):

@@ -202,6 +202,7 @@ class Survey(Message):
 
     shard: int
     term: int = 0
+    padding: bytes = b""
 
 
 class Fetch(Message):

@@ -33,12 +33,15 @@ class Routes:
         self._crew = crew
         self._checked = Signal()
         self._routes: dict[str, _Route] = {}
+        self._turns: dict[str, int] = {}
         self._answered: dict[str, float] = {}
 
     def third_keepers(self, peer: str) -> list[str]:
-        """A few keepers that are on neither this host nor the peer's."""
+        """A few keepers that are on neither this host nor the peer's. Each comes first in turn."""
         hosts = [host for host in self._view.run.hosts if host not in (self._host, host_of(peer))]
-        return [keeper_name(host) for host in self._random.sample(hosts, min(_ASKED_AT_ONCE, len(hosts)))]
+        turn = self._turns[peer] = self._turns.get(peer, self._random.getrandbits(16)) + 1
+        count = min(_ASKED_AT_ONCE, len(hosts))
+        return [keeper_name(hosts[(turn + step) % len(hosts)]) for step in range(count)]
 
     def _via(self, peer: str) -> str | None:
         route = self._routes.get(host_of(peer))
@@ -62,14 +65,15 @@ class Routes:
                 return reply
         except Unreachable:
             pass
+        silent = now() - asked > timing.PING_REPLY / 2
         if self._answered.get(peer, asked) > (asked + now()) / 2:
             return None  # It is only busy, and a detour would make a second keeper carry its rows.
         host = host_of(peer)
         route = self._routes.get(host)
         # Many requests fail together, and only the first of them changes the route.
         if host != self._host and (not route or route.since <= asked):
-            self._reroute(peer, silent=now() - asked > timing.PING_REPLY / 2)
-        if self._via(peer) and now() - asked > timing.PING_REPLY / 2:
+            self._reroute(peer, silent=silent)
+        if silent and self._via(peer):
             await self._checked.until(lambda: self._routes[host].checked, timing.PING)
         return None
 

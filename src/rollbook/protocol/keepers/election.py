@@ -21,7 +21,7 @@ from rollbook.protocol.keepers.membership import tend_copies
 from rollbook.protocol.keepers.reading import CHUNK_BYTES
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.messages import Fetch, Fetched, Survey
-from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.ports import FULL_PACKET_BYTES, ControlUnavailable
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import Signal, ask, now
 
@@ -122,7 +122,8 @@ class Candidate:
         progress = Signal()
 
         async def query(host: str) -> None:
-            survey = Survey(self._replica.shard, term)
+            # A copy that this host's large packets do not reach would be no use to it as a follower.
+            survey = Survey(self._replica.shard, term, bytes(FULL_PACKET_BYTES))
             reply = await ask(
                 process.network, keeper_name(host), survey, timing.PEER if term else timing.SURVEY
             )
