@@ -124,6 +124,20 @@ async def test_either_engine_is_seen_to_be_paused(sglang, pause):
         member.server.close()
 
 
+@pytest.mark.parametrize(("status", "sound"), [(200, True), (404, True), (401, False), (502, False)])
+async def test_a_server_that_would_turn_every_call_away_is_failing(status, sound):
+    async def models(_):
+        return web.Response(status=status)
+
+    app = web.Application()
+    app.router.add_get("/v1/models", models)
+    async with serving(app) as port:
+        member = member_at(port)
+        found = await member.probe.ping()
+        assert found is True if sound else found[0] == "failing"
+        member.server.close()
+
+
 async def test_an_engine_with_no_check_of_its_own_is_asked_for_one_token(start_engine):
     engine = await start_engine()
     engine.script = [web.Response(status=500), web.Response(status=503)]

@@ -34,7 +34,7 @@ def test_a_default_cluster_keeps_its_secrets(tmp_path, monkeypatch, control):
     seen = []
 
     async def refuse(request):
-        seen.append(f"{request.path_qs} {dict(request.headers)} {await request.text()}")
+        seen.append(f"{request.method} {request.path_qs} {dict(request.headers)} {await request.text()}")
         said = f"Incorrect API key: {request.headers['Authorization']}"
         return web.json_response({"error": {"message": said}}, status=401)
 
@@ -55,7 +55,10 @@ def test_a_default_cluster_keeps_its_secrets(tmp_path, monkeypatch, control):
             for mistake in "\r", "\x01", "x" * 9000:  # As from a file with Windows line ends, say.
                 request = f"GET /v1/status HTTP/1.1\r\nAuthorization: Bearer {secret}{mistake}\r\n\r\n"
                 assert b" 400 " in send_raw(cluster.next_worker(), request)
-        assert len(seen) == len(answers) and all(UPSTREAM_KEY in request for request in seen)
+        posts = sum(method == "POST" for method, _ in MODEL_ROUTES)  # The health checks are GETs too.
+        assert sum(request.startswith("POST") for request in seen) == 2 * posts
+        assert all(b"Incorrect API key" in answer.body for answer in answers)
+        assert all(UPSTREAM_KEY in request for request in seen)
         assert not any(key in request or cluster.token in request for request in seen)
         answers += cluster.get("/v1/status"), cluster.get("/metrics"), cluster.get("/v1/calls")
 

@@ -209,7 +209,7 @@ async def calls_do_not_pile_up_at_a_stalled_shard(stage):
     await stage.call(worker)
 
 
-@script(Plant(Attempt._admission, "is Presence.GONE", "is None"), "call_abandoned", generate_s=2)
+@script(Plant(Attempt._arrive, "is Presence.GONE", "is None"), "call_abandoned", generate_s=2)
 async def a_dead_original_arrives_after_its_retry(stage):
     prompt = stage.fleet.first_prompt()._replace(key=b"key")
     thaw = stage.faults.freeze(stage.workers[0])

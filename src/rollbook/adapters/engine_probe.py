@@ -43,6 +43,8 @@ class EngineProbe:
             return "failing", "does not finish its answers"
         if status >= 500 and status != 501:  # As from a proxy with nothing behind it.
             return "failing", f"answers {status}"
+        if status == 401:
+            return "failing", "answers 401, so its API key is missing or wrong"
         self._model = first_model(listing) or self._model
         return True
 
