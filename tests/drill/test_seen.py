@@ -209,3 +209,17 @@ def test_a_checkpoints_samples_go_by_the_evidence_at_its_close(trained, violatio
     story.tell("finish", "c")
     story.samples(trained, checkpoint="c")
     assert story.violations() == violations
+
+
+def test_a_reply_that_only_a_proxy_took_is_not_judged_by_its_replay_after_a_restore():
+    story = Story()
+    story.record.start.settings["proxy"] = {"program": "nginx", "hides": True}
+    story.call("a")
+    gone = story.call("b", "a", read=False, left="close")
+    gone.call = None
+    story.checkpoint()
+    story.samples("a:quoted b:socket")
+    story.restore("a")
+    story.call("b", "a")
+    story.samples("a:quoted b:socket")
+    assert not story.violations()

@@ -33,6 +33,7 @@ class Parsed(Protocol):
 
 T = TypeVar("T")
 R = TypeVar("R", bound=Parsed)
+Decode = Callable[[bytes], Any]
 
 PROBE_EVERY_S = 0.5
 SILENT_AFTER_S = 2.0
@@ -50,7 +51,9 @@ _WORTH_RETRYING = (_NotNow, aiohttp.ClientError, OSError)
 
 
 class Transport:
-    def __init__(self, cluster: Cluster, timeout_s: float) -> None:
+    def __init__(self, cluster: Cluster, timeout_s: float, decode: Decode = msgspec.json.decode) -> None:
+        """`decode` takes a line of a listing."""
+        self._decode = decode
         self._cluster = cluster
         self._timeout_s = timeout_s
         self._preferred = 0
@@ -79,7 +82,7 @@ class Transport:
         async def read(worker: str) -> tuple[list[R], dict[str, Any]]:
             end: dict[str, Any] = {}
             async with aclosing(
-                _read_listing(await self._send(session, "GET", worker + path, None), end)
+                _read_listing(await self._send(session, "GET", worker + path, None), end, self._decode)
             ) as batches:
                 return [parse(row, each) async for batch in batches for each in batch], end
 
@@ -91,7 +94,7 @@ class Transport:
         method, data = ("GET", None) if body is None else ("POST", msgspec.json.encode(body))
 
         async def begin(worker: str) -> tuple[list[Any], AsyncGenerator[list[Any], None]]:
-            batches = _read_listing(await self._send(session, method, worker + path, data), {})
+            batches = _read_listing(await self._send(session, method, worker + path, data), {}, self._decode)
             return await anext(batches, []), batches
 
         async with _session(self._cluster) as session:
@@ -232,7 +235,7 @@ async def _read_answer(response: aiohttp.ClientResponse) -> Any:
 
 
 async def _read_listing(
-    response: aiohttp.ClientResponse, end: dict[str, Any]
+    response: aiohttp.ClientResponse, end: dict[str, Any], decode: Decode
 ) -> AsyncGenerator[list[Any], None]:
     """The last line's fields go in `end`."""
     async with response:
@@ -242,7 +245,7 @@ async def _read_listing(
         async for lines in _lines(response):
             rows: list[Any] = []
             for line in lines:
-                match _decode_line(line):
+                match _decode_line(line, decode):
                     case {"end": True, "count": promised} as last:
                         end.update(last)
                         if promised != count + len(rows):
@@ -272,9 +275,9 @@ async def _lines(response: aiohttp.ClientResponse) -> AsyncIterator[list[bytes]]
         yield [last]
 
 
-def _decode_line(line: bytes) -> Any:
+def _decode_line(line: bytes, decode: Decode) -> Any:
     try:
-        return msgspec.json.decode(line)
+        return decode(line)
     except ValueError:
         pass
     try:  # Several times slower, but it takes an infinite logprob and a lone surrogate.

@@ -8,10 +8,12 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, Self
 
+import msgspec
+
 from rollbook.client import Sample
 from rollbook.client.cluster import Cluster
 from rollbook.client.transport import Listing, Transport
-from rollbook.drill.readings import few_at_a_time, insist
+from rollbook.drill.readings import ROLLOUTS_AT_ONCE, few_at_a_time, insist
 from rollbook.drill.record import Account, Pause, Row, SampleDigest, Samples, TrainedRun, digest
 from rollbook.drill.settings import Settings
 
@@ -21,12 +23,17 @@ share of the rollouts, unless the settings ask for all."""
 CHECKPOINTS_KB = 4_000_000
 """A checkpoint's samples can only be read whole. Beyond this much text, those of older ones are not read."""
 TIMEOUT_S = 60.0
+_BULKY = ("token_ids", "logprobs")
+
+
+def _decode(line: bytes) -> dict[str, Any]:
+    """Most samples are wanted only for what they train on, so their longest arrays stay as text."""
+    fields = msgspec.json.decode(line, type=dict[str, msgspec.Raw])
+    return {name: text if name in _BULKY else msgspec.json.decode(text) for name, text in fields.items()}
 
 
 @dataclass
 class _Line:
-    """A sample as it came. Most are wanted only for their spans, and arrays would take longer to make."""
-
     json: dict[str, Any]
 
     @classmethod
@@ -39,13 +46,14 @@ class _Line:
         return [(span["call"], span.get("proof")) for span in spans]
 
     def digest(self) -> SampleDigest:
-        return digest_of(Sample.from_json(self.json))
+        arrays = {name: msgspec.json.decode(self.json[name]) for name in _BULKY}
+        return digest_of(Sample.from_json(self.json | arrays))
 
 
 class SampleReader:
     def __init__(self, run: str, target: Cluster, settings: Settings) -> None:
         self._prefix, self._settings = f"{run}-", settings
-        self._transport = Transport(target, TIMEOUT_S)
+        self._transport = Transport(target, TIMEOUT_S, _decode)
         self._mean_kb = (settings.profile.first_kb + settings.profile.last_kb) / 2
         self._chosen: set[str] = set()
         self._rollouts = 0
@@ -70,7 +78,7 @@ class SampleReader:
                 found.rollouts[rollout] = [line.digest() for line in lines]
 
         wanted = sorted(chosen if most_kb or settings.most_samples else calls)
-        await few_at_a_time([partial(read, rollout) for rollout in wanted], 4)
+        await few_at_a_time([partial(read, rollout) for rollout in wanted], ROLLOUTS_AT_ONCE)
         return found
 
     async def of_checkpoints(self, committed: list[Pause]) -> list[Samples]:

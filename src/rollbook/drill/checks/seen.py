@@ -48,10 +48,15 @@ class _Rollout:
         self._name, self._told, self._moment, self._verdict, self._where = name, told, moment, verdict, where
         self._history, self._rows = moment.history, rows
         self._delivered = [row.id for row in rows if row.fate == "delivered"]
+        receipts = filter(None, map(self._history.first_receipt.get, self._delivered))
         self._made = {
-            call: made for call in self._delivered if (made := self._history.first_receipt.get(call))
+            made.call: made
+            for made in receipts
+            if made.call
+            and made.timeline in moment.timelines
+            and made.call not in self._history.base(made.timeline)
         }
-        """Behind a proxy, a delivered call may have reached no socket of the drill's."""
+        """The request that made each. Behind a proxy, a call may reach a socket only later, or never."""
         self._trained = Counter(call for call, _ in told.trained) if told else Counter[str]()
         self._reasons = told.left_out if told else {}
         self._attempts = moment.attempts(name)
