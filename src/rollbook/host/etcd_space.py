@@ -6,7 +6,6 @@ afresh, and the alarm is cleared. A member whose file is still too large raises 
 
 import logging
 import math
-from contextlib import suppress
 
 from rollbook.adapters.etcd_peers import ASK_LIMIT_S, CHANGE_LIMIT_S, Peers
 from rollbook.core.limits import MIB
@@ -34,9 +33,11 @@ class Space:
             return
         self._resting_until = now() + REST_S
         log.warning("etcd has reached its quota at %d MiB. Making room.", int(before["dbSize"]) // MIB)
-        with suppress(ControlUnavailable):  # Another member may just have done it. The size tells.
+        try:
             history = {"revision": before["header"]["revision"], "physical": True}
             await post(url, "kv/compaction", history, REWRITE_LIMIT_S)
+        except ControlUnavailable as error:
+            log.info("etcd's history was not dropped, perhaps because that has just been done: %s", error)
         await post(url, "maintenance/defragment", {}, REWRITE_LIMIT_S)
         # One may name a member that has since been replaced.
         for each in (await post(url, "maintenance/alarm", {}, CHANGE_LIMIT_S)).get("alarms", []):

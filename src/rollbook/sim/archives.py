@@ -12,6 +12,7 @@ from rollbook.core.cluster.run import Checkpoint, whole
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control import records
 from rollbook.protocol.control.coordinator import Coordinator
+from rollbook.protocol.control.metadata import Metadata
 from rollbook.protocol.control.retention import CheckpointDeleter
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.workers.session import Session
@@ -129,7 +130,9 @@ class Archives:
 
         async def load(worker: Worker, _: Session) -> Checkpoint:
             self._loading.append(asyncio.current_task())
-            return await Loader(worker).load(pause.name, location, at_once)
+            loaded = await Loader(worker).load(pause.name, location, at_once)
+            await Metadata(worker).fill(loaded)  # It raises unless the shards have what the digest says.
+            return loaded
 
         with suppress(Gone):
             what = f"load {'whole' if at_once else 'live first'} from {location}"

@@ -48,7 +48,7 @@ class Fold:
         book = self.book
         cards = book.shelf.cards(None, _ALL)
         needed = [card.record for card in cards] + [row for each in self.rollouts() for row in each.rows()]
-        for stored in needed:
+        for stored in [*needed, *book.summary.pieces.values()]:
             if stored.entry < book.summary.start or crc32(self.read(stored)) != stored.crc:
                 return f"needs {stored}, which the log from {book.summary.start} on lacks"
         if lost := [rollout for rollout, position in self._graves.items() if position < book.summary.start]:
@@ -56,7 +56,7 @@ class Fold:
         if not book.summary.pinned and any(card.pin or upkeep.suspect(book, card) for card in cards):
             return "has cards to sweep, and says that it has none"
         live = sum(card.size for card in cards) + sum(each.size for each in book.rollouts.values())
-        live += sum(map(graves.size_of, book.shelf.graves("", _ALL)))
+        live += sum(map(graves.size_of, book.shelf.graves("", _ALL))) + book.summary.piece_bytes
         if live != book.summary.live_bytes:
             return f"counts {book.summary.live_bytes} live bytes, and has {live}"
         return None
@@ -73,6 +73,7 @@ def _contents(book: Book) -> dict[str, object]:
     shelf = book.shelf
     return {
         "summary": book.summary,
+        "order of pieces": list(book.summary.pieces),
         "unsettled calls": book.unsettled,
         "cards": shelf.cards(None, _ALL),
         "graves": shelf.graves("", _ALL),

@@ -14,6 +14,7 @@ from rollbook.core.errors import ApiError
 from rollbook.protocol.control import records, restoring
 from rollbook.protocol.control.coordinator import Coordinator, NotReached
 from rollbook.protocol.control.harvest import Harvest, Places
+from rollbook.protocol.control.metadata import Metadata
 from rollbook.protocol.control.retention import CheckpointDeleter, RolloutDeleter
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.ports import ControlUnavailable
@@ -55,6 +56,7 @@ class Requests:
         self._history = world.history
         self.timeline = 1
         """0 while a restore is under way."""
+        self._metadata: dict[int, list[bytes]] = {}
         self._places: dict[int, Places] = {}
 
     async def ask(self, what: str, work: Work[T], gone: Callable[[], bool] = bool) -> T:
@@ -142,9 +144,14 @@ class Requests:
         pause = self._history.pauses[epoch]
         pause.without += without
         pause.commit_asked_at = min(pause.commit_asked_at, self._world.now)
-        return await self._coordinate(
-            f"commit {name} {epoch} without {without}", name, lambda c: c.commit(name, epoch, b"{}", without)
-        )
+        sent = self._metadata.setdefault(epoch, [])
+
+        def commit(coordinator: Coordinator) -> Awaitable[Checkpoint]:
+            """Each try has other metadata, of which one must win whole."""
+            sent.append(b'"%b"' % (f"{epoch}/{len(sent)} ".encode() * (1 + 5 * (epoch % 4))))
+            return coordinator.commit(name, epoch, sent[-1], without)
+
+        return await self._coordinate(f"commit {name} {epoch} without {without}", name, commit)
 
     async def abort(self, name: str, epoch: int) -> Checkpoint:
         return await self._coordinate(f"abort {name} {epoch}", name, lambda c: c.abort(name, epoch))
@@ -249,6 +256,14 @@ class Requests:
                 await read("samples", lambda s: checkpoint_samples(s, checkpoint)),
             )
             live.check_reading(self._world, pause, contents)
+            filled = await self.ask(
+                f"metadata of {pause.name}",
+                lambda worker, _: Metadata(worker).fill(checkpoint),
+                lambda: pause.deleted_at < NEVER,
+            )
+            self._world.counts["checkpoint.attachment_read"] += bool(checkpoint.attached)
+            if filled.metadata not in self._metadata.get(checkpoint.epoch, [filled.metadata]):
+                self._world.fail("immutable", f"{pause.name} has metadata that no commit of it had.")
 
     async def read_samples(self, rollout: str | None) -> None:
         """Of the live run."""

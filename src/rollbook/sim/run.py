@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 from unittest.mock import patch
 
 from rollbook.archive import files, loader, parts
+from rollbook.core.cluster import metadata
 from rollbook.core.shard import lookup, queries, summary, upkeep
 from rollbook.protocol import timing
 from rollbook.protocol.keepers import dock, election, janitor, log, reading
@@ -34,6 +35,8 @@ _SMALL_BUFFERS = (
     (queries, "PAGE_CALLS", 25),
 )
 _CHURNING = (
+    (metadata, "INLINE_BYTES", 20),
+    (metadata, "PIECE_BYTES", 25),
     (janitor, "SEGMENT_BYTES", 1500),
     (janitor, "SEGMENT_SNAPSHOTS", 3),
     (janitor, "STEP_BYTES", 200),

@@ -1,6 +1,7 @@
 """Checks that are made at the moment that a client or a trainer sees something."""
 
 from collections.abc import Iterable
+from hashlib import sha256
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
@@ -177,10 +178,17 @@ def _difference(old: Any, new: Any) -> str:
     return f"{key} was {old.get(key)}, and is {new.get(key)}."
 
 
+def _by_digest(checkpoint: Checkpoint) -> Checkpoint:
+    """Two simulated clusters may differ in how much metadata they keep in a record."""
+    digest = checkpoint.attached.digest if checkpoint.attached else sha256(checkpoint.metadata).digest()[:16]
+    return replace(checkpoint, metadata=digest, attached=None)
+
+
 def check_loaded(world: World, pause: Pause, loaded: Checkpoint, *, whole: bool) -> None:
     saved = pause.committed
     assert saved
-    same = replace(loaded, cuts=saved.cuts, loaded_from=None, loaded_after=0, rest=None) == saved
+    as_saved = replace(loaded, cuts=saved.cuts, loaded_from=None, loaded_after=0, rest=None)
+    same = _by_digest(as_saved) == _by_digest(saved)
     if not same or (whole and loaded.rest):
         world.fail("archive", f"{saved} was saved, and {loaded} is loaded.")
 
