@@ -109,3 +109,15 @@ def test_endless_replays_and_refusals_leave_a_bounded_record_and_an_open_replay_
         sizes.append(len(record_of(shard.book.rollouts["r"])))
     assert sizes[-1] == sizes[20]
     assert shard.record("slow", Stamp(1)) == Done()
+
+
+def test_more_replays_may_be_open_at_once_than_requests_are_remembered(shard, monkeypatch):
+    monkeypatch.setattr(limits, "REMEMBERED_REQUESTS", 2)
+    for request in "abcd":
+        shard.send(request, Stamp(1), CUT, request)
+    for request in "abcd":
+        assert isinstance(shard.arrive(f"{request}-again", request), commands.Replay)
+    for request in "abcd":
+        assert shard.record(f"{request}-again", Stamp(1)) == Done()
+        shard.settle(f"{request}-again", TAKEN)
+    assert shard.checkpoint() == dict.fromkeys("abcd", "delivered")

@@ -67,7 +67,10 @@ class Branch:
     def note_attempt(self, attempt: str, call: str | None) -> None:
         self.other_attempts[attempt] = call
         if len(self.other_attempts) > limits.REMEMBERED_REQUESTS:
-            del self.other_attempts[next(each for each in self.other_attempts if not self.claimed_by(each))]
+            # Replays have no limit of their own, so every one of these may still have its claim.
+            over = (each for each in self.other_attempts if each != attempt and not self.claimed_by(each))
+            if oldest := next(over, None):
+                del self.other_attempts[oldest]
 
     def claimed_by(self, attempt: str) -> Call | None:
         """The call that `attempt` has the claim on, unless it has lost it."""
