@@ -27,7 +27,7 @@ old agent may be running beside the new one. So it keeps 4 bytes of each reply's
 that rollout's requests that match nothing else, so a false 410 has a chance of about one in 65 million for each of those.
 
 The index must be something that the log can make again. Before compaction drops the oldest grave's segment, the leader reads them all from its index and
-appends them, 500 at a time. A copy that has them already writes nothing.
+appends them, 500 or 512 KiB at a time. A copy that has them already writes nothing.
 
 ## What it costs
 

@@ -121,6 +121,29 @@ def test_a_deleted_rollout_leaves_a_grave_that_follows_the_timelines():
     assert ask_after(story, "r", None) == "rollout_ended"
 
 
+@pytest.mark.parametrize(("most", "most_bytes"), [(5, 10**6), (10**6, 5 * 40)])
+def test_graves_are_copied_forward_in_steps_of_bounded_number_and_size(most, most_bytes):
+    story, names = Story(), [f"r{n:02}" for n in range(70)]
+    for name in names:
+        for _ in range(10):
+            story.call(name)
+        story.finish(name)
+        story.ask(commands.Delete(name, story.epoch, decided=story.epoch))
+    story.shelve()
+    steps, after = [], ""
+
+    def copy(decision):
+        last = upkeep.rebury(decision, after, most, most_bytes, since=7)
+        steps.append([grave.rollout for grave in decision.facts[0].graves])
+        return last
+
+    while after is not None:
+        assert story.book.summary.graves_from != 7
+        after = story.decide(copy)
+    assert steps == [names[at : at + 5] for at in range(0, 75, 5)]
+    assert story.book.summary.graves_from == 7
+
+
 def test_a_discarded_reply_is_known_after_every_earlier_checkpoint_has_gone():
     story = Story()
     scope = story.checkpoint()

@@ -6,6 +6,7 @@ while first, which makes a late repeat of its request harmless.
 """
 
 from collections.abc import Iterator
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -24,6 +25,8 @@ TOMBSTONE_ROLLOUTS = 1000
 """That while lasts until the shard has seen this many more rollouts."""
 _CARD_BYTES = 160
 """With the id three times, what moving a record adds. If that were waste, moving might never end."""
+_GRAVES_READ = 32
+"""At a time. The grave of the longest rollout has 400 KB."""
 
 Seal = tuple[int, int]
 """A timeline and an epoch."""
@@ -92,11 +95,21 @@ def _grave(book: Book, rollout: Rollout) -> facts.Grave:
     return graves.grave_of(rollout, {t for t in rollout.branches if book.summary.timelines[t].dormant})
 
 
-def rebury(decision: Entry, after: str, most: int, since: int) -> str | None:
+def rebury(decision: Entry, after: str, most: int, most_bytes: int, since: int) -> str | None:
     """Copy the next graves, in a pass that began at position `since`. Returns the last, if any."""
-    page = decision.book.shelf.graves(after, most)
+    page, size = list[facts.Grave](), 0
+    for grave in islice(_graves_after(decision.book, after), most):
+        page.append(grave)
+        if (size := size + len(grave.echoes)) >= most_bytes:
+            break
     decision.add(facts.Reburied(page, None if page else since))
     return page[-1].rollout if page else None
+
+
+def _graves_after(book: Book, after: str) -> Iterator[facts.Grave]:
+    while page := book.shelf.graves(after, _GRAVES_READ):
+        yield from page
+        after = page[-1].rollout
 
 
 def strike(decision: Entry, id: str, epoch: int) -> None:

@@ -289,9 +289,9 @@ class Janitor:
 
     async def _rebury(self) -> None:
         after: str | None = ""
-        since = self._log.end
+        rebury = partial(upkeep.rebury, most=STEP_GRAVES, most_bytes=STEP_BYTES, since=self._log.end)
         while after is not None:
-            after = await self._step(partial(upkeep.rebury, after=after, most=STEP_GRAVES, since=since))
+            after = await self._step(partial(rebury, after=after))
             await self._roll()
 
     async def _relocate(self, ids: list[str]) -> None:
