@@ -2,6 +2,7 @@
 FROM python:3.11-slim-bookworm
 RUN apt-get update && apt-get install -y --no-install-recommends etcd-server && rm -rf /var/lib/apt/lists/*
 COPY pyproject.toml README.md LICENSE /source/
+COPY native /source/native
 COPY src /source/src
 COPY examples/proxies /source/examples/proxies
 RUN pip install --no-cache-dir /source

@@ -2,17 +2,19 @@
 
 import json
 import random
+from hashlib import sha256
 
 import pytest
 
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
-from rollbook.wire import rows, transcript
+from rollbook.wire import rows, scanning, transcript
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.chat_dialect import Chat
 from rollbook.wire.jsontext import dumps, loads
 from rollbook.wire.messages import Messages
 from rollbook.wire.transcript import Bookmarks, Place
+from tests.wire import corpus
 from tests.wire.samples import assistant, call, generation, result, understood, user
 
 TOOL = {"type": "function", "function": {"name": "run", "parameters": {"properties": {"n": {"default": 1}}}}}
@@ -47,6 +49,17 @@ def test_the_fingerprint_is_the_one_that_ledgers_hold():
     _, chat = understood(Chat, {"model": "m", "messages": [user("Hi é"), said, result("a", "ok")]})
     assert chat.fingerprint.request.hex().startswith("97de476af1f4e719b95691e72e127b88")
     assert chat.fingerprint.steps.hex() == "540754b7a975df8cc10961057d5e91745faa5fd4"
+
+
+def test_a_generated_corpus_is_read_as_release_0_2_0_read_it():
+    taken = "".join(line for line in corpus.lines(range(150)) if " 200 " in line)
+    assert sha256(taken.encode()).hexdigest()[:16] == "1de5ce46d644afaf"
+
+
+def test_the_scanner_changes_no_result_and_no_error(monkeypatch):
+    scanned = list(corpus.lines(range(200, 300)))
+    monkeypatch.setattr(scanning.ListField, "start", lambda *_: int("no list"))
+    assert scanned == list(corpus.lines(range(200, 300)))
 
 
 @pytest.mark.parametrize("seed", range(40))

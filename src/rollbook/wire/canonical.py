@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from rollbook.core.lineage import STEP_BYTES, Fingerprint, Mark, step
 from rollbook.text import utf8
-from rollbook.wire.jsontext import dumps, loads, respell
+from rollbook.wire.jsontext import Text, dumps, loads, respell
 
 _VERSION = b"rollbook canonical form 1"
 _TIE_BREAK_BYTES = 16
@@ -27,6 +27,9 @@ class Attachment(Struct, frozen=True, gc=False):
     value: Any
 
 
+Part = str | Text | Attachment
+
+
 class ToolCall(Struct, frozen=True, gc=False):
     id: str
     name: str
@@ -35,9 +38,9 @@ class ToolCall(Struct, frozen=True, gc=False):
 
 class Turn(Struct, frozen=True, gc=False):
     role: str
-    parts: tuple[str | Attachment, ...] = ()
+    parts: tuple[Part, ...] = ()
     speaker: str = ""
-    reasoning: str = ""
+    reasoning: str | Text = ""
     calls: tuple[ToolCall, ...] = ()
     answers: str | None = None
     """For a tool's result, the id of its call."""
@@ -72,20 +75,26 @@ def _arguments(text: str, defaults: Mapping[str, bytes] | None) -> bytes:
         return _field(b"X", utf8(text))  # Models do write arguments that are not JSON.
 
 
-def _content(parts: Sequence[str | Attachment]) -> bytes:
-    """Adjacent pieces of text count as one."""
-    if len(parts) == 1 and isinstance(parts[0], str):
-        return _field(b"T", utf8(parts[0]))
+def _bytes(text: str | Text) -> bytes:
+    return utf8(text) if isinstance(text, str) else text.utf8
+
+
+def _is_blank(part: Part) -> bool:
+    return not isinstance(part, Attachment) and (not part or part.isspace())
+
+
+def _content(parts: Sequence[Part]) -> tuple[bytes, bytes]:
+    """The fields as far as the last attachment, and the text after it. Adjacent texts count as one."""
     fields: list[bytes] = []
-    text: list[str] = []
+    text: list[bytes] = []
     for part in parts:
-        if isinstance(part, str):
-            text.append(part)
-        else:
-            fields += _field(b"T", utf8("".join(text))), _field(b"K", utf8(part.kind))
+        if isinstance(part, Attachment):
+            fields += _field(b"T", b"".join(text)), _field(b"K", utf8(part.kind))
             fields.append(_field(b"V", spelling(part.value)))
             text = []
-    return b"".join([*fields, _field(b"T", utf8("".join(text)))])
+        else:
+            text.append(_bytes(part))
+    return b"".join(fields), b"".join(text)
 
 
 class History:
@@ -157,11 +166,11 @@ class History:
                 "assistant",
                 tuple(part for piece in pieces for part in piece.parts),
                 turn.speaker,
-                "".join(piece.reasoning for piece in pieces),
+                "".join(str(piece.reasoning) for piece in pieces),
                 tuple(call for piece in pieces for call in piece.calls),
             )
         self._feed(turn)
-        reasoning = sha256(utf8(turn.reasoning)).digest()[:_TIE_BREAK_BYTES] if turn.reasoning else b""
+        reasoning = sha256(_bytes(turn.reasoning)).digest()[:_TIE_BREAK_BYTES] if turn.reasoning else b""
         self._thoughts.update(_field(b"%d/" % self._turn_count, reasoning))
         self._quote = Mark(self._chain.digest(), self._ids.digest()[:_TIE_BREAK_BYTES], reasoning)
 
@@ -175,8 +184,10 @@ class History:
             position = self._positions.get(turn.answers)
             feed(_field(b"U", utf8(turn.answers)) if position is None else _field(b"P", b"%d" % position))
         # Models may write blank lines before a tool call, and Anthropic's clients drop such a block.
-        blank = turn.calls and all(isinstance(part, str) and not part.strip() for part in turn.parts)
-        feed(_content(() if blank else turn.parts))
+        blank = turn.calls and all(map(_is_blank, turn.parts))
+        fields, text = _content(() if blank else turn.parts)
+        feed(b"%bT%d:" % (fields, len(text)))
+        feed(text)
         for call in turn.calls:
             feed(_field(b"C", utf8(call.name)) + _arguments(call.arguments, self._defaults.get(call.name)))
             self._ids.update(_field(b"I", utf8(call.id)))

@@ -107,7 +107,7 @@ def history_in(line: Sequence[bytes]) -> list[Json]:
     return messages[1:] if request.get(INSTRUCTED) else messages
 
 
-def _with_messages(rest: bytes, messages: bytes | Raw) -> bytes:
+def _with_messages(rest: bytes, messages: bytes | memoryview) -> bytes:
     return b"".join((rest[:-1], b',"messages":', messages, b"}"))
 
 

@@ -6,27 +6,38 @@ from hashlib import sha256
 from typing import Any
 
 from rollbook.core.limits import MIB
-from rollbook.wire.canonical import Attachment, ToolCall, Tools, Turn, spelling
-from rollbook.wire.fields import Malformed, string, without_blanks
-from rollbook.wire.jsontext import dumps, loads
+from rollbook.wire.canonical import Attachment, Part, ToolCall, Tools, Turn, spelling
+from rollbook.wire.fields import Malformed, prose, string, without_blanks
+from rollbook.wire.jsontext import Text, dumps, loads
+from rollbook.wire.scanning import Places
 
 # Claude Code starts its system prompt with this. It is for the provider, and may differ in every request.
-_BILLING_LINE = re.compile(r"x-anthropic-billing-header:(?: *[\w-]+=[^;\s]*;?)* *\n*")
+_BILLING_NAME = "x-anthropic-billing-header:"
+_BILLING_LINE = re.compile(_BILLING_NAME + r"(?: *[\w-]+=[^;\s]*;?)* *\n*")
+
+PROSE: Places = {"content": {"text": {}}, "reasoning": {}, "reasoning_content": {}}
+"""Where `turn_of` takes a `Text` for a string."""
 
 
 def without_billing_line(messages: list[Any]) -> list[Any]:
     """The engine must not see the line either, or no prompt would extend its parent's."""
     match messages[0]:
-        case {"role": "system" | "developer", "content": str(text)} if line := _BILLING_LINE.match(text):
-            rest: Any = text[line.end() :]
-        case {"role": "system" | "developer", "content": [{"text": str(text)} as first, *rest]} if (
-            line := _BILLING_LINE.match(text)
+        case {"role": "system" | "developer", "content": text} if line := _billing_line(text):
+            rest: Any = line.string[line.end() :]
+        case {"role": "system" | "developer", "content": [{"text": text} as first, *rest]} if (
+            line := _billing_line(text)
         ):
-            if text[line.end() :]:
-                rest = [first | {"text": text[line.end() :]}, *rest]
+            if after := line.string[line.end() :]:
+                rest = [first | {"text": after}, *rest]
         case _:
             return messages
     return [messages[0] | {"content": rest}, *messages[1:]] if rest or len(messages) == 1 else messages[1:]
+
+
+def _billing_line(text: object) -> re.Match[str] | None:
+    if isinstance(text, Text) and text.utf8.startswith(_BILLING_NAME.encode()):
+        text = str(text)
+    return _BILLING_LINE.match(text) if isinstance(text, str) else None
 
 
 def turn_of(message: Any) -> Turn:
@@ -37,7 +48,7 @@ def turn_of(message: Any) -> Turn:
     if not role:
         raise Malformed("needs a `role`")
     content = message.get("content")
-    parts, thinking = ((content,), "") if isinstance(content, str) else _blocks(content)
+    parts, thinking = ((content,), "") if isinstance(content, (Text, str)) else _blocks(content)
     if role in ("tool", "function"):
         return Turn("tool", parts, answers=string(message, "tool_call_id" if role == "tool" else "name"))
     speaker = string(message, "name")
@@ -47,25 +58,25 @@ def turn_of(message: Any) -> Turn:
     for key in ("refusal", "audio"):
         if value := message.get(key):
             parts += (Attachment(key, value),)
-    reasoning = string(message, "reasoning") or string(message, "reasoning_content") or thinking
+    reasoning = prose(message, "reasoning") or prose(message, "reasoning_content") or thinking
     return Turn(role, parts, speaker, reasoning, _calls(message))
 
 
-def _blocks(content: Any) -> tuple[tuple[str | Attachment, ...], str]:
+def _blocks(content: Any) -> tuple[tuple[Part, ...], str]:
     """The parts of a list of content blocks, and the reasoning among them."""
     if content is None:
         return (), ""
     if not isinstance(content, list):
         raise Malformed("has a `content` that is neither a string nor a list of blocks")
-    parts: list[str | Attachment] = []
+    parts: list[Part] = []
     thinking: list[str] = []
     for block in content:
-        if isinstance(block, str):
+        if isinstance(block, (str, Text)):
             parts.append(block)
         elif not isinstance(block, dict):
             raise Malformed("has a content block that is not an object")
         elif (kind := string(block, "type")) in ("text", "input_text", "output_text"):
-            parts.append(string(block, "text"))
+            parts.append(prose(block, "text"))
         elif kind == "thinking":
             thinking.append(string(block, "thinking"))
         elif kind == "refusal":

@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 
 from rollbook.core.errors import ApiError
 from rollbook.wire.bounds import check_shape, check_text, too_deep
-from rollbook.wire.jsontext import loads
+from rollbook.wire.jsontext import Text, loads
 
 Json = dict[str, Any]
 T = TypeVar("T")
@@ -65,6 +65,12 @@ def string(fields: Json, key: str) -> str:
     if value is None:
         return ""
     raise Malformed(f"has a `{key}` that is not a string")
+
+
+def prose(fields: Json, key: str) -> str | Text:
+    """A string that the scanner may have left undecoded."""
+    value = fields.get(key)
+    return value if type(value) is Text else string(fields, key)
 
 
 def mapping(fields: Json, key: str) -> Json:

@@ -17,6 +17,29 @@ class _NonFinite(float):
     """msgspec refuses a subclass of float, which is what keeps it from writing `null` for this."""
 
 
+class Text:
+    """A long string of a request, which is hashed and passed on without ever being decoded."""
+
+    __slots__ = ("utf8", "written")
+
+    def __init__(self, utf8: bytes, written: bytes) -> None:
+        self.utf8 = utf8
+        self.written = written
+        """Its JSON, as the client spelled it."""
+
+    def __str__(self) -> str:
+        return self.utf8.decode()
+
+    def isspace(self) -> bool:
+        return not self.utf8[:1].isalnum() and str(self).isspace()
+
+
+def _as_written(value: object) -> msgspec.Raw:
+    if type(value) is not Text:
+        raise TypeError
+    return msgspec.Raw(value.written)
+
+
 def number(value: float | str) -> float:
     """A float that `dumps` writes faithfully, even if it is infinite."""
     result = float(value)
@@ -31,7 +54,7 @@ def _plain_number(text: str) -> float | int:
 _SURROGATE = re.compile("[\ud800-\udfff]")
 _decode = msgspec.json.Decoder().decode
 _decode_plainly = msgspec.json.Decoder(float_hook=_plain_number).decode
-_encode = msgspec.json.Encoder().encode
+_encode = msgspec.json.Encoder(enc_hook=_as_written).encode
 _encode_sorted = msgspec.json.Encoder(order="sorted").encode
 
 
@@ -43,8 +66,8 @@ def loads(text: bytes) -> Any:
         return json.loads(text, parse_float=number, parse_constant=number)
 
 
-def _parsed(raw: msgspec.Raw) -> Any:
-    return loads(bytes(memoryview(raw)))
+def _parsed(raw: msgspec.Raw | Text) -> Any:
+    return str(raw) if isinstance(raw, Text) else loads(bytes(memoryview(raw)))
 
 
 def dumps(value: Any) -> bytes:

@@ -13,14 +13,14 @@ from collections.abc import Callable, Container, Iterable
 from hashlib import sha256
 from typing import Any, NamedTuple
 
-import msgspec
+import _rollbook_native as native
 import zstandard
 from blake3 import blake3
 from msgspec import Struct, msgpack
 
 from rollbook.core.errors import ensure
 from rollbook.core.worker.samples import Delta
-from rollbook.wire.engine import Generation, TokenIds, check_usage
+from rollbook.wire.engine import Generation, check_usage
 from rollbook.wire.engine_extras import Experts, Span
 from rollbook.wire.jsontext import dumps, loads, number
 from rollbook.wire.origins import origin
@@ -29,7 +29,6 @@ from rollbook.wire.setbacks import unusable
 _ROW_VERSION, _BASIS_VERSION = b"\x02", b"\x02"
 _HASHES: dict[bytes, Callable[[], Any]] = {b"\x01": sha256, b"\x02": blake3}
 _DIGEST_BYTES = 16
-_PIECE_BYTES = 2**15
 _OPENER_TOKENS = 16
 """Enough to cover a template's reply opener, such as `<think>`, which it may drop from past turns."""
 
@@ -84,7 +83,6 @@ class _PerThread(threading.local):
 _own = _PerThread()
 _decode_row = msgpack.Decoder(_Row).decode
 _decode_basis = msgpack.Decoder(_Basis).decode
-_decode_ids = msgspec.json.Decoder(TokenIds).decode
 
 
 def pack(request: bytes, reply: bytes, generation: Generation, basis: bytes | None) -> tuple[bytes, bytes]:
@@ -144,21 +142,15 @@ def _compressed(row: _Row) -> bytes:
 
 
 def _packed_ids(prompt: bytes, start: int) -> bytes:
-    """In pieces, so that a long prompt takes little memory, and other threads get their turn."""
-    pieces = []
-    while start < len(prompt):
-        end = prompt.find(b",", start + _PIECE_BYTES, -2) + 1 or len(prompt)
-        pieces.append(_pack("I", prompt_ids(prompt[start:end])))
-        start = end
-    return b"".join(pieces)
+    try:
+        return native.packed(prompt, start)
+    except ValueError:
+        raise unusable("its prompt token ids are not all integers from 0 to 2^32 - 1") from None
 
 
 def prompt_ids(text: bytes) -> list[int]:
-    """Parses `Generation.prompt`, or its end."""
-    try:
-        return _decode_ids(b"[%b]" % text[:-1])
-    except msgspec.DecodeError:
-        raise unusable("its prompt token ids are not all integers from 0 to 2^32 - 1") from None
+    """Parses `Generation.prompt`."""
+    return _unpack_ids(_packed_ids(text, 0))
 
 
 def completion_of(row: bytes) -> bytes:

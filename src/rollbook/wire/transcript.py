@@ -5,78 +5,71 @@ last messages, and goes on from there if the new ones start with the very same b
 either way, so nothing here bears on which call is the parent.
 """
 
-import re
-import secrets
 from functools import lru_cache
 from typing import Any, NamedTuple
 
 import msgspec
 from blake3 import blake3
 from cachetools import TTLCache
-from msgspec import Raw
 
 from rollbook.core import limits
 from rollbook.wire.bounds import check_shape, check_text
 from rollbook.wire.canonical import History, Tools
-from rollbook.wire.chat_turns import turn_of, without_billing_line
+from rollbook.wire.chat_turns import PROSE, turn_of, without_billing_line
 from rollbook.wire.fields import Json, Malformed, invalid, read_body
 from rollbook.wire.jsontext import dumps_for_tokenizer
+from rollbook.wire.scanning import ListField
 
 _REMEMBERED_BYTES = 16 * limits.MIB
 _REMEMBERED_S = 180
 """A worker does not hear when a rollout ends, so it forgets those that have gone quiet."""
-_COMMA = ord(",")
-_MESSAGES = re.compile(rb'"messages"\s*:\s*(?=\[)')
-_STAND_IN = b'["%b"' % secrets.token_hex(16).encode()
-"""For the bookmarked messages. No client can know it, so where it turns up is where we put it."""
+_MESSAGES = ListField("messages", PROSE)
 
 _decode = msgspec.json.Decoder().decode
-_decode_fields = msgspec.json.Decoder(dict[str, Raw]).decode
 
 
-class Unread(NamedTuple):
+class _Progress(NamedTuple):
+    """How much of the messages' JSON was seen before."""
+
+    known: "_Bookmark | None"
+    running: blake3
+    hashed: int
+    """How many bytes `running` has had."""
+
+
+class Scanned(NamedTuple):
     """A body's `messages`, as the client wrote them."""
 
-    text: Raw
+    body: bytes
+    start: int
+    end: int
+    progress: _Progress
+    new: list[Any]
+    """Those past the bookmark."""
     values: int
-    """How many JSON values the rest of the body has."""
-    hashed: blake3 | None
-    """The text's hash as far as the rollout's bookmark, if that has been worked out."""
+    """How many JSON values all of them have."""
 
 
 def read_chat_body(text: bytes, place: "Place | None" = None) -> Json:
-    """Like `read_body`, but `messages` may be `Unread`, and `tools` may be `Raw`."""
+    """Like `read_body`, but `messages` may be `Scanned`, and `tools` may be `Raw`."""
     check_text(text)
     try:
-        fields, hashed = _past_bookmark(text, place) or (_decode_fields(text), None)
-        messages = fields.pop("messages")
+        start = _MESSAGES.start(text)
+        progress = _progress(memoryview(text)[start:], place, scanned=True)
+        known = progress.known
+        new, end, values = _MESSAGES.items(text, start + (known.size if known else 0))
+        values += known.values if known else 0
+        fields = _MESSAGES.others(text, start, end)
         as_written = len(fields.get("tools", b"")) < limits.MIB and "functions" not in fields
         tools = fields.pop("tools", None) if as_written else None
-        values = _values_in_tools(bytes(memoryview(tools))) if tools else 0
+        in_tools = _values_in_tools(bytes(memoryview(tools))) if tools else 0
         body = {key: _decode(value) for key, value in fields.items()}
-    except (ValueError, KeyError):
+    except ValueError:
         return read_body(text)
-    body["messages"] = Unread(messages, check_shape(body, values), hashed)
+    check_shape(body, in_tools + 1 + values)
+    billed = not known and without_billing_line(new) is not new
+    body["messages"] = new if billed else Scanned(text, start, end, progress, new, values)
     return body | {"tools": tools} if tools else body
-
-
-def _past_bookmark(text: bytes, place: "Place | None") -> tuple[dict[str, Raw], blake3] | None:
-    """The body's fields, without scanning the bookmarked messages, which are known to be JSON.
-
-    Where they start is a guess, which decoding the rest proves.
-    """
-    known = place.bookmarks.get((place.rollout, True)) if place else None
-    if not known or not (found := _MESSAGES.search(text)):
-        return None
-    view, start, end = memoryview(text), found.end(), found.end() + known.size
-    if text[end : end + 1] != b"," or (hashed := blake3(view[start:end])).digest() != known.digest:
-        return None
-    fields = _decode_fields(b"".join((view[:start], _STAND_IN, view[end:])))
-    rest = memoryview(fields["messages"])
-    if rest[: len(_STAND_IN)] != _STAND_IN:
-        return None
-    fields["messages"] = Raw(view[start : end + len(rest) - len(_STAND_IN)])
-    return fields, hashed
 
 
 @lru_cache(maxsize=32)
@@ -110,48 +103,42 @@ class Place(NamedTuple):
 
 class Transcript(NamedTuple):
     history: History
-    text: bytes | Raw
-    for_engine: bytes | Raw
+    text: bytes | memoryview
+    for_engine: bytes | memoryview
     unquoted: list[Any] | None
     """The messages after the last assistant turn, if there is one."""
     has_first: bool
     """The first message was more than a billing line."""
 
 
-class _Unusual(Exception):
-    """The client's own JSON cannot be passed on."""
-
-
 def read(messages: Any, tools: Tools, place: Place | None) -> Transcript:
-    if isinstance(messages, Unread):
-        try:
-            return _read(messages.text, messages, tools, place)
-        except _Unusual:
-            whole = read_body(b'{"messages":%b}' % messages.text)
-            check_shape(whole, messages.values)
-            messages = whole["messages"]
+    if isinstance(messages, Scanned):
+        return _read(messages, tools, place)
     if not isinstance(messages, list) or not messages:
         raise invalid("`messages` must be a list of at least one message.")
     kept = without_billing_line(messages)
     text, for_engine = dumps_for_tokenizer(kept)
-    return _read(text, kept, tools, place)._replace(
-        for_engine=for_engine, has_first=len(kept) == len(messages)
-    )
+    progress = _progress(memoryview(text), place, scanned=False)
+    new = kept[progress.known.messages :] if progress.known else kept
+    made = _read(Scanned(text, 0, len(text), progress, new, 0), tools, place, kept)
+    return Transcript(made.history, text, for_engine, made.unquoted, len(kept) == len(messages))
 
 
-def _read(text: bytes | Raw, messages: Unread | list[Any], tools: Tools, place: Place | None) -> Transcript:
-    view = memoryview(text)
-    key = (place.rollout if place else "", isinstance(messages, Unread))
-    known = place.bookmarks.get(key) if place else None
-    size = len(view) - 1
-    start = known.size if known and known.size < size else 0
-    running = (isinstance(messages, Unread) and messages.hashed) or blake3(view[:start])
-    if known and (running.digest() != known.digest or view[start] != _COMMA or tools.digest != known.tools):
-        known = None
-    new, values = _after(known, messages)
-    if known and not any(type(each) is dict and each.get("role") == "assistant" for each in new):
-        known = None  # The row needs every message since the last assistant turn.
-        new, values = _after(known, messages)
+def _progress(text: memoryview, place: Place | None, *, scanned: bool) -> _Progress:
+    """`text` starts with the messages' JSON."""
+    known = place.bookmarks.get((place.rollout, scanned)) if place else None
+    if not known or bytes(text[known.size : known.size + 1]) != b",":
+        return _Progress(None, blake3(), 0)
+    running = blake3(text[: known.size])
+    return _Progress(known if running.digest() == known.digest else None, running, known.size)
+
+
+def _read(scan: Scanned, tools: Tools, place: Place | None, parsed: list[Any] | None = None) -> Transcript:
+    """`parsed` is all the messages, if the JSON is ours and not the client's."""
+    body, start, end, (known, running, hashed), new, values = scan
+    # The row needs every message since the last assistant turn.
+    if known and (tools.digest != known.tools or not any(map(_is_assistants, new))):
+        known, new = None, parsed or _MESSAGES.items(body, start).items
 
     first = known.messages if known else 0
     if first + len(new) > limits.TURNS:
@@ -167,21 +154,13 @@ def _read(text: bytes | Raw, messages: Unread | list[Any], tools: Tools, place: 
         if turn.role == "assistant":
             quoted = index + 1
 
+    text, size = memoryview(body)[start:end], end - start - 1
     if place and quoted < len(new) and history.size < _REMEMBERED_BYTES // 16:
-        digest = running.update(view[start:size]).digest()
-        place.bookmarks[key] = _Bookmark(size, digest, tools.digest, history, first + len(new), values)
+        digest = (running.update(text[hashed:size]) if hashed <= size else blake3(text[:size])).digest()
+        bookmark = _Bookmark(size, digest, tools.digest, history, first + len(new), values)
+        place.bookmarks[place.rollout, not parsed] = bookmark
     return Transcript(history, text, text, new[quoted:] if quoted else None, True)
 
 
-def _after(known: _Bookmark | None, messages: Unread | list[Any]) -> tuple[list[Any], int]:
-    """The messages past the bookmark, and how many JSON values all of them have."""
-    if not isinstance(messages, Unread):
-        return messages[known.messages :] if known else messages, 0
-    try:
-        new = _decode(b"[" + memoryview(messages.text)[known.size + 1 :] if known else messages.text)
-    except ValueError:
-        raise _Unusual from None
-    if not known and not (type(new) is list and new and without_billing_line(new) is new):
-        raise _Unusual
-    values = check_shape({"messages": new}, messages.values + (known.values if known else 0))
-    return new, values - messages.values - 1
+def _is_assistants(message: object) -> bool:
+    return type(message) is dict and message.get("role") == "assistant"

@@ -125,7 +125,7 @@ def reply_of(completion: Json) -> Reply:
         completion["id"],
         completion.get("model"),
         completion.get("created", 0),
-        turn.reasoning,
+        str(turn.reasoning),
         text if text or not turn.calls else None,
         turn.calls,
         choice,

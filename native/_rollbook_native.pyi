@@ -1,0 +1,30 @@
+"""The passes over a call's bytes, in C. They raise `ValueError` for whatever they do not take."""
+
+from collections.abc import Callable
+from typing import Any, TypeAlias
+
+_Places: TypeAlias = dict[str, "_Places"]
+
+def items(
+    text: bytes,
+    at: int,
+    levels: int,
+    values: int,
+    places: _Places,
+    shortest: int,
+    make_text: Callable[[bytes, bytes], object],
+    make_scalar: Callable[[bytes], object],
+    /,
+) -> tuple[list[Any], int, int]:
+    """The rest of a JSON list, from the item at `at`: the items, where the list ends, and how many values.
+
+    It takes only strict JSON in UTF-8, with no lone surrogate and no repeated key. The list is the first of
+    at most `levels`, and holds at most `values` at all depths.
+
+    `places` is a tree of keys, in which lists take no step. A string of `shortest` bytes or more at any of
+    its nodes is not decoded: it becomes `make_text(its UTF-8, its JSON)`. Numbers, `true`, `false` and
+    `null` become `make_scalar(their JSON)`.
+    """
+
+def packed(text: bytes, at: int, /) -> bytes:
+    """Decimal integers from `at` on, each followed by a comma, as little-endian unsigned 32-bit integers."""

@@ -1,0 +1,291 @@
+/* The passes over a call's bytes. _rollbook_native.pyi says what each function does.
+ *
+ * The input is hostile. Every read is checked against `end`, and nothing here knows what a field means. */
+
+#include "python.h"
+
+#define BLOCK 64
+#define DEEPEST 256 /* Whatever the caller allows, since each level takes some of the C stack. */
+#define copy __builtin_memcpy
+
+typedef uint8_t Byte;
+typedef int8_t Lanes __attribute__((vector_size(16)));
+
+static PyObject *refuse(const char *why) {
+    PyErr_SetString(PyExc_ValueError, why);
+    return NULL;
+}
+
+/* ---- Strings ---- */
+
+/* One bit for each lane that a comparison has set. */
+static inline uint64_t bits_of(Lanes set) {
+#ifdef __SSE2__
+    return (uint64_t)__builtin_ia32_pmovmskb128((char __attribute__((vector_size(16))))set);
+#else
+    _Static_assert(__BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__, "The first lane must be the lowest byte");
+    const uint64_t weights = 0x8040201008040201, sum = 0x0101010101010101;
+    uint64_t half[2];
+    copy(half, &set, 16);
+    return ((half[0] & weights) * sum >> 56) | ((half[1] & weights) * sum >> 56) << 8;
+#endif
+}
+
+/* Which bytes of a block are quotes, backslashes, control characters, or not ASCII and so negative. */
+static inline uint64_t special_bytes(const Byte *block) {
+    uint64_t found = 0;
+    for (int at = 0; at < BLOCK; at += 16) {
+        Lanes bytes;
+        copy(&bytes, block + at, 16);
+        found |= bits_of((Lanes)((bytes == '"') | (bytes == '\\') | (bytes < ' '))) << at;
+    }
+    return found;
+}
+
+/* The number in a \uXXXX, or -1. */
+static int32_t code_unit(const Byte *in, const Byte *end) {
+    if (end - in < 6 || in[0] != '\\' || in[1] != 'u') return -1;
+    int32_t unit = 0;
+    for (int i = 2; i < 6; i++) {
+        unsigned digit = (unsigned)in[i] - '0', letter = (unsigned)(in[i] | 0x20) - 'a';
+        if (digit > 9 && letter > 5) return -1;
+        unit = unit * 16 + (int32_t)(digit <= 9 ? digit : letter + 10);
+    }
+    return unit;
+}
+
+/* Writes one character as UTF-8, and returns where it ends. */
+static Byte *put_character(Byte *out, int32_t code) {
+    static const Byte leads[] = {0x00, 0xC0, 0xE0, 0xF0};
+    int more = (code >= 0x80) + (code >= 0x800) + (code >= 0x10000);
+    *out++ = (Byte)(leads[more] | code >> 6 * more);
+    while (more--) *out++ = (Byte)(0x80 | (code >> 6 * more & 0x3F));
+    return out;
+}
+
+/* The size of the character of two or more bytes at `in`, or 0 if it is not strict UTF-8. */
+static inline int character_size(const Byte *in, const Byte *end) {
+    Byte lead = in[0];
+    if (lead < 0xC2 || lead > 0xF4 || end - in < 4) return 0; /* A quote and a bracket must still follow. */
+    if ((in[1] & 0xC0) != 0x80) return 0;
+    if (lead < 0xE0) return 2;
+    if ((in[2] & 0xC0) != 0x80 || (lead == 0xE0 && in[1] < 0xA0) || (lead == 0xED && in[1] > 0x9F)) return 0;
+    if (lead < 0xF0) return 3;
+    if ((in[3] & 0xC0) != 0x80 || (lead == 0xF0 && in[1] < 0x90) || (lead == 0xF4 && in[1] > 0x8F)) return 0;
+    return 4;
+}
+
+/* A string being unescaped. `out` never gets further into its buffer than `in` has got into the text. */
+typedef struct {
+    const Byte *in, *end;
+    Byte *out;
+} Cursor;
+
+/* Copies one character or escape. False at the closing quote, and at whatever a string cannot hold. */
+static inline __attribute__((always_inline)) int copy_character(Cursor *c) {
+    static const Byte escaped[256] = {['"'] = '"',  ['\\'] = '\\', ['/'] = '/',  ['b'] = '\b',
+                                      ['f'] = '\f', ['n'] = '\n',  ['r'] = '\r', ['t'] = '\t'};
+    if (c->end - c->in < 2) return 0;
+    Byte first = c->in[0];
+    if (first == '\\' && escaped[c->in[1]]) {
+        *c->out++ = escaped[c->in[1]];
+        c->in += 2;
+    } else if (first >= 0x80) {
+        int size = character_size(c->in, c->end);
+        if (!size) return 0;
+        copy(c->out, c->in, 4);
+        c->in += size, c->out += size;
+    } else if (first == '\\') {
+        int32_t code = code_unit(c->in, c->end);
+        if (code < 0 || (code >= 0xDC00 && code <= 0xDFFF)) return 0;
+        if (code >= 0xD800 && code <= 0xDBFF) {
+            int32_t low = code_unit(c->in + 6, c->end);
+            if (low < 0xDC00 || low > 0xDFFF) return 0;
+            code = 0x10000 + (code - 0xD800) * 0x400 + (low - 0xDC00);
+            c->in += 6;
+        }
+        c->in += 6;
+        c->out = put_character(c->out, code);
+    } else if (first == '"' || first < ' ') {
+        return 0;
+    } else {
+        *c->out++ = *c->in++;
+    }
+    return 1;
+}
+
+/* Copies the plain bytes before `stop`. It moves a whole block, which is quicker than an exact number. */
+static inline void copy_run(Cursor *c, const Byte *stop) {
+    copy(c->out, c->in, BLOCK);
+    c->out += stop - c->in;
+    c->in = stop;
+}
+
+/* Goes on until `copy_character` stops. */
+static Cursor unescape(Cursor c) {
+    while (c.end - c.in >= 2 * BLOCK) {
+        const Byte *block = c.in;
+        for (uint64_t special = special_bytes(block); special; special &= ~UINT64_C(0) << (c.in - block)) {
+            copy_run(&c, block + __builtin_ctzll(special));
+            if (!copy_character(&c)) return c;
+            if (c.in - block >= BLOCK) break;
+        }
+        if (c.in - block < BLOCK) copy_run(&c, block + BLOCK);
+    }
+    while (copy_character(&c)) {}
+    return c;
+}
+
+/* ---- JSON ---- */
+
+typedef struct {
+    const Byte *at, *end;
+    Byte *scratch; /* As large as the text from where reading began. */
+    PyObject *make_text, *make_scalar;
+    Py_ssize_t shortest, levels_left, values_left;
+} Reader;
+
+static PyObject *read_value(Reader *r, PyObject *places);
+
+/* The next byte that is not white space, without taking it. It is 0 at the end. */
+static Byte peek(Reader *r) {
+    while (r->at < r->end && (*r->at == ' ' || *r->at == '\n' || *r->at == '\r' || *r->at == '\t')) r->at++;
+    return r->at < r->end ? *r->at : 0;
+}
+
+static int take(Reader *r, Byte wanted) {
+    if (peek(r) != wanted) return 0;
+    r->at++;
+    return 1;
+}
+
+/* From just after the opening quote. */
+static PyObject *read_string(Reader *r, int as_text) {
+    const Byte *quote = r->at - 1;
+    Cursor c = unescape((Cursor){r->at, r->end, r->scratch});
+    if (c.in == r->end || *c.in != '"') return refuse("a string is not strict JSON");
+    r->at = c.in + 1;
+    Py_ssize_t size = c.out - r->scratch;
+    if (!as_text || size < r->shortest) return PyUnicode_DecodeUTF8((char *)r->scratch, size, NULL);
+
+    PyObject *utf8 = PyBytes_FromStringAndSize((char *)r->scratch, size);
+    PyObject *written = utf8 ? PyBytes_FromStringAndSize((const char *)quote, r->at - quote) : NULL;
+    PyObject *text = written ? PyObject_CallFunctionObjArgs(r->make_text, utf8, written, NULL) : NULL;
+    Py_DecRef(utf8);
+    Py_DecRef(written);
+    return text;
+}
+
+/* A number or a word. What it means, if anything, is for `make_scalar` to say. */
+static PyObject *read_scalar(Reader *r) {
+    const Byte *first = r->at;
+    while (r->at < r->end && *r->at > ' ' && *r->at != ',' && *r->at != ']' && *r->at != '}') r->at++;
+    if (r->at == first) return refuse("a value is missing");
+    PyObject *written = PyBytes_FromStringAndSize((const char *)first, r->at - first);
+    PyObject *value = written ? PyObject_CallFunctionObjArgs(r->make_scalar, written, NULL) : NULL;
+    Py_DecRef(written);
+    return value;
+}
+
+/* These two add to their holder, and return false with an exception set. */
+
+static int read_item(Reader *r, PyObject *list, PyObject *places) {
+    PyObject *value = read_value(r, places);
+    int added = value && PyList_Append(list, value) == 0;
+    Py_DecRef(value);
+    return added;
+}
+
+static int read_member(Reader *r, PyObject *object, PyObject *places) {
+    PyObject *key = take(r, '"') ? read_string(r, 0) : refuse("a key is missing");
+    if (!key) return 0;
+    PyObject *inner = places ? PyDict_GetItemWithError(places, key) : NULL, *value = NULL;
+    Py_IncRef(inner);
+    if (!PyErr_Occurred()) value = take(r, ':') ? read_value(r, inner) : refuse("a colon is missing");
+    Py_ssize_t size = PyDict_Size(object);
+    int added = value && PyDict_SetItem(object, key, value) == 0;
+    Py_DecRef(inner);
+    Py_DecRef(key);
+    Py_DecRef(value);
+    if (added && PyDict_Size(object) == size) return refuse("a key is repeated") != NULL;
+    return added;
+}
+
+/* A list or an object, from just after its opening bracket. */
+static PyObject *read_holder(Reader *r, Byte closing, PyObject *places) {
+    if (--r->levels_left < 0) return refuse("it is nested too deeply");
+    PyObject *holder = closing == ']' ? PyList_New(0) : PyDict_New();
+    int sound = holder != NULL;
+    if (sound && !take(r, closing)) {
+        do sound = closing == ']' ? read_item(r, holder, places) : read_member(r, holder, places);
+        while (sound && take(r, ','));
+        if (sound && !take(r, closing)) sound = refuse("a comma or a closing bracket is missing") != NULL;
+    }
+    r->levels_left++;
+    if (sound) return holder;
+    Py_DecRef(holder);
+    return NULL;
+}
+
+static PyObject *read_value(Reader *r, PyObject *places) {
+    if (--r->values_left < 0) return refuse("it has too many values");
+    if (take(r, '"')) return read_string(r, places != NULL);
+    if (take(r, '{')) return read_holder(r, '}', places);
+    if (take(r, '[')) return read_holder(r, ']', places);
+    return read_scalar(r);
+}
+
+static PyObject *items(PyObject *module, PyObject *arguments) {
+    Reader r;
+    const Byte *text;
+    PyObject *places;
+    Py_ssize_t size, at, most;
+    if (!_PyArg_ParseTuple_SizeT(arguments, "y#nnnOnOO", &text, &size, &at, &r.levels_left, &most, &places,
+                                 &r.shortest, &r.make_text, &r.make_scalar))
+        return NULL;
+    if (at < 0 || at > size || most < 0 || r.levels_left < 0 || r.levels_left > DEEPEST)
+        return refuse("an argument is out of range");
+    r.at = text + at, r.end = text + size, r.values_left = most;
+    if (peek(&r) == ']') return refuse("a value is missing");
+    if (!(r.scratch = PyMem_Malloc((size_t)(size - at)))) return PyErr_NoMemory();
+    PyObject *list = read_holder(&r, ']', places);
+    PyMem_Free(r.scratch);
+    return list ? _Py_BuildValue_SizeT("Nnn", list, (Py_ssize_t)(r.at - text), most - r.values_left) : NULL;
+}
+
+/* ---- Lists of integers ---- */
+
+static PyObject *packed(PyObject *module, PyObject *arguments) {
+    const Byte *text;
+    Py_ssize_t size, at, count = 0;
+    if (!_PyArg_ParseTuple_SizeT(arguments, "y#n", &text, &size, &at)) return NULL;
+    if (at < 0 || at > size) return refuse("an argument is out of range");
+    if (at < size && text[size - 1] != ',') return refuse("the last comma is missing");
+    for (Py_ssize_t i = at; i < size; i++) count += text[i] == ',';
+    PyObject *result = PyBytes_FromStringAndSize(NULL, 4 * count);
+    if (!result) return NULL;
+    Byte *out = (Byte *)PyBytes_AsString(result);
+    for (const Byte *in = text + at; count--; in++) {
+        const Byte *first = in;
+        uint64_t number = 0;
+        while (*in >= '0' && *in <= '9') number = number * 10 + (*in++ - '0'); /* The last comma stops it. */
+        if (*in != ',' || in == first || in - first > 10 || (*first == '0' && in - first > 1) || number >> 32) {
+            Py_DecRef(result);
+            return refuse("it is not an integer from 0 to 2^32 - 1");
+        }
+        for (int shift = 0; shift < 32; shift += 8) *out++ = (Byte)(number >> shift);
+    }
+    return result;
+}
+
+static PyMethodDef functions[] = {
+    {"items", items, METH_VARARGS, NULL},
+    {"packed", packed, METH_VARARGS, NULL},
+    {NULL, NULL, 0, NULL},
+};
+
+static PyModuleDef definition = {.m_base = PyModuleDef_HEAD_INIT, .m_name = "_rollbook_native", .m_methods = functions};
+
+__attribute__((visibility("default"))) PyObject *PyInit__rollbook_native(void) {
+    return PyModuleDef_Init(&definition);
+}

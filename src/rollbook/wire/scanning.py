@@ -1,0 +1,60 @@
+"""Reading the one long list of a request, its history, in a single pass of the native scanner.
+
+The scanner takes only strict JSON within the limits, and raises `ValueError` for the rest. `read_body` then
+reads the request, and says what is wrong with it, if anything.
+"""
+
+import re
+import secrets
+from typing import Any, NamedTuple, TypeAlias
+
+import _rollbook_native as native
+import msgspec
+from msgspec import Raw
+
+from rollbook.core import limits
+from rollbook.wire.jsontext import Text
+
+Places: TypeAlias = dict[str, "Places"]
+"""A tree of the keys under which a long string is left as `Text`. Lists take no step in it."""
+
+_LONG_BYTES = 256
+_STAND_IN = b'"%b"' % secrets.token_hex(16).encode()
+"""No client can know it, so where it turns up is where we put it."""
+
+_decode = msgspec.json.Decoder().decode
+_decode_fields = msgspec.json.Decoder(dict[str, Raw]).decode
+
+
+class Items(NamedTuple):
+    items: list[Any]
+    end: int
+    """Where their list ends in the body."""
+    values: int
+    """How many JSON values they have."""
+
+
+class ListField:
+    """A field of a request's body whose value is a list."""
+
+    def __init__(self, key: str, places: Places) -> None:
+        self.key, self._places = key, places
+        self._opening = re.compile(rb'"%b"\s*:\s*(?=\[)' % key.encode())
+
+    def start(self, body: bytes) -> int:
+        """Where its bracket is. That is a guess, which `others` proves."""
+        if not (found := self._opening.search(body)):
+            raise ValueError
+        return found.end()
+
+    def items(self, body: bytes, after: int) -> Items:
+        """Those that follow the list's bracket, or one of its commas."""
+        most = limits.NESTING - 1, limits.VALUES
+        return Items(*native.items(body, after + 1, *most, self._places, _LONG_BYTES, Text, _decode))
+
+    def others(self, body: bytes, start: int, end: int) -> dict[str, Raw]:
+        """The body's other fields, given where the list lies."""
+        fields = _decode_fields(b"".join((body[:start], _STAND_IN, body[end:])))
+        if memoryview(fields.pop(self.key, b"")) != _STAND_IN:
+            raise ValueError
+        return fields

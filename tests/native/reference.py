@@ -1,0 +1,104 @@
+"""What the native module must do, in plain Python, and the comparison of the two."""
+
+import ctypes
+import json
+import re
+import struct
+
+import _rollbook_native as native
+
+PLACES = {"a": {"b": {}}, "content": {}}
+_SPACE = re.compile(rb"[ \n\r\t]*")
+_STRING = re.compile(rb'"(?:[^"\\]|\\.)*+"', re.DOTALL)
+_SCALAR = re.compile(rb"[^\x00- ,\]}]+")
+
+
+def items(text, at, levels, values, places, shortest, make_text, make_scalar):
+    count = 0
+
+    def take(pattern):
+        nonlocal at
+        at = _SPACE.match(text, at).end()
+        if found := re.compile(pattern).match(text, at):
+            at = found.end()
+        return found and found[0]
+
+    def need(pattern):
+        if not (found := take(pattern)):
+            raise ValueError
+        return found
+
+    def string():
+        written = need(_STRING)
+        return json.loads(written.decode()).encode(), written
+
+    def value(places, level):
+        nonlocal count
+        count += 1
+        if take(rb"\["):
+            return holder(rb"\]", places, level + 1)
+        if take(rb"\{"):
+            return holder(rb"\}", places, level + 1)
+        if text[at : at + 1] != b'"':
+            return make_scalar(need(_SCALAR))
+        utf8, written = string()
+        return make_text(utf8, written) if places is not None and len(utf8) >= shortest else utf8.decode()
+
+    def member(places, level):
+        key = string()[0].decode()
+        need(b":")
+        return key, value((places or {}).get(key), level)
+
+    def holder(closing, places, level):
+        if level > levels:
+            raise ValueError
+        read, found = value if closing == rb"\]" else member, []
+        if level == 1 or not take(closing):
+            found.append(read(places, level))
+            while take(b","):
+                found.append(read(places, level))
+            need(closing)
+        if read is member and len(dict(found)) < len(found):
+            raise ValueError
+        return dict(found) if read is member else found
+
+    found = holder(rb"\]", places, 1)
+    if count > values:
+        raise ValueError
+    return found, at, count
+
+
+def packed(text, at):
+    *numbers, rest = text[at:].split(b",")
+    if rest or not all(re.fullmatch(rb"0|[1-9][0-9]{0,9}", each) and int(each) < 2**32 for each in numbers):
+        raise ValueError
+    return struct.pack(f"<{len(numbers)}I", *map(int, numbers))
+
+
+def _scalar(written):
+    if not re.fullmatch(rb"true|false|null|-?[0-9][-+.eE0-9]*", written):
+        raise ValueError
+    return ("scalar", written)
+
+
+def _outcome(function, *arguments):
+    try:
+        return repr(function(*arguments))
+    except ValueError:
+        return None
+
+
+def compare(data):
+    """The first bytes choose the arguments. Returns how many of the functions took the rest."""
+    if len(data) < 4:
+        return 0
+    text = data[4:]
+    exact = (ctypes.c_char * len(text)).from_buffer_copy(text)  # `bytes` has a spare byte at its end.
+    at = min(data[0] % 4, len(text))
+    options = at, data[1] % 16, data[2], PLACES, data[3] % 80, lambda *both: both, _scalar
+    taken = 0
+    for ours, plain, arguments in (native.items, items, options), (native.packed, packed, (at,)):
+        wanted = _outcome(plain, text, *arguments)
+        assert _outcome(ours, exact, *arguments) == wanted, (plain.__name__, data)
+        taken += wanted is not None
+    return taken

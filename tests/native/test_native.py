@@ -1,0 +1,53 @@
+"""The native module does what its plain reference does, within its buffers, and frees what it makes."""
+
+import gc
+import random
+import shutil
+import sys
+
+import _rollbook_native as native
+import pytest
+
+from tests.native import fuzz, reference
+from tests.native.inputs import BROKEN, SOUND, SURROGATES, case
+
+
+def test_the_installed_module_agrees_with_the_reference():
+    rng = random.Random(0)
+    taken = sum(reference.compare(case(rng)) for _ in range(5000))
+    assert 2000 < taken < 4000
+
+
+def test_every_escape_is_read_alike_at_every_place_in_a_block():
+    for piece in SOUND + SURROGATES + BROKEN[:10]:
+        for before in range(50, 135):
+            text = b'"%b%b"]%b' % (b"x" * before, piece, b" " * 130 * (before % 3 > 0))
+            assert reference.compare(b"\x00\x01\x01\x00" + text) == (piece in SOUND)
+
+
+@pytest.mark.parametrize("flags", [[], ["-U__SSE2__"]], ids=["as-built", "portable"])
+def test_sanitizers_find_nothing(flags):
+    if not shutil.which("cc") or not fuzz.HEADER.exists() or not fuzz.runtime("seeded").startswith("/"):
+        pytest.skip("It needs cc with libasan, and Python's headers")
+    fuzz.sanitized("seeded", 3000, flags)
+
+
+def test_nothing_is_leaked_whether_the_text_is_taken_or_not():
+    rng = random.Random(2)
+    cases = [case(rng) for _ in range(1000)]
+
+    def blocks_after_all():
+        for data in cases:
+            reference.compare(data)
+        gc.collect()
+        return sys.getallocatedblocks(), sys.getrefcount(reference.PLACES["a"])
+
+    blocks_after_all()
+    (blocks, references), after = blocks_after_all(), blocks_after_all()
+    assert after[0] - blocks < 20 and after[1] == references
+
+
+@pytest.mark.parametrize(("at", "levels"), [(-1, 9), (3, 9), (0, -1), (0, 100_000)])
+def test_arguments_cannot_take_it_out_of_the_text_or_the_stack(at, levels):
+    with pytest.raises(ValueError, match="out of range"):
+        native.items(b"1]", at, levels, 9, {}, 9, print, int)
