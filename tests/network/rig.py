@@ -23,7 +23,7 @@ from tests.support.cluster import ROLLBOOK, health
 from tests.support.http import bearer, fetch
 from tests.support.waiting import until
 
-_CLONE_NEWNET = 0x40000000
+_CLONE_NEWNET, _PR_SET_PDEATHSIG = 0x40000000, 1
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _ENV = os.environ | {"PATH": f"{os.environ['PATH']}:/usr/sbin:/sbin"}
 BRIDGE = "10.77.0.1"
@@ -33,6 +33,7 @@ _NEW = "tcp flags & (syn | ack) == syn"
 _FROM, _TO = f'iifname "eth0" ip saddr {PEERS}', f'oifname "eth0" ip daddr {PEERS}'
 _PORTS = f"tcp dport {PORT}-{PORT + 99}"
 
+# Packets count as large at 600 bytes, so that this small cluster's etcd entries are dropped too.
 # The hook, the rule, the process that it cuts off, and words of the reason.
 FAULTS = {
     "undialable": ("input", f"{_FROM} {_PORTS} drop", "w0", "cannot connect to its peer port"),
@@ -48,8 +49,8 @@ FAULTS = {
     ),
     "keeper_port": ("input", _FROM + " tcp dport {keeper} drop", "k", "cannot connect to its peer port"),
     "worker_port": ("input", _FROM + " tcp dport {worker} drop", "w0", "cannot connect to its peer port"),
-    "large_in": ("input", f"{_FROM} meta length > 1400 drop", "w0", "large packets to it"),
-    "large_out": ("output", f"{_TO} meta length > 1400 drop", "w0", "large packets from it"),
+    "large_in": ("input", f"{_FROM} meta length > 600 drop", "w0", "large packets to it"),
+    "large_out": ("output", f"{_TO} meta length > 600 drop", "w0", "large packets from it"),
     "isolated": ("input", f"{_FROM} drop", "w0", "it cannot connect"),
 }
 
@@ -96,9 +97,13 @@ def set_rule(hook, rule, inside=()):
     )
 
 
+def _die_with_us():
+    _LIBC.prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+
+
 @contextmanager
 def _process(command, **options):
-    process = subprocess.Popen(command, env=_ENV, start_new_session=True, **options)
+    process = subprocess.Popen(command, env=_ENV, start_new_session=True, preexec_fn=_die_with_us, **options)
     try:
         yield process
     finally:
@@ -208,8 +213,8 @@ class Rig:
         url = f"{host.worker}/v1/checkpoints/c{next(self._numbers)}"
         if (answer := fetch("POST", f"{url}/prepare", {"on_doubt": "keep"}, self._key)).status == 200:
             answer = fetch("POST", f"{url}/commit", None, self._key)
-        while answer.status == 503:  # It may have left a pause behind.
-            answer = fetch("POST", f"{url}/abort", None, self._key)
+        if answer.status == 503:  # It may have left a pause behind.
+            until(lambda: fetch("POST", f"{url}/abort", None, self._key).status != 503, "an abort")
         return answer.status == 200 and answer.json["state"] == "committed"
 
 

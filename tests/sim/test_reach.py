@@ -16,7 +16,9 @@ from rollbook.protocol.keepers.watchdog import Watchdog
 from rollbook.protocol.reach import Reach
 from rollbook.protocol.routes import Routes
 from rollbook.protocol.workers import ledger
+from rollbook.protocol.workers.session import Session
 from rollbook.protocol.workers.worker import Worker
+from rollbook.sim.history import NEVER
 from rollbook.sim.network import Firewall
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
@@ -195,6 +197,31 @@ def test_a_cut_from_only_some_hosts_is_ridden_out(fault, far, undone, symptom):
     for seed in range(1, 4):
         assert run(seed) is None, f"seed {seed}"
     assert any(symptom in str(run(seed, undone)) for seed in range(1, 21))
+
+
+async def a_host_is_isolated_in_a_pause(stage):
+    worker, inside = stage.workers[2], stage.cluster.on("h2")
+    held = stage.send(worker).exchange
+    await stage.until(lambda: held.call)
+    await stage.prepare(stage.workers[0], "c")
+    queued = stage.send(worker).exchange
+    await stage.until(lambda: held.ready_at < NEVER)
+    await asyncio.sleep(0.5)
+    links = stage.faults._inward(inside) | stage.faults._outward(inside)
+    stage.cluster.network.firewalls.append(Firewall(links, "all", rejects=False))
+    stage.cluster.store.cut_off.update(inside)
+    await asyncio.sleep(RIDE_OUT_S)
+    assert [held.error, queued.error] == ["ledger_unavailable"] * 2, "They wait for the timer."
+    stage.cluster.network.firewalls.clear()
+    stage.cluster.store.cut_off.clear()
+    await stage.health()
+
+
+def test_a_worker_that_is_cut_off_keeps_no_call_at_its_gate():
+    for seed in range(1, 4):
+        assert perform(a_host_is_isolated_in_a_pause, seed, generate_s=3) is None, f"seed {seed}"
+    undone = Plant(Session.observe, "if self._process.reach.problem", "if False")
+    assert "wait for the timer" in str(perform(a_host_is_isolated_in_a_pause, 1, undone, generate_s=3))
 
 
 async def nobody_stands_aside(stage, seconds, names=None):

@@ -23,6 +23,7 @@ import signal
 from collections.abc import AsyncIterator
 from contextlib import aclosing, asynccontextmanager, suppress
 from pathlib import Path
+from typing import NoReturn
 from urllib.parse import urlsplit
 
 from aiohttp import web
@@ -40,6 +41,7 @@ from rollbook.host.etcd_space import Space
 from rollbook.host.process import child, send
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.trouble import Trouble
+from rollbook.protocol.waiting import beside
 
 log = logging.getLogger(__name__)
 
@@ -101,26 +103,31 @@ class Member:
                     with suppress(ProcessLookupError):
                         etcd.kill()
                 space, trouble = Space(peers, self._client_url), Trouble(log, "Looking after etcd")
-                while etcd.returncode is None:  # It exits when it is removed.
-                    await self._watch_over(etcd)
-                    with trouble.catching(ControlUnavailable):
-                        await space.reclaim()
-                        await self._seats.tidy(peers, self._client_url)
+                with beside(self._freeze_while_narrow(etcd)):
+                    while etcd.returncode is None:  # It exits when it is removed.
+                        with suppress(TimeoutError):
+                            await asyncio.wait_for(etcd.wait(), LOOK_S)
+                        with trouble.catching(ControlUnavailable):
+                            await space.reclaim()
+                            await self._seats.tidy(peers, self._client_url)
                 return await etcd.wait()
 
-    async def _watch_over(self, etcd: asyncio.subprocess.Process) -> None:
-        """Waits for about `LOOK_S`, and keeps etcd frozen while this host's large packets are dropped.
+    async def _freeze_while_narrow(self, etcd: asyncio.subprocess.Process) -> NoReturn:
+        """Keeps etcd frozen while this host's large packets are dropped.
 
         Its heartbeats are small, so it would go on leading and commit nothing. It cannot hand the lead over
         either, since no other member can catch up with it.
         """
-        marker, frozen, looks = narrow_marker(self._config, self._host), False, 0
-        while etcd.returncode is None and (frozen or looks < LOOK_S / POLL_S):
-            if paths.exists(marker) != frozen:
-                frozen = not frozen
-                send(etcd, signal.SIGSTOP if frozen else signal.SIGCONT)
-                log.warning("etcd %s", "is frozen while large packets are dropped" if frozen else "goes on")
-            looks += 1
+        marker, frozen = narrow_marker(self._config, self._host), False
+        trouble = Trouble(log, "Looking for the keeper's word on large packets")
+        while True:
+            with trouble.catching(OSError):
+                if paths.exists(marker) != frozen:
+                    frozen = not frozen
+                    send(etcd, signal.SIGSTOP if frozen else signal.SIGCONT)
+                    log.warning(
+                        "etcd %s", "is frozen while large packets are dropped" if frozen else "goes on"
+                    )
             await asyncio.sleep(POLL_S)
 
     async def _choose_start(self, peers: Peers) -> list[str] | None:

@@ -29,9 +29,14 @@ def _leaderless(shard: int) -> LedgerUnavailable:
     return LedgerUnavailable(f"Shard {shard} of the ledger has no working leader.")
 
 
+class CutOff(LedgerUnavailable):
+    def __init__(self, process: Process) -> None:
+        super().__init__(f"Worker {process.name} is cut off: {process.reach.problem}. Try another host.")
+
+
 def require_reach(process: Process) -> None:
-    if problem := process.reach.problem:
-        raise LedgerUnavailable(f"Worker {process.name} is cut off: {problem}. Try another host.")
+    if process.reach.problem:
+        raise CutOff(process)
 
 
 class Fenced(ApiError):

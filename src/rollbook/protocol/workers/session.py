@@ -10,7 +10,7 @@ from rollbook.core.cluster.placement import rollout_digest
 from rollbook.core.cluster.space import require_space
 from rollbook.core.errors import ApiError
 from rollbook.core.request import CallRequest
-from rollbook.core.worker.gate import Gate, Reopening, Report
+from rollbook.core.worker.gate import Gate, Phase, Reopening, Report
 from rollbook.core.worker.pulse import Pulse
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Vitals
@@ -19,7 +19,7 @@ from rollbook.protocol.process import Process
 from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.waiting import Signal, now
 from rollbook.protocol.workers.attempt import Attempt
-from rollbook.protocol.workers.ledger import Fenced, Ledger, TimelineEnded
+from rollbook.protocol.workers.ledger import CutOff, Fenced, Ledger, TimelineEnded
 from rollbook.protocol.workers.tries import Tries
 
 logger = logging.getLogger(__name__)
@@ -61,6 +61,10 @@ class Session:
         if self.fenced or run.timeline > self.timeline:
             self.timeline = run.timeline
             self.stop_all(Fenced() if self.fenced else TimelineEnded())
+        if self._process.reach.problem:  # The end of a pause may never be heard of here.
+            for id, attempt in self.attempts.items():
+                if self.gate.phase(id) in (Phase.QUEUED, Phase.HELD):
+                    attempt.stop(CutOff(self._process))
         if run.epoch > self.gate.epoch:
             self._reopen(self.gate.epoch, "decided")
         self._wake(self.gate.catch_up(run.epoch))
