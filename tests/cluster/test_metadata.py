@@ -44,6 +44,7 @@ def test_every_answer_has_it_unless_asked_not_to(scene):
     assert listed(scene.cluster, "?metadata=false")[checkpoint.name] is None
     assert scene.cluster.get(f"{checkpoint.path}?metadata=false").ok() == answers[0].json | {"metadata": None}
     book = Rollbook.from_dir(scene.cluster.dir)
+    assert {each.metadata for each in book.checkpoints(metadata=False)} == {None}
     assert largest_record(scene.cluster) < 2000
     book.delete_checkpoints([checkpoint.name])
 

@@ -23,7 +23,8 @@ def one_line(text: bytes) -> bytes:
 
     It refuses what would break every client that lists it.
     """
-    if _depth(text) >= limits.NESTING:  # It is one level down in any request or answer.
+    # It is one level down in any request or answer.
+    if _has_brackets(text, limits.NESTING) and _depth(text) >= limits.NESTING:
         raise too_deep()
     if any(text[at : at + _DIGITS].isdigit() for at in range(0, len(text) - _DIGITS, _DIGITS)):
         try:
@@ -31,6 +32,15 @@ def one_line(text: bytes) -> bytes:
         except ValueError as error:
             raise invalid(f"The request's body is not JSON: {error}.", "invalid_json") from None
     return text.replace(b"\n", b"").replace(b"\r", b"")
+
+
+def _has_brackets(text: bytes, count: int) -> bool:
+    """Whether it has so many opening ones. Searching is many times faster than counting."""
+    for bracket in b"[{":
+        at = -1
+        while count and (at := text.find(bracket, at + 1)) >= 0:
+            count -= 1
+    return not count
 
 
 def _depth(text: bytes) -> int:
