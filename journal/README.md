@@ -24,6 +24,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [What the keepers spend on a call](keeper-cost.md)
 - [Overload](overload.md)
 - [The control store](control-store.md)
+- [Where a checkpoint's metadata goes](checkpoint-metadata.md)
 - [How long a failover takes](failover-times.md)
 - [Full disks and deletion](full-disks.md)
 - [Verifying](verifying.md)
