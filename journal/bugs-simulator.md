@@ -288,9 +288,15 @@ under traffic (46 s), and another rebuild after a host was lost, which had 4 KB 
 ## A second million
 
 Seeds 200,000,000 to 200,999,999 ran at `2ec7ae1`, on Python 3.13, in 74 core-hours. No check of the five promises failed. Two seeds failed `progress`, both
-while a copy was still being filled. Neither is fixed.
+while a copy was still being filled. Both were the simulator's, and both fail the same way at `0f3e9b8` on Python 3.11. There, both pass with only the two changes below.
 
-- **200069967** needs two moves in turn at 5,000 bytes a second, of 53 and 47 s, and the limit allows for one. It passes with a limit of 400 s.
-- **200647266** rebuilds a copy under traffic, in pieces of 700 bytes with 10 ms of latency. The copy gains 17.6 KB a second while the log grows by 15.5, so it needs 169 s.
-  With a limit of 400 s that rebuild and a second one end, but the run then fails its audit: the trainer's request for a checkpoint's rows gets no answer in 4 s.
-  Pages were still being served, so we think that this ledger is too long to list at the simulator's page size. We have not seen this seed pass.
+- **200069967** drains two hosts of one shard, so it needs two moves in turn at 5,000 bytes a second, of 53 and 47 s. The limit allowed for one, as estimated at
+  the start. It now allows each move its own length at the operator's pace, once, so a copy that starts over or moves back and forth gains nothing. The run ends after 117 s.
+- **200647266** rebuilds a copy under traffic, in pieces of 700 bytes with 10 ms of latency. The copy gains 17.6 KB a second while the log grows by 15.5. A follower is sent one
+  piece for each round trip, and the agents were using nearly all of that. With pieces of 1,400 bytes from the moment that the rebuild began, it took 16 s and the seed passed. A real piece
+  has at least 1 MiB. The simulator already stopped its agents after 3 s for this reason, but only for a rebuild that began at the healing, and here the scrub found the flipped bit 20 s later. It now
+  stops them for any rebuild. The run ends after 77 s, under the unchanged limit of 90 s. Its audit had failed under a longer limit only because the agents had gone on for minutes: listing 988 rows already takes 3 s at its page size.
+
+Raising the limit would have passed the first seed and hidden a move that never ends. Lifting the slow settings at the healing would have given one fixed limit, and hidden the bugs that need them.
+
+The same weakness is in the product in principle: a shard whose traffic fills one piece for each round trip leaves a new copy nothing to catch up with. With a round trip of 5 ms that would take at least 200 MB a second for one shard.

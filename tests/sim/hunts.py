@@ -12,14 +12,22 @@ from pathlib import Path
 from typing import NamedTuple
 from unittest.mock import patch
 
+from rollbook.core.call import Incarnation
 from rollbook.core.cluster.placement import keeper_name
+from rollbook.core.cluster.run import evict
 from rollbook.protocol import timing
 from rollbook.sim.history import NEVER, Start
 from rollbook.sim.plants import PLANTS
 from rollbook.sim.run import simulate
 from tests.sim.stage import QUIET, perform
 from tests.sim.test_retention import stale_after_two_restores
-from tests.sim.test_storage_scripts import checkpoint, followers, log_on, some_calls
+from tests.sim.test_storage_scripts import (
+    an_id_with_no_call_is_remembered_for_so_many_rollouts,
+    checkpoint,
+    followers,
+    log_on,
+    some_calls,
+)
 
 NOTED = Path(__file__).with_name("plant_seeds.json")
 SEARCHED = range(1, 601)
@@ -146,9 +154,49 @@ async def the_gate_closes_as_a_quote_of_the_earlier_twin_enters_it(stage):
     await stage.requests.read_checkpoint(stage.world.history.pauses[prepared.epoch])
 
 
+async def lose_the_worker_and_pause(stage, connection, wakes_after_s):
+    """It freezes as it writes, is fenced at once, and wakes in the next pause."""
+    name, store = connection.exchange.worker, stage.cluster.store
+    await stage.until(lambda: connection.exchange.written_at < NEVER)
+    thaw, lost = stage.faults.freeze(name), Incarnation(name, store.run.roster[name])
+    witness = stage.cluster.pick_worker = lambda: stage.workers[1]
+    view = stage.program(witness()).process.view
+    await stage.start(witness(), view.update(lambda run, _: evict(run, lost, "went silent")))
+    prepared = await stage.requests.prepare("c", 0, 28, "keep")
+    await asyncio.sleep(wakes_after_s)
+    thaw()
+    await asyncio.sleep(2)
+    await stage.requests.commit("c", prepared.epoch)
+
+
+async def a_frozen_workers_kernel_retransmits_until_its_lease_ends(stage):
+    connection = stage.send(stage.workers[0])
+    connection.lost_s = 0.95 * timing.SEND_LEASE
+    with patch.object(timing, "EVIDENCE", 0):  # Or the wait for a quote would outlast the lease.
+        await lose_the_worker_and_pause(stage, connection, 2)
+
+
+async def a_fenced_worker_wakes_with_the_rest_of_a_reply(stage):
+    connection = stage.send(stage.workers[0])
+    connection.stalls_s = 1
+    with patch.object(timing, "CLIENT_SILENCE", 60):  # As if the client had gone on reading a little.
+        await lose_the_worker_and_pause(stage, connection, 0)
+
+
+async def a_first_try_is_sent_to_its_shard_again(stage):
+    worker, prompt = stage.workers[0], stage.fleet.first_prompt()
+    link = worker, keeper_name(stage.leader)
+    stage.cluster.network.cuts[link] += 1
+    stage.fleet.send(prompt, 1, worker, marked=False, pinned=False).leave("hidden")
+    await asyncio.sleep(0.1)
+    stage.cluster.network.cuts[link] -= 1
+    await stage.fleet.send(prompt, 1, worker, marked=True, pinned=False).over
+    await asyncio.sleep(20)
+
+
 HUNTS = {
     "send_before_fsync": Hunt("durable"),
-    "ack_before_fsync": Hunt("durable"),
+    "ack_before_fsync": leaning("durable", faults=("slow_disk",)),
     "one_copy_commit": Hunt("durable"),
     "no_term_fence": Hunt("exception"),
     "trusted_old_disk": leaning("progress", weather="disaster", hosts=1, duration_s=3, think_s=0.3),
@@ -174,7 +222,7 @@ HUNTS = {
         latency_s=0.01,
     ),
     "no_worker_fence": Hunt("progress"),
-    "lost_send_guessed": Hunt("exact"),
+    "lost_send_guessed": leaning("guessed", faults=("crash",), habits=("slow_reader",)),
     "written_means_delivered": Hunt("exact"),
     "no_second_probe": Hunt("exact", {}, a_client_vanishes_while_its_reply_is_held),
     "no_second_permission": leaning("abandoned", habits=("words", "hidden"), agents=7, generate_s=0.2),
@@ -182,6 +230,10 @@ HUNTS = {
     "straggler_not_awaited": leaning(
         "silence", workers=2, fault_gap_s=1, faults=("straggler",), habits=("cancel_doubts",), agents=2
     ),
+    "lease_not_awaited": Hunt(
+        "silence", {"clock_skew": 0}, a_frozen_workers_kernel_retransmits_until_its_lease_ends
+    ),
+    "stale_resume": Hunt("silence", {}, a_fenced_worker_wakes_with_the_rest_of_a_reply),
     "retry_evicts_nothing": Hunt("abandoned"),
     "replies_not_held": Hunt("silence"),
     "admission_not_closed": Hunt("exact"),
@@ -195,8 +247,8 @@ HUNTS = {
     "seal_ignores_doubt": leaning("guessed", faults=("crash",), habits=("slow_reader",)),
     "seal_ignores_sends": leaning("exact", faults=("delays",), generate_s=0.2),
     "late_evidence": leaning("error", habits=("lost_ack", "reset", "words")),
-    "no_owed_replay": Hunt("owed"),
-    "restore_keeps_later_calls": Hunt("error"),
+    "no_owed_replay": leaning("owed", habits=("restore",), generate_s=0.3),
+    "restore_keeps_later_calls": leaning("error", habits=("restore",)),
     "parent_guessed": leaning("parent", habits=("equal_replies", "forks", "unmarked", "reset", "hidden")),
     "discarded_calls_forgotten": Hunt("parent", {"churns": True}, stale_after_two_restores("ab", "", [])),
     "word_crosses_restore": leaning("rollouts", habits=("restore", "late_words")),
@@ -204,6 +256,7 @@ HUNTS = {
     "callless_rollout_omitted": leaning("rollouts"),
     "without_ignored": leaning("rollouts", habits=("without",)),
     "first_try_not_overtaken": leaning("abandoned", habits=("held_up",), generate_s=0.3),
+    "tries_reordered": Hunt("abandoned", {"generate_s": 5}, a_first_try_is_sent_to_its_shard_again),
     "equal_counts_evict": leaning("error", habits=("parallel",)),
     "replaced_try_gets_410": leaning("error", habits=("parallel", "close")),
     "stale_twin_absorbs_retry": Hunt("abandoned", {"generate_s": 30}, a_retry_has_an_older_abandoned_twin),
@@ -253,7 +306,9 @@ HUNTS = {
     "deletion_does_nothing": Hunt("deleted"),
     "restore_keeps_a_deletion": leaning("error", habits=("deletes", "words", "restore")),
     "no_tombstone": Hunt("deleted"),
-    "tombstones_stay": Hunt("leak"),
+    "tombstones_stay": Hunt(
+        "exception", {"churns": True}, an_id_with_no_call_is_remembered_for_so_many_rollouts
+    ),
     "keep_last_keeps_one": leaning("deleted", habits=("prunes",), think_s=0.5),
     "shelved_endings_skipped": leaning("endings", churns=True, duration_s=3, habits=("words", "follows")),
     "shelved_while_open": Hunt("exception"),

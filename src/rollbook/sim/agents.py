@@ -211,7 +211,7 @@ class Fleet:
 
     def _plan_trouble(self, agent: Agent, connection: Connection) -> None:
         world = self._world
-        connection.never_reads = world.tends("never_reads", 0.02)
+        connection.stalls_s = world.random.uniform(0.5, 10) if world.tends("stalls", 0.03) else 0
         if world.tends("held_up", 0.05):  # Its retry may come first.
             connection.hold_up(world.about(world.shape.generate_s / 2 + 0.05))
             connection.leave("hidden")

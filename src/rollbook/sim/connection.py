@@ -43,8 +43,10 @@ class Connection:
         self.over: asyncio.Future[None] = process.create_future()
         """The agent has a reply or an error, or has left."""
         self.at_step: dict[str, Callable[[], object]] = {}
-        self.never_reads = False
-        """Its buffer is full, so the end of the reply cannot leave the worker."""
+        self.stalls_s = 0.0
+        """For this long its buffer is full, so that the end of the reply cannot leave the worker."""
+        self.lost_s = 0.0
+        """For this long, each packet to it is lost."""
         self._life: Life | None = None
         self._handler: asyncio.Task[None] | None = None
         self._waiting_since: float | None = None
@@ -54,7 +56,7 @@ class Connection:
         self._refused = False
         """The worker's kernel has had a reset."""
         self._reset = False
-        self._unacknowledged = _REPLY_BYTES
+        self._unacknowledged = self._unsent = self._room = _REPLY_BYTES
         self._arrival = self._after(world.latency(), self._arrive)
 
     def hold_up(self, seconds: float) -> None:
@@ -80,13 +82,13 @@ class Connection:
 
     def _receive(self, left: int) -> None:
         world, exchange = self._world, self.exchange
-        if self._reset or exchange.silent_at < NEVER or (self.never_reads and not self._closed):
+        if self._reset or exchange.silent_at < NEVER:
             return
         if self._closed:
             self._after(world.latency(), self._hear_close, True)
         elif left:
             self._after(world.latency(), self._hear_ack, left)
-            self._after(world.random.uniform(0.01, 0.4), self._receive, left - 1)
+            self._after(self.stalls_s or world.random.uniform(0.01, 0.4), self._make_room)
         else:
             exchange.taken_at = world.now
             self._note("is taken by the agent's kernel")
@@ -97,6 +99,9 @@ class Connection:
                 self._hang_up("reset")
             else:
                 self._after(world.latency(), self._hear_ack, 0)
+
+    def _make_room(self) -> None:
+        self._room = _REPLY_BYTES if self.stalls_s else 1
 
     def _read(self) -> None:
         if not self.over.done():
@@ -211,35 +216,49 @@ class Connection:
             self._step("ready")
         return Presence.SILENT if silent else Presence.THERE
 
-    def write(self, lease_s: float = NEVER) -> bool:
+    def write(self, lease_s: float) -> bool:
         world = self._world
         if self._gone:
             return False
         self._note("is written")
         live.check_write(world, self.exchange, self._cluster.drives.values())
         self.exchange.written_at = world.now
-        pieces = _REPLY_BYTES if world.tends("slow_reader", 0.05) else 1
-        self._after(world.latency(), self._receive, pieces - 1)
+        if self.stalls_s or world.tends("slow_reader", 0.05):
+            self._room = 1
+        self.resume(lease_s)
         self._step("written")
         return True
 
     def resume(self, lease_s: float) -> None:
-        """The kernel took the whole reply at once."""
+        """What the kernel is given needs no running worker. It arrives within the lease, or never."""
+        world = self._world
+        if not (size := min(self._room, self._unsent)):
+            return
+        assert self._life
+        self._room, self._unsent = self._room - size, self._unsent - size
+        lost_s = world.random.uniform(0.2, 5) if world.tends("lost_packets", 0.04) else self.lost_s
+        if lost_s < (lease_s := lease_s / self._life.loop.rate):
+            self._after(lost_s + world.latency(), self._receive, self._unsent)
+        else:
+            self._after(lease_s, self._drop)
+
+    def _drop(self) -> None:
+        self._reset = True
+        self._after(self._world.latency(), self._end, "connection")
 
     def progress(self) -> Progress:
         if not self._unacknowledged or self._refused:
             self.exchange.seen = "cut" if self._unacknowledged else "taken"
-        return Progress(self._unacknowledged, self._refused)
+        return Progress(self._unacknowledged, self._refused, self._unsent)
 
     def release(self, *, reset: bool) -> bool:
-        withheld = reset and self.never_reads and not self.exchange.seen
+        withheld = reset and 0 < self._unsent == self._unacknowledged and not self.exchange.seen
         self.exchange.settled_at = self._world.now
         self.exchange.seen = "cut" if withheld else self.exchange.seen
         self._world.counts[f"send.{self.exchange.seen or 'unknown'}"] += 1
         self._note("is settled as %s", self.exchange.seen)
         if reset:
-            self._reset = True
-            self._after(self._world.latency(), self._end, "connection")
+            self._drop()
         self._step("settled")
         return withheld
 

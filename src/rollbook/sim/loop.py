@@ -89,7 +89,7 @@ class Loop:
 
     def __init__(self, scheduler: Scheduler, rate: float = 1.0, offset: float = 0.0) -> None:
         self._scheduler = scheduler
-        self._rate = rate
+        self.rate = rate
         self._offset = offset
         self._ready: deque[tuple[Callback, tuple[Any, ...]]] = deque()
         self._tasks: list[asyncio.Task[Any]] = []
@@ -104,7 +104,7 @@ class Loop:
         scheduler.loops.append(self)
 
     def time(self) -> float:
-        return self._offset + self._scheduler.now * self._rate
+        return self._offset + self._scheduler.now * self.rate
 
     def time_awake(self) -> float:
         """A clock that stops while the process is frozen."""
@@ -120,7 +120,7 @@ class Loop:
     def call_later(self, delay: float, callback: Callback, *args: Any) -> Timer:
         scheduler = self._scheduler
         # The nanosecond keeps rounding from firing a timer before its own clock says so.
-        return scheduler.add(scheduler.now + delay / self._rate + 1e-9, Timer(self, callback, args))
+        return scheduler.add(scheduler.now + delay / self.rate + 1e-9, Timer(self, callback, args))
 
     def call_at(self, when: float, callback: Callback, *args: Any) -> Timer:
         return self.call_later(when - self.time(), callback, *args)

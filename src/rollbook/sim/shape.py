@@ -28,7 +28,7 @@ HABITS = (
     *("stopped", "freezes", "reruns", "old_snapshots", "reads_and_resets", "vanishes", "parallel", "held_up"),
 )
 BAD_HABITS = (
-    *("silent", "never_reads", "lost_ack", "model_errors"),
+    *("silent", "stalls", "lost_packets", "lost_ack", "model_errors"),
     *("walk_away", "rival", "lost_answers", "cancel_doubts", "keep_doubts"),
 )
 

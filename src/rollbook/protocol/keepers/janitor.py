@@ -282,6 +282,7 @@ class Janitor:
             else:
                 await self._rebury()
             await self._roll()  # Rows can be moved far faster than a crowded host's segments may grow.
+            await asyncio.sleep(0)  # A pass that moved nothing has not let anything else run.
 
     async def _move_pieces(self, placed: list[pieces.Placed]) -> None:
         batch = next(batches(placed, lambda each: each[1].size, STEP_BYTES, STEP_CALLS))

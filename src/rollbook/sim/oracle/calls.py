@@ -117,7 +117,7 @@ def check_evictions(evidence: Evidence) -> None:
     for exchange in evidence.written:
         rivals = [other for other in _equals(evidence, exchange.timeline, exchange) if other is not exchange]
         for other in rivals:
-            _check_not_replaced(exchange, other, rivals)
+            _check_not_replaced(evidence, exchange, other, rivals)
             _check_not_overtaken(exchange, other)
         _check_own_reply(evidence, exchange)
         for word in evidence.words[exchange.timeline, exchange.prompt.rollout]:
@@ -131,10 +131,17 @@ def check_evictions(evidence: Evidence) -> None:
                 raise Violation("abandoned", f"{exchange} was answered after the trainer's {word.kind}.")
 
 
-def _check_not_replaced(earlier: Exchange, retry: Exchange, equals: list[Exchange]) -> None:
+def _check_not_replaced(
+    evidence: Evidence, earlier: Exchange, retry: Exchange, equals: list[Exchange]
+) -> None:
     """A retry takes the place of the try with its key. With no key, that is the one that counts one less."""
-    within = earlier.admitted_at < retry.sent_at and retry.admitted_at < earlier.written_at
-    if not within or retry.replay or earlier.replay or not retry.marked or retry.prompt != earlier.prompt:
+    in_order = earlier.worker == retry.worker and earlier.arrived_at < retry.arrived_at
+    within = (in_order or earlier.admitted_at < retry.sent_at) and retry.admitted_at < earlier.written_at
+    # A worker that was fenced with a permission still sends, and its reply may have gone to a third try.
+    fenced_at = evidence.history.left_roster.get(earlier.sender, NEVER) if earlier.sender else NEVER
+    if not within or earlier.ready_at < fenced_at < retry.admitted_at:
+        return
+    if retry.replay or earlier.replay or not retry.marked or retry.prompt != earlier.prompt:
         return
     others = [each for each in equals if each is not retry and each.arrived_at < retry.admitted_at]
     if retry.prompt.key:

@@ -28,9 +28,7 @@ def check_silence(evidence: Evidence, pause: Pause) -> None:
     start, end = _surely_closed(evidence, pause)
     for exchange in evidence.written:
         fenced = exchange.sender and evidence.history.left_roster.get(exchange.sender, NEVER) < pause.began_at
-        # A lost worker's kernel may go on sending a reply whose call was since settled by other means.
-        arrived = start < exchange.taken_at < end and not evidence.unsure(exchange, start)
-        if arrived or start < exchange.written_at < end:
+        if start < exchange.taken_at < end or start < exchange.written_at < end:
             raise Violation("silence", f"The reply to {exchange} was sent while {pause.name} was prepared.")
         released = start < end and exchange.ready_at < end <= exchange.written_at
         if released and exchange.silent_at < end and not fenced:
