@@ -114,11 +114,13 @@ class Story:
 
     async def _health(self) -> None:
         """With small buffers, busy agents fill a link, and leave a copy nothing to catch up with."""
-        quiet = self._world.loop.call_later(_BUSY_S, self._fleet.stop)
+        world = self._world
+        quiet = world.loop.call_later(_BUSY_S, self._fleet.stop) if world.shape.small_buffers else None
         while problem := self._cluster.problem():
             self._goal = problem
             await asyncio.sleep(0.1)
-        quiet.cancel()
+        if quiet:
+            quiet.cancel()
 
     async def _balance(self) -> None:
         """Each move is allowed its time at the set pace once, so one that starts over gains nothing."""
