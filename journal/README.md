@@ -26,6 +26,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [The control store](control-store.md)
 - [Where a checkpoint's metadata goes](checkpoint-metadata.md)
 - [How long a failover takes](failover-times.md)
+- [Hosts that are only partly cut off](partial-cuts.md)
 - [Full disks and deletion](full-disks.md)
 - [Verifying](verifying.md)
 - [Archives](archives.md)
