@@ -69,6 +69,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 ## Testing
 
 - [A simulator of our own](simulator.md)
+- [Judging samples in the simulator](judging-samples.md)
 - [How the drill knows what a client got](drill.md)
 - [Faults on separate machines](separate-machines.md)
 - [Checking the promises from outside](independent-check.md)
