@@ -44,6 +44,8 @@ summary counts them by rollout number, as it does unended rollouts. That is also
   and one new call would have left the whole rollout behind.
 - **"Since" means since the restore,** and not since the agent went another way. A quote after the restore shows that the restored agent has
   that branch, whatever it repeats later.
+- **A replay can be a repeat too.** Only new calls counted at first. The outside check found that a request with two replies, repeated from an older
+  snapshot, was replayed the childless one, and the other's whole branch was trained: 11 of about 450 random stories. A replay of an owed call does not count.
 - **A replay counts once it is taken,** and not when it is asked for.
 - **A late ack dates from the send that it proves.** Dated from the ack, a `last_call` that had been cut off came after every other delivery,
   and nothing was `unproven`.

@@ -222,6 +222,18 @@ def test_an_older_snapshot_leaves_behind_all_that_follows_the_request_that_it_re
     assert run.left_out() == {"d": "left_behind", "b2": "superseded"}
 
 
+@pytest.mark.parametrize("owed", [False, True])
+def test_so_does_one_that_is_replayed_another_reply_to_that_request_unless_it_is_owed(run, owed):
+    run.call("chosen", "q")
+    run.call("child", after="chosen")
+    run.call("other", "q", held=owed)
+    run.round_trip()
+    assert isinstance(run.call("again", "q"), commands.Replay)
+    assert run.left_out() == (
+        {"other": "superseded"} if owed else dict.fromkeys(["chosen", "child"], "left_behind")
+    )
+
+
 def test_what_the_restored_agent_has_used_is_not_left_behind(run):
     for id, parent in ("a", None), ("b", "a"), ("side", None):
         run.call(id, after=parent)

@@ -145,7 +145,7 @@ PLANTS = {
     "later_delivery_wins": Plant(evidence.judge, "count_in(call.tries, epoch)", "0"),
     "quote_does_not_outrank": Plant(evidence.judge, 'rank = proofs[call.id] != "socket"', "rank = False"),
     "rerun_not_noticed": Plant(evidence.note_new_call, "in branch.take_inherited_siblings(new)", "in ()"),
-    "old_snapshot_not_noticed": Plant(evidence.note_new_call, "if call.parent.id in passed:", "if False:"),
+    "old_snapshot_not_noticed": Plant(evidence._leave_behind, "if call.parent.id in passed:", "if False:"),
     "used_call_left_behind": Plant(evidence.note_use, "if call.inherited:", "if False:"),
     "left_behind_not_restored": Plant(
         Branch.restored, "left_behind=call.left_behind and", "left_behind=() and"

@@ -63,18 +63,35 @@ def note_new_call(entry: Entry, branch: Branch, new: Call, equal: Sequence[Call]
 
     `equal` are the earlier calls with the same request.
     """
-    if not entry.book.present.base:
-        return
-    passed = {call.id: call for call in equal if call.inherited or call.has_child}
-    if any(call.has_child for call in passed.values()):
+    if entry.book.present.base:
+        siblings = [call for call in branch.take_inherited_siblings(new) if not _ever_proven(call)]
+        _leave_behind(entry, branch, [*equal, *siblings], new.arrived_in)
+
+
+def note_replay(entry: Entry, branch: Branch, replayed: Call, equal: Sequence[Call], epoch: int) -> None:
+    """A request had several replies, and the restored agent asks for one that was delivered long ago.
+
+    So its snapshot is from before it chose among them, and it goes on from this one.
+    """
+    if replayed.inherited and replayed.state is DELIVERED:
+        _leave_behind(
+            entry, branch, [call for call in equal if call is not replayed and _ever_proven(call)], epoch
+        )
+
+
+def _ever_proven(call: Call) -> bool:
+    return bool(call.quoted_in or call.acked_in or call.has_child)
+
+
+def _leave_behind(entry: Entry, branch: Branch, calls: list[Call], epoch: int) -> None:
+    """These and their descendants, as far as they are inherited."""
+    passed = {call.id: call for call in calls}
+    if any(call.has_child for call in calls):
         for call in branch.calls.values():
             if call.parent.id in passed:
                 passed[call.id] = call
-    for call in branch.take_inherited_siblings(new):
-        if not (call.quoted_in or call.acked_in or call.has_child):
-            passed[call.id] = call
-    if calls := [id for id, call in passed.items() if call.inherited and not is_set(call.left_behind, None)]:
-        entry.add(facts.LeftBehind(new.rollout, calls, _unsealed(entry, new.arrived_in)))
+    if ids := [id for id, call in passed.items() if call.inherited and not is_set(call.left_behind, None)]:
+        entry.add(facts.LeftBehind(calls[0].rollout, ids, _unsealed(entry, epoch)))
 
 
 def _unsealed(entry: Entry, epoch: int) -> int:

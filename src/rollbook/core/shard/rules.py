@@ -139,6 +139,7 @@ class Decision(Entry):
         if quoted := parent.id or fingerprint.follows:
             evidence.note_use(self, branch.calls[quoted], epoch)
         if repeat and repeat.action is Action.REPLAY:
+            evidence.note_replay(self, branch, repeat.earlier, equal, epoch)
             key = request.key or b""  # Or else the client with the old key could end this request.
             self.add(facts.Claimed(request.rollout, repeat.earlier.id, attempt, sender, key, retry))
             return self._next_step(request.rollout, attempt)

@@ -160,6 +160,12 @@ class Testimony:
             for each in self.exchanges
             if not each.replay
         )
+        # A replay of another reply to the request is a repeat too.
+        line = set(self.ancestry(call))
+        may |= any(
+            each.replay and each.prompt.digest in requests and each.call not in line
+            for each in self.exchanges
+        )
         return Bounds(
             must and call not in self._may_use and not vouched.may,
             may and call not in self._must_use and not vouched.must,
