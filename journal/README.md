@@ -20,6 +20,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [The ledger's store](ledger-store.md)
 - [A ledger that does not age](storage.md)
 - [What age costs](age.md)
+- [How many rounds a call needs](rounds-of-a-call.md)
 - [410s that never expire](graves.md)
 - [What the keepers spend on a call](keeper-cost.md)
 - [Overload](overload.md)
