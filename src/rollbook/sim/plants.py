@@ -31,6 +31,7 @@ from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.keepers.log import Log
 from rollbook.protocol.keepers.quorum import Quorum
 from rollbook.protocol.keepers.replica import Replica
+from rollbook.protocol.workers import tries
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.session import Session
 from rollbook.protocol.workers.worker import Worker
@@ -88,6 +89,13 @@ PLANTS = {
     ),
     "stale_permission": Plant(Attempt._permission, "now() - asked < timing.FRESH_PERMISSION", "True"),
     "straggler_not_awaited": Plant(Coordinator._ask_shards, "answer.straggling_s for", "0 for"),
+    "lease_not_awaited": Plant(Leader.append, "timing.SEND_LEASE", "timing.FRESH_PERMISSION"),
+    "stale_resume": Plant(
+        Attempt._outcome,
+        "now() - self._permitted_at < timing.FRESH_PERMISSION",
+        "True",
+        Plant(Attempt._lease_s.fget, "self._permitted_at", "now()"),
+    ),
     "retry_evicts_nothing": Plant(
         Decision._arrive, "if action is not Action.NEW:", "if action is Action.REPLAY:"
     ),
@@ -117,7 +125,7 @@ PLANTS = {
         repeats.find_repeat, "if call.listed and", "if call.listed and call.state is not OWED and"
     ),
     "restore_keeps_later_calls": Plant(
-        Branch.restored, "call.in_checkpoint(epoch)", "call.state is DELIVERED"
+        Branch.restored, "self.kept_in(epoch)", "[c for c in self.calls.values() if c.state is DELIVERED]"
     ),
     "parent_guessed": Plant(Decision._parent, "if len(present) > 1:", "if False:"),
     "discarded_calls_forgotten": Plant(Lookup.echoes, "return known is not None and", "return False and"),
@@ -127,6 +135,7 @@ PLANTS = {
     "without_ignored": Plant(Decision._exclude, "in command.rollouts:", "in ():"),
     # Retries with no key
     "first_try_not_overtaken": Plant(repeats.find_repeat, "if not request.key and (", "if False and ("),
+    "tries_reordered": Plant(tries._may_be_tries, "return one.retry", "return False and one.retry"),
     "equal_counts_evict": Plant(
         repeats.find_repeat, "call.count < count", "call.count < count + (count > 0)"
     ),
@@ -153,7 +162,7 @@ PLANTS = {
     "counts_not_saved": Plant(SavedCall.revived, "tries=self.tries", "tries=()"),
     "later_proof_counts": Plant(evidence._proofs, "0 < since <= (epoch or since)", "0 < since"),
     "quote_dated_late": Plant(
-        Attempt._admission,
+        Attempt._arrive,
         "self._epoch)",
         "self._gate.open_epoch)",
         Plant(evidence._proofs, " or call.id in parents", ""),
