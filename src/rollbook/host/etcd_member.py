@@ -134,6 +134,7 @@ class Member:
         """Applies the table above, and gives etcd's bootstrap flags. None if this host has no seat."""
         clock = asyncio.get_running_loop().time
         started = reminded = clock()
+        trouble = Trouble(log, "Joining etcd")
         async with self._answering_whether_blank():
             while True:
                 others = self._seats.others
@@ -149,7 +150,7 @@ class Member:
                         if founded or await self._has_turn(peers, healthy[0]):
                             return await self._rejoin(peers, healthy[0])
                     except ControlUnavailable as error:
-                        log.info("etcd cannot join yet: %s", error)
+                        trouble.failed(error)
                 elif self._may_found() and all(state is Peer.BLANK for state in states):
                     return self._found()
                 elif self._has_data():
