@@ -12,11 +12,13 @@ import tempfile
 from pathlib import Path
 
 from tests.independent.checks import judge
+from tests.independent.checks_seen import judge_stories
 from tests.independent.churn import Churn
 from tests.independent.cluster import Cluster
 from tests.independent.forgeries import try_forgeries
 from tests.independent.model import Model
 from tests.independent.probe import Bench
+from tests.independent.telling import Telling
 from tests.independent.trainer import Run
 from tests.support.ports import port_block
 
@@ -29,6 +31,7 @@ def running(options, folder, tls=False):
             options.rollbook, folder, port, options.control, model.url, options.hosts, options.workers, tls
         )
         cluster.command += ["--move-mib-s", 16] * (options.only == "churn")  # So that faults meet moves.
+        cluster.hurried = options.hurried
         try:
             cluster.start()
             yield cluster, model
@@ -47,6 +50,14 @@ def under_faults(options, folder):
     return json.loads(record)
 
 
+def stories(options, folder):
+    with running(options, folder / "stories") as (cluster, model):
+        telling = Telling(cluster, model, options.seed, options.stories)
+        telling.play(options.rounds)
+    (folder / "stories.json").write_text(record := json.dumps(telling.record))
+    return judge_stories(json.loads(record))
+
+
 def line_by_line(options, folder):
     for module in (
         "calls",
@@ -59,8 +70,11 @@ def line_by_line(options, folder):
         "retention",
         "disks",
         "overtaking",
+        "seen",
         "batches",
         "barrier",
+        "stale",
+        "engines",
         "crowds",
     ):
         importlib.import_module(f"tests.independent.probe_{module}")
@@ -109,6 +123,9 @@ def main(arguments=None):
         "--control", choices=["sqlite", "etcd"], default="sqlite", help="etcd must be on PATH"
     )
     parser.add_argument("--tls", action="store_true", help="run the faults over HTTPS, and TLS between hosts")
+    parser.add_argument(
+        "--hurried", action="store_true", help="tiny segments, and idle rollouts put away at once"
+    )
     parser.add_argument("--hosts", type=int, default=3)
     parser.add_argument("--workers", type=int, default=2)
     parser.add_argument("--agents", type=int, default=24)
@@ -119,8 +136,12 @@ def main(arguments=None):
     parser.add_argument("--probes", default="", metavar="REGEX", help="by name")
     parser.add_argument("--pace", type=float, default=1, help="scales the agents' and the model's delays")
     parser.add_argument(
-        "--only", choices=["faults", "api", "churn"], help="churn: faults amid deletions and changes of hosts"
+        "--only",
+        choices=["faults", "api", "stories", "churn"],
+        help="churn: faults amid deletions and changes of hosts",
     )
+    parser.add_argument("--stories", type=int, default=80, help="how many are live at once")
+    parser.add_argument("--rounds", type=int, default=8, help="checkpoints that the stories go through")
     parser.add_argument("--recheck", type=Path, metavar="RECORD", help="judge a saved record.json again")
     options = parser.parse_args(arguments)
     folder, verdicts = None, {}
@@ -129,7 +150,8 @@ def main(arguments=None):
     else:
         folder = Path(tempfile.mkdtemp(prefix=f"rollbook-check-{options.seed}-"))
         verdicts = line_by_line(options, folder) if options.only in (None, "api") else {}
-        record = under_faults(options, folder) if options.only != "api" else None
+        verdicts |= stories(options, folder) if options.only in (None, "stories") else {}
+        record = under_faults(options, folder) if options.only not in ("api", "stories") else None
     if record:
         describe(record)
         verdicts = judge(record) | verdicts

@@ -1,4 +1,4 @@
-"""Agents that continue, fork, repeat, edit, retry, leave and vanish, and write down all that they see."""
+"""Agents that continue, fork, repeat, edit, retry, leave, vanish and are stopped, and write it all down."""
 
 import random
 import threading
@@ -7,10 +7,11 @@ import time
 from tests.independent.wire import request_body
 
 CONDUCT = {"stay": 70, "close": 8, "reset": 8, "overtake": 6, "cancel": 2, "vanish": 0.3}
+CONDUCT |= {"stopped": 5, "frozen": 6, "read and reset": 5, "sample": 4}
 
 
 class Agent(threading.Thread):
-    """Its `log` of (time, next request) lets the trainer put it back as it was at any moment."""
+    """Its `log` of (time, next request, calls just read) lets the trainer put it back to any moment."""
 
     def __init__(self, run, number):
         super().__init__(daemon=True)
@@ -18,7 +19,7 @@ class Agent(threading.Thread):
         self.random = random.Random(f"{run.seed}/{number}")
         self.prefix, self.count = f"a{number}", 0
         self.halt, self.busy, self.tries = threading.Event(), threading.Lock(), 0
-        self.log = [(0, self.new_rollout())]
+        self.log, self.pasts = [(0, self.new_rollout(), [])], {}
 
     def new_rollout(self):
         self.count += 1
@@ -87,7 +88,12 @@ class Agent(threading.Thread):
         request = self.log[-1][1]
         conduct = self.random.choices(list(CONDUCT), list(CONDUCT.values()))[0]
         exchanges = [first := self.send(request)]
-        if conduct != "stay" and not first.wait(
+        if conduct == "sample" and not request["keyed"]:
+            self.tries -= 1
+            exchanges.append(self.send(request))
+        elif conduct == "read and reset":
+            first.hang_up_rudely()
+        elif conduct in ("close", "reset", "overtake", "cancel", "vanish") and not first.wait(
             self.random.choice([0.05, 0.3, 1, 2]) * self.random.random() * self.world.pace
         ):
             if conduct == "overtake":
@@ -109,15 +115,36 @@ class Agent(threading.Thread):
         for exchange in exchanges:
             self.write_down(exchange, conduct)
         replies = sorted((x.stamp, x.reply) for x in exchanges if x.reply)
-        if replies:
+        if replies and conduct == "stopped":
+            self.after_stop(request)
+        elif replies:
             self.tries, (stamp, (call, text)) = 0, replies[0]
-            self.log.append((stamp, self.follow(request, call, text)))
+            if conduct == "frozen":
+                self.halt.wait(3 * self.random.random() * self.world.pace)
+                stamp = time.time()
+            self.log.append((stamp, self.follow(request, call, text), [reply[0] for _, reply in replies]))
             if self.log[-1][1]["rollout"] != request["rollout"]:
                 self.record["acks"].append(call)
                 self.end(request["rollout"], "finish", last_call=call, metadata={"reward": call})
         elif any(x.status == 410 for x in exchanges) and self.world.was_ended(request["rollout"]):
             self.tries = 0
-            self.log.append((time.time(), self.new_rollout()))
+            self.log.append((time.time(), self.new_rollout(), []))
+
+    def after_stop(self, request):
+        """Its kernel took a reply that it never read. It is started again, or its rollout is ended."""
+        if self.random.random() < 0.5:
+            self.tries *= self.random.choice([0, 1])
+            return
+        if request["parent"] and self.random.random() < 0.7:
+            self.record["acks"].append(request["parent"])
+            self.end(request["rollout"], "finish", last_call=request["parent"])
+        else:
+            self.end(request["rollout"], "cancel")
+        self.tries = 0
+        self.log.append((time.time(), self.new_rollout(), []))
+
+    def memory(self):
+        return [call for _, _, calls in self.log for call in calls]
 
     def write_down(self, exchange, conduct):
         call, text = exchange.reply or (None, None)
@@ -140,6 +167,14 @@ class Agent(threading.Thread):
         ending["status"] = self.cluster.post(f"rollouts/{rollout}/{verb}", **body).status
         ending["ended"] = time.time()
 
-    def rewind(self, moment):
-        self.log, self.tries = [entry for entry in self.log if entry[0] < moment], 0
+    def rewind(self, leaving, timeline, moment):
+        """Back to a snapshot. Its last tool may run again, and print something else."""
+        self.pasts[leaving] = self.log
+        self.log, self.tries = [entry for entry in self.pasts[timeline] if entry[0] < moment], 0
+        if self.random.random() < 0.4:
+            last = self.log[-1][1]
+            again = self.compose(
+                last["rollout"], last["turns"][:-1], last["parent"], last["twin"], last["edited"]
+            )
+            self.log.append((time.time(), again, []))
         return self.log[-1][1]["tag"]

@@ -27,8 +27,8 @@ def count(attempt):
 
 
 def replaces(retry, attempt):
-    """Is it marked, and no earlier a try? An agent sends a key or a count, and never both."""
-    return "Idempotency-Key" in retry["headers"] or count(retry) >= max(1, count(attempt))
+    """Is it marked, and a later try? An agent sends a key or a count, and never both."""
+    return "Idempotency-Key" in retry["headers"] or count(retry) > count(attempt)
 
 
 class History:
@@ -42,6 +42,7 @@ class History:
         self.closed = [t for t in self.timelines if "rows" in t]
         self.pauses = [c for c in self.checkpoints if "c1" in c and c["final"].get("state") != "refused"]
         self.receipts = sorted((a for a in self.attempts if a["id"]), key=lambda a: a["at"])
+        self.read = {a["id"] for a in self.receipts if a["conduct"] != "stopped"}
         self.by_tag, self.made, self.got = defaultdict(list), defaultdict(list), defaultdict(dict)
         for attempt in self.attempts:
             self.by_tag[attempt["tag"]].append(attempt)
@@ -64,6 +65,11 @@ class History:
     def inherited(self, timeline):
         source = self.timelines[timeline - 1]["from"]
         return {row["id"]: row for row in self.named[source]["rows"]} if source else {}
+
+    def unconfirmed(self, timeline):
+        """The calls that it inherited as unconfirmed, if an agent had read them."""
+        source = self.timelines[timeline - 1]["from"]
+        return set(self.named[source]["unconfirmed"]) & self.read if source else set()
 
     def quoted_before(self, name):
         """The replies quoted before that checkpoint closed. A restore keeps the quote, if not its call."""
@@ -108,13 +114,22 @@ class History:
                 return True
         return False
 
+    def struck(self, attempt):
+        """Was its worker lost while it was open, or just after?"""
+        end = (attempt["at"] or attempt["ended"]) + 5
+        near = (f for f in self.faults if f["mended"] > attempt["began"] and f["began"] < end)
+        return any(attempt["url"] in f["urls"] for f in near)
+
+    def unknowable(self, receipt):
+        """Its client's acknowledgement may never have been heard."""
+        return receipt["conduct"] == "read and reset" or self.struck(receipt)
+
     def disowned(self, receipt):
         """The trainer's word that a call in doubt reached nobody outranks what the client saw."""
         rollout, timeline = self.requests[receipt["tag"]]["rollout"], receipt["timeline"]
-        near = (f for f in self.faults if f["mended"] > receipt["began"] and f["began"] < receipt["at"] + 5)
-        if not any(receipt["url"] in f["urls"] for f in near):
+        if not self.unknowable(receipt):
             return False
-        return (receipt["conduct"] == "cancel") or any(
+        return (receipt["conduct"] in ("cancel", "stopped")) or any(
             c["timeline"] == timeline
             and c["on_doubt"] == "cancel"
             and rollout in c["prepare"].get("doubted", [])
@@ -130,7 +145,11 @@ def nothing_missing(h):
         for call, receipt in h.got[c["timeline"]].items():
             deleted = h.requests[receipt["tag"]]["rollout"] in gone
             if receipt["at"] < c["p1"] and not deleted and not h.disowned(receipt):
-                yield kinds.get(call) == "delivered", (c["name"], kinds.get(call), receipt)
+                apart = call in c["unconfirmed"] and h.unknowable(receipt)
+                yield (
+                    kinds.get(call) == (None if apart else "delivered"),
+                    (c["name"], kinds.get(call), receipt),
+                )
         for call, row in h.inherited(c["timeline"]).items():
             if row["kind"] == "delivered" and row["rollout"] not in gone:
                 yield kinds.get(call) == "delivered", (c["name"], "lacks inherited", call)
@@ -145,6 +164,9 @@ def held_kept(h):
             if receipt["sent"] < c["p0"] and receipt["earliest"] > c["c0"] and receipt["worker"] in idle:
                 made = [g for g in h.made[receipt["tag"]] if g["text"] == receipt["text"]]
                 ready = all(g["start"] < c["p0"] and g["end"] and g["end"] < c["c0"] for g in made)
+                ready = (
+                    ready and receipt["conduct"] != "read and reset"
+                )  # That send was not seen to be taken.
                 if ready and any(g["start"] > receipt["began"] for g in made):
                     yield kinds.get(call) == "held", (c["name"], kinds.get(call), receipt)
 
@@ -152,10 +174,10 @@ def held_kept(h):
 @check("1 exact: holds no abandoned, carried or later call")
 def nothing_extra(h):
     for c in h.committed:
-        inherited = h.inherited(c["timeline"])
+        inherited, proven = h.inherited(c["timeline"]), h.unconfirmed(c["timeline"])
         for row in c["rows"]:
             receipt, made = h.got[c["timeline"]].get(row["id"]), h.generation(row)
-            if inherited.get(row["id"], {}).get("kind") == "delivered":
+            if inherited.get(row["id"], {}).get("kind") == "delivered" or row["id"] in proven:
                 continue
             if row["kind"] == "delivered":
                 fine = (receipt and receipt["earliest"] < c["p1"]) or h.slipped(row, c["timeline"], c["p1"])
@@ -185,6 +207,7 @@ def stable(h):
             yield c["later_state"] == c["final"], (c["final"], c["later_state"])
         for kind in ("delivered", "held"):
             yield c["final"]["counts"][kind] == sum(r["kind"] == kind for r in c["rows"]), (kind, c["final"])
+        yield c["final"]["counts"]["unconfirmed"] == len(c["unconfirmed"]), (c["unconfirmed"], c["final"])
         yield len({row["id"] for row in c["rows"]}) == len(c["rows"]), (c["name"], "lists a call twice")
         yield c["final"]["metadata"] == {"of": c["name"]}, c["final"]
         own = defaultdict(dict)
@@ -220,11 +243,11 @@ def silence(h):
 @check("2 durable: every reply that a client got is in the ledger")
 def durable(h):
     for t in h.closed:
-        rows = {row["id"]: row for row in t["rows"]}
+        rows, quoted = {row["id"]: row for row in t["rows"]}, {row["parent"]["id"] for row in t["rows"]}
         for call, receipt in h.got[t["number"]].items():
-            row = rows.get(call)
+            row, rude = rows.get(call), receipt["conduct"] == "read and reset" and call not in quoted
             fine = row and row["reply"] and row["reply"]["content"] == receipt["text"]
-            fine = fine and (row["fate"] in ("delivered", "in_doubt") or h.disowned(receipt))
+            fine = fine and (row["fate"] in ("delivered", "in_doubt") or h.disowned(receipt) or rude)
             yield fine and h.tag(row) == receipt["tag"], (receipt, brief(row))
     if "reopened" in h.record:
         rows = {row["id"]: row for row in h.reopened}
@@ -254,7 +277,7 @@ def fates(h):
         inherited, rows = h.inherited(t["number"]), {row["id"]: row for row in t["rows"]}
         for call, row in rows.items():
             kind = inherited.get(call, {}).get("kind")
-            if row["fate"] == "delivered" and kind != "delivered":
+            if row["fate"] == "delivered" and kind != "delivered" and call not in h.unconfirmed(t["number"]):
                 yield call in h.got[t["number"]] or h.slipped(row, t["number"], float("inf")), brief(row)
             if row["fate"] == "owed":
                 yield kind == "held" and call not in h.got[t["number"]], brief(row)
@@ -277,7 +300,7 @@ def restored(h):
         seen = {row["id"] for row in t.get("rows", [])} | h.got[t["number"]].keys()
         seen |= {row["parent"]["id"] for row in t.get("rows", [])} - {None}
         seen |= {call for sample in t.get("samples", []) for call in sample["calls"]}
-        for call in seen if t["from"] else ():
+        for call in seen - h.unconfirmed(t["number"]) if t["from"] else ():
             yield call in inherited or call not in earlier, (t["number"], "came back", call)
         earlier |= seen
 
@@ -290,7 +313,7 @@ def replayed(h):
             rows = [row for row in inherited if h.tag(row) == tag]
             tries = [a for a in h.by_tag[tag] if a["timeline"] == t["number"]]
             owed = any(row["kind"] == "held" for row in rows)
-            if owed and tries and tries[0]["id"] and tries[0]["conduct"] != "overtake":
+            if owed and tries and tries[0]["id"] and tries[0]["conduct"] not in ("overtake", "sample"):
                 yield tries[0]["id"] in {row["id"] for row in rows}, (tries[0], [brief(r) for r in rows])
 
 
@@ -334,6 +357,15 @@ def refused(h):
                 yield c["final"].get("state") != "committed", (c["final"], f)
 
 
+@check("5 refused: only a lost worker's doubt refuses a checkpoint, never a client that vanished")
+def doubted(h):
+    struck = {h.requests[a["tag"]]["rollout"] for a in h.attempts if h.struck(a)}
+    for c in h.checkpoints:
+        yield struck.issuperset(c["final"].get("doubted", ())), c["final"]
+        if c["on_doubt"] != "refuse":
+            yield c["prepare"].get("reason") != "in_doubt", c["prepare"]
+
+
 @check("5 refused: no call waits over 30 s for the model")
 def waits(h):
     for a in h.attempts:
@@ -354,13 +386,17 @@ def errors(h):
     for a in h.attempts:
         if a["status"] == 410:
             given_up = h.requests[a["tag"]]["rollout"] in ended
-            replaced = a["code"] == "call_abandoned" and any(replaces(b, a) for b in h.rivals(a))
+            keyed = "Idempotency-Key" in a["headers"]
+            replaced = keyed and a["code"] == "call_abandoned" and any(replaces(b, a) for b in h.rivals(a))
             fine = (given_up or replaced) and a["code"] not in ("discarded_history", "timeline_ended")
             yield fine, ("no ending or retry explains it", a, h.rivals(a))
         elif a["status"] not in (None, 200):
             yield a["status"] == 503 and a["retry_after"], a
             if a["code"] == "overtaken":
-                yield any(count(b) > count(a) > 0 for b in h.rivals(a)), ("by no later retry", a)
+                stated = "x-stainless-retry-count" in a["headers"]
+                yield stated and any(count(b) > count(a) for b in h.rivals(a)), ("by no later retry", a)
+            if a["code"] == "call_replaced":
+                yield any(count(b) > count(a) for b in h.rivals(a)), ("by no later retry", a)
 
 
 @check("stall: a checkpoint's own figures agree with the trainer's clock")
@@ -434,17 +470,64 @@ def samples(h):
         yield from ((s["calls"][-1] not in inner, ("not longest", s["calls"])) for s in t["samples"])
         for call, row in rows.items():
             equal[h.tag(row)].append(call)
+        proven = {*h.acks, *quoted}
+        excused = may_be_left_out(h, t, rows, above, proven)
         for tag, calls in equal.items():
-            yield any(trained[call] for call in calls), ("none of these is trained on", calls)
+            yield any(trained[call] or call in excused for call in calls), ("none is trained on", calls)
             for call in calls:
                 if len(calls) == 1 or call in above.values():
-                    yield trained[call] == 1, (f"trained on {trained[call]} times", brief(rows[call]))
+                    fine = trained[call] == 1 or (call in excused and not trained[call])
+                    yield fine, (f"trained on {trained[call]} times", brief(rows[call]))
                 elif (
-                    call not in {*h.acks, *quoted}
+                    call not in proven
                     and not h.requests[tag]["twin"]
-                    and set(calls) & set(above.values())
+                    and any(trained[other] for other in set(calls) & set(above.values()))
                 ):
                     yield not trained[call], ("a superseded call is trained on", t["number"], call, calls)
+
+
+def may_be_left_out(h, t, rows, above, proven):
+    """The calls that the record gives grounds to call `unproven` or `left_behind`.
+
+    Races blur the order of events here. `checks_seen` applies the same rules exactly.
+    """
+    inherited, latest, heard = h.inherited(t["number"]), defaultdict(float), {}
+    asked = [h.requests[a["tag"]] for a in h.attempts if a["timeline"] > 1]
+    tags, parents = {r["tag"] for r in asked}, {(r["rollout"], r["parent"]) for r in asked}
+    continued = {row["parent"]["id"] for row in t["rows"] if row["id"] not in inherited}
+    for call in rows.keys() & (set(above.values()) | {s["calls"][-1] for s in t["samples"]} & continued):
+        latest[rows[call]["rollout"]] = max(latest[rows[call]["rollout"]], h.generation(rows[call])["start"])
+    for receipt in h.receipts:
+        heard[receipt["id"]] = receipt["at"]
+
+    def line(call):
+        return [call, *line(above[call])] if call in above else [call]
+
+    used = {each for call in rows.keys() & continued for each in line(call)}
+    found = set()
+    for call, row in rows.items():
+        last = heard.get(call, float("inf")) > latest[row["rollout"]] - 1
+        if call not in above.values() and call not in continued and last and row["rollout"] in t["ended"]:
+            found.add(call)
+        if call in inherited and call not in used:
+            repeated = any(h.tag(rows[each]) in tags for each in line(call))
+            passed = call not in above.values() and (row["rollout"], row["parent"]["id"]) in parents
+            found |= {call} if repeated or passed else set()
+    return found
+
+
+@check("6 seen: under faults, an ended rollout trains on no reply that its agent's process lacks")
+def seen(h):
+    for t in (t for t in h.closed if "samples" in t):
+        rows, read = {row["id"]: row for row in t["rows"]}, set(t["read"])
+        texts = {rows[call]["reply"]["content"] for call in read & rows.keys()}
+        quoted = {row["parent"]["id"] for row in t["rows"]}
+        # Nothing tells an unread reply from an equal request's that was read and then never quoted.
+        unknowable = {h.tag(rows[call]) for call in read & rows.keys() - quoted - set(h.acks)}
+        for sample in (sample for sample in t["samples"] if sample["state"] != "live"):
+            for row in (rows[call] for call in sample["calls"]):
+                fine = row["reply"]["content"] in texts or h.tag(row) in unknowable
+                yield fine, (t["number"], brief(row), h.by_tag[h.tag(row)])
 
 
 @check("weights: a row has the version in force when it went to the model")

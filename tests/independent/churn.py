@@ -247,6 +247,7 @@ class Churn(Run):
         note["listed"] = sorted({x["rollout"] for x in note["rows"] + note["samples"]})
         note["rows"] += self.with_deleted("rows")
         note["samples"] += self.with_deleted("samples")
+        note["ended"] += self.with_deleted("rollouts")
 
     def go_back(self, source, leaving):
         """Deletions for the timeline that is left race the restore, and come again after it."""

@@ -50,10 +50,11 @@ class Cluster:
         self.command = [program, "up", "--dir", self.dir, "--port", port, "--control", control]
         self.command += ["--upstream", upstream] + ["--tls"] * tls
         self.size, self.hosts, self.up = (hosts, workers), [], None
-        self.draining, self.wrapper = [], []
+        self.draining, self.wrapper, self.hurried = [], [], False
 
     def spawn(self, command):
         env = {k: v for k, v in os.environ.items() if k != "PYTHONDONTWRITEBYTECODE"}
+        env |= {"PYTHONPATH": str(Path(__file__).with_name("hurried"))} if self.hurried else {}
         with (self.folder / "output.log").open("a") as log:
             return subprocess.Popen(
                 map(str, command), stdout=log, stderr=log, env=env, start_new_session=True

@@ -1,5 +1,6 @@
-"""python -m tests.independent.everything [SEED]: the whole check, in parts side by side. It needs etcd."""
+"""python -m tests.independent.everything [SEED]: the whole check, one part to each core. It needs etcd."""
 
+import os
 import subprocess
 import sys
 import time
@@ -10,13 +11,17 @@ PARTS = [
     [*CHURN, "--control", "sqlite"],
     [*CHURN, "--control", "etcd"],
     ["--only", "faults", "--duration", "150", "--control", "etcd", "--tls"],
+    ["--only", "stories", "--stories", "120", "--workers", "1", "--control", "etcd"],
+    ["--only", "stories", "--stories", "120", "--workers", "1", "--hurried"],
+    ["--only", "api", "--control", "etcd", "--workers", "1", "--probes", "^(seen|idle|stale):"],
+    ["--only", "api", "--control", "sqlite", "--workers", "1", "--probes", "^engines:"],
     [
         "--only",
         "api",
         "--control",
         "etcd",
         "--probes",
-        "^(?!(retention|disks|hosts|verify|archives|overtaking|batches|barrier|crowds):)",
+        "^(?!(retention|disks|hosts|verify|archives|overtaking|batches|barrier|crowds|seen|stale|engines|idle):)",
     ],
     ["--only", "api", "--control", "etcd", "--probes", "^(retention|hosts|verify|archives):"],
     ["--only", "api", "--control", "sqlite", "--probes", "^(retention|hosts|disks):"],
@@ -37,7 +42,7 @@ def run(arguments):
 def main(seed=1):
     parts = [["tests.independent", "--seed", str(int(seed) + n), *part] for n, part in enumerate(PARTS)]
     parts.append(["pytest", "-q", "tests/independent", "-k", "older"])
-    with ThreadPoolExecutor(len(parts)) as pool:
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         failed = sum(map(bool, pool.map(run, parts)))
     failed += bool(run(["tests.independent", *CROWDS]))
     print(f"{failed} of {len(parts) + 1} parts failed")

@@ -18,7 +18,7 @@ def pick(holders, wanted):
 
 
 def received(h, timeline, row):
-    return row["id"] in h.got[timeline] and not h.disowned(h.got[timeline][row["id"]])
+    return row["id"] in h.got[timeline] and not h.unknowable(h.got[timeline][row["id"]])
 
 
 @forges("1 exact: holds every call")
@@ -104,6 +104,37 @@ def link_to_another_call(h):
 def commit_without_a_worker(h):
     c = h.committed[0]
     h.faults.append({"kind": "kill", "urls": ["any"], "began": c["p1"] + 1e-6, "struck": c["c0"] - 1e-6})
+
+
+@forges("5 refused: only")
+def refuse_for_a_vanished_client(h):
+    h.checkpoints[0]["final"] = h.checkpoints[0]["final"] | {"doubted": ["never struck"]}
+
+
+@forges("1 exact: holds every call")
+def doubt_a_reply_that_was_acknowledged(h):
+    c, row = pick(h.committed, lambda c, r: r["kind"] == "delivered" and received(h, c["timeline"], r))
+    c["rows"].remove(row)
+    c["unconfirmed"].append(row["id"])
+
+
+@forges("6 seen")
+def train_on_an_unread_reply(h):
+    def unread(t, row):
+        alone = len(h.made[h.tag(row)]) == 1 and row["fate"] == "delivered"
+        return alone and row["id"] not in t.get("read", [row["id"]]) and row["rollout"] in t["ended"]
+
+    t, row = pick(h.closed, unread)
+    t["samples"].append({"state": "finished", "calls": [row["id"]]})
+
+
+@forges("samples")
+def leave_out_a_finished_rollout(h):
+    t = h.closed[0]
+    done = next(
+        s["rollout"] for s in t.get("samples", []) if s["state"] == "finished" and len(s["calls"]) > 1
+    )
+    t["samples"] = [sample for sample in t["samples"] if sample["rollout"] != done]
 
 
 @forges("5 refused: no call")

@@ -1,7 +1,9 @@
 """A vLLM-shaped model server that remembers when each call reached it and which tokens it gave.
 
 The last user turn steers it: its first word tags the request, and `wait=S`, `hold`, `twin`, `drift`,
-`abort-once`, `tool`, `big` and `status=N` do what they say. The first logprob numbers the generation.
+`abort-once`, `tool`, `big` and `status=N` do what they say. `step` holds each generation by itself, under
+its text. Equal requests get different replies unless they say `twin`.
+The first logprob numbers the generation.
 """
 
 import base64
@@ -10,10 +12,13 @@ import contextlib
 import hashlib
 import itertools
 import json
+import socket
 import threading
 import time
 import zlib
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+from tests.independent.wire import DROP_ALL, SO_DETACH_FILTER, drop
 
 
 def text_of(message):
@@ -38,14 +43,34 @@ class Model(ThreadingHTTPServer):
         self.url = f"http://127.0.0.1:{port}/v1"
         self.generations, self.requests, self.connections = {}, {}, set()
         self.released = collections.defaultdict(threading.Event)
+        self.by_tag = collections.defaultdict(list)
         self.numbers = itertools.count(1)
+        self.answering, self.generating, self.silenced = threading.Event(), threading.Event(), []
+        self.mend()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def handle_error(self, request, client_address):
         """Workers are killed in mid-request all the time."""
 
+    def fail(self, how):
+        """`silent` drops every packet, `frozen` answers nothing, and `not generating` answers only a GET."""
+        self.generating.clear()
+        if how != "not generating":
+            self.answering.clear()
+        self.silenced = [self.socket, *self.connections] * (how == "silent")
+        for sock in self.silenced:
+            with contextlib.suppress(OSError):
+                drop(sock, DROP_ALL)
+
+    def mend(self):
+        for sock in self.silenced:
+            with contextlib.suppress(OSError):
+                sock.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+        self.answering.set()
+        self.generating.set()
+
     def seen(self, tag):
-        return [g for g in list(self.generations.values()) if g["tag"] == tag]
+        return list(self.by_tag[tag])
 
     def generate(self, request, headers):
         start, number = time.time(), next(self.numbers)
@@ -54,7 +79,7 @@ class Model(ThreadingHTTPServer):
         aborted = "abort-once" in options and tag not in self.requests
         self.requests[tag] = None if "padded" in options else (request, headers)
         text = f"re {tag} é☃ " + ("same" if "twin" in options else f"g{number}")
-        text += " " + "x" * 8_000_000 if "big" in options else ""
+        text += " " + "x" * int(options["big"] or 8_000_000) if "big" in options else ""
         prompt = [t for m in request["messages"] for t in tokens_of(f"<{m['role']}> {text_of(m)}")]
         prompt += tokens_of("<assistant>")
         tokens = tokens_of(text) + ([2**32 - 1] if "drift" in options else [])
@@ -62,6 +87,10 @@ class Model(ThreadingHTTPServer):
         made = {"tag": tag, "start": start, "end": None, "text": text, "aborted": aborted}
         made |= {"prompt_token_ids": prompt, "token_ids": tokens, "logprobs": logprobs}
         self.generations[str(number)] = made
+        gate = self.released[text] if "step" in options else None
+        self.by_tag[tag].append(made)
+        if gate:
+            gate.wait(120)
         time.sleep(float(options.get("wait", 0)))
         if "hold" in options:
             self.released[tag].wait(120)
@@ -99,10 +128,18 @@ class Handler(BaseHTTPRequestHandler):
             self.server.connections.remove(self.connection)
 
     def do_GET(self):
-        self.answer(200, {"object": "list", "data": [{"id": "m", "object": "model"}]})
+        self.server.answering.wait()
+        found = self.path == "/v1/models"
+        self.answer(
+            *((200, {"object": "list", "data": [{"id": "m", "object": "model"}]}) if found else (404, {}))
+        )
 
     def do_POST(self):
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        self.server.generating.wait()
+        if request.get("user") == "rollbook-health":
+            self.answer(200, {"choices": [{"message": {"content": "."}, "finish_reason": "length"}]})
+            return
         self.answer(*self.server.generate(request, {k.lower(): v for k, v in self.headers.items()}))
 
     def answer(self, status, body):

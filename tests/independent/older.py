@@ -1,11 +1,12 @@
 """A cluster's directory and an archive that an older release wrote must open whole.
 
-    python -m tests.independent.older OLD_ROLLBOOK [--control etcd] [--keep COMMIT]
+    python -m tests.independent.older OLD_ROLLBOOK [--control etcd] [--more] [--keep COMMIT]
 
 writes them with that program and opens them with this one. `--keep` stores them for `test_from_outside.py`.
 
 09acfcb is from before segments. 85cd057 has snapshots and an index of format 1: so that this little
 history would make some, it ran with segments of 2 KiB and shelved idle rollouts after 0.6 s.
+`--more`, for 0f3e9b8, does the same by `hurried/`, and adds all that `write_more` does.
 """
 
 import argparse
@@ -14,18 +15,24 @@ import re
 import sys
 import tarfile
 import tempfile
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from string import Template
 
-from tests.independent.cluster import Cluster, until
+from tests.independent.cluster import Cluster, Stuck, until
 from tests.independent.model import Model
 from tests.independent.probe import RETRY, Bench
 from tests.independent.probe_archives import stage
 from tests.independent.trainer import FULL
+from tests.independent.wire import Exchange
 from tests.support.ports import port_block
 
 PROGRAM = Path(sys.executable).with_name("rollbook")
 NAMES = ("first", "move", "last")
+OWED = {"rollout": "m-held", "last_call": None, "held": []}
+BULKY = {f"rollout-{number}": f"snapshot-{number:040}" for number in range(12_000)}
 
 
 def read(b, names, ledger=True):
@@ -37,7 +44,78 @@ def read(b, names, ledger=True):
     return found | {f"checkpoints/{n}": [b.get(f"checkpoints/{n}").json] for n in names}
 
 
-def write(b):
+def write_more(b):
+    """Deleted rollouts, a call in doubt, bulky metadata, and a checkpoint whose samples it could not read."""
+    more = {"unreadable": unreadable(b)}
+    more["deleted"] = b.say("x-deleted", ["x-deleted"])
+    b.post("rollouts/x-deleted/finish")
+    b.equal(b.cluster.ask("DELETE", "/v1/rollouts/x-deleted").status, 200, "a deletion")
+    b.step("bulky", "prepare")
+    b.equal(b.step("bulky", "commit", metadata=BULKY), (200, "committed"), "bulky metadata")
+    for name in ("bulky", more["unreadable"]):
+        b.equal(b.post(f"checkpoints/{name}/save", to=str(b.cluster.folder / "archive")).status, 200, "save")
+    time.sleep(3)  # So that rollouts are shelved.
+    more["doubt"] = b.in_doubt("x-doubt")
+    more["doubt"] += (b.model.seen(more["doubt"][0][0].split()[0])[0]["text"],)
+    return more
+
+
+def unreadable(b):
+    """Takes checkpoints of agents that sample twice, until one's samples fail. It forgets the rest."""
+
+    def agent(number):
+        while not found:
+            rollout, turns = f"x{number}-{time.time_ns()}", []
+            names.append(rollout)
+            for _ in range(3):
+                turns = [*turns, "twice"]
+                first, _ = (b.send(rollout, turns).done().reply for _ in range(2))
+                turns.append(first[1])
+
+    for attempt in range(100):
+        found, names, name = [], [], f"twice-{attempt}"
+        with ThreadPoolExecutor(30) as pool:
+            agents = pool.map(agent, range(30))
+            time.sleep(0.08)
+            b.step(name, "prepare", drain_s=2)
+            found.append(b.step(name, "commit"))
+            list(agents)
+        for rollout in names:
+            b.post(f"rollouts/{rollout}/cancel")
+        b.post("rollouts/delete", rollouts=names)
+        samples = Exchange(
+            b.cluster.urls[0], "GET", f"/v1/checkpoints/{name}/samples", b.cluster.token
+        ).done()
+        if b'"end"' not in samples.body[-400:] or not samples.whole:
+            return name
+        b.cluster.ask("DELETE", f"/v1/checkpoints/{name}")
+    raise Stuck("every checkpoint's samples were readable")
+
+
+def check_more(b, more, loaded):
+    b.equal(b.get("checkpoints/bulky").json["metadata"] == BULKY, True, "bulky metadata")
+    rows, samples = (
+        [line for line in b.rows(f"checkpoints/{more['unreadable']}/{path}") if line["rollout"][0] == "x"]
+        for path in ("calls", "samples")
+    )
+    rows = {row["id"]: row for row in rows}
+    trained = [span["call"] for sample in samples for span in sample["spans"] if span["trained"]]
+    left_out = {each["call"] for sample in samples for each in sample["left_out"]}
+    parents = {row["parent"]["id"] for row in rows.values()} - {None}
+    b.equal(sorted([*trained, *left_out & rows.keys()]), sorted(rows), "once unreadable: each call once")
+    b.equal(parents - set(trained), set(), "once unreadable: parents that are not trained on")
+    if not loaded:
+        b.equal(b.send("x-deleted", ["x-deleted"]).done().status, 410, "a deleted rollout")
+
+
+def settle_more(b, more):
+    turns, call, text = more["doubt"]
+    b.step(name := b.checkpoint(), "restore")
+    b.equal([line["id"] for line in b.rows(f"checkpoints/{name}/unconfirmed")], [call], "the old doubt")
+    b.equal(b.row("x-doubt", b.say("x-doubt", [*turns, text, "on"])[0])["parent"]["id"], call, "its quote")
+
+
+def write(b, more):
     """Two timelines, three checkpoints, every kind of rollout, and a crash with a call after the last."""
     archive, chains = str(b.cluster.folder / "archive"), {}
     for number in range(12):
@@ -57,19 +135,45 @@ def write(b):
     for name in NAMES:
         b.equal(b.post(f"checkpoints/{name}/save", to=archive).status, 200, "save")
     b.say("unsaved", ["unsaved"])
-    return {"got": got, "chains": chains, "cursor": cursor, "restored": restored, "seen": read(b, NAMES)}
+    facts = {"got": got, "chains": chains, "cursor": cursor, "restored": restored}
+    facts |= {"more": write_more(b)} if more else {}
+    return facts | {"seen": read(b, NAMES)}
+
+
+def narrow(have, shape):
+    """Without the fields that it has gained, at any depth. What a user stored is compared whole."""
+    if isinstance(have, dict) and isinstance(shape, dict):
+        return {k: v if k == "metadata" else narrow(v, shape[k]) for k, v in have.items() if k in shape}
+    if isinstance(have, list) and isinstance(shape, list) and len(have) == len(shape):
+        return list(map(narrow, have, shape))
+    return have
 
 
 def same(b, found, wanted, what):
-    """Rows may have gained fields."""
-    for path, rows in found.items():
-        keys = {key for row in wanted[path] for key in row}
-        have, want = (
-            sorted(json.dumps({k: v for k, v in row.items() if k in keys}, sort_keys=True) for row in side)
-            for side in (rows, wanted[path])
+    """Two things have changed on purpose.
+
+    A cancelled rollout's unproven reply is left out, and a rollout whose only call is owed may be listed.
+    """
+
+    def identity(row):
+        return str(row.get("id") or row.get("calls") or row.get("rollout"))
+
+    for path, lines in found.items():
+        rows = [row for row in lines if narrow(row, OWED) != OWED]
+        want = sorted(
+            (row for row in wanted[path] if not (path.endswith("samples") and unproven(row))), key=identity
         )
-        b.equal(len(have), len(want), f"{what}: the length of {path}")
-        b.equal(sorted(set(have) ^ set(want))[:2], [], f"{what}: {path}")
+        b.equal(Counter(map(identity, rows)) - Counter(map(identity, want)), {}, f"{what}: new in {path}")
+        b.equal(len(rows), len(want), f"{what}: the length of {path}")
+        pairs = zip(sorted(rows, key=identity), want, strict=False)
+        changed = [
+            {k: (row.get(k), v) for k, v in old.items() if narrow(row, old).get(k) != v} for row, old in pairs
+        ]
+        b.equal(list(filter(None, changed))[:2], [], f"{what}: {path}")
+
+
+def unproven(sample):
+    return sample["state"] == "cancelled" and len(sample["calls"]) == 1
 
 
 def go_on(b, facts):
@@ -99,10 +203,12 @@ def go_on(b, facts):
 def reopen(b, facts):
     cluster, archive = b.cluster, str(b.cluster.folder / "archive")
     same(b, read(b, NAMES), facts["seen"], "reopened")
+    more = facts.get("more")
     b.equal([e["rollout"] for e in b.rows(f"endings?cursor={facts['cursor']}")], ["chain-0"], "an old cursor")
     b.equal(
         {each["rollout"] for each in b.rows(f"checkpoints/{b.checkpoint()}/rollouts")},
-        {each["rollout"] for each in facts["seen"]["checkpoints/last/rollouts"]} | {"unsaved"},
+        {each["rollout"] for each in facts["seen"]["checkpoints/last/rollouts"]}
+        | {"unsaved", "m-held", *["x-doubt"] * bool(more)},
         "the rollouts of the first new checkpoint",
     )
     cluster.await_health()
@@ -114,6 +220,10 @@ def reopen(b, facts):
     same(b, read(b, NAMES), facts["seen"], "with a refilled host")
     cluster.revive(cluster.hosts[1])
     cluster.await_health()
+    if more:
+        check_more(b, more, loaded=False)
+        settle_more(b, more)
+        check_more(b, more, loaded=False)
     b.step("move", "restore")
     same(b, read(b, []), facts["restored"], "restored")
     go_on(b, facts)
@@ -125,14 +235,19 @@ def reopen(b, facts):
     cluster.replace((1, 1))
     b.equal([b.post(f"checkpoints/{n}/load", **{"from": archive}).status for n in NAMES], [200] * 3, "loads")
     same(b, read(b, NAMES, ledger=False), facts["seen"], "loaded")
+    if more:
+        for name in ("bulky", more["unreadable"]):
+            b.equal(b.post(f"checkpoints/{name}/load", **{"from": archive}).status, 200, "a load")
+        check_more(b, more, loaded=True)
     b.step("move", "restore")
     same(b, read(b, []), facts["restored"], "loaded and restored")
     go_on(b, facts)
 
 
-def drive(program, folder, port, control, script):
+def drive(program, folder, port, control, script, hurried=False):
     with Model(port + 999) as model:
         cluster = Cluster(program, folder, port, control, model.url, workers=1)
+        cluster.hurried = hurried
         bench = Bench(cluster, model)
         try:
             cluster.start()
@@ -177,12 +292,18 @@ def main():
     parser.add_argument("old")
     parser.add_argument("--control", choices=["sqlite", "etcd"], default="sqlite")
     parser.add_argument("--keep", metavar="COMMIT")
+    parser.add_argument("--more", action="store_true", help="for 0f3e9b8")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name, port_block() as port:
         folder = Path(name)
         facts = folder / "facts.json"
         old = drive(
-            options.old, folder, port, options.control, lambda b: facts.write_text(json.dumps(write(b)))
+            options.old,
+            folder,
+            port,
+            options.control,
+            lambda b: facts.write_text(json.dumps(write(b, options.more))),
+            options.more,
         )
         if options.keep:
             keep(options.keep, folder, port)

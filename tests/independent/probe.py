@@ -4,8 +4,9 @@ import itertools
 import re
 import time
 import traceback
+from signal import SIGKILL
 
-from tests.independent.cluster import until
+from tests.independent.cluster import send_signal, until
 from tests.independent.wire import request_body
 
 PROBES = {}
@@ -71,6 +72,23 @@ class Bench:
         until(lambda: "in_doubt" in self.fates(rollout), "a call in doubt", 20)
         exchange.close(reset=True)
         return [f"{tag} hold "], self.rows(f"rollouts/{rollout}/calls")[-1]["id"]
+
+    def lost_with_worker(self, *rollouts):
+        """{rollout: call} for calls whose worker was killed while it sent their replies."""
+        self.cluster.await_health()
+        url = self.cluster.urls[-1]
+        pid, tags = self.cluster.health(url).json["pid"], [self.fresh() for _ in rollouts]
+        exchanges = [self.generating(r, tag, url=url) for r, tag in zip(rollouts, tags, strict=True)]
+        for exchange, tag in zip(exchanges, tags, strict=True):
+            exchange.lose_data()
+            self.model.released[tag].set()
+        until(lambda: all(exchange.dropped for exchange in exchanges), "replies on their way", 20)
+        send_signal(pid, SIGKILL)
+        until(lambda: all("in_doubt" in self.fates(r) for r in rollouts), "calls in doubt", 30)
+        for exchange in exchanges:
+            exchange.close(reset=True)
+        self.cluster.await_health()
+        return {r: self.rows(f"rollouts/{r}/calls")[-1]["id"] for r in rollouts}
 
     def step(self, name, verb, **body):
         answer = self.post(f"checkpoints/{name}/{verb}", **body)

@@ -4,6 +4,7 @@ import json
 import shutil
 
 from tests.independent.cluster import until
+from tests.independent.model import noise
 from tests.independent.probe import RETRY, probe
 from tests.independent.wire import Exchange
 
@@ -156,3 +157,48 @@ def background(b):
     cluster.replace(cluster.size)
     b.equal([b.step(names[-1], verb)[0] for verb in ("load", "restore")], [200, 200], "a load with no `from`")
     b.equal(len(b.rows("calls")), len(names), "its calls")
+
+
+@probe("archives: a snapshot id for each of 40,000 rollouts, through a restart and into a new cluster")
+def bulky(b):
+    cluster, archive, kept = b.cluster, b.cluster.folder / "bulky", {}
+    cluster.command += ["--archive", ""]
+    cluster.replace((3, 1))
+    for name, size in [("ids", 40), ("tasks", 900), ("again", 40)]:
+        kept[name] = {f"{name}-é-{n}": noise(f"{name}{n}", size) for n in range(40_000)}
+        exchange = b.generating(name, f"bulky-{name}")
+        b.step(name, "prepare")
+        b.release(f"bulky-{name}", held=1)
+        without = [f"{name}-{n:030}" for n in range(40_000)] * (name == "again")
+        b.equal(b.step(name, "commit", metadata=kept[name], without=without), (200, "committed"), name)
+        b.equal(bool(exchange.done().reply), True, "its held reply")
+    b.step("over", "prepare")
+    b.equal(b.step("over", "commit", metadata="z" * (41 << 20))[0] in (400, 413), True, "too much")
+    b.equal(b.step("over", "commit", metadata="less"), (200, "committed"), "a commit after that")
+
+    def whole(when):
+        for name, metadata in kept.items():
+            b.equal(b.get(f"checkpoints/{name}").json.get("metadata") == metadata, True, f"{name}, {when}")
+
+    whole("at first")
+    for host in cluster.hosts:
+        cluster.kill(host)
+        cluster.revive(host, "empty")
+        cluster.await_health()
+    whole("once every disk has been lost in turn")
+    for name in kept:
+        b.equal(transfer(b, name, "save", archive), (200, None), f"save of {name}")
+    cluster.replace((3, 1))
+    for name in kept:
+        b.equal(transfer(b, name, "load", archive), (200, None), f"load of {name}")
+    b.equal(b.step("again", "restore")[0], 200, "restore")
+    b.equal({b.send(r, [r]).done().status for r in without[::400]}, {410}, "the rollouts with no snapshot")
+    cluster.stop()
+    cluster.start()
+    whole("in a new cluster, restarted")
+    b.equal(cluster.ask("DELETE", "/v1/checkpoints/ids").status, 200, "a deletion")
+    kept["ids"] = ["another"]
+    b.equal(
+        [b.step("ids", "prepare")[0], b.step("ids", "commit", metadata=kept["ids"])[0]], [200] * 2, "again"
+    )
+    whole("with a name used again")

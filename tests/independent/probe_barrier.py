@@ -1,13 +1,17 @@
-"""What a short barrier could get wrong: a crash just after a commit, and connections made in the pause."""
+"""What a short barrier could get wrong: a crash just after a commit, and connections that linger."""
 
 import contextlib
+import itertools
 import socket
 import time
-from signal import SIGKILL
+from signal import SIGCONT, SIGKILL, SIGSTOP
 
-from tests.independent.cluster import send_signal
+from tests.independent.cluster import send_signal, until
 from tests.independent.probe import probe
 from tests.independent.probe_control import ids
+from tests.independent.probe_edges import prepared
+
+SIZES = (300_000, 1_500_000)  # More than a client that does not read takes, and less than the kernels do.
 
 
 @probe("barrier: a checkpoint outlives every host, killed as its commit is answered")
@@ -57,3 +61,46 @@ def idle_connections(b):
             connection.shutdown(socket.SHUT_RDWR)
     b.equal(b.step(name, "commit"), (200, "committed"), "commit")
     b.equal({(x.done().status, len(b.model.seen(tag))) for tag, x in calls.items()}, {(200, 1)}, "the calls")
+
+
+@probe("barrier: a dead or frozen worker's kernel delivers nothing in a pause")
+def orphans(b):
+    cluster = b.cluster
+    ways = itertools.product((SIGKILL, SIGSTOP), (("worker", "keep"), ("host", "abandon")))
+    for signal, (what, settled_by) in ways:
+        cluster.await_health()
+        host, tags = cluster.hosts[-1], [b.fresh() for _ in range(4)]
+        url = host["workers"][0]
+        pid = -host["pid"] if what == "host" else cluster.health(url).json["pid"]
+        lossy = [b.generating(tag, tag, url=url, stream=tag == tags[0]) for tag in tags[:2]]
+        slow = [
+            b.generating(tag, tag, f"big={size}", url=url) for tag, size in zip(tags[2:], SIZES, strict=True)
+        ]
+        for exchange in lossy:
+            exchange.lose_data()
+        for tag in tags:
+            b.model.released[tag].set()
+        until(lambda lossy=lossy: all(exchange.dropped for exchange in lossy), "replies on their way")
+        for exchange in slow:
+            exchange.sock.recv(1, socket.MSG_PEEK)
+        send_signal(pid, signal)
+        try:
+            if settled_by == "abandon":
+                until(lambda tags=tags: all(b.fates(tag) != ["open"] for tag in tags), "settled calls", 30)
+                for tag in tags:
+                    b.post(f"rollouts/{tag}/abandon")
+            prepared(b, name := b.fresh(), on_doubt="keep" if settled_by == "keep" else "refuse")
+            for exchange in lossy:
+                exchange.come_back()
+            for _ in range(40):
+                for exchange in lossy + slow:
+                    exchange.wait(0.05)
+                time.sleep(0.1)
+            b.equal([bool(x.reply) for x in lossy + slow], [False] * 4, f"{signal.name} of a {what}: replies")
+            b.step(name, "abort")
+        finally:
+            send_signal(pid, SIGCONT)
+        for exchange in lossy + slow:
+            exchange.close(reset=True)
+        b.tidy()
+    cluster.await_health()

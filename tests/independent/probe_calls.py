@@ -146,26 +146,27 @@ def parents(b):
 
 @probe("the table of repeats")
 def repeats(b):
-    for first, again in [({}, RETRY), ({"Idempotency-Key": "k"},) * 2]:
+    counted = ({"x-stainless-retry-count": count} for count in itertools.count())
+    for marks, replaced in [(counted, 503), (itertools.repeat({"Idempotency-Key": "k"}), 410)]:
         r, tag = b.fresh(), b.fresh()
-        old, turns = b.generating(r, tag, headers=first), [f"{tag} hold "]
+        old, turns = b.generating(r, tag, headers=next(marks)), [f"{tag} hold "]
         b.step(r, "prepare")
-        new = b.send(r, turns, again, stream=True)
-        b.equal(old.done(20).status, 410, "open, marked: the earlier connection, in a pause")
+        new = b.send(r, turns, next(marks), stream=True)
+        b.equal(old.done(20).status, replaced, "open, marked: the earlier connection, in a pause")
         b.step(r, "commit")
         b.release(tag)
         call, text = new.done().reply
         b.await_fates(r, "abandoned", "delivered")
-        b.equal(b.say(r, turns, again), (call, text), "delivered, marked")
-        b.equal(b.say(r, turns, again, stream=True), (call, text), "delivered, marked, a second time")
+        b.equal(b.say(r, turns, next(marks)), (call, text), "delivered, marked")
+        b.equal(b.say(r, turns, next(marks), stream=True), (call, text), "delivered, marked, a second time")
         b.equal((len(b.model.seen(tag)), len(b.fates(r))), (2, 2), "a replay's generations and rows")
         b.step(r + "b", "prepare")
-        waiting = b.send(r, turns, again)
+        waiting = b.send(r, turns, next(marks))
         b.equal(waiting.wait(0.5), False, "a replay in a pause")
         b.step(r + "b", "commit")
         b.equal(waiting.done().reply, (call, text), "that replay, afterwards")
         b.say(r, [*turns, text, "child"])
-        b.equal(b.say(r, turns, again)[0] == call, False, "delivered with a child, marked")
+        b.equal(b.say(r, turns, next(marks))[0] == call, False, "delivered with a child, marked")
     for what, headers, more in [
         ("unmarked", {}, {}),
         ("count 0", {"x-stainless-retry-count": 0}, {}),

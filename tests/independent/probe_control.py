@@ -115,7 +115,11 @@ def pause(b):
         [b.say("p-done", ["p-done"])[0] == before for _ in range(2)], [True, False], "restored: replay once"
     )
     b.step("p", "restore")
-    b.equal([b.say("p-done", ["p-done"], RETRY) for _ in range(2)], [(before, text)] * 2, "restored, marked")
+    b.equal(
+        [b.say("p-done", ["p-done"], {"x-stainless-retry-count": n}) for n in (1, 2)],
+        [(before, text)] * 2,
+        "restored, marked",
+    )
     b.post("rollouts/p-held/cancel")
     b.equal(b.fates("p-held"), ["abandoned"], "owed, cancelled")
     b.step("p2", "prepare")
@@ -133,9 +137,7 @@ def silent(b):
         exchange.go_silent()
         time.sleep(seconds)
         outcome = b.step(r, "commit")[1], *b.fates(r)
-        # A client that vanished within the last second may be in doubt, which refuses.
-        allowed = [("committed", "abandoned")] + [("in_doubt", "in_doubt")] * (seconds < 1)
-        b.equal(outcome in allowed, True, f"silent for {seconds} s: {outcome}")
+        b.equal(outcome, ("committed", "abandoned"), f"silent for {seconds} s")
         exchange.close(reset=True)
         b.tidy()
 
@@ -156,7 +158,7 @@ def drain(b):
 
 @probe("doubt, ack, abandon, cancel and finish")
 def rollouts(b):
-    doubts = {r: b.in_doubt(r)[1] for r in ("d-ack", "d-abandon", "d-cancel")}
+    doubts = b.lost_with_worker("d-ack", "d-abandon", "d-cancel")
     refusal = b.post("checkpoints/d/prepare")
     b.equal(
         (refusal.status, refusal.json["reason"], set(refusal.json["doubted"])),

@@ -43,8 +43,9 @@ def reused(b):
         outcome = b.step(r, "prepare")[1]
         if outcome == "prepared":
             b.step(r, "commit")
-            outcome = call in {row["id"] for row in b.rows(f"checkpoints/{r}/calls")}
-        b.equal(outcome in (True, "in_doubt"), True, f"reset={reset}: kept or refused, with {b.row(r, call)}")
+            paths = ("calls", "unconfirmed")[: 1 + reset]
+            outcome = call in {row["id"] for path in paths for row in b.rows(f"checkpoints/{r}/{path}")}
+        b.equal(outcome, True, f"reset={reset}: a row, or unconfirmed after a reset, with {b.row(r, call)}")
         b.tidy()
 
 
@@ -125,7 +126,9 @@ def around_restores(b):
     twins, early = {x.done().reply[0] for x in held}, early.done().reply
     entry = next(e for e in b.rows("checkpoints/ar/rollouts") if e["rollout"] == "ar2")
     b.equal(
-        entry, {"rollout": "ar2", "last_call": late, "held": [early[0]]}, "last_call is the last to arrive"
+        entry,
+        {"rollout": "ar2", "last_call": late, "held": [early[0]], "unconfirmed": []},
+        "last_call is the last to arrive",
     )
     for leaving, want in [(0, 1), (1, 2), (0, 1)]:
         answer = b.post("checkpoints/ar/restore", from_timeline=timeline + leaving).json

@@ -2,7 +2,9 @@
 
 import itertools
 import json
+import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from tests.independent.probe import probe
 from tests.independent.probe_control import ids
@@ -17,6 +19,12 @@ def marks(count, key=None):
 
 def verdict(exchange):
     return exchange.done(20).status, exchange.code, "retry-after" in exchange.headers
+
+
+def trained(b, rollout):
+    return [
+        span["call"] for s in b.rows(f"rollouts/{rollout}/samples") for span in s["spans"] if span["trained"]
+    ]
 
 
 def slow_upload(b, rollout, turns, headers, dialect="chat", url=None):
@@ -46,12 +54,19 @@ def slow_uploads(b):
         b.equal(b.step(r, "commit"), (200, "committed"), "commit")
         call, text = retry.done().reply
         b.equal(ids(b, r).get(call), "held", f"{what}: the retry's row")
-        b.equal(late.pop()().done().reply, (call, text), f"{what}, once the retry is delivered")
+        # Only a key shows that it is the same client's. With none it is a second sample, which loses.
+        spare, keyless = late.pop()().done().reply, "Idempotency-Key" not in first
+        b.equal(spare == (call, text), not keyless, f"{what}, once the retry is delivered")
+        b.equal(trained(b, r), [call], f"{what}: the samples")
         child, _ = b.say(r, [*turns, text, "on"], dialect=dialect)
         b.equal(verdict(late.pop()()), OVERTAKEN, f"{what}, once it has a child, after a replay")
         b.checkpoint()
         b.equal(verdict(late.pop()()), OVERTAKEN, f"{what}, an epoch later")
-        b.equal((b.fates(r), len(b.model.seen(r))), (["delivered"] * 2, 1), f"{what}: rows and generations")
+        b.equal(
+            (b.fates(r), len(b.model.seen(r))),
+            (["delivered"] * (2 + keyless), 1 + keyless),
+            f"{what}: rows and generations",
+        )
         b.equal(b.row(r, child)["parent"]["id"], call, f"{what}: the link")
 
 
@@ -60,12 +75,17 @@ def second_sample(b):
     for options in ("", "twin"):
         r = b.fresh()
         turns = [f"{r} hold {options}"]
-        late = slow_upload(b, r, turns, marks(0))
+        early, late = (slow_upload(b, r, turns, marks(0)) for _ in range(2))
         retry = b.generating(r, r, options, headers=marks(1))
-        first = late()
-        b.await_fates(r, "open", "open")
+        b.equal(verdict(early()), OVERTAKEN, "count 0, while the retry generates")
+        uncounted = b.generating(r, r, options)
+        uncounted.close()
+        b.await_fates(r, "open", "abandoned")
         b.release(r)
-        (call, text), (spare, _) = retry.done().reply, first.done().reply
+        call, text = retry.done().reply
+        b.settled(r, call)
+        spare, _ = late().done().reply
+        b.equal(trained(b, r), [call], "the higher count is trained on")
         b.equal({call, spare} <= ids(b, b.checkpoint()).keys() and call != spare, True, "two rows")
         child, _ = b.say(r, [*turns, text, "on"])
         parent = b.row(r, child)["parent"]
@@ -99,10 +119,10 @@ def counts(b):
 @probe("overtaking: a retry ends its own earlier try and no other")
 def own_try(b):
     first = b.generating(r := b.fresh(), r, headers=marks(1))
-    sample = b.generating(r, r, headers=marks(0))
+    sample = b.generating(r, r)
     second = b.generating(r, r, headers=marks(2))
     b.release(r)
-    b.equal([x.done().status for x in (first, sample, second)], [410, 200, 200], "beside a later sample")
+    b.equal([x.done().status for x in (first, sample, second)], [503, 200, 200], "beside a later sample")
 
     turns, call = b.in_doubt(r := b.fresh(), headers={"Idempotency-Key": "k"})
     b.equal(b.say(r, turns)[0], call, "a replay to a request without the key")
@@ -116,3 +136,50 @@ def own_try(b):
     b.equal(other.wait(1), False, "another client's replay, when the key comes again")
     b.step(r, "commit")
     b.equal([x.done().status for x in (other, keyed)], [200, 200], "both clients")
+
+
+@probe("overtaking: which earlier call a keyless retry takes")
+def keyless(b):
+    both = [b.generating(r := b.fresh(), r, headers=marks(1)), b.generating(r, r, headers=marks(1))]
+    b.release(r)
+    b.equal(len({x.done().reply for x in both} - {None}), 2, "equal counts are two samples")
+
+    tries = [b.generating(r := b.fresh(), r, headers=marks(1)), b.generating(r, r)]
+    tries.append(b.generating(r, r, headers=marks(2)))
+    b.equal(verdict(tries[0]), (503, "call_replaced", True), "exactly one lower, before the latest")
+    tries.append(b.generating(r, r, headers=marks(2)))
+    b.equal(verdict(tries[1]), (503, "call_replaced", True), "any lower, when none is one lower")
+    b.release(r)
+    b.equal(len({x.done().reply for x in tries[2:]} - {None}), 2, "both retries")
+
+    stale = b.generating(r := b.fresh(), r, headers=marks(0))
+    stale.close()
+    b.await_fates(r, "abandoned")
+    tries = [b.generating(r, r, headers=marks(count)) for count in (1, 2)]
+    b.equal(verdict(tries[0])[1], "call_replaced", "an old abandoned twin absorbs no second retry")
+    b.release(r)
+    b.equal(tries[1].done().status, 200, "the last retry")
+
+    turns, call = b.in_doubt(r := b.fresh(), headers=marks(5))
+    b.equal(b.say(r, turns, marks(1))[0], call, "a call in doubt matches at any count")
+
+
+@probe("overtaking: best-of-8 gets 8 replies, whichever tries fail and whenever their retries come")
+def best_of(b):
+    def client(r, draw):
+        for count in range(3):
+            time.sleep(draw.uniform(0, 0.08))
+            exchange = b.send(r, [f"{r} wait=0.5"], marks(count))
+            if count == 0 and draw.random() < 0.6:
+                exchange.done(draw.uniform(0, 0.1))
+            if exchange.done().reply:
+                return exchange.reply[0]
+        return exchange.code
+
+    rollouts = [b.fresh() for _ in range(12)]
+    with ThreadPoolExecutor(96) as pool:
+        got = {r: [pool.submit(client, r, random.Random(f"{r}/{n}")) for n in range(8)] for r in rollouts}
+    for r, futures in got.items():
+        calls = {future.result() for future in futures}
+        b.equal([b.post(f"rollouts/{r}/ack", call=call).status for call in calls], [200] * 8, f"{calls}")
+        b.equal(set(trained(b, r)), calls, "the samples")

@@ -11,11 +11,26 @@ def test_the_promises_hold_through_a_killed_worker_a_restore_and_a_full_restart(
     output = capsys.readouterr().out
     assert status == 0, output
     kept = [line for line in output.splitlines() if line.startswith("kept")]
-    for promise in ("1 exact", "2 durable", "3 continuous", "4 never wrong", "5 refused", "the checker"):
+    for promise in (
+        "1 exact",
+        "2 durable",
+        "3 continuous",
+        "4 never wrong",
+        "5 refused",
+        "6 seen",
+        "the checker",
+    ):
         assert any(promise in line for line in kept), output
 
 
-@pytest.mark.parametrize("commit", ["09acfcb", "85cd057"])
+def test_samples_train_on_what_each_process_read_through_a_restore(capsys):
+    status = main(["--only", "stories", "--workers", "1", "--stories", "24", "--rounds", "1"])
+    output = capsys.readouterr().out
+    assert status == 0, output
+    assert "untried" not in output
+
+
+@pytest.mark.parametrize("commit", ["09acfcb", "85cd057", "0f3e9b8"])
 def test_an_older_directory_and_its_archive_open_whole(tmp_path, commit):
     with port_block() as port:
         unpack(commit, tmp_path, port)

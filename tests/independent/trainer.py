@@ -141,7 +141,7 @@ class Run:
 
     def checkpoint(self, verb):
         cluster, draw, name = self.cluster, self.random, f"cp-{len(self.record['checkpoints'])}"
-        path, on_doubt = f"checkpoints/{name}", draw.choice(["refuse", "refuse", "cancel"])
+        path, on_doubt = f"checkpoints/{name}", draw.choice(["refuse", "refuse", "cancel", "keep"])
         self.reach("before prepare")
         self.reach("in prepare")
         note = {"name": name, "timeline": self.timeline, "on_doubt": on_doubt, "p0": time.time()}
@@ -164,6 +164,7 @@ class Run:
             self.reach("after commit")
         if note["final"].get("state") == "committed":
             note["rollouts"] = cluster.rows(f"{path}/rollouts")
+            note["unconfirmed"] = [line["id"] for line in cluster.rows(f"{path}/unconfirmed")]
             note["rows"] = cluster.rows(f"{path}/calls{FULL}")
         elif note["final"].get("reason") == "in_doubt":
             for rollout in note["final"]["doubted"]:
@@ -182,11 +183,16 @@ class Run:
 
     def ack_received(self, rollout):
         """Tell the truth about every reply that arrived and that the ledger is unsure of."""
-        got = {a["id"] for a in self.attempts_of(rollout) if a["timeline"] == self.timeline}
-        for row in self.cluster.rows(f"rollouts/{rollout}/calls"):
-            if row["id"] in got and row["fate"] in ("open", "in_doubt"):
-                self.record["acks"].append(row["id"])
-                self.cluster.post(f"rollouts/{rollout}/ack", call=row["id"])
+        read = [a for a in self.attempts_of(rollout) if a["id"] and a["conduct"] != "stopped"]
+        got = {a["id"] for a in read if a["timeline"] == self.timeline}
+        rude = {a["id"] for a in read if a["timeline"] == self.timeline and a["conduct"] == "read and reset"}
+        fates = {row["id"]: row["fate"] for row in self.cluster.rows(f"rollouts/{rollout}/calls")}
+        unsure = {call for call in got if fates.get(call) in ("open", "in_doubt")}
+        unsure |= {call for call in rude if fates.get(call) == "abandoned"}
+        (agent,) = (agent for agent in self.agents if rollout.startswith(agent.prefix + "."))
+        for call in unsure | ({a["id"] for a in read} & set(agent.memory())) - fates.keys():
+            self.record["acks"].append(call)
+            self.cluster.post(f"rollouts/{rollout}/ack", call=call)
 
     def settle(self, rollout):
         with self.halted([a for a in self.agents if rollout.startswith(a.prefix + ".")]):
@@ -214,6 +220,14 @@ class Run:
         until(quiet, "no open call once every client has left", 60)
         if not self.chat_only:
             note["samples"] = self.cluster.rows("samples")
+            note["ended"] = [ending["rollout"] for ending in self.endings()]
+            note["read"] = [call for agent in self.agents for call in agent.memory()]
+
+    def endings(self):
+        page = self.cluster.ask("GET", "/v1/endings", listing=True)
+        while page.lines:
+            yield from page.lines
+            page = self.cluster.ask("GET", f"/v1/endings?cursor={page.lines[-1]['cursor']}", listing=True)
 
     def restore(self):
         source = self.random.choice(self.committed()[-1:] * 3 + self.committed()[-6:])
@@ -230,11 +244,14 @@ class Run:
         self.record["weights"].append((began, time.time(), source["final"].get("weight_version")))
         note = {"number": self.timeline, "from": source["name"], "answer": answer.json}
         note |= {"first_rows": self.cluster.rows("calls" + FULL)}
-        note["pending"] = [agent.rewind(source["c0"]) for agent in self.agents]
+        note["pending"] = [
+            agent.rewind(self.timeline - 1, source["timeline"], source["c0"]) for agent in self.agents
+        ]
         self.record["timelines"].append(note)
 
     def contents(self, name):
         lists = {"calls": "calls" + FULL, "rollouts": "rollouts", "samples": "samples"}
+        lists["unconfirmed"] = "unconfirmed"
         found = {key: self.cluster.rows(f"checkpoints/{name}/{path}") for key, path in lists.items()}
         return found | {"state": [self.cluster.get(f"checkpoints/{name}").json]}
 

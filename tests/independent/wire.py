@@ -9,9 +9,19 @@ import ssl
 import struct
 import time
 
-SO_ATTACH_FILTER, SO_DETACH_FILTER, SO_TIMESTAMPNS = 26, 27, 35
+SO_ATTACH_FILTER, SO_DETACH_FILTER, SO_TIMESTAMPNS, SO_MEMINFO = 26, 27, 35, 55
 DROP_ALL = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+# Drops a packet that is longer than a TCP header can be, and so lets keep-alive probes through.
+DROP_DATA = ctypes.create_string_buffer(
+    struct.pack("HBBI" * 4, *(0x80, 0, 0, 0), *(0x25, 0, 1, 60), *(6, 0, 0, 0), *(6, 0, 0, 2**32 - 1))
+)
 PATHS = {"chat": "chat/completions", "responses": "responses", "messages": "messages"}
+
+
+def drop(sock, program):
+    sock.setsockopt(
+        socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HL", len(program) // 8, ctypes.addressof(program))
+    )
 
 
 class Exchange:
@@ -114,12 +124,26 @@ class Exchange:
 
     def go_silent(self):
         """Drop every further packet, so that we know what got through. False if some already had."""
-        program = struct.pack("HL", 1, ctypes.addressof(DROP_ALL))
-        self.sock.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
+        drop(self.sock, DROP_ALL)
         time.sleep(0.002)
         if not self.wait(0) and self.raw:
             self.come_back()
         return not (self.over or self.raw)
+
+    def lose_data(self):
+        """Stay alive to the worker's probes, but take and acknowledge no byte of a reply."""
+        drop(self.sock, DROP_DATA)
+
+    @property
+    def dropped(self):
+        """How many packets the kernel has dropped for this socket."""
+        return struct.unpack("9I", self.sock.getsockopt(socket.SOL_SOCKET, SO_MEMINFO, 36))[8]
+
+    def hang_up_rudely(self):
+        """Reset as soon as the reply is read, ahead of the kernel's delayed acknowledgement."""
+        if not self.over:
+            self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
+            self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
     def come_back(self):
         self.sock.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)

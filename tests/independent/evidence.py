@@ -1,0 +1,165 @@
+"""The manual's rules for repeats, checkpoints and samples, for one rollout whose events are in order."""
+
+import copy
+from dataclasses import dataclass
+
+ROOT, UNRESOLVED = "root", "unresolved"
+
+
+@dataclass
+class Call:
+    id: str
+    request: tuple
+    parent: str
+    count: int
+    key: str | None
+    fate: str = "open"  # Or delivered, in doubt, given up, abandoned, owed or unconfirmed.
+    order: int = 0
+    highest: int = 0  # Of the counts of the requests that took it.
+    quoted: bool = False
+    acked: bool = False
+    # These are about the time since the last restore.
+    restored: bool = False
+    replayable: bool = False
+    used: bool = False
+    repeated: bool = False
+    passed_over: bool = False
+
+    @property
+    def proven(self):
+        return self.quoted or self.acked
+
+
+class Evidence:
+    def __init__(self):
+        self.calls, self.clock, self.begun = {}, 0, False
+        self.state, self.last_named = "live", False
+
+    def having(self, *fates):
+        return [call for call in self.calls.values() if call.fate in fates]
+
+    def line(self, call):
+        """It and its ancestors."""
+        return [call, *self.line(self.calls[call.parent])] if call.parent in self.calls else [call]
+
+    def deliver(self, call):
+        """A call that is proven late keeps the place of its sending."""
+        self.clock += 1
+        call.fate, call.order = "delivered", call.order or self.clock
+
+    def lose(self, call):
+        self.deliver(call)
+        call.fate = "in doubt"
+
+    def ack(self, name):
+        self.deliver(self.calls[name])
+        self.calls[name].acked = True
+
+    def arrive(self, request, parent, count, key):
+        """The calls that this request may be replayed, with None if it may be a new call."""
+        self.begun = True
+        if quoted := self.calls.get(parent):
+            self.deliver(quoted)
+            quoted.quoted = quoted.used = True
+        equal = [call for call in self.calls.values() if call.request == request]
+        for call in equal:
+            if call.fate == "unconfirmed":
+                del self.calls[call.id]
+        children = {call.parent: call.fate for call in self.calls.values() if call.fate != "delivered"}
+        children |= {call.parent: call.fate for call in self.having("delivered")}
+        waiting = {c.id for c in equal if c.fate in ("in doubt", "owed") or c.replayable}
+        maybe = {call.id for call in equal if call.fate == "given up"}
+        if own := [call for call in equal if key and call.key == key]:
+            if own[-1].fate in ("in doubt", "owed") or own[-1].replayable:
+                return {own[-1].id}
+            earlier = own[-1:]
+        elif waiting:
+            return waiting | maybe
+        else:
+            earlier = [c for c in equal if not key and count and (c.count < count or c.restored)]
+        if any(call.fate != "delivered" for call in earlier):
+            return maybe | {None} | {call.id for call in earlier if call.fate == "delivered"}
+        sure = {call.id for call in earlier if call.id not in children and not call.quoted}
+        maybe |= {call.id for call in earlier if children.get(call.id) != "delivered"}
+        return maybe | (sure or {None})
+
+    def add(self, name, request, parent, count, key):
+        for call in self.calls.values():
+            call.repeated |= call.restored and any(above.request == request for above in self.line(call))
+            call.passed_over |= (
+                call.restored and call.parent == parent and call.request[-2:-1] == request[-2:-1]
+            )
+            call.replayable &= call.id != parent
+        self.calls[name] = Call(name, request, parent, count, key, highest=count)
+        return self.calls[name]
+
+    def replay(self, name, count, key):
+        call = self.calls[name]
+        if call.restored and call.fate == "delivered":
+            for other in self.calls.values():
+                rivals = (above for above in self.line(other) if above.request == call.request)
+                other.repeated |= other.restored and any(
+                    above is not call and above.proven for above in rivals
+                )
+        call.highest = max(call.highest, count)
+        call.used, call.replayable, call.count, call.key = True, False, count, key
+        call.order *= call.fate == "delivered"
+        self.deliver(call)
+
+    def abandon(self):
+        for call in self.having("in doubt"):
+            call.fate = "given up"
+        for call in self.having("unconfirmed"):
+            del self.calls[call.id]
+
+    def end(self, state, last_call=None):
+        if last_call:
+            self.ack(last_call)
+        self.abandon()
+        for call in self.having("owed"):
+            call.fate = "abandoned"
+        self.state, self.last_named = state, bool(last_call)
+
+    def left_behind(self):
+        safe = {above.id for c in self.calls.values() if c.used or c.acked for above in self.line(c)}
+        gone = (c for c in self.calls.values() if c.repeated or (c.passed_over and not c.proven))
+        return {call.id for call in gone} - safe
+
+    def verdicts(self):
+        """Each delivered call's proof, or the reason why it is left out."""
+        delivered, behind = self.having("delivered"), self.left_behind()
+        last_proven = max((call.order for call in delivered if call.proven), default=0)
+
+        def verdict(call):
+            if call.id in behind:
+                return "left_behind"
+            if call.proven:
+                return "acked" if call.acked else "quoted"
+            rivals = (c for c in delivered if c.request == call.request and c.id not in behind)
+            if any(c.proven or (c.highest, c.order) > (call.highest, call.order) for c in rivals):
+                return "superseded"
+            strict = self.state == "cancelled" or self.last_named
+            return "unproven" if strict and call.order > last_proven else "socket"
+
+        return {call.id: verdict(call) for call in delivered}
+
+    def checkpoint(self, held):
+        """What a checkpoint keeps, if those open calls were held and taken."""
+        kept = copy.deepcopy(self)
+        for name in held:
+            kept.deliver(kept.calls[name])
+        for call in kept.having("in doubt"):
+            call.fate = "unconfirmed"
+        behind = kept.left_behind()
+        kept.calls = {call.id: call for call in kept.having("delivered", "unconfirmed")}
+        for call in kept.calls.values():
+            call.repeated, call.passed_over, call.used = call.id in behind, False, False
+        return kept
+
+    def restore(self, held):
+        back = copy.deepcopy(self)
+        parents = {call.parent for call in back.having("delivered")}
+        for call in back.calls.values():
+            call.fate = "owed" if call.id in held else call.fate
+            call.restored, call.replayable = True, call.fate == "delivered" and call.id not in parents
+        return back

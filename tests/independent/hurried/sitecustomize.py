@@ -1,0 +1,7 @@
+"""Makes a short history pass through snapshots and the index. Nothing else in this check reaches inside."""
+
+from rollbook.protocol import timing
+from rollbook.protocol.keepers import janitor
+
+janitor.SEGMENT_BYTES, janitor.SEGMENT_SNAPSHOTS = 2048, 3
+timing.SHELVE_IDLE = timing.SHELVE_ENDED = 0.6
