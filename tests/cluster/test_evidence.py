@@ -134,7 +134,23 @@ def test_every_request_about_a_rollout_can_name_its_timeline(scene):
     for read in (f"{path}/calls", f"{path}/tree", f"{path}/samples", f"/v1/calls/{call}"):
         assert scene.cluster.get(f"{read}?timeline={old}").error == (410, "timeline_ended")
         assert scene.cluster.get(f"{read}?timeline={new}").status == 200
+    assert agent.tell(f"finish?timeline={old}", timeline=new).error == (400, "invalid_request")
     assert agent.tell("finish", timeline=new).ok()["state"] == "finished"
+
+
+def test_a_deleted_rollout_stays_deleted_when_the_cluster_loads_its_own_checkpoint(scene, tmp_path):
+    deleted, later = scene.agents(2)
+    for agent in (deleted, later):
+        agent.snapshot().turn()
+        agent.tell("cancel").ok()
+        scene.cluster.request("DELETE", f"/v1/rollouts/{agent.rollout}").ok()
+        if agent is deleted:
+            checkpoint = scene.checkpoint().take()
+    scene.cluster.post(f"{checkpoint.path}/save", to=str(tmp_path)).ok()
+    scene.cluster.request("DELETE", checkpoint.path).ok()
+    scene.cluster.post(f"{checkpoint.path}/load", **{"from": str(tmp_path)}).ok()
+    checkpoint.restore().ok()
+    assert (deleted.ask().error, later.ask().status) == ((410, "rollout_ended"), 200)
 
 
 def test_requests_that_wait_in_a_frozen_worker_do_not_cross_a_restore(own_scene):

@@ -97,7 +97,7 @@ async def test_it_follows_a_pause_a_commit_and_a_refusal(page, scene):
     rows = page.locator("#checkpoints tbody tr")
     await expect(rows.first).to_contain_text(f"{refused.name}refusedpause_limit")
     cells = await rows.nth(1).locator("td").all_inner_texts()
-    assert cells[:2] + cells[5:] == [checkpoint.name, "committed", f"{delivered:,}", "1", "1", "1"]
+    assert cells[:2] + cells[5:] == [checkpoint.name, "committed", f"{delivered:,}", "1", "1", "1", "0"]
     assert all(cell.endswith("s") for cell in cells[2:5])
     await page.get_by_label("Filter checkpoints").fill(checkpoint.name)
     await expect(rows).to_have_count(1)

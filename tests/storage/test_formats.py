@@ -58,7 +58,9 @@ CALL = Call(
     retried=False, restored_leaf=True, loaded_from=("pack", 12), arrived_in=13,
     trail=(Sighting(event=TAKEN, cause="taken", worker="h2/w0", epoch=14, sending=Stamp(15)),),
 )  # fmt: skip
-BRANCH = Branch(calls={"a": CALL}, other_attempts={"t": "a", "u": None}, ended=ENDED, place=1, deleted_in=6)
+BRANCH = Branch(
+    calls={"a": CALL}, other_attempts={"t": "a", "u": None}, ended=ENDED, place=1, deleted_in=6, begun_in=13
+)
 ROLLOUT = Rollout(
     id="r", number=1, branches={2: BRANCH}, obeyed=("x",), changed_in=3, size=4, oldest=5, resting=True,
     buried=6,

@@ -43,6 +43,8 @@ class Restored(_Fact, frozen=True, tag=3):
     first_epoch: int
     base_timeline: int
     base_epoch: int
+    taken_in: int = 0
+    """If the base was loaded from this cluster's own archive, the timeline that committed it."""
 
 
 class Sealed(_Fact, frozen=True, tag=4):
@@ -99,6 +101,8 @@ class Moved(RolloutFact, frozen=True, tag=9):
     stamp: Stamp
     by: str = ""
     """The worker that saw it. For `TAKEN` that goes without saying."""
+    sent: int = 0
+    """Unless it was `TAKEN`: the shard's `ticks` when the latest send that may have arrived was permitted."""
 
 
 class Acked(RolloutFact, frozen=True, tag=10):

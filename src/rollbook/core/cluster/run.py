@@ -139,6 +139,8 @@ class Origin(Struct, frozen=True):
     base: Scope
     left: int = 0
     """The timeline that it ended."""
+    taken_in: int = 0
+    """As in `facts.Restored`."""
 
 
 class Run(Struct, frozen=True):
@@ -314,7 +316,8 @@ def _without(run: Run, gone: Incarnation) -> Run:
 def restore(run: Run, checkpoint: Checkpoint) -> Change:
     # A loaded checkpoint can be ahead of this cluster.
     timeline, epoch = max(run.timeline, checkpoint.timeline) + 1, max(run.epoch, checkpoint.epoch) + 1
-    origin = Origin(timeline, epoch, checkpoint.name, checkpoint.scope, left=run.timeline)
+    taken_in = checkpoint.timeline if checkpoint.loaded_from == run.cluster else 0
+    origin = Origin(timeline, epoch, checkpoint.name, checkpoint.scope, run.timeline, taken_in)
     origins = (*run.origins, origin)[-_ORIGINS_KEPT:]
     what = f"Checkpoint {checkpoint.name} was restored during the pause."
     run = replace(run, weight_version=checkpoint.weight_version)

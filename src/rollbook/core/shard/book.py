@@ -7,7 +7,6 @@ from msgspec import Struct, msgpack
 
 from rollbook.core import epochs, facts, limits
 from rollbook.core.call import (
-    CUT,
     DELIVERED,
     IN_DOUBT,
     TAKEN,
@@ -371,12 +370,12 @@ class Book(Lookup):
             self.present.count(call, fact.stamp)
             # A client can have a reply, ask again and get the next one before its kernel acknowledges the
             # first. So a delivery dates from its permission, unless the reply was seen to be held up.
-            # Proof that comes later dates from the send that it proves.
             self.summary.ticks += 1
-            sent = call.claim.permitted if call.claim and call.sending else call.delivery
-            call.delivery = sent if sent and fact.cause != TAKEN_SLOWLY else self.summary.ticks
-        elif call.claim and fact.event in (CUT, UNKNOWN) and call.state is not DELIVERED:
-            call.delivery = call.claim.permitted
+            at_once = fact.event is TAKEN and fact.cause != TAKEN_SLOWLY
+            call.delivery = call.claim.permitted if call.claim and at_once else self.summary.ticks
+        call.delivery = (
+            fact.sent or call.delivery
+        )  # Proof that comes later dates from the send that it proves.
         if fact.state is not call.state or (fact.state, fact.event, fact.cause) == (
             IN_DOUBT,
             UNKNOWN,

@@ -119,6 +119,14 @@ class Lookup:
             restores.append(base)
             timeline = base.base_timeline
         branch = rollout.branches.get(timeline) or Branch()
+        if (
+            restores
+            and timeline not in rollout.branches
+            and (first := restores[-1]).taken_in in self.summary.timelines
+        ):
+            # An archive has no deleted rollouts, but this shard still knows those of its own checkpoint.
+            own = self.derived(rollout, first.taken_in)
+            branch = own if own.deleted_by(first.base_epoch) else branch
         for base in reversed(restores[-2:]):  # The second restore drops what was owed. More change nothing.
             place = self.summary.timelines[base.timeline].cancelled.get(rollout.number)
             cancel = facts.Ended(rollout.id, "cancelled", base.first_epoch, WITHOUT_SNAPSHOT)

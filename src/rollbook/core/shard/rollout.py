@@ -213,7 +213,11 @@ class _PackedBranch(Struct, array_like=True, gc=False):
 
     def unpacked(self) -> Branch:
         calls = {call.id: call for call in self.calls}
-        return Branch(calls, self.other_attempts, self.ended, self.place, self.deleted_in, self.begun_in)
+        # Format 1 had only the calls to say when a rollout began.
+        begun_in = self.begun_in or min(
+            (call.arrived_in or call.stamp.epoch for call in self.calls), default=0
+        )
+        return Branch(calls, self.other_attempts, self.ended, self.place, self.deleted_in, begun_in)
 
 
 class Packed(Struct, array_like=True, gc=False):

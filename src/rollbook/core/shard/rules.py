@@ -61,9 +61,8 @@ class Decision(Entry):
         self.add(facts.Aligned(run.serial))
         if run.timeline > self.book.summary.timeline:
             origin = run.origins[-1]
-            self.add(
-                facts.Restored(run.timeline, origin.first_epoch, origin.base.timeline, origin.base.epoch)
-            )
+            base = origin.base.timeline, origin.base.epoch
+            self.add(facts.Restored(run.timeline, origin.first_epoch, *base, origin.taken_in))
         for call in list(self.book.unsettled.values()):
             if call.claim and not run.enrols(call.claim.holder):
                 self._witness = call.claim.holder.worker
@@ -393,7 +392,9 @@ class Decision(Entry):
             if state is DELIVERED:
                 evidence.note_known(self, call, stamp.epoch)
         by = "" if event is TAKEN else self._witness
-        self.add(facts.Moved(call.rollout, call.id, event, cause, state, stamp, by))
+        sent = call.claim.permitted if call.claim and call.sending else call.delivery
+        dated = event in (CUT, UNKNOWN, PROVEN) and call.state is not DELIVERED
+        self.add(facts.Moved(call.rollout, call.id, event, cause, state, stamp, by, sent if dated else 0))
 
 
 def _over_limit(branch: Branch, open_calls: int, repeat: Repeat | None) -> Refused | None:

@@ -60,8 +60,10 @@ class Request:
 
     async def shards_in(self, timeline: int | None = None) -> Shards:
         """For a request about rollouts, in the timeline that its body or its query names."""
-        shards = await self.shards()
-        if timeline := timeline or self.query(forms.TimelineQuery).timeline:
+        shards, queried = await self.shards(), self.query(forms.TimelineQuery).timeline
+        if timeline and queried not in (None, timeline):
+            raise ApiError(400, "invalid_request", "The query and the body name different timelines.")
+        if timeline := timeline or queried:
             await shards.require_timeline(timeline)
         else:
             self.worker.require_present(arrival.current().earliest)
