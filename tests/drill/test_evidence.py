@@ -61,6 +61,14 @@ def test_a_lost_workers_doubt_is_committed_only_if_the_trainer_keeps_it(story, o
     assert story.violations() == violations
 
 
+@pytest.mark.parametrize(("worker", "violations"), [("w", set()), ("spared", {"taken but not delivered"})])
+def test_a_side_call_with_no_ack_may_be_abandoned_only_if_its_own_worker_was_lost(story, worker, violations):
+    story.call("side", "a", fate="abandoned").worker = worker
+    story.fault()
+    story.tell("finish", "a")
+    assert story.violations() == violations
+
+
 def test_a_doubt_that_is_kept_is_named(story):
     story.ask("b", "a", error="Connection reset by peer")
     story.fault()
@@ -167,6 +175,15 @@ def test_an_ended_rollout_is_not_listed(story):
 def test_a_rollout_with_no_snapshot_is_not_resumed(story, listed, ended, violations):
     story.checkpoint(without=[ROLLOUT], listed=listed)
     story.restore(ended=ended)
+    assert story.violations() == violations
+
+
+@pytest.mark.parametrize(("status", "violations"), [(410, set()), (200, {"stale ending obeyed"})])
+def test_an_ending_from_before_a_restore_is_turned_away(story, status, violations):
+    story.checkpoint()
+    story.restore("a")
+    story.tell("cancel", status=status)
+    story.record.words[-1].timeline = 1
     assert story.violations() == violations
 
 

@@ -22,6 +22,7 @@ def check(history: History) -> Verdict:
         _check_starts_as_the_checkpoint(history, restore, verdict)
         _check_replays(history, restore, verdict)
         _check_nothing_returns(history, restore, verdict)
+        _check_stale_words(history, restore, verdict)
     for attempt in history.record.attempts:
         _check_not_turned_away(history, attempt, verdict)
         _check_displaced(history, attempt, verdict)
@@ -141,6 +142,19 @@ def _check_replays(history: History, restore: Restore, verdict: Verdict) -> None
             )
     verdict.count("held replies replayed", replayed)
     verdict.count("held replies not asked for", sum(row.kind == "held" for row in base.values()) - replayed)
+
+
+def _check_stale_words(history: History, restore: Restore, verdict: Verdict) -> None:
+    """Whatever is said of a timeline after it has ended must not touch the next."""
+    until = min(
+        (each.began for each in history.record.restores if each.began > restore.began), default=math.inf
+    )
+    for word in history.record.words:
+        if word.timeline < restore.timeline and restore.ended < word.began < until and word.status:
+            if word.status == 410:
+                verdict.count("stale endings turned away")
+            else:
+                verdict.violate("stale ending obeyed", str(word))
 
 
 def _check_nothing_returns(history: History, restore: Restore, verdict: Verdict) -> None:

@@ -99,7 +99,9 @@ class History:
     def was_struck(self, attempt: Attempt) -> bool:
         """Whether a fault may have cost it its worker before the ledger knew what became of the reply."""
         return self.record.start.outside_faults or any(
-            attempt.sent - RECOVERY_S < fault.ended and fault.began < attempt.arrived + RECOVERY_S
+            attempt.worker in fault.killed + fault.frozen
+            and attempt.sent < fault.ended
+            and fault.began < attempt.arrived + RECOVERY_S
             for fault in self.record.faults
         )
 

@@ -37,10 +37,25 @@ async def vanish_late(trainer: Trainer) -> None:
     """Held clients vanish too late for a probe to show it. They are left out, and refuse nothing."""
     for _ in range(trainer.settings.checkpoints):
         await trainer.play()
-        await trainer.try_checkpoint(prepared=after(2, _leave(0.5, 0, ["silent"])))
+        pause = await trainer.try_checkpoint(prepared=after(2, _leave(0.5, 0, ["silent"])))
     await trainer.play()
-    await trainer.restore(trainer.committed[-1].name)
+    await trainer.restore(pause.name)
     await trainer.play()
+
+
+@scenario("vanish-before", replace(_CALM, profile=replace(SMALL.profile, notice_s=20)))
+async def vanish_before(trainer: Trainer) -> None:
+    """Clients vanish just before the close, as their replies are sent. Those calls are unconfirmed."""
+    for _ in range(trainer.settings.checkpoints):
+        await trainer.play()
+        await trainer.fleet.leave(0.3, 0, ["silent"])
+        await asyncio.sleep(0.5)
+        name = await trainer.checkpoint()
+    await trainer.restore(name)
+    await trainer.play()
+    await trainer.checkpoint()
+    if not any(pause.counts["unconfirmed"] for pause in trainer.committed):
+        raise DrillError("No reply was sent to a client that had vanished, so nothing was tested.")
 
 
 _DEAF = replace(SMALL.profile, leave=0.15, deaf_s=8, ways=("deaf", "close"))
@@ -69,7 +84,9 @@ async def kept_doubts(trainer: Trainer) -> None:
     """Workers are killed with replies half sent. The trainer commits those doubts as unconfirmed calls."""
     for _ in range(trainer.settings.checkpoints):
         await trainer.play()
+        await trainer.fleet.freeze(0.7)  # Or their retries would settle the doubts before the commit.
         await kill_worker(trainer)
+        await trainer.play(PROBED_S + 1)
         name = await trainer.checkpoint(within_s=RECOVERY_LIMIT_S)
         await trainer.play()
         await trainer.restore(name)

@@ -61,9 +61,11 @@ class Agent:
             await self._rest(exchange)
             retry = 0
 
-    async def send_stale(self, episode: Episode) -> None:
-        """Go on from a state that a restore has discarded, like a sandbox that nobody stopped."""
+    async def send_stale(self, episode: Episode, timeline: int) -> None:
+        """Go on from a state that a restore has discarded, like a sandbox that nobody stopped. Its trainer
+        has missed the restore too, and then cancels it."""
         await self._call(episode, replace(self._next_request(episode), role="stale"), 0)
+        await self._say(Word(episode.rollout, timeline, "cancel", None, time.time()))
 
     def freeze(self) -> None:
         """Its kernel still takes replies, but it reads none and sends nothing."""
@@ -229,8 +231,10 @@ class Agent:
         self.begin(episode.number + 1)
 
     async def _tell(self, verb: Verb, call: str | None) -> None:
+        await self._say(Word(self.episode.rollout, self._harness.timeline, verb, call, time.time()))
+
+    async def _say(self, word: Word) -> None:
         harness = self._harness
-        word = Word(self.episode.rollout, harness.timeline, verb, call, time.time())
         try:
             while (status := await harness.tell(self._another_worker(), word) or 503) >= 500:
                 await asyncio.sleep(self._rng.uniform(0.05, 0.5))

@@ -111,7 +111,7 @@ class Generator:
     async def restore(self, name: str, timeline: int, listed: list[str] | None, ended: list[str]) -> None:
         """Put stopped agents back, going by what the cluster lists as `listed` to resume (None is all) and as
         `ended`. First, a few try to go on as if there had been no restore."""
-        self._harness.timeline = timeline
+        before, self._harness.timeline = self._harness.timeline, timeline
         self._harness.taken.clear()
         self._harness.token_samples.clear()
         stale, over = [], self._failed[name].union(ended)
@@ -129,7 +129,7 @@ class Generator:
         # A rollout's second stale client could quote the very reply that its first was given.
         stale = [each for each in stale if each[1].rollout not in self._went_stale][:STALE_CLIENTS]
         self._went_stale.update(episode.rollout for _, episode in stale)
-        await asyncio.gather(*(agent.send_stale(episode) for agent, episode in stale))
+        await asyncio.gather(*(agent.send_stale(episode, before) for agent, episode in stale))
 
     def _resume(self, agent: Agent, saved: Episode) -> None:
         harness = self._harness
