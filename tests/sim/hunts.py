@@ -198,7 +198,7 @@ HUNTS = {
     "send_before_fsync": Hunt("durable"),
     "ack_before_fsync": leaning("durable", faults=("slow_disk",)),
     "one_copy_commit": Hunt("durable"),
-    "no_term_fence": Hunt("exception"),
+    "no_term_fence": leaning("exception", faults=("freeze", "isolate"), fault_gap_s=1, think_s=0.3),
     "trusted_old_disk": leaning("progress", weather="disaster", hosts=1, duration_s=3, think_s=0.3),
     "trusted_empty_disks": leaning("agreement", weather="disaster", duration_s=3, think_s=0.3),
     "conflicting_tail_kept": leaning("progress", fault_gap_s=1, faults=("isolate",), think_s=0.3),
@@ -236,7 +236,7 @@ HUNTS = {
     "stale_resume": Hunt("silence", {}, a_fenced_worker_wakes_with_the_rest_of_a_reply),
     "retry_evicts_nothing": Hunt("abandoned"),
     "replies_not_held": Hunt("silence"),
-    "admission_not_closed": Hunt("exact"),
+    "admission_not_closed": leaning("admission", generate_s=0.5),
     "start_not_awaited": leaning("admission", faults=("lossy",), agents=7),
     "vote_after_timer": leaning(
         "silence", hosts=1, fault_gap_s=1, faults=("host_freeze",), habits=("walk_away",), pause_limit_s=0.3

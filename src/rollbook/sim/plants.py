@@ -94,7 +94,7 @@ PLANTS = {
         Attempt._outcome,
         "now() - self._permitted_at < timing.FRESH_PERMISSION",
         "True",
-        Plant(Attempt._lease_s.fget, "self._permitted_at", "now()"),
+        Plant(vars(Attempt)["_lease_s"].fget, "self._permitted_at", "now()"),
     ),
     "retry_evicts_nothing": Plant(
         Decision._arrive, "if action is not Action.NEW:", "if action is Action.REPLAY:"

@@ -195,7 +195,9 @@ class Story:
             await asyncio.sleep(0.3)
             await self._trainer.settle_doubts(dict.fromkeys(row.rollout for row in unsettled))
         world.history.final = Listing(requests.timeline, world.history.listings[-1].rows)
-        await requests.read_samples(None)
+        harvests = len(world.history.harvests)
+        while len(world.history.harvests) == harvests:  # A late deletion may cut a reading short.
+            await requests.read_samples(None)
         if "follows" in world.shape.habits:
             await requests.follow_endings(0)
         for row in world.history.final.rows:

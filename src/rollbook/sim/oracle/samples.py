@@ -34,8 +34,12 @@ def _readings(evidence: Evidence) -> Iterator[tuple[str, Moment, dict[str, Yield
     for timeline, asked_at, answered_at, rollouts in history.harvests:
         yield f"The run at {answered_at:.4f}", Moment(timeline, asked_at, answered_at, answered_at), rollouts
     if history.final and history.harvests:
-        calls = {call for found in history.harvests[-1].rollouts.values() for call in found.parents}
-        if odd := {row.id for row in history.final.rows if row.fate == "delivered"} - calls:
+        last = history.harvests[-1].rollouts
+        calls = {call for found in last.values() for call in found.parents}
+        # A deletion that the faults delayed may land between the two readings.
+        moment, rows = Moment.last(history.final.timeline), history.final.rows
+        kept = (row for row in rows if row.rollout in last or not evidence.deleted(moment, row.rollout).may)
+        if odd := {row.id for row in kept if row.fate == "delivered"} - calls:
             raise Violation("samples", f"The last samples do not account for {sorted(odd)}.")
 
 

@@ -166,10 +166,21 @@ class Testimony:
             each.replay and each.prompt.digest in requests and each.call not in line
             for each in self.exchanges
         )
+        must |= any(self._replays_a_twin(each, line) for each in self._sure)
         return Bounds(
             must and call not in self._may_use and not vouched.may,
             may and call not in self._must_use and not vouched.must,
         )
+
+    def _replays_a_twin(self, exchange: Exchange, line: set[str]) -> bool:
+        """It got a delivered reply of the checkpoint's, and not the proven one in `line` to that request."""
+        assert self.base
+        base = self.base
+        if not exchange.replay or exchange.call in line or exchange.call not in base._parents:
+            return False
+        rows = self._evidence.inherited(self._moment.timeline) or {}
+        twins = (each for each in line if self.request(each) == exchange.prompt.digest)
+        return not rows[exchange.call].held and any(base.proven(each).must for each in twins)
 
     def _has_parent_of(self, exchange: Exchange, call: str) -> bool:
         if not exchange.prompt.quote:
