@@ -8,6 +8,7 @@ import pytest
 
 from rollbook.core.cluster.placement import host_of, keeper_name
 from rollbook.protocol import timing
+from rollbook.protocol.control.hosts import drain
 from rollbook.protocol.control.status import cluster_status, health_problem
 from rollbook.protocol.keepers.election import Candidate
 from rollbook.protocol.keepers.keeper import Keeper
@@ -224,6 +225,25 @@ def test_a_worker_that_is_cut_off_keeps_no_call_at_its_gate():
     assert "wait for the timer" in str(perform(a_host_is_isolated_in_a_pause, 1, undone, generate_s=3))
 
 
+async def a_copy_is_removed_while_it_syncs(stage):
+    """Moves follow the loss of a host, and a needless takeover is slow while one copy is cut off."""
+    store, leader = stage.cluster.store, stage.leader
+    leaving, worker = next(host for host in store.placements[0].voters if host != leader), f"{leader}/w0"
+    term, stage.cluster.drives[leaving].slowness_s = store.placements[0].term, 0.4
+    await stage.start(worker, drain(stage.program(worker).process.view, leaving))
+    while leaving in store.placements[0].members:
+        await stage.call(worker)
+    await asyncio.sleep(2)
+    assert store.placements[0].term == term, "It deposed the leader."
+
+
+def test_a_copy_that_is_removed_does_not_depose_its_leader():
+    run = partial(perform, a_copy_is_removed_while_it_syncs, hosts=4)
+    for seed in range(1, 6):
+        assert run(seed) is None, f"seed {seed}"
+    assert any("deposed" in str(run(seed, Plant(Quorum._tell, " and stays:", ":"))) for seed in range(1, 21))
+
+
 async def nobody_stands_aside(stage, seconds, names=None):
     reaches = [
         stage.program(name)._process if "/k" in name else stage.program(name).process for name in names
@@ -265,7 +285,7 @@ async def no_host_can_dial_afresh(stage):
 
 
 async def both_followers_are_down_for_a_while(stage):
-    """The leader takes itself to be cut off, and only it can bring two empty copies up to date."""
+    """The third host takes itself to be cut off, and must still be there when they return."""
     await stage.call(stage.workers[0])
     others, roster = (
         [host for host in stage.cluster.hosts if host != stage.leader],

@@ -267,6 +267,8 @@ class Quorum:
         reply: Reply | None = await ask(
             self._process.network, keeper_name(host), message, timing.PEER + transfer
         )
-        if isinstance(reply, Declined) and reply.term > self.term:
+        # A copy that is being removed fences itself, and its term then says nothing of a new leader.
+        stays = host in self.placement.members and (host, self.placement.serial) != self.dropping
+        if isinstance(reply, Declined) and reply.term > self.term and stays:
             self.depose()
         return reply
