@@ -144,6 +144,7 @@ def run(directory, arguments):
         "held",
         "prepare",
         "stall",
+        "reopened_added_",
         "crowded_added_p99_",
         "crowded_stub_late_p99_",
         "generator_lag_m",

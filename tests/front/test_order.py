@@ -10,9 +10,9 @@ from unittest.mock import patch
 import uvloop
 from aiohttp import web
 
-from rollbook.adapters import turns
 from rollbook.adapters.upstream import Upstreams
 from rollbook.core.errors import ApiError
+from rollbook.protocol.workers import scheduler
 from rollbook.server import arrival
 from rollbook.server.arrival import TICK_S
 from rollbook.server.model_api import add_routes
@@ -58,7 +58,7 @@ async def test_a_retry_goes_ahead_of_a_crowd_but_not_of_its_own_first_try(worker
         connect().sendall(request(0, f"crowd-{number}"))
     for retry, rollout in (0, "r"), (1, "r"), (1, "other"):
         connect().sendall(request(retry, rollout))
-    with patch.object(turns, "TURN_S", -1):
+    with patch.object(scheduler, "TURN_S", -1):
         assert await served(worker, 2) == [0, 1]
     assert [each.rollout for each in worker.requests].index("other") < 50
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import AbstractContextManager
@@ -12,9 +13,9 @@ from rollbook.adapters.engine_http import Unfinished, Unreached
 from rollbook.adapters.engine_pool import Pool
 from rollbook.adapters.hidden_endings import HiddenEndings
 from rollbook.adapters.tries import Tally, Tries
-from rollbook.adapters.turns import Turns
 from rollbook.config import Engine, public_url
 from rollbook.core.errors import ApiError
+from rollbook.protocol.workers.scheduler import Scheduler
 from rollbook.wire.engine import Generation, asking_for_experts, read_generation
 from rollbook.wire.setbacks import Dropped, Setback, failure
 
@@ -54,7 +55,7 @@ class Upstreams:
         self._settings = settings
         self._weight_version = weight_version
         self.pool = Pool(urls, settings)
-        self.turns = Turns()
+        self.scheduler = Scheduler(time.monotonic)
         self.tally = Tally()
         self._endings = HiddenEndings()
 
@@ -88,7 +89,7 @@ class Upstreams:
             version = self._weight_version()
             with tries.at(_public(url)) as restarts:
                 answer = await self._exchange(url, path, body)
-                await self.turns.for_reply()
+                await self.scheduler.for_reply()
                 made = read_generation(answer, chat=chat, experts_from=experts_from)
                 if chat:
                     await self._endings.reveal(self.pool.members[url].server, body, made)

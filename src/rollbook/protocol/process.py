@@ -8,7 +8,6 @@ from rollbook.core.cluster.placement import host_of
 from rollbook.core.cluster.space import Room
 from rollbook.protocol.pace import Pace
 from rollbook.protocol.ports import Network
-from rollbook.protocol.precedence import Precedence
 from rollbook.protocol.reach import Reach
 from rollbook.protocol.routes import Routes
 from rollbook.protocol.view import View
@@ -25,7 +24,6 @@ class Process:
     pace: Pace = field(default_factory=Pace)
     cpu_s: Callable[[], float] = lambda: 0.0
     """The CPU time that its event loop has taken."""
-    precedence: Precedence = field(default_factory=Precedence)
     routes: Routes = field(init=False)
     reach: Reach = field(init=False)
     room: Room | None = None

@@ -87,7 +87,7 @@ def add_routes(
             text = await intake.read(http, http.client_max_size, seat)
             try:
                 async with asyncio.timeout_at(came.reached + timing.INTAKE):
-                    await upstreams.turns.for_request(retry=seat.retry, waited_s=now() - came.reached)
+                    await upstreams.scheduler.for_request(retry=seat.retry, waited_s=now() - came.reached)
                     understood = await understand(kind, text, rollout, seat)
                     del text
                     await place.wait()

@@ -60,7 +60,7 @@ async def serve(config: Config, host: str, index: int) -> None:
         app = web.Application(client_max_size=limits.BODY_BYTES, handler_args=intake.HANDLER_ARGS)
         app.router.add_get("/healthz", health)
         room = intake.Intake((config.worker_buffer_mib or 0) * limits.MIB or intake.default_bytes())
-        upstreams.turns.precedence = process.precedence
+        worker.scheduler = upstreams.scheduler
         upstreams.tally.count = lambda outcome: meters.ENGINE_TRIES.labels(outcome).inc()
         probes.add_routes(app, config.token)
         model_api.add_routes(app, worker, upstreams, config.token, room=room)

@@ -131,12 +131,24 @@ def _latencies(history: History) -> Figures:
             since_s = attempt.sent - crowds[bisect(crowds, attempt.sent) - 1]
             phase = "starting" if attempt.sent < warm else "crowded" if since_s < SETTLING_S else "steady"
             phases[phase].append(attempt)
+    yield from _spread("reopened_added", [*map(added_s, _just_after_reopenings(history))])
     for name, calls in phases.items():
         yield from _spread(f"{name}_added", [*map(added_s, calls)])
         yield from _spread(f"{name}_stub_late", [attempt.stub_late_s for attempt in calls])
         slowest = sorted(calls, key=added_s)[int(0.99 * len(calls)) :]
         returns_s = sum(each.arrived - (history.generated(each) or each.arrived) for each in slowest)
         yield f"{name}_slowest_share_after_model", returns_s / (sum(map(added_s, slowest)) or 1)
+
+
+def _just_after_reopenings(history: History) -> Iterator[Attempt]:
+    """The calls that a reopening's own work can keep waiting. The stall does not count them."""
+    for pause in history.committed:
+        for attempt in history.attempts[pause.timeline]:
+            sent_then = (pause.released or 0) < attempt.sent < pause.ended + 1
+            if not sent_then or not attempt.taken or history.may_be_replay(attempt):
+                continue
+            if not any(attempt.sent < other.began < attempt.arrived for other in history.record.pauses):
+                yield attempt
 
 
 def added_s(attempt: Attempt) -> float:

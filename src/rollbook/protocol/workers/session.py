@@ -20,6 +20,7 @@ from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.waiting import Signal, now
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.ledger import CutOff, Fenced, Ledger, TimelineEnded
+from rollbook.protocol.workers.scheduler import Scheduler
 from rollbook.protocol.workers.tries import Tries
 
 logger = logging.getLogger(__name__)
@@ -28,8 +29,9 @@ _ROLLOUTS_SHOWN = 4
 
 
 class Session:
-    def __init__(self, process: Process, incarnation: Incarnation) -> None:
+    def __init__(self, process: Process, incarnation: Incarnation, scheduler: Scheduler) -> None:
         self._process = process
+        self._scheduler = scheduler
         self.view = process.view
         self.incarnation = incarnation
         self.gate = Gate(process.view.run.epoch)
@@ -112,7 +114,7 @@ class Session:
         """Report on the pause of `epoch`, after a short wait for its sends to be settled."""
         if release and self._reopen(epoch, "commit"):
             self._start_timer(epoch, timing.DECISION)
-        with self._process.precedence.claim():
+        with self._scheduler.claim():
             await self.settled.until(lambda: not self.gate.unsettled(epoch, early=early), timing.REPORT_REPLY)
         report = self.gate.report(epoch, early=early)
         report.closed_s = max(0.0, self._opened_at - self._closed_at)
@@ -138,12 +140,13 @@ class Session:
         return reopened
 
     def _wake(self, attempts: list[str]) -> None:
-        """The commit waits for the held replies and not for the queue."""
-        for id in attempts:
-            if self.gate.stamp(id):
-                self.attempts[id].gate_moved.fire()
-            else:
-                self._process.precedence.line_up(self.attempts[id].gate_moved.fire)
+        """The held replies ask for their permissions at once, and the queue starts while those are stored."""
+        held = [self.attempts[id] for id in attempts if self.gate.stamp(id)]
+        queued = [self.attempts[id].gate_moved.fire for id in attempts if not self.gate.stamp(id)]
+        for attempt in held:
+            attempt.gate_moved.fire()
+        if attempts:
+            self._scheduler.reopen([attempt.answered for attempt in held], queued)
 
     def _start_timer(self, epoch: int, seconds: float) -> None:
         if self._timer:

@@ -33,6 +33,7 @@ from rollbook.protocol.workers.attempt import ClientLeft
 from rollbook.protocol.workers.catalogue import Catalogue
 from rollbook.protocol.workers.ledger import Fenced, TimelineEnded, require_reach
 from rollbook.protocol.workers.lookout import Lookout
+from rollbook.protocol.workers.scheduler import Scheduler
 from rollbook.protocol.workers.session import Session
 
 logger = logging.getLogger(__name__)
@@ -45,6 +46,7 @@ class Worker:
     def __init__(self, process: Process) -> None:
         self.process = process
         self.catalogue = Catalogue(process.view)
+        self.scheduler = Scheduler()
         self._session: Session | None = None
         self.draining = False
         """It takes no new calls."""
@@ -85,7 +87,7 @@ class Worker:
         while True:
             await view.changed.until(self._may_join)
             if incarnation := await enrol(process):
-                self._session = Session(process, incarnation)
+                self._session = Session(process, incarnation, self.scheduler)
                 view.changed.fire()
                 logger.info("Joined as incarnation %d.", incarnation.number)
                 continue

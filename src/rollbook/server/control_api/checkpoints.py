@@ -19,7 +19,7 @@ _PARSED_AT_ONCE = 2**18
 
 async def prepare(request: Request) -> Checkpoint:
     body, coordinator = await request.body(forms.Prepare), await request.coordinator()
-    with request.worker.process.precedence.claim():
+    with request.worker.scheduler.claim():
         return await coordinator.prepare(
             request.checkpoint, body.drain_s, body.pause_limit_s, body.on_doubt, body.request_id
         )
@@ -32,7 +32,7 @@ async def commit(request: Request) -> Checkpoint:
     else:
         epoch, metadata, without = forms.parse_commit(body)
     coordinator = await request.coordinator()
-    with request.worker.process.precedence.claim():
+    with request.worker.scheduler.claim():
         return await coordinator.commit(request.checkpoint, epoch, metadata, without)
 
 

@@ -1,0 +1,158 @@
+"""The order in which a busy worker does its work: a checkpoint, engines' replies, retries, new requests.
+
+A loop runs all that is ready before it reads a socket again. With a crowd to parse, the worker would answer
+no ping for seconds, and be taken for lost. So each turn takes only so much, and the rest waits here.
+
+Replies go before requests, so that a worker starts only as many calls as it finishes. Retries are next, since
+each may have an earlier try to call off.
+"""
+
+import asyncio
+import math
+from bisect import insort
+from collections import deque
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from itertools import count
+
+from rollbook.core.errors import WorkerBehind
+from rollbook.protocol import timing
+from rollbook.protocol.precedence import LULL_S, REOPENING_S
+from rollbook.protocol.waiting import now, resolve
+
+TURN_S = 0.03
+"""Once a turn has spent this long, the rest wait for later turns."""
+WOKEN_PER_TURN = 4
+"""These go on however long the turn is."""
+MOST_PER_TURN = 24
+"""And these while it has time left, since calls that take a step together cost less."""
+
+_Queue = deque[tuple[float, int, asyncio.Future[None]]]
+
+
+class Scheduler:
+    def __init__(self, clock: Callable[[], float] = now) -> None:
+        """A real loop needs a `clock` that also runs within a turn."""
+        self._clock = clock
+        self._began: float | None = None
+        self._planned: asyncio.Handle | None = None
+        self._passed, self._places = 0, count()
+        self._claims = 0
+        self._starts: deque[Callable[[], None]] = deque()
+        self._unwritten = 0
+        self._reopened = self._written = -math.inf
+        self._replies: _Queue = deque()
+        self._retries: _Queue = deque()
+        self._requests: _Queue = deque()
+
+    # A checkpoint
+
+    @contextmanager
+    def claim(self) -> Iterator[None]:
+        """Goes around a checkpoint's step, which costs little but takes several turns. Calls get one each."""
+        self._claims += 1
+        try:
+            yield
+        finally:
+            self._claims -= 1
+
+    def reopen(self, held: list[asyncio.Future[None]], queued: list[Callable[[], None]]) -> None:
+        """The calls that a pause kept waiting go first. Each of `held` is done once its reply is written."""
+        self._reopened = self._written = self._clock()
+        self._unwritten += len(held)
+        for reply in held:
+            reply.add_done_callback(self._note_written)
+        self._starts += queued
+        self._plan()
+
+    def _note_written(self, _: object) -> None:
+        self._unwritten -= 1
+        self._written = self._clock()
+        if not self._unwritten:
+            self._plan()
+
+    @property
+    def _reopening(self) -> bool:
+        if not self._starts and not self._unwritten:
+            return False
+        moment = self._clock()
+        moving = bool(self._starts) or moment < self._written + LULL_S
+        return moving and moment < self._reopened + REOPENING_S
+
+    # Calls
+
+    async def for_reply(self) -> None:
+        if self._is_full():
+            await self._wait(self._replies, self._clock())
+
+    async def for_request(self, *, retry: bool, waited_s: float = 0.0) -> None:
+        """Raises a 503 once its wait, with what it has `waited_s` already, is too long."""
+        if not self._is_full():
+            return
+        asked = self._clock() - waited_s
+        await self._wait(self._retries if retry else self._requests, asked)
+        if self._clock() - asked > timing.OVERLOADED:
+            raise WorkerBehind
+
+    async def _wait(self, queue: _Queue, asked: float) -> None:
+        place = next(self._places)
+        while True:
+            turn = asyncio.get_running_loop().create_future()
+            insort(queue, (asked, place, turn))
+            if not self._planned:
+                self._plan()
+            await turn
+            self._passed += 1
+            overdue = queue is not self._replies and self._clock() - asked > timing.OVERLOADED
+            if self._passed <= WOKEN_PER_TURN or overdue or not self._spent:
+                return
+
+    # Turns
+
+    @property
+    def _first(self) -> _Queue:
+        return self._replies or self._retries or self._requests
+
+    @property
+    def _spent(self) -> bool:
+        return self._began is not None and self._clock() - self._began > TURN_S
+
+    def _is_full(self) -> bool:
+        if self._first or self._reopening:
+            return True
+        if self._began is None:
+            self._begin()
+            return False
+        return self._claims > 0 or self._spent
+
+    def _begin(self) -> None:
+        self._began, self._passed = self._clock(), 0
+        self._plan()
+
+    def _plan(self) -> None:
+        if self._planned:
+            self._planned.cancel()
+        self._planned = asyncio.get_running_loop().call_soon(self._next)
+
+    def _next(self) -> None:
+        self._began = self._planned = None
+        reopening = self._reopening
+        for _ in range(min(len(self._starts), MOST_PER_TURN)):
+            self._starts.popleft()()
+        if self._first and not reopening:
+            self._wake()
+            self._begin()
+        elif self._starts or (self._first and not self._reopening):
+            self._plan()
+        elif self._first:
+            self._planned = asyncio.get_running_loop().call_later(LULL_S / 5, self._next)
+
+    def _wake(self) -> None:
+        oldest, places = self._clock() - timing.OVERLOADED, 1 if self._claims else MOST_PER_TURN
+        for queue in (self._retries, self._requests):
+            while queue and queue[0][0] < oldest:
+                resolve(queue.popleft()[-1])
+        while places and self._first:
+            turn = self._first.popleft()[-1]
+            places -= not turn.done()
+            resolve(turn)

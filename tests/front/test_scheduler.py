@@ -1,0 +1,126 @@
+"""A crowd must not make one turn of a worker's loop long, and a checkpoint goes ahead of it."""
+
+import asyncio
+from functools import partial
+
+import pytest
+
+from rollbook.core.errors import ApiError
+from rollbook.protocol import timing
+from rollbook.protocol.workers import scheduler
+from rollbook.protocol.workers.scheduler import Scheduler
+from rollbook.server.arrival import Arrival
+
+
+@pytest.fixture
+async def full(monkeypatch):
+    monkeypatch.setattr(scheduler, "TURN_S", -1)
+    return Scheduler()
+
+
+async def test_a_worker_that_keeps_up_never_waits():
+    with pytest.raises(StopIteration):
+        Scheduler().for_request(retry=False).send(None)
+
+
+async def test_a_crowd_goes_a_few_to_a_turn_and_replies_go_first(full):
+    order = []
+
+    async def take(kind):
+        await (full.for_reply() if kind == "reply" else full.for_request(retry=kind == "retry"))
+        order.append(kind)
+
+    tasks = [asyncio.create_task(take(kind)) for kind in ("request", "retry", "reply") for _ in range(20)]
+    tasks.pop(5).cancel()
+    while (before := len(order)) < len(tasks):
+        await asyncio.sleep(0)
+        assert len(order) - before <= scheduler.WOKEN_PER_TURN
+    assert order == ["request"] + 20 * ["reply"] + 20 * ["retry"] + 18 * ["request"]
+
+
+@pytest.mark.parametrize(("cost_s", "each_turn"), [(0.001, scheduler.MOST_PER_TURN), (0.004, 8), (0.05, 4)])
+async def test_a_turn_takes_as_many_of_a_crowd_as_it_has_time_for(cost_s, each_turn):
+    order, sizes, shared = [], [], Scheduler(lambda: cost_s * len(order))
+
+    async def take(number):
+        await shared.for_request(retry=False)
+        order.append(number)
+
+    tasks = [asyncio.create_task(take(number)) for number in range(200)]
+    while (before := len(order)) < len(tasks):
+        await asyncio.sleep(0)
+        sizes.append(len(order) - before)
+    assert set([size for size in sizes if size][1:-1]) == {each_turn}
+    assert order == list(range(200))
+
+
+async def test_a_request_that_waits_too_long_is_refused_and_a_reply_never(full, monkeypatch):
+    monkeypatch.setattr(timing, "OVERLOADED", -1)
+    waits = full.for_reply(), full.for_reply(), full.for_request(retry=False)
+    _, reply, request = await asyncio.gather(*waits, return_exceptions=True)
+    assert reply is None
+    assert isinstance(request, ApiError) and (request.status, request.code) == (503, "worker_busy")
+
+
+async def test_the_wait_before_a_request_was_read_counts_too(full):
+    waits = (full.for_request(retry=False, waited_s=s) for s in (0, 0, timing.OVERLOADED + 1))
+    *in_time, late = await asyncio.gather(*waits, return_exceptions=True)
+    assert in_time == [None, None] and late.code == "worker_busy"
+
+
+async def pass_turns(count):
+    for _ in range(count):
+        await asyncio.sleep(0)
+
+
+async def test_new_requests_are_parsed_one_a_turn_during_a_claim():
+    shared = Scheduler()
+    with shared.claim():
+        requests = [asyncio.create_task(shared.for_request(retry=False)) for _ in range(50)]
+        await pass_turns(10)
+        assert 0 < sum(request.done() for request in requests) <= 10
+        await asyncio.gather(*requests)
+
+
+async def test_at_a_reopening_the_queue_and_the_held_replies_go_before_anything_new():
+    shared, started, held = Scheduler(lambda: 0), [], asyncio.get_running_loop().create_future()
+    shared.reopen([held], [partial(started.append, number) for number in range(200)])
+    new = asyncio.gather(shared.for_reply(), shared.for_request(retry=True))
+    await pass_turns(1)
+    assert len(started) == scheduler.MOST_PER_TURN
+    await pass_turns(30)
+    assert started == [*range(200)] and not new.done()
+    held.set_result(None)
+    await pass_turns(10)
+    assert new.done()
+
+
+@pytest.mark.parametrize(("every_s", "waits_s"), [(0.01, scheduler.REOPENING_S), (0.2, scheduler.LULL_S)])
+async def test_a_slow_reopening_keeps_new_requests_waiting_for_a_limited_time(every_s, waits_s):
+    moment, held = 0.0, [asyncio.get_running_loop().create_future() for _ in range(500)]
+    shared = Scheduler(lambda: moment)
+    shared.reopen(held, [])
+    request = asyncio.create_task(shared.for_request(retry=False))
+    while moment + every_s < waits_s:
+        moment += every_s
+        held.pop().set_result(None)
+        await pass_turns(3)
+    await asyncio.sleep(scheduler.LULL_S / 2)
+    assert not request.done()
+    moment = waits_s + 0.001
+    await asyncio.wait_for(request, 10)
+
+
+async def test_earlier_waits_shorten_the_wait_for_a_named_parent(front, monkeypatch):
+    """Each has a limit of its own, and the two together would pass 30 s."""
+
+    reached = asyncio.get_running_loop().time() - timing.INTAKE + 0.05
+    monkeypatch.setattr(Arrival, "reached", reached)
+    front.worker.ancestry = lambda *_: asyncio.Event().wait()
+    body = {"model": "m", "input": "Go on.", "previous_response_id": "resp_1"}
+    headers = {"Authorization": f"Bearer {front.token}"}
+    async with (
+        asyncio.timeout(10),
+        front.http.post("/r/r/v1/responses", json=body, headers=headers) as answer,
+    ):
+        assert (answer.status, (await answer.json())["error"]["code"]) == (503, "not_admitted")
