@@ -31,7 +31,7 @@ from rollbook.protocol.ports import Presence, Progress
 
 log = logging.getLogger(__name__)
 
-_TCP_INFO = struct.Struct("=BxBB4xI4xI4xI16xI32xI36xQ100xI")
+_TCP_INFO = struct.Struct("=BxBB4xI4xI4xI16xI32xI36xQ16xI80xI")
 """The fields of `_TcpInfo`. The last came with Linux 5.4."""
 _PROBES = 30
 _ESTABLISHED, _CLOSE = 1, 7
@@ -95,8 +95,10 @@ class _TcpInfo(Struct, gc=False):
     most_in_flight: int
     acknowledged: int
     """Bytes, over the connection's whole life."""
+    waiting: int
+    """Bytes that the kernel has been given and has not sent."""
     window: int
-    """How many more bytes than that the client has room for."""
+    """How many bytes the client has room for, beyond those that it has acknowledged."""
 
     @property
     def spare_packets(self) -> int:
@@ -161,15 +163,14 @@ class _Connection:
 
     def measure(self) -> tuple[_TcpInfo, int]:
         """The kernel's view, and the place of the next byte that it is given."""
-        if self._final:
-            return self._final, self._final.acknowledged
-        before = None
+        info = self.info()
+        if self._final or (info.state == _ESTABLISHED and not info.in_flight and not info.waiting):
+            return info, info.acknowledged
         while True:  # Until no acknowledgement lands between the two readings.
-            queued = _unacknowledged(self.sock)
+            before, queued = info.acknowledged, _unacknowledged(self.sock)
             info = _tcp_info(self.sock.fileno())
             if not queued or before == info.acknowledged:
                 return info, info.acknowledged + queued
-            before = info.acknowledged
 
     def send(self, data: memoryview, info: _TcpInfo, place: int, lease_s: float) -> int:
         """Gives the kernel what can leave now, to be sent within `lease_s` or never. Returns how much.

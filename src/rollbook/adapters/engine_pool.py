@@ -3,12 +3,13 @@
 import asyncio
 import logging
 import math
-from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager
+from collections.abc import Sequence
+from contextlib import AbstractAsyncContextManager
 from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import lru_cache
 from hashlib import sha256
+from typing import Any
 
 from rollbook.adapters.engine_http import Answer, Server, Unreached
 from rollbook.adapters.engine_probe import EngineProbe
@@ -35,37 +36,37 @@ RETRY_ELSEWHERE = 2
 _RANKINGS = 4096
 
 
-@dataclass(slots=True)
 class _Journey:
-    deadline: float
-    timeout: asyncio.Timeout
-    retry: int
-    reached: bool = False
-    hurried: bool = False
-    """It has left one server for the sake of its deadline."""
-    moves: int = 0
+    def __init__(self, deadline: float, retry: int) -> None:
+        self.deadline, self.retry = deadline, retry
+        self.timeout = asyncio.Timeout(deadline)
+        self.reached = False
+        self.hurried = False
+        """It has left one server for the sake of its deadline."""
+        self.moves = 0
+
+    async def __aenter__(self) -> None:
+        await self.timeout.__aenter__()
+        self._token = _journey.set(self)
+
+    async def __aexit__(self, *ending: Any) -> None:
+        _journey.reset(self._token)
+        try:
+            await self.timeout.__aexit__(*ending)
+        except TimeoutError:
+            message = "The call reached no model server within 30 s."
+            raise ApiError(503, "upstream_unavailable", message) from None
 
 
 _journey: ContextVar[_Journey | None] = ContextVar("journey", default=None)
 
 
-@asynccontextmanager
-async def reaching_by(deadline: float, retry: int = 0) -> AsyncIterator[None]:
+def reaching_by(deadline: float, retry: int = 0) -> AbstractAsyncContextManager[None]:
     """Goes around one call's generation. Raises a 503 at `deadline`, unless a server has been sent it.
 
     `retry` is its client's count.
     """
-    try:
-        async with asyncio.timeout_at(deadline) as timeout:
-            token = _journey.set(_Journey(deadline, timeout, retry))
-            try:
-                yield
-            finally:
-                _journey.reset(token)
-    except TimeoutError:
-        if not timeout.expired():
-            raise
-        raise ApiError(503, "upstream_unavailable", "The call reached no model server within 30 s.") from None
+    return _Journey(deadline, retry)
 
 
 @dataclass(slots=True, eq=False)

@@ -7,9 +7,10 @@ what it sent. It keeps that room while it is queued, generating or held, so one 
 import asyncio
 import resource
 import time
-from collections.abc import AsyncIterator, Iterator
-from contextlib import asynccontextmanager, contextmanager, nullcontext
+from contextlib import nullcontext
 from dataclasses import dataclass
+from io import BytesIO
+from typing import Self
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
@@ -42,36 +43,30 @@ class Intake:
         self.used = Usage()
         self._rollouts: dict[str, Usage] = {}
 
-    @contextmanager
-    def seat(self, rollout: str, *, retry: bool = False) -> Iterator["Seat"]:
-        """A `retry` may go beyond its rollout's share, since it must reach the ledger to replace a call."""
+    def seat(self, rollout: str, *, retry: bool = False) -> "Seat":
+        """For a `with` statement.
+
+        A `retry` may go beyond its rollout's share, since it must reach the ledger to replace a call.
+        """
         own = self._rollouts.get(rollout) or Usage()
         if own.requests >= limits.ROLLOUT_OPEN_CALLS * (2 if retry else 1):
             raise _rollout_busy(f"{limits.ROLLOUT_OPEN_CALLS} open calls")
         if self.used.requests >= self.most.requests:
             raise _worker_busy(f"{self.most.requests} open requests")
         share = self.most.bytes // limits.ROLLOUT_SHARE
-        seat = Seat(self, own, share * 2 if retry else share, retry=retry)
         self._rollouts[rollout] = own
         own.requests += 1
         self.used.requests += 1
-        try:
-            yield seat
-        finally:
-            seat.give_up()
-            own.requests -= 1
-            self.used.requests -= 1
-            if not own.requests:
-                del self._rollouts[rollout]
+        return Seat(self, rollout, share * 2 if retry else share, retry=retry)
 
 
 class Seat:
     """One request's room."""
 
-    def __init__(self, intake: Intake, rollout: Usage, share: int, *, retry: bool) -> None:
+    def __init__(self, intake: Intake, rollout: str, share: int, *, retry: bool) -> None:
         self.retry = retry
         self._intake = intake
-        self._rollout = rollout
+        self._name, self._rollout = rollout, intake._rollouts[rollout]
         self._share = share
         self._alone = 2 if retry else 1
         """A rollout with no more requests than this is not held to its share."""
@@ -79,20 +74,20 @@ class Seat:
         self._given_up = False
         self._rested_s = 0.0
 
-    @asynccontextmanager
-    async def turn(self) -> AsyncIterator[None]:
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.add(-self._bytes)
+        self._given_up = True
+        self._rollout.requests -= 1
+        self._intake.used.requests -= 1
+        if not self._rollout.requests:
+            del self._intake._rollouts[self._name]
+
+    def turn(self) -> "_Turn":
         """Goes around parsing, which must not `await`. A rollout gets at most half of the loop's time."""
-        while (rest := self._rollout.resting_until - (asked := time.monotonic())) > 0:
-            if self._rested_s + rest > limits.TURN_PATIENCE_S:
-                raise _rollout_busy("requests waiting to be parsed")
-            await asyncio.sleep(max(rest, 0.001))
-            self._rested_s += time.monotonic() - asked
-        started = time.thread_time()
-        try:
-            yield
-        finally:
-            if time.thread_time() - started > limits.COSTLY_S:
-                self._rollout.resting_until = 2 * time.monotonic() - asked
+        return _Turn(self)
 
     def check(self, size: int) -> None:
         """Raises a 503 unless this request may hold `size` bytes in all."""
@@ -115,9 +110,24 @@ class Seat:
             self._rollout.bytes += size
             self._intake.used.bytes += size
 
-    def give_up(self) -> None:
-        self.add(-self._bytes)
-        self._given_up = True
+
+class _Turn:
+    def __init__(self, seat: Seat) -> None:
+        self._seat = seat
+
+    async def __aenter__(self) -> None:
+        seat = self._seat
+        while (rest := seat._rollout.resting_until - (asked := time.monotonic())) > 0:
+            if seat._rested_s + rest > limits.TURN_PATIENCE_S:
+                raise _rollout_busy("requests waiting to be parsed")
+            await asyncio.sleep(max(rest, 0.001))
+            seat._rested_s += time.monotonic() - asked
+        self._asked, self._started = asked, time.thread_time()
+
+    async def __aexit__(self, *_: object) -> None:
+        ended = time.monotonic()  # Unlike the thread's clock, it needs no system call.
+        if ended - self._asked > limits.COSTLY_S and time.thread_time() - self._started > limits.COSTLY_S:
+            self._seat._rollout.resting_until = 2 * ended - self._asked
 
 
 def _rollout_busy(limit: str) -> ApiError:
@@ -146,9 +156,6 @@ async def read(http: web.Request, limit: int, seat: Seat | None = None) -> bytes
                 body = DECODERS[coding](body, limit + 1)
         if len(body) > limit:
             raise too_large("The request's body, once decompressed,", limit)
-    except TimeoutError:
-        message = f"The request's body came too slowly, or stopped for {limits.BODY_PATIENCE_S:g} s."
-        raise ApiError(408, "request_timeout", message) from None
     except (web.RequestPayloadError, HttpProcessingError, *UNDECODABLE):
         raise ApiError(400, "invalid_request", "The request's body does not match its encoding.") from None
     if seat:
@@ -157,22 +164,46 @@ async def read(http: web.Request, limit: int, seat: Seat | None = None) -> bytes
 
 
 async def _receive(http: web.Request, limit: int, seat: Seat | None) -> bytes:
-    content, body = http.content, bytearray()
+    content = http.content
     if content.is_eof() and content.total_bytes <= limit:
         return content.read_nowait()
-    now = asyncio.get_running_loop().time
-    deadline = now() + limits.BODY_PATIENCE_S
-    try:
+    with Upload(limit, seat) as upload:
         while True:
-            async with asyncio.timeout_at(deadline):
+            async with asyncio.timeout_at(upload.deadline):
                 chunk = await content.readany()
             if not chunk:
-                return bytes(body)
-            if len(body) + len(chunk) > limit:
-                raise too_large("The request's body", limit)
-            if seat:
-                seat.grow(len(body) + len(chunk))
-            body += chunk
-            deadline = min(deadline + len(chunk) / limits.BODY_BYTES_PER_S, now() + limits.BODY_PATIENCE_S)
-    finally:
-        body.clear()  # An error's traceback would keep it until the next collection.
+                return upload.body()
+            upload.add(chunk)
+
+
+class Upload:
+    """A body that comes in pieces. It goes around their reading, and turns a `TimeoutError` into a 408."""
+
+    def __init__(self, limit: int, seat: Seat | None) -> None:
+        self._limit, self._seat = limit, seat
+        self._body = BytesIO()  # Unlike a bytearray, it becomes `bytes` without a copy.
+        self._now = asyncio.get_running_loop().time
+        self.deadline = self._now() + limits.BODY_PATIENCE_S
+        """For the next piece."""
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        self._body.close()  # An error's traceback would keep it until the next collection.
+        if kind is TimeoutError:
+            message = f"The request's body came too slowly, or stopped for {limits.BODY_PATIENCE_S:g} s."
+            raise ApiError(408, "request_timeout", message) from None
+
+    def add(self, piece: bytes | memoryview) -> None:
+        size = self._body.tell() + len(piece)
+        if size > self._limit:
+            raise too_large("The request's body", self._limit)
+        if self._seat:
+            self._seat.grow(size)
+        self._body.write(piece)
+        earned = self.deadline + len(piece) / limits.BODY_BYTES_PER_S
+        self.deadline = min(earned, self._now() + limits.BODY_PATIENCE_S)
+
+    def body(self) -> bytes:
+        return self._body.getvalue()
