@@ -1,6 +1,6 @@
 # How many rounds a call needs
 
-**Decision:** a call waits for one round of replication, its row's. A plain arrival is answered by the leader alone, and an outcome rides on the next sync.
+**Decision:** a call has one synced round, its row's. An outcome rides on the next sync. An arrival still waits for a second copy in memory: answering it alone was built (commit 87f2d39), and taken out.
 
 ## The floor
 
@@ -23,9 +23,10 @@ The first saves 0.5 to 1.9 ms here and no CPU, and on a network it saves a round
 
 ## What each costs
 
-- **A lone answer** can be lost with its leader. That call's row is then refused with a 503, and nothing is sent. So the arrival still leaves for a follower within 5 ms,
-  or the shard's group-commit delay if that is longer, and one that does more than add a call still waits: a first call, a retry, a quote that proves a delivery, or any in a pause.
-  Letting it wait for the next row would have saved the round, and made a keeper's crash fail every call of its last 100 ms.
+- **A lone answer** can be lost with its leader. That call's row is then refused with a 503, and nothing is sent, so we took it to be safe, and 500 simulated seeds agreed.
+  That was a wrong guess. The second copy also shows that the leader has not been deposed. In seed 7000441 an old leader that was cut off let a call reach the model after the
+  trainer had ended its rollout through the new one. No reply could have left, but the agent was owed a 410 and an engine worked for nothing. A lease would narrow that, and would
+  put a clock into a rule that needs none, for about a millisecond.
 - **A later outcome** is in doubt if its worker and its leader die together, as they do with their host. That is now the sends of the last 50 ms on average, and was those of the last 20.
   An agent that goes on through another host settles its own.
 

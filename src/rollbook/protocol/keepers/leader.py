@@ -96,7 +96,7 @@ class Leader(Quorum):
     def _carry_out(self, asked: Ask, decision: Decision, answer: Reply) -> Awaitable[Reply]:
         if type(answer) in _USUAL and not decision.evicted:
             self.append(decision)
-            return _ready(answer) if self._needs_no_copy(asked, decision) else self._enough_for(asked, answer)
+            return self._enough_for(asked, answer)
         if not isinstance(answer, commands.Answer) or isinstance(answer, commands.Wait):
             return _ready(answer)
         self.append(decision)
@@ -104,14 +104,6 @@ class Leader(Quorum):
         unsynced = isinstance(asked.command, commands.ListDoubts) and self.confirmed >= self._fenced_at
         once = self._once_seen if unsynced else self._once_confirmed
         return self._complete(asked.command, decision, once(answer, self._gap_s(asked)))
-
-    def _needs_no_copy(self, asked: Ask, decision: Decision) -> bool:
-        """Whether the entry is an arrival that changes no other call. If so, it is on its way to a follower.
-
-        Should it be lost with this leader, its row is refused and nothing is sent.
-        """
-        plain = len(decision.facts) == 1 and type(decision.facts[0]) is facts.Arrived
-        return plain and not self._process.view.run.pause and self._send_soon(self._gap_s(asked))
 
     def _enough_for(self, asked: Ask, answer: Reply) -> Awaitable[Reply]:
         """If an arrival is lost, its row is refused and nothing is sent. So it need not be on disk yet."""

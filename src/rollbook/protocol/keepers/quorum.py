@@ -157,11 +157,6 @@ class Quorum:
         beat = self._seen if self._needed > 1 else self._synced
         return beat.hold(reply, self._log.end, max(self._seen.last, self._synced.last) + gap_s)
 
-    def _send_soon(self, gap_s: float) -> bool:
-        """Have a follower get what was just appended, with nobody waiting. False if there is none."""
-        self._seen.push_by(now() + max(gap_s, timing.ARRIVAL_DELAY))
-        return self._needed > 1
-
     # Pushing
 
     def _sync(self) -> None:
