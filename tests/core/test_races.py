@@ -181,6 +181,13 @@ def test_equal_replies_are_ambiguous_unless_one_was_never_sent(shard):
     ]
 
 
+def test_a_doubt_from_before_a_restore_is_not_the_reason_for_a_refusal_after_it(shard):
+    doubting = barrier.Checkpoint("c", "preparing", 1, 1).refused("in_doubt", "").doubting(["r"])
+    shard.change(barrier.restore(shard.run, barrier.Checkpoint("one", "committed", 1, 1)))
+    refused = barrier.begin(shard.run, None, barrier.Pause(doubting, 28, "refuse")).decided
+    assert (refused.reason, refused.doubted) == ("restored", ())
+
+
 def test_two_equal_owed_calls_each_get_their_own_replay(shard):
     for attempt in "xy":
         shard.send(attempt, HELD, TAKEN)

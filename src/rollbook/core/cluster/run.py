@@ -237,6 +237,8 @@ def begin(run: Run, stored: Checkpoint | None, pause: Pause) -> Change | None:
         what = f"The ended rollouts of {run.origins[-1].name} are still being loaded."
         return Change(None, attempt.refused("still_loading", what))
     if attempt.state == "refused":
+        if pause.checkpoint.timeline != run.timeline:  # Its reason was found in a timeline that has ended.
+            attempt = replace(attempt, doubted=()).refused("restored", "The run was restored meanwhile.")
         return _end_epoch(run, attempt)
     return Change(replace(run, pause=replace(pause, checkpoint=attempt)))
 
