@@ -124,7 +124,7 @@ async def a_shard_that_was_busy_at_its_last_snapshot_gives_its_disk_back(stage):
     assert log.first > busy, "It keeps its waste."
 
 
-@script(Plant(Janitor._roll, "run.pause and", "run.pause and False and"), "in the pause")
+@script(Plant(Janitor._segment_is_over.fget, "run.pause and", "run.pause and False and"), "in the pause")
 async def a_segment_that_fills_in_a_pause_ends_after_it(stage):
     log = log_on(stage, stage.leader)
     with patch.object(janitor, "SEGMENT_BYTES", 5000):

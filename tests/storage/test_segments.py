@@ -48,7 +48,9 @@ async def append(log, work):
 
 
 async def roll(log):
-    await append(log, lambda d: (d.add(facts.Snapshot(list(log.terms))), d.attach(log.book.snapshot())))
+    await append(log, lambda decision: upkeep.begin_snapshot(decision, log.terms))
+    while log.book.uncarried:
+        await append(log, lambda decision: upkeep.carry_slice(decision, 99, 2))
 
 
 async def listings(log):
@@ -228,3 +230,38 @@ async def test_mending_from_a_copy_that_has_two_segments_in_one_file(tmp_path):
         flip(path, len(data) // 2)
     await scrub(await opened(tmp_path / "damaged", merged))
     assert {path: path.read_bytes() for path in files} == files
+
+
+async def sliced(path, *between):
+    """A log that ends with a snapshot, among whose slices these facts came."""
+    shutil.copytree(ONE_FILE, path, ignore=shutil.ignore_patterns("*.json"))
+    log = await opened(path)
+    await append(log, lambda decision: upkeep.begin_snapshot(decision, log.terms))
+    for fact in between:
+        await append(log, lambda decision, fact=fact: decision.add(fact(log.book)))
+    assert log.book.uncarried and not log.indexed and log.resumable < log.segments[-1]
+    while log.book.uncarried:
+        await append(log, lambda decision: upkeep.carry_slice(decision, 99, 1))
+    assert log.indexed == log.segments[-1] <= log.resumable
+    return log
+
+
+async def test_a_rollout_that_changes_during_a_snapshot_is_resumed_with_the_change(tmp_path):
+    log = await sliced(
+        tmp_path / "a",
+        lambda book: facts.Obeyed(list(book.uncarried)[-1], "a request"),
+        lambda book: facts.Obeyed("new", "another"),
+    )
+    again = await opened(tmp_path / "a")
+    assert again.indexed == log.indexed and again.whole
+    assert again.book.rollouts == log.book.rollouts
+    assert (again.book.summary, again.book.unsettled) == (log.book.summary, log.book.unsettled)
+
+
+async def test_a_snapshot_that_is_cut_short_gives_way_to_the_log_before_it(tmp_path):
+    log = await sliced(tmp_path / "a")
+    last = segment(tmp_path / "a", log.indexed)
+    last.write_bytes(last.read_bytes()[: last.stat().st_size // 2])
+    again = await opened(tmp_path / "a")
+    assert again.whole and again.book.uncarried and not again.indexed
+    assert await listings(again) == LISTINGS

@@ -217,9 +217,18 @@ class Frozen(_Fact, frozen=True, tag=21):
 
 
 class Snapshot(_Fact, frozen=True, tag=22):
-    """It is alone in its entry, which carries all that is in memory, so that a fold can start here."""
+    """A fold can start here. It is alone in its entry, which carries the summary."""
 
     terms: list[tuple[int, int]]
+    sliced: bool = False
+    """Each rollout in memory follows as `Carried`. Frames before format 3 have them all in this entry."""
+
+
+class Carried(_Fact, frozen=True, tag=45):
+    """A rollout of the latest snapshot. No fact between the two has changed it or depended on it."""
+
+    rollout: str
+    record: bytes
 
 
 class Expected(_Fact, frozen=True, tag=23):
@@ -358,5 +367,5 @@ Fact = (
     | (Began | Unconfirmed | LeftBehind | Used | Counted | Displaced | Excluded)
     | (Buried | Exhumed | Reburied)
     | (Attached | Detached)
-    | (Relocated | Shelved | Revived | Struck | Released | Swept | Trimmed | Snapshot)
+    | (Relocated | Shelved | Revived | Struck | Released | Swept | Trimmed | Snapshot | Carried)
 )

@@ -48,8 +48,6 @@ CROWDING = 8
 UPKEEP = 0.5
 """How often a leader looks for background work."""
 UPKEEP_BYTES_PER_SECOND = 20e6
-SLOW_SNAPSHOT = 0.25
-"""One that takes longer is logged, since calls and checkpoints wait behind it."""
 SHELVE_ENDED = 2.0
 """How long an ended rollout stays in memory after its last change."""
 SHELVE_IDLE = 120.0

@@ -23,7 +23,7 @@ from rollbook.core.errors import ensure
 from rollbook.core.saved import totals
 from rollbook.core.shard import graves, summary, upgrade
 from rollbook.core.shard.lookup import Lookup
-from rollbook.core.shard.rollout import DISPLACED, Branch, Packed, Rollout
+from rollbook.core.shard.rollout import DISPLACED, Branch, Packed, Rollout, from_record
 from rollbook.core.shard.shelf import Shelf
 from rollbook.core.shard.summary import LOADING, NEVER, Block, Summary, Timeline
 from rollbook.core.tally import Tally
@@ -34,6 +34,7 @@ class _Snapshot(Struct, array_like=True):
     summary: Summary
     rollouts: list[Packed]
     unsettled: list[tuple[str, str]]
+    uncarried: list[str] = []
 
 
 class Book(Lookup):
@@ -41,21 +42,47 @@ class Book(Lookup):
         super().__init__(shelf or Shelf())
         self.unsettled: dict[str, Call] = {}
         """The present timeline's calls that are claimed or in doubt."""
+        self.uncarried: dict[str, None] = {}
+        """The rollouts that the latest snapshot still lacks."""
+        self._unsettled_ids: dict[str, list[str]] = {}
+        """Those calls of the rollouts that a `partial` book has yet to get."""
         if snapshot:
             self._resume(stored := msgpack.decode(snapshot, type=_Snapshot))
             if stored.format == 1:
                 upgrade.from_format_1(self, snapshot)
 
     def snapshot(self) -> bytes:
+        """Without the rollouts, which would stop every copy for as long as they take to pack and store."""
         unsettled = [(call.rollout, call.id) for call in self.unsettled.values()]
-        rollouts = [rollout.packed() for rollout in self.rollouts.values()]
-        return msgpack.encode(_Snapshot(3, self.summary, rollouts, unsettled))
+        return msgpack.encode(_Snapshot(3, self.summary, [], unsettled, list(self.rollouts)))
 
     def _resume(self, snapshot: _Snapshot) -> None:
-        self.summary = snapshot.summary
-        self.rollouts = {packed.id: packed.unpacked() for packed in snapshot.rollouts}
+        self.summary, self.uncarried = snapshot.summary, dict.fromkeys(snapshot.uncarried)
         for rollout, id in snapshot.unsettled:
-            self.unsettled[id] = self.branch(rollout).calls[id]
+            self._unsettled_ids.setdefault(rollout, []).append(id)
+        for packed in snapshot.rollouts:
+            self._resume_rollout(packed.unpacked())
+
+    def _resume_rollout(self, rollout: Rollout) -> None:
+        self.rollouts[rollout.id] = rollout
+        for id in self._unsettled_ids.pop(rollout.id, ()):
+            self.unsettled[id] = self.branch(rollout.id).calls[id]
+
+    @property
+    def partial(self) -> bool:
+        """It began at a snapshot whose rollouts have not all come, so it can fold and do nothing else."""
+        return not self.uncarried.keys() <= self.rollouts.keys()
+
+    def needed_by(self, fact: facts.Fact) -> list[str]:
+        """The rollouts in memory that `apply` looks at for this fact."""
+        match fact:
+            case facts.RolloutFact() | facts.Shelved() | facts.Relocated():
+                return [fact.rollout]
+            case facts.Imported():
+                return [saved.id for saved in fact.rollouts]
+            case facts.Restored():
+                return [call.rollout for call in self.unsettled.values() if call.sending]
+        return []
 
     def apply(self, fact: facts.Fact, position: int) -> None:
         """Take in a fact of the log entry that starts at `position`."""
@@ -113,6 +140,12 @@ class Book(Lookup):
                     shard.place(piece, None)
             case facts.Trimmed():
                 shard.start = fact.start
+            case facts.Snapshot(sliced=True):
+                self.uncarried |= dict.fromkeys(self.rollouts)
+            case facts.Carried():
+                del self.uncarried[fact.rollout]
+                if fact.rollout not in self.rollouts:
+                    self._resume_rollout(from_record(fact.record))
 
     def _restore(self, fact: facts.Restored) -> None:
         shard = self.summary
@@ -135,7 +168,7 @@ class Book(Lookup):
         )
         shard.open_epoch = fact.first_epoch
         shard.lost_sends += sum(bool(call.sending) for call in self.unsettled.values())
-        self.unsettled = {}
+        self.unsettled, self._unsettled_ids = {}, {}
 
     def _shelve(self, fact: facts.Shelved, position: int) -> None:
         shard = self.summary
@@ -176,6 +209,7 @@ class Book(Lookup):
     def _touch(self, id: str, position: int) -> Rollout:
         rollout = self.rollouts.get(id)
         if not rollout:
+            ensure(id not in self.uncarried, "A fact came before its rollout's part of the snapshot")
             rollout = self.rollouts[id] = Rollout(id, self.summary.numbered)
             self._block(rollout.number).rollouts += 1
             self.summary.numbered += 1
@@ -334,6 +368,7 @@ class Book(Lookup):
 
     def _arrive(self, branch: Branch, fact: facts.Arrived) -> None:
         self.summary.arrivals += 1
+        branch.begun_in = branch.begun_in or fact.epoch  # Before format 3, no fact said so.
         branch.calls[fact.call] = self.unsettled[fact.call] = Call(
             id=fact.call,
             rollout=self.rollouts[fact.rollout].id,

@@ -1,10 +1,12 @@
 """A log entry in the making."""
 
+from collections.abc import Iterable
 from zlib import crc32
 
 from rollbook.core import facts
 from rollbook.core.call import Stored
 from rollbook.core.shard.book import Book
+from rollbook.core.shard.rollout import record_of
 
 
 class Entry:
@@ -20,8 +22,16 @@ class Entry:
     def add(self, fact: facts.Fact) -> None:
         if isinstance(fact, facts.RolloutFact) and fact.rollout not in self.book.rollouts:
             self.revive(fact.rollout)
+        if self.book.uncarried:
+            self.carry(self.book.needed_by(fact))
         self.facts.append(fact)
         self.book.apply(fact, self._position)
+
+    def carry(self, ids: Iterable[str]) -> None:
+        """Add these rollouts to the latest snapshot, if it still lacks them."""
+        for id in ids:
+            if id in self.book.uncarried:
+                self.add(facts.Carried(id, record_of(self.book.rollouts[id])))
 
     def revive(self, rollout: str) -> None:
         if revived := self.book.revival(rollout):

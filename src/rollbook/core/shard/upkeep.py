@@ -11,6 +11,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from rollbook.core import facts
+from rollbook.core.batches import batches
 from rollbook.core.call import DELIVERED, Stored
 from rollbook.core.facts import Card, SavedRollout
 from rollbook.core.saved import totals
@@ -19,6 +20,7 @@ from rollbook.core.shard.book import Book
 from rollbook.core.shard.entry import Entry
 from rollbook.core.shard.rollout import Branch, Rollout, record_of
 from rollbook.core.shard.summary import LOADING
+from rollbook.core.shard.takeover import Terms
 from rollbook.core.tally import Tally
 
 TOMBSTONE_ROLLOUTS = 1000
@@ -209,6 +211,17 @@ def _span(book: Book, rollout: Rollout, timeline: int) -> tuple[float, float]:
     epochs += [branch.ended.epoch] if branch.ended else []
     epochs += [branch.begun_in] if branch.begun_in else []
     return min(epochs, default=never), branch.deleted_in or never
+
+
+def begin_snapshot(decision: Entry, terms: Terms) -> None:
+    """The entry must be empty, and the last snapshot complete."""
+    decision.add(facts.Snapshot(list(terms), sliced=True))
+    decision.attach(decision.book.snapshot())
+
+
+def carry_slice(decision: Entry, most_calls: int, most: int) -> None:
+    book = decision.book
+    decision.carry(next(batches(list(islice(book.uncarried, most)), book.weight, most_calls, most), []))
 
 
 def oldest(book: Book, most: int) -> list[tuple[int, str]]:

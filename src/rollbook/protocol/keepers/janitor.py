@@ -27,14 +27,16 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 SEGMENT_BYTES = 2**24
-"""The least. A segment is also `SEGMENT_SNAPSHOTS` times as long as its snapshot."""
+"""The least, before `STAGGER`. A segment is also `SEGMENT_SNAPSHOTS` times as long as its snapshot."""
 SEGMENT_BYTES_WHEN_CROWDED = 2**19
 """Each shard may waste a whole segment, which on a small disk would be all the room there is."""
-SEGMENT_SNAPSHOTS = 12
+SEGMENT_SNAPSHOTS = 14
 SEGMENT_FACTS = 8000
 """A restart's time goes on facts. So with small rows a segment ends sooner: once it has this many, and
 `FACTS_PER_CALL` for each call in memory, which is twice what made them."""
 FACTS_PER_CALL = 8
+STAGGER = 0.3
+"""Shards fill alike, so each segment ends up to this share early, to spread their snapshots."""
 WASTE = 1 / 3
 """The share of the log that may be dead before the rows among it are moved."""
 WASTE_WHEN_CROWDED = 1 / 8
@@ -65,6 +67,8 @@ class Janitor:
         self._lap: _Lap | None = None
         self._residue = 0
         """The waste that a whole lap left, with no call or deletion meanwhile. Moving rows makes some."""
+        self._rolling = asyncio.Lock()
+        self._stagger = self._draw_stagger()
 
     @property
     def _crowded(self) -> bool:
@@ -84,9 +88,18 @@ class Janitor:
         return log.snapshot_bytes
 
     @property
-    def _slow_to_fold(self) -> bool:
-        book, folded = self._log.book, self._log.facts_since_snapshot
-        return folded >= SEGMENT_FACTS and folded >= FACTS_PER_CALL * sum(map(book.weight, book.rollouts))
+    def _segment_is_over(self) -> bool:
+        log, book = self._log, self._log.book
+        fullness = (log.end - log.segments[-1]) / self._segment_bytes
+        if self._process.view.run.pause and fullness < 2:
+            return False  # The reopening touches most rollouts, and would have to carry them.
+        folded = log.facts_since_snapshot / self._stagger
+        return fullness >= self._stagger or (
+            folded >= SEGMENT_FACTS and folded >= FACTS_PER_CALL * sum(map(book.weight, book.rollouts))
+        )
+
+    def _draw_stagger(self) -> float:
+        return 1 - STAGGER * self._process.random.random()
 
     def start(self) -> None:
         chores = {
@@ -127,18 +140,17 @@ class Janitor:
         return result
 
     async def _roll(self) -> None:
-        """Start a new segment, if the last is long enough."""
-        log, fullness = self._log, (self._log.end - self._log.segments[-1]) / self._segment_bytes
-        if self._process.view.run.pause and fullness < 2:
-            return  # A snapshot stops every copy's keeper for a moment, which a pause would wait for.
-        if fullness >= 1 or self._slow_to_fold:
-            began, decision = now(), _only(log, facts.Snapshot(list(log.terms)))
-            decision.attach(log.book.snapshot())
-            size = self._leader.append(decision)
+        """Start a new segment if the last is long enough, and finish its snapshot, or an earlier leader's."""
+        async with self._rolling:
+            log = self._log
+            if not log.book.uncarried:
+                if not self._segment_is_over:
+                    return
+                self._stagger = self._draw_stagger()
+                await self._step(partial(upkeep.begin_snapshot, terms=log.terms))
+            while log.book.uncarried:
+                await self._step(partial(upkeep.carry_slice, most_calls=STEP_CALLS, most=STEP_ROLLOUTS))
             await self._vouch()
-            if (took_s := now() - began) > timing.SLOW_SNAPSHOT:
-                shard = self._leader.shard
-                logger.info("Shard %d waited %.2f s for a snapshot of %d KiB.", shard, took_s, size >> 10)
 
     async def _vouch(self) -> None:
         """A copy acts on an entry once a later one says that it was confirmed, and there may be no calls."""
@@ -258,7 +270,7 @@ class Janitor:
             later = [start for start in log.segments if start > shard.start]
             needed = min(oldest[0][0] if oldest else log.end, shard.graves_from or log.end, leader.hindmost)
             needed = min(needed, pieces.first_position(shard, log.end))
-            if free := [start for start in later if start <= needed]:
+            if free := [start for start in later if start <= min(needed, log.resumable)]:
                 leader.append(_only(log, facts.Trimmed(free[-1])))
                 await self._vouch()
                 continue

@@ -4,8 +4,9 @@
       | segment | ... | segment | segment           |         |
       settled: mended in place  | folded again at a restart
 
-Every segment but a log's very first starts with a snapshot. Once a snapshot is confirmed, the shelf's changes
-before it go into the index, and the log before it is never folded again.
+Every segment but a log's very first starts with a snapshot, whose rollouts follow in later entries. Once
+the last of them is confirmed, the shelf's changes before the snapshot go into the index, and the log
+before it is never folded again.
 """
 
 import asyncio
@@ -14,6 +15,7 @@ from bisect import bisect_right
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
 from zlib import crc32
@@ -67,6 +69,15 @@ class _Step(NamedTuple):
     start: int
 
 
+@dataclass(slots=True)
+class _Unfinished:
+    """A snapshot that lacks some of its rollouts."""
+
+    start: int
+    size: int
+    rollouts: int
+
+
 class Log:
     """The book includes entries that are not confirmed yet, so dropping any means folding it afresh."""
 
@@ -97,7 +108,8 @@ class Log:
         self.terms: Terms = []
         self.segments: list[int] = []
         self.snapshot_bytes = self.snapshot_rollouts = 0
-        """The size of the latest."""
+        """The size of the latest that is complete."""
+        self._unfinished: _Unfinished | None = None
         self.facts_since_snapshot = 0
         self.indexed = 0
         self.end = 0
@@ -122,7 +134,12 @@ class Log:
     @property
     def whole(self) -> bool:
         """A copy that began in the middle lacks some rollouts, until it reaches where they were rewritten."""
-        return self.first <= self.book.summary.start
+        return self.first <= self.book.summary.start and not self.book.partial
+
+    @property
+    def resumable(self) -> int:
+        """A fold can start at any snapshot up to here."""
+        return self._unfinished.start - 1 if self._unfinished else self.end
 
     @property
     def backlogged(self) -> bool:
@@ -134,7 +151,7 @@ class Log:
         """Fold the sound frames. Whatever follows them stays in the file until there is better to write."""
         self._forget()
         segments, size = self._file.segments(), await self._file.size()
-        at = self.indexed = await self._marked(size)
+        at = marked = self.indexed = await self._marked(size)
         if not at:
             await self._index.clear()
             at = segments[0] if segments else 0
@@ -146,6 +163,10 @@ class Log:
                 await self._settle()
         except BadFrame:
             self.floor = await confirmed_beyond(self._file, at, size)
+        if marked and self.book.partial:  # The snapshot is cut short, so an earlier one must do.
+            await self._index.clear()
+            await self.load()
+            return
         if not self.whole or self.end < self.indexed:  # The index's snapshot may have gone bad just now.
             self.floor = max(self.floor, self._confirmed)
             await self._index.clear()
@@ -185,12 +206,25 @@ class Log:
         snapshot = bool(inside) and type(inside[0]) is facts.Snapshot
         if snapshot or not self.end:
             self.segments.append(self.end)
-            self.snapshot_bytes, self.snapshot_rollouts = end - self.end, len(self.book.rollouts)
+        if snapshot:
+            rollouts = max(len(self.book.rollouts), len(self.book.uncarried))
+            self._unfinished = _Unfinished(self.end, end - self.end, rollouts)
         self.facts_since_snapshot = 0 if snapshot else self.facts_since_snapshot + len(inside)
-        if snapshot or self._start != self.book.summary.start:
+        finished = self._note_slices(self._unfinished, inside) if self._unfinished else None
+        if finished or self._start != self.book.summary.start:
             self._start = self.book.summary.start
-            self._steps.append(_Step(end, self.end if snapshot else None, self._start))
+            self._steps.append(_Step(end, finished, self._start))
         self.end, self._confirmed = end, max(self._confirmed, confirmed)
+
+    def _note_slices(self, snapshot: _Unfinished, inside: list[facts.Fact]) -> int | None:
+        """Returns where the snapshot starts, if this entry completes it."""
+        sizes = [len(fact.record) for fact in inside if type(fact) is facts.Carried]
+        snapshot.size += sum(sizes)
+        self.facts_since_snapshot -= len(sizes)
+        if self.book.uncarried:
+            return None
+        self.snapshot_bytes, self.snapshot_rollouts, self._unfinished = snapshot.size, snapshot.rollouts, None
+        return snapshot.start
 
     def _term_at(self, position: int) -> int:
         return self.terms[bisect_right(self.terms, position, key=lambda term: term[1]) - 1][0]
