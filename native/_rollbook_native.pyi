@@ -28,3 +28,6 @@ def items(
 
 def packed(text: bytes, at: int, /) -> bytes:
     """Decimal integers from `at` on, each followed by a comma, as little-endian unsigned 32-bit integers."""
+
+def spelled(numbers: bytes, /) -> bytes:
+    """The reverse of `packed`."""

@@ -278,9 +278,29 @@ static PyObject *packed(PyObject *module, PyObject *arguments) {
     return result;
 }
 
+static PyObject *spelled(PyObject *module, PyObject *arguments) {
+    const Byte *in;
+    Py_ssize_t size;
+    if (!_PyArg_ParseTuple_SizeT(arguments, "y#", &in, &size)) return NULL;
+    if (size % 4) return refuse("the last integer is cut short");
+    char *text = PyMem_Malloc((size_t)size / 4 * sizeof "4294967295"); /* Its 0 is room for the comma. */
+    if (!text) return PyErr_NoMemory();
+    char *end = text + size / 4 * sizeof "4294967295", *out = end;
+    for (const Byte *at = in + size; at > in; at -= 4) { /* Backwards, as division gives the last digit first. */
+        uint32_t number = at[-4] | at[-3] << 8 | at[-2] << 16 | (uint32_t)at[-1] << 24;
+        *--out = ',';
+        do *--out = (char)('0' + number % 10);
+        while (number /= 10);
+    }
+    PyObject *result = PyBytes_FromStringAndSize(out, end - out);
+    PyMem_Free(text);
+    return result;
+}
+
 static PyMethodDef functions[] = {
     {"items", items, METH_VARARGS, NULL},
     {"packed", packed, METH_VARARGS, NULL},
+    {"spelled", spelled, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 

@@ -114,7 +114,7 @@ def test_a_child_stores_only_its_own_experts_and_keeps_those_that_sampled_its_pa
     assert len(first) > 60_000 and len(second) < 600
     whole = rows.routed_experts_of(second, rows.routed_experts_of(first, None))
     assert whole == ("uint8", (2010, 8, 4), old[:1999].tobytes() + new[1999:].tobytes())
-    assert rows.last_tokens([first, second]) == (tokens[:2005], tokens[2005:])
+    assert rows.last_tokens([first, second]) == (rows.ids_text(tokens[:2005]), 2005, tokens[2005:])
 
 
 async def test_a_retried_generation_has_the_version_of_its_last_start():

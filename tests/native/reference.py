@@ -75,6 +75,12 @@ def packed(text, at):
     return struct.pack(f"<{len(numbers)}I", *map(int, numbers))
 
 
+def spelled(numbers):
+    if len(numbers) % 4:
+        raise ValueError
+    return b"".join(b"%d," % each for each in struct.unpack(f"<{len(numbers) // 4}I", numbers))
+
+
 def _scalar(written):
     if not re.fullmatch(rb"true|false|null|-?[0-9][-+.eE0-9]*", written):
         raise ValueError
@@ -89,13 +95,14 @@ def _outcome(function, *arguments):
 
 
 def compare(data):
-    """The first bytes choose the arguments. Returns how many of the functions took the rest."""
+    """The first bytes choose the arguments. Returns how many of the two parsers took the rest."""
     if len(data) < 4:
         return 0
     text = data[4:]
     exact = (ctypes.c_char * len(text)).from_buffer_copy(text)  # `bytes` has a spare byte at its end.
     at = min(data[0] % 4, len(text))
     options = at, data[1] % 16, data[2], PLACES, data[3] % 80, lambda *both: both, _scalar
+    assert _outcome(native.spelled, exact) == _outcome(spelled, text), data
     taken = 0
     for ours, plain, arguments in (native.items, items, options), (native.packed, packed, (at,)):
         wanted = _outcome(plain, text, *arguments)

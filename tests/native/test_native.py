@@ -9,7 +9,7 @@ import _rollbook_native as native
 import pytest
 
 from tests.native import fuzz, reference
-from tests.native.inputs import BROKEN, SOUND, SURROGATES, case
+from tests.native.inputs import BROKEN, NUMBERS, SOUND, SURROGATES, case
 
 
 def test_the_installed_module_agrees_with_the_reference():
@@ -23,6 +23,11 @@ def test_every_escape_is_read_alike_at_every_place_in_a_block():
         for before in range(50, 135):
             text = b'"%b%b"]%b' % (b"x" * before, piece, b" " * 130 * (before % 3 > 0))
             assert reference.compare(b"\x00\x01\x01\x00" + text) == (piece in SOUND)
+
+
+def test_integers_of_every_length_come_back_as_they_were():
+    text = b"".join(each + b"," for each in NUMBERS)
+    assert native.spelled(native.packed(text, 0)) == text
 
 
 @pytest.mark.parametrize("flags", [[], ["-U__SSE2__"]], ids=["as-built", "portable"])

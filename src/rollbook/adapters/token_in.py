@@ -2,9 +2,9 @@
 
 import asyncio
 import gc
-from array import array
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from typing import Any, NamedTuple, Self, TypeVar
 
 from cachetools import LRUCache
@@ -15,6 +15,7 @@ from rollbook.adapters.rendering.text import shown
 from rollbook.adapters.upstream import Upstreams
 from rollbook.config import Engine
 from rollbook.core.errors import ApiError
+from rollbook.core.limits import MIB
 from rollbook.wire import rows
 from rollbook.wire.engine import Generation
 from rollbook.wire.engine_tokens import Conversation, check_vocabulary
@@ -25,14 +26,35 @@ T = TypeVar("T")
 Ancestors = Callable[[str, str], Awaitable[list[bytes]]]
 """Given a rollout and one of its calls, the rows of that call's ancestors, oldest first."""
 
-_CACHED_TOKENS = 2**24
+_CACHED_BYTES = 96 * MIB
+_TAIL_BYTES = 2048
+"""Some hundreds of tokens, of which a reply's header takes a few."""
+
+
+class _Prompt(NamedTuple):
+    """Kept as the engine is sent it, so that a continuation does no work for each of its parent's tokens."""
+
+    text: bytes
+    """As `Generation.prompt`."""
+    tokens: int
+
+    def plus(self, ids: list[int]) -> "_Prompt":
+        return _Prompt(self.text + rows.ids_text(ids), self.tokens + len(ids))
+
+    def tail(self) -> list[int]:
+        start = self.text.rfind(b",", 0, max(0, len(self.text) - _TAIL_BYTES)) + 1
+        return rows.prompt_ids(self.text[start:])
+
+
+_EMPTY = _Prompt(b"", 0)
 
 
 class _Sequence(NamedTuple):
-    """Four bytes a token: thousands of these wait on the engine at once."""
-
-    prompt: "array[int]"
+    prompt: _Prompt
     reply: list[int]
+
+    def size(self) -> int:
+        return len(self.prompt.text) + 40 * len(self.reply)
 
 
 class TokenIn(Upstreams):
@@ -47,7 +69,7 @@ class TokenIn(Upstreams):
         self._ancestors = ancestors
         self._thread = ThreadPoolExecutor(1, "tokenizer")
         # Keyed by a digest of the tokens themselves, so no retry or restore can make an entry wrong.
-        self._recent = LRUCache[bytes, _Sequence](_CACHED_TOKENS, lambda s: len(s.prompt) + 10 * len(s.reply))
+        self._recent = LRUCache[bytes, _Sequence](_CACHED_BYTES, _Sequence.size)
 
     async def __aenter__(self) -> Self:
         assert self._settings.tokenizer
@@ -64,21 +86,22 @@ class TokenIn(Upstreams):
     async def generate(
         self, rollout: str, body: bytes, call: str = "", basis: bytes | None = None
     ) -> Generation:
-        conversation = await self._off_loop(Conversation, body)
+        with _rendering():
+            conversation = Conversation(body)  # Decoding holds the GIL, so a thread would not free the loop.
         if conversation.needs_engine:
             return await super().generate(rollout, body)
         parent = await self._parent(rollout, call, basis) if basis else None
-        prompt, ids, inherited = await self._prompt(rollout, conversation, parent)
+        prompt, inherited = await self._prompt(rollout, conversation, parent)
         added = await self._defaults.sampling(rollout, conversation) | conversation.stopping(
             self._format.stop_ids
         )
         if conversation.max_tokens is None:
-            added["max_tokens"] = await self._defaults.limit(rollout, conversation.model, len(prompt))
-        request = conversation.completion_body(ids, added)
+            added["max_tokens"] = await self._defaults.limit(rollout, conversation.model, prompt.tokens)
+        request = conversation.completion_body(prompt.text, added)
         skip = inherited - 1 if inherited and basis and rows.has_experts(basis) else 0
 
         generation = await self._generate(rollout, request, chat=False, skip_experts=skip)
-        if generation.prompt[:-1] != ids[1:-1]:
+        if generation.prompt != prompt.text:
             raise unusable("its prompt token ids are not the ones that it was sent")
         generation = generation._replace(added=dumps(added))
         sequence = _Sequence(prompt, generation.token_ids)
@@ -89,52 +112,55 @@ class TokenIn(Upstreams):
         if known := self._recent.pop(rows.tokens_digest_of(basis), None):
             return known  # Most calls have one child, and the ledger serves any other.
         chain = await self._ancestors(rollout, call)
-        prompt, reply = await asyncio.to_thread(rows.last_tokens, chain)
-        return _Sequence(array("I", prompt), reply)
+        text, tokens, reply = await asyncio.to_thread(rows.last_tokens, chain)
+        return _Sequence(_Prompt(text, tokens), reply)
 
     async def _prompt(
         self, rollout: str, conversation: Conversation, parent: _Sequence | None
-    ) -> tuple["array[int]", bytes, int]:
-        """The tokens, their JSON, and how many of them are the parent's: all of its tokens, or 0."""
+    ) -> tuple[_Prompt, int]:
+        """The tokens, and how many of them are the parent's: all of its tokens, or 0."""
         switches = await self._defaults.switches(rollout, conversation)
         if made := await self._off_loop(self._joined, conversation, parent, switches or {}):
             return made
         if switches is None:
-            return await self._off_loop(lambda: (*_packed(self._format.render(conversation)), 0))
-        return *await self._off_loop(_packed, await self._defaults.render(rollout, conversation)), 0
+            return await self._off_loop(lambda: _EMPTY.plus(self._format.render(conversation))), 0
+        return await self._off_loop(_EMPTY.plus, await self._defaults.render(rollout, conversation)), 0
 
     def _joined(
         self, conversation: Conversation, parent: _Sequence | None, switches: dict[str, Any]
-    ) -> tuple["array[int]", bytes, int] | None:
+    ) -> tuple[_Prompt, int] | None:
         conversation.options = switches | conversation.options
         self._format.check(conversation)
         if not parent:
             return None
-        prompt, reply = parent.prompt.tolist(), parent.reply
-        if not (ids := self._format.extend(prompt, reply, conversation)):
+        tail, reply = parent.prompt.tail(), parent.reply
+        ids = self._format.extend(tail, reply, conversation)
+        if not ids or ids[: len(tail)] != tail:
             return None
-        end = len(prompt) + len(reply)
-        return *_packed(ids), end if ids[len(prompt) : end] == reply else 0
+        del ids[: len(tail)]
+        return parent.prompt.plus(ids), parent.prompt.tokens + len(reply) if ids[: len(reply)] == reply else 0
 
     def _as_chat(
         self, conversation: Conversation, made: Generation, tokens: _Sequence, call: str
     ) -> Generation:
         check_vocabulary(made, self._format.decode(tokens.reply[:256]))
         reply = shown(self._format, tokens.reply, made.completion["choices"][0], conversation)
-        parsed = self._format.parse(tokens.prompt.tolist(), reply, conversation)
+        parsed = self._format.parse(tokens.prompt.tail(), reply, conversation)
         return conversation.as_chat(made, parsed, call)
 
     async def _question(self, rollout: str, question: Question[T]) -> T:
         return await self._ask(rollout, lambda url: question(self.pool.members[url].server))
 
     async def _off_loop(self, work: Callable[..., T], *arguments: Any) -> T:
-        try:
+        with _rendering():
             return await asyncio.get_running_loop().run_in_executor(self._thread, work, *arguments)
-        except (ValueError, TypeError, KeyError) as error:
-            raise ApiError(
-                400, "cannot_render", f"The model's format cannot take this request: {error}."
-            ) from error
 
 
-def _packed(ids: list[int]) -> tuple["array[int]", bytes]:
-    return array("I", ids), dumps(ids)
+@contextmanager
+def _rendering() -> Iterator[None]:
+    try:
+        yield
+    except (ValueError, TypeError, KeyError) as error:
+        raise ApiError(
+            400, "cannot_render", f"The model's format cannot take this request: {error}."
+        ) from error

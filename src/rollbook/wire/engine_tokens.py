@@ -4,8 +4,6 @@ import json
 import re
 from typing import Any, NamedTuple
 
-import msgspec
-
 from rollbook.core.errors import ApiError
 from rollbook.text import utf8
 from rollbook.wire.engine import Generation, token_limit
@@ -121,13 +119,12 @@ class Conversation:
         return {"stop_token_ids": [*(self._body.get("stop_token_ids") or ()), *stop_ids]}
 
     def completion_body(self, prompt: bytes, added: dict[str, Any]) -> bytes:
-        """`prompt` is the JSON of its ids. If the request has no limit, `added` must, or it would be 16."""
+        """`prompt` is as in a `Generation`. If the request has no limit, `added` must, or it would be 16."""
         dropped = _CHAT_ONLY + _TEXT_ONLY
         body = {key: value for key, value in self._body.items() if key not in dropped and value is not None}
-        body["prompt"] = msgspec.Raw(prompt)
         body["max_tokens"] = self.max_tokens
         body["logprobs"] = self._body.get("top_logprobs") or 0
-        return dumps(body | added)
+        return b"".join((dumps(body | added)[:-1], b',"prompt":[', memoryview(prompt)[:-1], b"]}"))
 
     def as_chat(self, generation: Generation, parsed: Parsed, call: str) -> Generation:
         choice = dict(generation.completion["choices"][0])

@@ -90,7 +90,7 @@ def pack(request: bytes, reply: bytes, generation: Generation, basis: bytes | No
     prompt = generation.prompt
     parent = _open_basis(basis) if basis else _Basis([], "")
     theirs = parent.prefixes
-    generated = _generated(generation)
+    generated = ids_text(generation.token_ids)
     opener = prompt[-12 * _OPENER_TOKENS :].split(b",")[-_OPENER_TOKENS - 1 : -1]
     ours = [len(prompt) - len(opener) - sum(map(len, opener)), len(prompt), len(prompt) + len(generated)]
     sizes = [prefix.size for prefix in theirs if prefix.size <= len(prompt)]
@@ -190,13 +190,15 @@ def _logprobs(stored: _Row) -> list[float]:
     return logprobs if math.isfinite(sum(logprobs)) else [number(value) for value in logprobs]
 
 
-def last_tokens(chain: Iterable[bytes]) -> tuple[list[int], list[int]]:
-    """The prompt and reply tokens of the last of these rows, each of which is the parent of the next."""
+def last_tokens(chain: Iterable[bytes]) -> tuple[bytes, int, list[int]]:
+    """Of the last of these rows, each of which is the parent of the next: its prompt as a `Generation` has
+    it, how many tokens that is, and its reply's tokens."""
     whole, reply = bytearray(), b""
     for stored in map(_open, chain):
         ensure(len(whole) >= 4 * stored.shared, "A row was read without the tokens of its parent")
         whole[4 * stored.shared :] = stored.prompt + (reply := stored.token_ids)
-    return _unpack_ids(bytes(whole[: len(whole) - len(reply)])), _unpack_ids(reply)
+    size = len(whole) - len(reply)
+    return native.spelled(bytes(memoryview(whole)[:size])), size // 4, _unpack_ids(reply)
 
 
 def weight_versions_of(row: bytes) -> tuple[Span, ...]:
@@ -217,7 +219,7 @@ def routed_experts_of(row: bytes, parent: Experts | None) -> Experts | None:
 
 def tokens_digest(generation: Generation) -> bytes:
     """Names the sequence of its prompt and reply tokens."""
-    return blake3(generation.prompt).update(_generated(generation)).digest()[:_DIGEST_BYTES]
+    return blake3(generation.prompt).update(ids_text(generation.token_ids)).digest()[:_DIGEST_BYTES]
 
 
 def tokens_digest_of(basis: bytes) -> bytes:
@@ -229,8 +231,9 @@ def has_experts(basis: bytes) -> bool:
     return bool(_open_basis(basis).layout)
 
 
-def _generated(generation: Generation) -> bytes:
-    return dumps(generation.token_ids)[1:-1] + b"," if generation.token_ids else b""
+def ids_text(ids: list[int]) -> bytes:
+    """As `Generation.prompt` has them."""
+    return dumps(ids)[1:-1] + b"," if ids else b""
 
 
 def _unversioned(data: bytes, known: Container[bytes]) -> bytes:

@@ -10,9 +10,10 @@ from rollbook import paths
 from rollbook.config import ConfigError
 from rollbook.wire.engine_tokens import Conversation, Parsed
 
-# Each of a host's workers would otherwise start two threads a core, and advise installing PyTorch.
+# Each of a host's workers would otherwise start three threads a core, and advise installing PyTorch.
 _QUIET = {
     "TOKENIZERS_PARALLELISM": "false",
+    "FASTOKENS_BPE_THREADS": "1",
     "OPENBLAS_NUM_THREADS": "1",
     "TRANSFORMERS_NO_ADVISORY_WARNINGS": "1",
 }
@@ -30,7 +31,10 @@ class Format(Protocol):
         """The whole prompt, ending where the model's reply begins."""
 
     def extend(self, prompt: list[int], reply: list[int], conversation: Conversation) -> list[int] | None:
-        """The parent's tokens and then the turns after its reply, or None if they cannot be joined."""
+        """The parent's tokens and then the turns after its reply, or None if they cannot be joined.
+
+        Here and in `parse`, the end of the `prompt` is enough: from the header of the reply on.
+        """
 
     def parse(self, prompt: list[int], reply: list[int], conversation: Conversation) -> Parsed:
         """If any tool call cannot be served, all of them stay in the text."""

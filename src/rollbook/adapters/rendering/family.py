@@ -3,12 +3,14 @@
 import json
 import re
 from functools import lru_cache, partial
+from types import SimpleNamespace
 from typing import Any
 
 from renderers import ToolCallParseStatus, config_from_name, create_renderer
 from renderers.base import MODEL_RENDERER_MAP
 from renderers.tokenizer import FastTokenizer, load_tokenizer
 
+from rollbook.adapters.rendering.encoding import Encoder
 from rollbook.adapters.rendering.text import json_call
 from rollbook.wire.engine_tokens import Conversation, Parsed, ToolCall
 
@@ -21,11 +23,18 @@ def family_of(tokenizer: str) -> str | None:
 
 
 class _Sharing(FastTokenizer):  # type: ignore[misc]
-    """Encodes a batch of one. A single text would hold the GIL, and so the event loop, for a second a MB."""
+    """The library's own way would hold the GIL, and so the event loop, for a second a MB."""
+
+    encoder: Encoder
 
     def _encode(self, text: str, add_special_tokens: bool, split: bool) -> Any:
-        self._backend.encode_special_tokens = split
-        return self._backend.encode_batch([text], add_special_tokens=add_special_tokens)[0]
+        if add_special_tokens or split:
+            self._backend.encode_special_tokens = split
+            ids = self._backend.encode_batch_fast([text], add_special_tokens=add_special_tokens)[0].ids
+        else:
+            ids = self.encoder.encode(text)
+        # Offsets only say which message each token belongs to, and nothing here asks that.
+        return SimpleNamespace(ids=ids, offsets=[(0, 0)] * len(ids))
 
 
 class Family:
@@ -36,6 +45,7 @@ class Family:
         self._tokenizer = load_tokenizer(tokenizer)
         if isinstance(self._tokenizer, FastTokenizer):
             self._tokenizer.__class__ = _Sharing
+            self._tokenizer.encoder = Encoder(self._tokenizer._backend)
         self._with_options = lru_cache(16)(self._create)
         self.stop_ids: list[int] = self._with_options("{}").get_stop_token_ids()
 

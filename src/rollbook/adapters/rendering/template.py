@@ -12,6 +12,7 @@ from typing import Any
 from jinja2 import TemplateError
 from transformers import AutoTokenizer
 
+from rollbook.adapters.rendering.encoding import Encoder
 from rollbook.adapters.rendering.text import json_call
 from rollbook.wire.engine_tokens import Conversation, Message, Parsed, ToolCall
 
@@ -27,6 +28,7 @@ class Template:
         self._tokenizer: Any = AutoTokenizer.from_pretrained(tokenizer)
         if not self._tokenizer.chat_template:
             raise ValueError("it has no chat template. Name its family with `renderer`")
+        self._encoder = Encoder(self._tokenizer.backend_tokenizer) if self._tokenizer.is_fast else None
         added = self._tokenizer.added_tokens_decoder
         special = {id: token.content for id, token in added.items() if token.special}
         after = self._text([_ASKED, _stand_in([]), _ASKED]).partition(_MARKER)[2]
@@ -59,12 +61,9 @@ class Template:
             raise ValueError(str(error)) from error
 
     def encode(self, text: str) -> list[int]:
-        if not self._tokenizer.is_fast:
-            return list(self._tokenizer.encode(text, add_special_tokens=False, verbose=False))
-        backend = self._tokenizer.backend_tokenizer  # Asked directly, it works out no offsets.
-        backend.no_truncation()
-        backend.no_padding()
-        return list(backend.encode_batch_fast([text], add_special_tokens=False)[0].ids)
+        if self._encoder:
+            return self._encoder.encode(text)
+        return list(self._tokenizer.encode(text, add_special_tokens=False, verbose=False))
 
     def check(self, conversation: Conversation) -> None:
         if conversation.may_call and not self._reads_calls:

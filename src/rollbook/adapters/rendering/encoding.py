@@ -1,0 +1,40 @@
+"""From text to token ids, which is most of the cost of token-in mode.
+
+The engine's tokenizer is `tokenizers`, so its result is the right one. `fastokens` reads the same file and
+is four times as quick, but it does not take every tokenizer or every text.
+"""
+
+from contextlib import suppress
+from typing import Any
+
+import fastokens
+
+_PROBE = "It's 12345 o'CLOCK:\r\n\n\t  camelCase_x/y.py  \x85\u00a0e\u0301 \ufb01\u00b2 中文 😀 "
+
+
+class Encoder:
+    """One thread at a time may use it. It lets go of the GIL while it works."""
+
+    def __init__(self, backend: Any) -> None:
+        """`backend` is a `tokenizers.Tokenizer`."""
+        backend.no_truncation()
+        backend.no_padding()
+        self._backend = backend
+        self.quick: fastokens.Tokenizer | None = None
+        added = [token.content for token in backend.get_added_tokens_decoder().values()]
+        probes = [_PROBE, *(f"a{token}b {token} \n{token}{token}" for token in added)]
+        with suppress(ValueError):
+            quick = fastokens.Tokenizer.from_json_str(backend.to_str())
+            if all(quick.encode(text).ids == self._plainly(text) for text in probes):
+                self.quick = quick
+
+    def encode(self, text: str) -> list[int]:
+        """It adds no special tokens, but it finds those that the text has."""
+        if self.quick:
+            with suppress(ValueError):  # Such as for a byte that has no token, which `tokenizers` drops.
+                return list(self.quick.encode(text).ids)
+        return self._plainly(text)
+
+    def _plainly(self, text: str) -> list[int]:
+        self._backend.encode_special_tokens = False
+        return list(self._backend.encode_batch_fast([text], add_special_tokens=False)[0].ids)
