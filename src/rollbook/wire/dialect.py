@@ -10,7 +10,7 @@ from typing import Any, ClassVar
 
 from rollbook.core.errors import ApiError
 from rollbook.wire.chat import ChatRequest
-from rollbook.wire.fields import Json, flag, read_body
+from rollbook.wire.fields import Json, flag
 from rollbook.wire.jsontext import dumps
 from rollbook.wire.setbacks import error_in
 from rollbook.wire.transcript import Place
@@ -24,8 +24,9 @@ class Dialect(ABC):
     """The call whose history the request names instead of repeating it."""
 
     @staticmethod
+    @abstractmethod
     def read(text: bytes, place: Place | None = None) -> Json:
-        return read_body(text)
+        """The body, for `__init__` and `request`."""
 
     def __init__(self, body: Json) -> None:
         self.stream = flag(body, "stream")

@@ -64,11 +64,13 @@ def string(fields: Json, key: str) -> str:
         return value
     if value is None:
         return ""
+    if isinstance(value, Text):
+        return str(value)
     raise Malformed(f"has a `{key}` that is not a string")
 
 
 def prose(fields: Json, key: str) -> str | Text:
-    """A string that the scanner may have left undecoded."""
+    """As `string`, but one that the scanner has left undecoded stays so."""
     value = fields.get(key)
     return value if type(value) is Text else string(fields, key)
 
@@ -94,7 +96,7 @@ def objects(fields: Json, key: str) -> list[Json]:
 def blocks(fields: Json, key: str) -> list[Json]:
     """Content, for which a string is short for one text block."""
     value = fields.get(key)
-    return [{"type": "text", "text": value}] if isinstance(value, str) else objects(fields, key)
+    return [{"type": "text", "text": value}] if isinstance(value, (str, Text)) else objects(fields, key)
 
 
 def each(body: Json, key: str, read: Callable[[Json], T]) -> list[T]:

@@ -7,7 +7,7 @@ from rollbook.wire.chat import ChatRequest
 from rollbook.wire.dialect import Dialect, engine_error, server_sent
 from rollbook.wire.fields import Json
 from rollbook.wire.jsontext import dumps, loads
-from rollbook.wire.messages_request import NO_THREADS, as_chat, input_of
+from rollbook.wire.messages_request import HISTORY, NO_THREADS, as_chat, input_of
 from rollbook.wire.transcript import Place
 from rollbook.wire.translation import Reply, reply_of
 
@@ -23,6 +23,10 @@ _ERROR_TYPES = {
 
 class Messages(Dialect):
     id_prefix = "msg_"
+
+    @staticmethod
+    def read(text: bytes, place: Place | None = None) -> Json:
+        return HISTORY.read_body(text)
 
     def request(self, body: Json, earlier: Sequence[bytes] = (), place: Place | None = None) -> ChatRequest:
         return ChatRequest(as_chat(body), place)

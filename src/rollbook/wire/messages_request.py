@@ -5,8 +5,20 @@ from functools import partial
 import msgspec
 
 from rollbook.core.errors import ApiError
-from rollbook.wire.fields import Json, Malformed, blocks, each, flag, invalid, mapping, string, unsupported
+from rollbook.wire.fields import (
+    Json,
+    Malformed,
+    blocks,
+    each,
+    flag,
+    invalid,
+    mapping,
+    prose,
+    string,
+    unsupported,
+)
 from rollbook.wire.jsontext import dumps
+from rollbook.wire.scanning import ListField
 from rollbook.wire.translation import (
     Conversation,
     chat_body,
@@ -17,6 +29,7 @@ from rollbook.wire.translation import (
     text_part,
 )
 
+HISTORY = ListField("messages", {"content": {"text": {}, "content": {"text": {}}}})
 _TRANSLATED = ("system", "messages", "tools", "tool_choice", "stop_sequences", "thinking", "output_config")
 # These mean nothing to an engine. Some name the client's session, which must not hide a repeat.
 _IGNORED = (
@@ -129,7 +142,7 @@ def _add_generated(conversation: Conversation, block: Json) -> None:
 def _part(block: Json) -> Json:
     kind = string(block, "type")
     if kind == "text":
-        return text_part(string(block, "text"))
+        return text_part(prose(block, "text"))
     if kind == "tool_reference":
         return text_part(f"The tool {string(block, 'tool_name')} is available.")
     source = mapping(block, "source") if kind in ("image", "document") else {}

@@ -7,7 +7,7 @@ from rollbook.wire.chat import ChatRequest, history_in
 from rollbook.wire.dialect import Dialect, server_sent
 from rollbook.wire.fields import Json, invalid, string
 from rollbook.wire.jsontext import dumps, loads
-from rollbook.wire.responses_request import as_chat, includes, sealed
+from rollbook.wire.responses_request import HISTORY, as_chat, includes, sealed
 from rollbook.wire.responses_tools import Toolbox
 from rollbook.wire.transcript import Place
 from rollbook.wire.translation import Reply, reply_of
@@ -27,6 +27,10 @@ _CALL_TEXT = {
 
 class Responses(Dialect):
     id_prefix = "resp_"
+
+    @staticmethod
+    def read(text: bytes, place: Place | None = None) -> Json:
+        return HISTORY.read_body(text)
 
     def __init__(self, body: Json) -> None:
         super().__init__(body)

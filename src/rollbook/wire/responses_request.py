@@ -13,13 +13,16 @@ from rollbook.wire.fields import (
     invalid,
     mapping,
     objects,
+    prose,
     string,
     unsupported,
     without_blanks,
 )
 from rollbook.wire.responses_tools import Toolbox, arguments_in, name_in
+from rollbook.wire.scanning import ListField
 from rollbook.wire.translation import Conversation, chat_body, effort, image_part, text_part
 
+HISTORY = ListField("input", {"content": {"text": {}}, "output": {"text": {}}})
 _TRANSLATED = (
     "input", "instructions", "previous_response_id", "tools", "tool_choice", "max_output_tokens", "text",
     "reasoning", "include", "top_logprobs",
@@ -122,7 +125,7 @@ def _add_message(conversation: Conversation, role: str, content: list[Json]) -> 
     if role != "assistant":
         conversation.say("user" if role == "user" else "system", parts)  # Few templates know `developer`.
     elif all("text" in part for part in parts):
-        conversation.write("".join(part["text"] for part in parts))
+        conversation.write("".join(str(part["text"]) for part in parts))
     else:
         raise Malformed("is an assistant message with an image")
 
@@ -130,7 +133,7 @@ def _add_message(conversation: Conversation, role: str, content: list[Json]) -> 
 def _part(part: Json) -> Json:
     kind = string(part, "type")
     if kind in _TEXT_TYPES or kind == "refusal":
-        return text_part(string(part, "refusal" if kind == "refusal" else "text"))
+        return text_part(prose(part, "refusal" if kind == "refusal" else "text"))
     if kind == "input_image" and (url := string(part, "image_url")):
         detail = string(part, "detail")
         return image_part(url, detail if detail in ("low", "high") else "")

@@ -13,6 +13,8 @@ import msgspec
 from msgspec import Raw
 
 from rollbook.core import limits
+from rollbook.wire.bounds import check_shape, check_text
+from rollbook.wire.fields import Json, read_body
 from rollbook.wire.jsontext import Text
 
 Places: TypeAlias = dict[str, "Places"]
@@ -39,11 +41,26 @@ class ListField:
 
     def __init__(self, key: str, places: Places) -> None:
         self.key, self._places = key, places
-        self._opening = re.compile(rb'"%b"\s*:\s*(?=\[)' % key.encode())
+        self._name = b'"%b"' % key.encode()
+        self._opening = re.compile(self._name + rb"\s*:\s*(?=\[)")
+
+    def read_body(self, text: bytes) -> Json:
+        """Like `fields.read_body`, but this list may have `Text` in it."""
+        check_text(text)
+        try:
+            start = self.start(text)
+            items, end, values = self.items(text, start)
+            body = {key: _decode(value) for key, value in self.others(text, start, end).items()}
+        except ValueError:
+            return read_body(text)
+        check_shape(body, 1 + values)
+        body[self.key] = items
+        return body
 
     def start(self, body: bytes) -> int:
         """Where its bracket is. That is a guess, which `others` proves."""
-        if not (found := self._opening.search(body)):
+        first = body.find(self._name)  # `find` is quicker.
+        if first < 0 or not (found := self._opening.search(body, first)):
             raise ValueError
         return found.end()
 

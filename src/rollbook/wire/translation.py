@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 from rollbook.wire.canonical import ToolCall
 from rollbook.wire.chat_turns import turn_of
 from rollbook.wire.fields import Json, without_blanks
+from rollbook.wire.jsontext import Text
 
 # Engines refuse the levels that they do not know.
 _NEAREST_EFFORT = {"minimal": "low", "xhigh": "high", "max": "high"}
@@ -53,13 +54,13 @@ class Conversation:
         return self._messages[-1]
 
 
-def _content(parts: list[Json]) -> str | list[Json]:
+def _content(parts: list[Json]) -> object:
     if len(parts) == 1 and parts[0]["type"] == "text":
-        return str(parts[0]["text"])
+        return parts[0]["text"]
     return parts or ""
 
 
-def text_part(text: str) -> Json:
+def text_part(text: str | Text) -> Json:
     return {"type": "text", "text": text}
 
 
