@@ -17,7 +17,7 @@ from rollbook.wire.jsontext import Text, dumps, loads, respell
 
 _VERSION = b"rollbook canonical form 1"
 _TIE_BREAK_BYTES = 16
-_EMPTY_BYTES, _ENTRY_BYTES = 2000, 120
+_EMPTY_BYTES, _ENTRY_BYTES = 2000, 160
 
 
 class Attachment(Struct, frozen=True, gc=False):
@@ -63,6 +63,9 @@ def _field(tag: bytes, data: bytes) -> bytes:
     return b"%b%d:%b" % (tag, len(data), data)
 
 
+_ROLE_FIELDS = {role: _field(b"R", role.encode()) for role in ("system", "user", "assistant", "tool")}
+
+
 def _arguments(text: str, defaults: Mapping[str, bytes] | None) -> bytes:
     """Harnesses echo arguments as their validator returned them, which is with the defaults filled in."""
     try:
@@ -85,6 +88,8 @@ def _is_blank(part: Part) -> bool:
 
 def _content(parts: Sequence[Part]) -> tuple[bytes, bytes]:
     """The fields as far as the last attachment, and the text after it. Adjacent texts count as one."""
+    if len(parts) == 1 and not isinstance(parts[0], Attachment):
+        return b"", _bytes(parts[0])
     fields: list[bytes] = []
     text: list[bytes] = []
     for part in parts:
@@ -110,11 +115,12 @@ class History:
         self._steps = bytearray(step("tools", self._chain.digest()))
         self._ids = sha256()
         self._thoughts = sha256()
-        self._positions: dict[str, int] = {}
+        self._positions: dict[str, bytes] = {}
         self._call_count = 0
         self._turn_count = 0
         self._open: list[Turn] = []
-        self._quote: Mark | None = None
+        self._quoted: tuple[bytes, bytes] | None = None
+        """The chain's value after the last assistant turn, and the digest of its reasoning."""
         self.size = _EMPTY_BYTES + tools.size
         """About how many bytes of memory this takes, an open assistant turn aside."""
 
@@ -132,17 +138,17 @@ class History:
         digests = end._chain.digest() + end._ids.digest() + end._thoughts.digest()
         if follows:  # Requests that go on from two equal replies are not repeats of each other.
             settings += _field(b"F", utf8(follows))
-        return Fingerprint(sha256(digests + settings).digest(), end._quote, bytes(end._steps), follows)
+        return Fingerprint(sha256(digests + settings).digest(), end._quote(), bytes(end._steps), follows)
 
     def mark(self, reply: Turn) -> Mark:
         """What a later request quotes if it goes on from the turns so far and `reply`."""
-        mark = self._ending_with(reply)._quote
+        mark = self._ending_with(reply)._quote()
         assert mark is not None
         return mark
 
     def copy(self) -> "History":
         copy = History.__new__(History)
-        copy._defaults, copy._quote, copy.size = self._defaults, self._quote, self.size
+        copy._defaults, copy._quoted, copy.size = self._defaults, self._quoted, self.size
         copy._call_count, copy._turn_count = self._call_count, self._turn_count
         copy._chain, copy._ids, copy._thoughts = self._chain.copy(), self._ids.copy(), self._thoughts.copy()
         copy._steps, copy._positions, copy._open = self._steps[:], self._positions.copy(), self._open[:]
@@ -159,40 +165,50 @@ class History:
         return end
 
     def _close(self) -> None:
-        turn, *rest = pieces = self._open
+        turn = self._open[0] if len(self._open) == 1 else _joined(self._open)
         self._open = []
-        if rest:
-            turn = Turn(
-                "assistant",
-                tuple(part for piece in pieces for part in piece.parts),
-                turn.speaker,
-                "".join(str(piece.reasoning) for piece in pieces),
-                tuple(call for piece in pieces for call in piece.calls),
-            )
-        self._feed(turn)
+        chain = self._feed(turn)
         reasoning = sha256(_bytes(turn.reasoning)).digest()[:_TIE_BREAK_BYTES] if turn.reasoning else b""
-        self._thoughts.update(_field(b"%d/" % self._turn_count, reasoning))
-        self._quote = Mark(self._chain.digest(), self._ids.digest()[:_TIE_BREAK_BYTES], reasoning)
+        self._thoughts.update(b"%d/%d:%b" % (self._turn_count, len(reasoning), reasoning))
+        self._quoted = chain, reasoning
 
-    def _feed(self, turn: Turn) -> None:
-        feed = self._chain.update
+    def _quote(self) -> Mark | None:
+        if not self._quoted:
+            return None
+        return Mark(self._quoted[0], self._ids.digest()[:_TIE_BREAK_BYTES], self._quoted[1])
+
+    def _feed(self, turn: Turn) -> bytes:
+        """Returns the chain's value after it."""
+        chain, parts = self._chain, turn.parts
         self._turn_count += 1
-        feed(_field(b"R", utf8(turn.role)))
+        head = _ROLE_FIELDS.get(turn.role) or _field(b"R", utf8(turn.role))
         if turn.speaker:
-            feed(_field(b"N", utf8(turn.speaker)))
+            head += _field(b"N", utf8(turn.speaker))
         if turn.answers is not None:
-            position = self._positions.get(turn.answers)
-            feed(_field(b"U", utf8(turn.answers)) if position is None else _field(b"P", b"%d" % position))
+            head += self._positions.get(turn.answers) or _field(b"U", utf8(turn.answers))
         # Models may write blank lines before a tool call, and Anthropic's clients drop such a block.
-        blank = turn.calls and all(map(_is_blank, turn.parts))
-        fields, text = _content(() if blank else turn.parts)
-        feed(b"%bT%d:" % (fields, len(text)))
-        feed(text)
+        fields, text = (b"", b"") if turn.calls and all(map(_is_blank, parts)) else _content(parts)
+        chain.update(b"%b%bT%d:" % (head, fields, len(text)))
+        chain.update(text)
         for call in turn.calls:
-            feed(_field(b"C", utf8(call.name)) + _arguments(call.arguments, self._defaults.get(call.name)))
+            chain.update(
+                _field(b"C", utf8(call.name)) + _arguments(call.arguments, self._defaults.get(call.name))
+            )
             self._ids.update(_field(b"I", utf8(call.id)))
-            self._positions[call.id] = self._call_count
+            self._positions[call.id] = _field(b"P", b"%d" % self._call_count)
             self._call_count += 1
             self.size += _ENTRY_BYTES + 4 * len(call.id)
-        self._steps += step(turn.role, self._chain.digest())
+        digest = chain.digest()
+        self._steps += step(turn.role, digest)
         self.size += STEP_BYTES
+        return digest
+
+
+def _joined(pieces: list[Turn]) -> Turn:
+    return Turn(
+        "assistant",
+        tuple(part for piece in pieces for part in piece.parts),
+        pieces[0].speaker,
+        "".join(str(piece.reasoning) for piece in pieces),
+        tuple(call for piece in pieces for call in piece.calls),
+    )

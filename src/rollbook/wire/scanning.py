@@ -6,6 +6,7 @@ reads the request, and says what is wrong with it, if anything.
 
 import re
 import secrets
+from collections.abc import Callable
 from typing import Any, NamedTuple, TypeAlias
 
 import _rollbook_native as native
@@ -23,9 +24,9 @@ Places: TypeAlias = dict[str, "Places"]
 _LONG_BYTES = 256
 _STAND_IN = b'"%b"' % secrets.token_hex(16).encode()
 """No client can know it, so where it turns up is where we put it."""
+_STAND_IN_DECODED = Raw(_STAND_IN), _STAND_IN[1:-1].decode()
 
 _decode = msgspec.json.Decoder().decode
-_decode_fields = msgspec.json.Decoder(dict[str, Raw]).decode
 
 
 class Items(NamedTuple):
@@ -50,7 +51,7 @@ class ListField:
         try:
             start = self.start(text)
             items, end, values = self.items(text, start)
-            body = {key: _decode(value) for key, value in self.others(text, start, end).items()}
+            body = self.others(text, start, end, _decode)
         except ValueError:
             return read_body(text)
         check_shape(body, 1 + values)
@@ -69,9 +70,9 @@ class ListField:
         most = limits.NESTING - 1, limits.VALUES
         return Items(*native.items(body, after + 1, *most, self._places, _LONG_BYTES, Text, _decode))
 
-    def others(self, body: bytes, start: int, end: int) -> dict[str, Raw]:
+    def others(self, body: bytes, start: int, end: int, decode: Callable[[bytes], Any]) -> Json:
         """The body's other fields, given where the list lies."""
-        fields = _decode_fields(b"".join((body[:start], _STAND_IN, body[end:])))
-        if memoryview(fields.pop(self.key, b"")) != _STAND_IN:
+        fields = decode(b"".join((body[:start], _STAND_IN, body[end:])))
+        if type(fields) is not dict or fields.pop(self.key, None) not in _STAND_IN_DECODED:
             raise ValueError
         return fields

@@ -26,6 +26,7 @@ _REMEMBERED_S = 180
 _MESSAGES = ListField("messages", PROSE)
 
 _decode = msgspec.json.Decoder().decode
+_decode_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 
 
 class _Progress(NamedTuple):
@@ -59,7 +60,7 @@ def read_chat_body(text: bytes, place: "Place | None" = None) -> Json:
         known = progress.known
         new, end, values = _MESSAGES.items(text, start + (known.size if known else 0))
         values += known.values if known else 0
-        fields = _MESSAGES.others(text, start, end)
+        fields = _MESSAGES.others(text, start, end, _decode_fields)
         as_written = len(fields.get("tools", b"")) < limits.MIB and "functions" not in fields
         tools = fields.pop("tools", None) if as_written else None
         in_tools = _values_in_tools(bytes(memoryview(tools))) if tools else 0
