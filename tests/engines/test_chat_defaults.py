@@ -183,3 +183,29 @@ async def test_a_limit_of_zero_and_an_ignored_end_reach_the_engine(server):
 )
 async def test_what_only_the_chat_endpoint_understands_goes_there(server, fields):
     assert await server.talk(**fields) == [None]
+
+
+@pytest.mark.parametrize("remembered", [True, False], ids=["same worker", "from the ledger"])
+async def test_a_long_prompt_goes_on_exactly_though_the_format_sees_only_its_end(server, remembered):
+    messages, basis, chain, seen = [user("many words 123 " * 2000)], None, [], []
+
+    async def ancestors(*_):
+        assert not remembered
+        return chain
+
+    async with (
+        server.running() as (url, settings),
+        TokenIn([url], settings, lambda: None, ancestors) as engine,
+    ):
+        extend = engine._format.extend
+        engine._format.extend = lambda prompt, *rest: seen.append(len(prompt)) or extend(prompt, *rest)
+        for _ in range(3):
+            chat = request(messages, max_tokens=9)
+            made = await engine.generate("r", chat.for_engine, "c", basis)
+            assert server.sent[-1]["prompt"] == server.prompt({"messages": messages})
+            basis, row = chat.row(b"{}", made, basis)
+            chain.append(row)
+            messages += assistant("Yes."), user("Sure? " * 500)
+            if not remembered:
+                engine._recent.clear()
+    assert len(seen) == 2 and all(100 < tokens < 1000 for tokens in seen)

@@ -13,6 +13,7 @@ from rollbook.wire.chat import ChatRequest
 from rollbook.wire.chat_dialect import Chat
 from rollbook.wire.jsontext import dumps, loads
 from rollbook.wire.messages import Messages
+from rollbook.wire.responses import Responses
 from rollbook.wire.transcript import Bookmarks, Place
 from tests.wire import corpus
 from tests.wire.samples import assistant, call, generation, result, understood, user
@@ -60,6 +61,13 @@ def test_the_scanner_changes_no_result_and_no_error(monkeypatch):
     scanned = list(corpus.lines(range(200, 300)))
     monkeypatch.setattr(scanning.ListField, "start", lambda *_: int("no list"))
     assert scanned == list(corpus.lines(range(200, 300)))
+
+
+@pytest.mark.parametrize(("kind", "key"), [(Chat, "messages"), (Messages, "messages"), (Responses, "input")])
+def test_a_long_text_reaches_the_engine_as_the_client_wrote_it(kind, key):
+    written = b'"%b"' % (rb"\u00e9\/ " * 100)
+    body = dumps({"model": "m", key: [user("HERE"), user([{"type": "text", "text": "HERE"}])]})
+    assert understood(kind, body.replace(b'"HERE"', written))[1].for_engine.count(written) == 2
 
 
 @pytest.mark.parametrize("seed", range(40))
