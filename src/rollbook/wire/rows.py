@@ -29,6 +29,7 @@ from rollbook.wire.setbacks import unusable
 _ROW_VERSION, _BASIS_VERSION = b"\x02", b"\x02"
 _HASHES: dict[bytes, Callable[[], Any]] = {b"\x01": sha256, b"\x02": blake3}
 _DIGEST_BYTES = 16
+_PIECE_BYTES = 2**17
 _OPENER_TOKENS = 16
 """Enough to cover a template's reply opener, such as `<think>`, which it may drop from past turns."""
 
@@ -142,10 +143,16 @@ def _compressed(row: _Row) -> bytes:
 
 
 def _packed_ids(prompt: bytes, start: int) -> bytes:
-    try:
-        return native.packed(prompt, start)
-    except ValueError:
-        raise unusable("its prompt token ids are not all integers from 0 to 2^32 - 1") from None
+    """In pieces, so that other threads get their turn."""
+    pieces = []
+    while start < len(prompt):
+        end = prompt.find(b",", start + _PIECE_BYTES) + 1 or len(prompt)
+        try:
+            pieces.append(native.packed(prompt[start:end], 0))
+        except ValueError:
+            raise unusable("its prompt token ids are not all integers from 0 to 2^32 - 1") from None
+        start = end
+    return b"".join(pieces)
 
 
 def prompt_ids(text: bytes) -> list[int]:
