@@ -72,6 +72,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [A simulator of our own](simulator.md)
 - [Judging samples in the simulator](judging-samples.md)
 - [How the drill knows what a client got](drill.md)
+- [Judging samples in the drill](drill-seen.md)
 - [Faults on separate machines](separate-machines.md)
 - [Checking the promises from outside](independent-check.md)
 - [Running the manual](manual.md)
