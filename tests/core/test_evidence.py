@@ -390,6 +390,15 @@ def test_a_rollout_with_no_call_in_the_checkpoint_is_listed_until_it_ends(run):
     assert run.listed(run.seal()) == []
 
 
+def test_a_checkpoint_that_an_earlier_release_sealed_keeps_its_list(run):
+    run.arrive("generating")
+    for book in (run.book, run.follower):
+        book.apply(facts.Sealed(1), 0)
+    run.epoch = 2
+    assert (run.listed(Scope(1, 1)), run.ask(commands.ReadBlock(Scope(1, 1), 0)).items) == ([], [])
+    assert len(run.listed(run.seal())) == 1
+
+
 def test_a_first_call_during_the_pause_lists_nothing(run):
     run.arrive("queued", epoch=2)
     assert [len(run.listed(run.seal())) for _ in range(2)] == [0, 1]

@@ -67,7 +67,7 @@ ROLLOUT = Rollout(
 )  # fmt: skip
 TIMELINE = Timeline(
     base=facts.Restored(2, 9, 1, 4), tallies={Stamp(1): Tally(rows=-2, held=3, digest=2**64 - 1)},
-    seals={4: 5}, dormant=True, released={6},
+    seals={4: 5}, dormant=True, released={6}, bare_until=4,
 )  # fmt: skip
 SUMMARY = Summary(
     cluster="c", serial=1, timeline=2, timelines={2: TIMELINE}, open_epoch=3, numbered=4, endings=5,
@@ -109,6 +109,37 @@ def test_what_format_2_added():
     assert frames.decode(bytes.fromhex(STORED["frame_2"]), 0, 100).facts == FACTS_2
     timeline = Book(snapshot=bytes.fromhex(STORED["snapshot_2"])).present
     assert (timeline.unended, timeline.resumable_in(4)) == ({1: 2, 3: summary.NEVER}, [5, 6, 300])
+
+
+EVIDENCE = dict(unconfirmed=(1, 2), left_behind=(3,), tries=((4, 5),))  # noqa: C408
+GRAVE = facts.Grave(rollout="r", deletions=((1, "finished", 2, 3),), echoes=b"echo")
+EVIDENCE_FACTS = [
+    facts.Restored(timeline=1, first_epoch=2, base_timeline=-3, base_epoch=4, taken_in=5),
+    facts.Sealed(epoch=1, lists_begun=True),
+    facts.Moved("r", "a", TAKEN, "taken", DELIVERED, Stamp(1), by="w", sent=2),
+    structs.replace(ENDED, named_last_call=True),
+    facts.Imported(
+        -1, [facts.SavedRollout("r", None, [structs.replace(SAVED, **EVIDENCE)], begun_in=6, without=True)]
+    ),
+    facts.Began(rollout="r", epoch=1),
+    facts.Unconfirmed(rollout="r", call="a", epoch=1, on=True),
+    facts.LeftBehind(rollout="r", calls=["a"], epoch=1),
+    facts.Used(rollout="r", call="a", epoch=1),
+    facts.Counted(rollout="r", call="a", epoch=1, retry=2),
+    facts.Displaced(rollout="r", attempt="t"),
+    facts.Excluded(rollout="r", epoch=1),
+    facts.Buried(grave=GRAVE, replaced=4),
+    facts.Exhumed(grave=GRAVE),
+    facts.Reburied(graves=[GRAVE], since=4),
+]
+RECORD_2 = Rollout(
+    "r", 1, {2: Branch({"a": structs.replace(CALL, **EVIDENCE, inherited=True)}, begun_in=6)}, echoes=b"echo"
+)
+
+
+def test_evidence_and_graves():
+    assert frames.decode(bytes.fromhex(STORED["evidence"]), 0, 100).facts == EVIDENCE_FACTS
+    assert from_record(bytes.fromhex(STORED["record_2"])) == RECORD_2
 
 
 def test_an_index(tmp_path):

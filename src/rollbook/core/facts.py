@@ -49,6 +49,8 @@ class Restored(_Fact, frozen=True, tag=3):
 
 class Sealed(_Fact, frozen=True, tag=4):
     epoch: int
+    lists_begun: bool = False
+    """The checkpoint lists rollouts that have no call in it. Those of frame format 2 do not, for ever."""
 
 
 class Arrived(RolloutFact, frozen=True, tag=5):

@@ -50,6 +50,8 @@ class Book(Lookup):
             self._resume(stored := msgpack.decode(snapshot, type=_Snapshot))
             if stored.format == 1:
                 upgrade.from_format_1(self, snapshot)
+            if stored.format < 3:
+                upgrade.from_format_2(self)
 
     def snapshot(self) -> bytes:
         """Without the rollouts, which would stop every copy for as long as they take to pack and store."""
@@ -96,6 +98,7 @@ class Book(Lookup):
                 shard.serial = fact.serial
             case facts.Sealed():
                 self.present.seal(fact.epoch, position)
+                self.present.bare_until = self.present.bare_until if fact.lists_begun else fact.epoch
                 shard.open_epoch = max(shard.open_epoch, fact.epoch + 1)
             case facts.Restored():
                 self._restore(fact)

@@ -13,6 +13,7 @@ from typing import NamedTuple
 from rollbook.core import facts
 from rollbook.core.call import DISCARDED, Call, Stored
 from rollbook.core.cluster.placement import rollout_digest
+from rollbook.core.commands import Scope
 from rollbook.core.facts import Card, Grave
 from rollbook.core.shard import graves
 from rollbook.core.shard.rollout import Branch, Rollout, from_record
@@ -132,6 +133,14 @@ class Lookup:
             cancel = facts.Ended(rollout.id, "cancelled", base.first_epoch, WITHOUT_SNAPSHOT)
             branch = branch.restored(base.base_epoch, (cancel, place) if place else None)
         return branch
+
+    def begun_by(self, branch: Branch, scope: Scope) -> int:
+        """The epoch of the rollout's first request, if the checkpoint has that."""
+        return (
+            branch.begun_by(scope.epoch)
+            if scope.epoch > self.summary.timelines[scope.timeline].bare_until
+            else 0
+        )
 
     def discarded(self, rollout: str, chain: bytes | None = None) -> list[Call]:
         """The rollout's calls that a client may have received and that a restore has since discarded.

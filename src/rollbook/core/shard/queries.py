@@ -166,7 +166,9 @@ def _rollouts(book: Book, query: commands.ListRollouts) -> commands.RolloutPage:
     found: list[commands.Resumable] = []
     for _, rollout in page.rollouts:
         branch = book.branch(rollout, query.scope.timeline)
-        if not branch.ended_by(epoch) and ((calls := branch.kept_in(epoch)) or branch.begun_by(epoch)):
+        if not branch.ended_by(epoch) and (
+            (calls := branch.kept_in(epoch)) or book.begun_by(branch, query.scope)
+        ):
             rows = [call for call in calls if call.in_checkpoint(epoch)]
             held = [call.id for call in rows if call.held_in(epoch)]
             unconfirmed = [call.id for call in calls if call.unconfirmed_in(epoch)]

@@ -331,7 +331,7 @@ class Decision(Entry):
             for call in self.book.unsettled.values():
                 if call.state is IN_DOUBT:  # A log of format 2 did not note that.
                     evidence.note_unconfirmed(self, call, call.stamp.epoch + call.stamp.held)
-            self.add(facts.Sealed(epoch))
+            self.add(facts.Sealed(epoch, lists_begun=True))
         return timeline.cut(epoch)
 
     def _import(self, command: commands.Import) -> Answer:

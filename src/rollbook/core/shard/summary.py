@@ -55,6 +55,8 @@ class Timeline(Struct, array_like=True):
     """For each epoch, the numbers of the rollouts that its checkpoint has no snapshot of."""
     cancelled: dict[int, int] = {}
     """Those of the restored checkpoint, each with the place of the ending that the restore gave it."""
+    bare_until: int = 0
+    """The epoch of its last seal that did not have `lists_begun`."""
 
     @property
     def loading(self) -> bool:

@@ -43,7 +43,7 @@ def read_block(book: Book, query: commands.ReadBlock) -> commands.BlockPage:
             return commands.BlockPage(found, number - first)
         branch = book.branch(rollout, query.scope.timeline)
         calls = [SavedCall.of(call, epoch) for call in branch.kept_in(epoch)]
-        ended, begun_in = branch.ended_by(epoch), branch.begun_by(epoch)
+        ended, begun_in = branch.ended_by(epoch), book.begun_by(branch, query.scope)
         if ended or calls or begun_in or number in without:
             found.append(SavedRollout(rollout, ended, calls, begun_in, number in without and not ended))
             size += len(ended.metadata) if ended else 0

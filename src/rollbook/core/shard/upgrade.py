@@ -1,5 +1,6 @@
-"""Making up for what a snapshot of format 1 lacks: which rollouts had not ended at each seal.
+"""Making up for what earlier snapshots lack.
 
+Format 1 did not say which rollouts had not ended at each seal.
 It counted each block's ended rollouts on the shelf instead. A block that those counts do not clear is taken
 whole, which costs a listing time and never changes its answer.
 """
@@ -39,6 +40,11 @@ def from_format_1(book: Lookup, snapshot: bytes) -> None:
         if timeline is book.present or timeline.loading:
             epoch = book.summary.open_epoch if timeline is book.present else NEVER
             timeline.unended = dict.fromkeys(_unended(book, blocks, number, epoch), NEVER)
+
+
+def from_format_2(book: Lookup) -> None:
+    for number, timeline in book.summary.timelines.items():
+        timeline.bare_until = max(timeline.seals, default=0) if number > 0 else 0
 
 
 def _unended(book: Lookup, blocks: dict[int, _Block], timeline: int, epoch: int) -> Iterator[int]:
