@@ -4,6 +4,8 @@ import gc
 import random
 import shutil
 import sys
+from contextlib import suppress
+from itertools import product
 
 import _rollbook_native as native
 import pytest
@@ -39,17 +41,23 @@ def test_sanitizers_find_nothing(flags):
 
 def test_nothing_is_leaked_whether_the_text_is_taken_or_not():
     rng = random.Random(2)
-    cases = [case(rng) for _ in range(1000)]
+    texts = [case(rng)[4:].lstrip(b"[") for _ in range(1000)]
+    calls = [
+        lambda text: native.items(text, 0, 3, 20, reference.PLACES, 9, lambda *both: both, float),
+        lambda text: native.packed(text, 0),
+        native.spelled,
+    ]
 
     def blocks_after_all():
-        for data in cases:
-            reference.compare(data)
+        for text, call in product(texts, calls):
+            with suppress(ValueError):
+                call(text)
         gc.collect()
         return sys.getallocatedblocks(), sys.getrefcount(reference.PLACES["a"])
 
     blocks_after_all()
     (blocks, references), after = blocks_after_all(), blocks_after_all()
-    assert after[0] - blocks < 20 and after[1] == references
+    assert after[0] - blocks < 5 and after[1] == references
 
 
 @pytest.mark.parametrize(("at", "levels"), [(-1, 9), (3, 9), (0, -1), (0, 100_000)])
