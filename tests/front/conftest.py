@@ -115,9 +115,9 @@ def keep_alive_s():
 @pytest.fixture
 async def front(start_engine, keep_alive_s):
     engine, worker, token = await start_engine(), Worker(), "the-cluster-token"
-    app = web.Application(client_max_size=2**20, handler_args=HANDLER_ARGS)
+    app = web.Application(handler_args=HANDLER_ARGS)
     async with Upstreams([engine.url]) as upstreams:
-        add_routes(app, worker, upstreams, token, keep_alive_s)
+        add_routes(app, worker, upstreams, token, keep_alive_s, body_bytes=2**20)
         async with serving(app) as port:
             url = f"http://127.0.0.1:{port}"
             async with aiohttp.ClientSession(url) as http:

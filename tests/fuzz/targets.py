@@ -13,6 +13,8 @@ from zlib import crc32
 
 import pytest
 import zstandard
+from aiohttp import HttpVersion11
+from aiohttp.http import HttpRequestParser
 from msgspec import msgpack
 
 from rollbook.adapters import rpc
@@ -31,6 +33,7 @@ from rollbook.protocol.keepers.log import Log
 from rollbook.protocol.messages import Alive, Ask, KeeperRequest, Ping, Relay
 from rollbook.protocol.waiting import Crew
 from rollbook.server.control_api import forms
+from rollbook.server.plain import read_head
 from rollbook.wire import rows
 from rollbook.wire.chat import history_in
 from rollbook.wire.chat_dialect import Chat
@@ -307,6 +310,39 @@ _CONTROL = [
     {"version": 7},
 ]
 _ASK = Ask(0, Incarnation("h0/w0", 2), 1, 3, commands.Declare("r", 1, ack="a", metadata=b"{}"))
+_NOBODY = Mock()
+_HEADS = [
+    b"POST /r/a/v1/messages?beta=true HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\n%bX-Api-Key: k\r\n\r\n"
+    % line
+    for line in (
+        b"Connection: keep-alive\r\nAccept:\r\n",
+        b"Connection: a, close\r\n",
+        b"Proxy-Connection: close\r\n",
+        b"Transfer-Encoding: chunked\r\n",
+        b"Connection: upgrade\r\nUpgrade: h2c\r\n",
+        b"Content-Encoding: gzip\r\n",
+        b"Expect: 100-continue\r\n",
+        b"Sec-WebSocket-Key1: 1\r\n",
+        b"x-api-key: j\r\n",
+    )
+]
+
+
+def plain_head(data):
+    """aiohttp must read a head that is taken for plain in the same way."""
+    if not (head := read_head(data)) or not head.target.startswith("/r/"):
+        return
+    parser = HttpRequestParser(_NOBODY, _NOBODY, 2**16)
+    [(message, body)], upgraded, _ = parser.feed_data(data[: head.size])
+    assert (message.method, message.path, message.version) == ("POST", head.target, HttpVersion11)
+    assert [(name.lower(), value) for name, value in message.headers.items()] == list(head.headers.items())
+    assert (message.should_close, int(message.headers["Content-Length"])) == (
+        not head.keep_alive,
+        head.length,
+    )
+    assert not (upgraded or message.upgrade or message.chunked or message.compression or body.is_eof())
+    assert "Expect" not in message.headers
+
 
 JSON_TARGETS = {
     **{kind.__name__.lower(): (partial(request, kind), [BODIES[kind]]) for kind in DIALECTS},
@@ -314,6 +350,7 @@ JSON_TARGETS = {
     "control": (control_body, _CONTROL),
 }
 TARGETS = {
+    "head": (plain_head, _HEADS),
     "frames": (frame_bytes, [LOG]),
     "log": (log_recovery, [struct.pack("<BHB", kind, 60, 9) * 2 for kind in range(5)]),
     "archive": (archive_index, [_sound_index()]),

@@ -69,12 +69,16 @@ class Arrival:
         elif asyncio.get_running_loop().time() - self.reached > TICK_S:
             await asyncio.sleep(0)  # For those that were read in the same turn.
 
-    def _end(self) -> None:
+    def end(self) -> None:
+        """Once its last byte has been read."""
         self._reached = self._connection.end_request()
 
 
 class Timed(asyncio.BufferedProtocol):
-    """Goes between a TCP transport and its protocol. Only a buffered protocol is told before each read."""
+    """Goes between a TCP transport and its protocol. Only a buffered protocol is told before each read.
+
+    That protocol is given views, and must copy what it keeps.
+    """
 
     def __init__(self, protocol: Callable[[], asyncio.Protocol]) -> None:
         self._above = protocol()
@@ -106,7 +110,7 @@ class Timed(asyncio.BufferedProtocol):
             self._kept_back_s = 0.0
         self._kept_back_s += now - came
         self._read_at, self.reached = now, now - self._kept_back_s
-        self._above.data_received(bytes(_received[:nbytes]))
+        self._above.data_received(_received[:nbytes])  # type: ignore[arg-type]
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._descriptor = transport.get_extra_info("socket").fileno()
@@ -126,16 +130,20 @@ class Timed(asyncio.BufferedProtocol):
         self._above.resume_writing()
 
 
+def begin(transport: asyncio.Transport, newcomers: Newcomers) -> Arrival:
+    """Dates the request that this task handles. Its connection must be `Timed`."""
+    tcp = transport.tcp if isinstance(transport, ClientTls) else transport
+    _current.set(arrival := Arrival(cast(Timed, tcp.get_protocol()), newcomers))
+    return arrival
+
+
 def note_arrivals(server: web.Server, newcomers: Callable[[], Newcomers]) -> None:
-    """Each of the server's connections must be `Timed`."""
     make = server.request_factory
 
     def make_request(*parts: Any) -> web.BaseRequest:
         request = make(*parts)
         if transport := request.transport:  # Otherwise its client has gone, and it is being cancelled.
-            tcp = transport.tcp if isinstance(transport, ClientTls) else transport
-            _current.set(arrival := Arrival(cast(Timed, tcp.get_protocol()), newcomers()))
-            request.content.on_eof(arrival._end)
+            request.content.on_eof(begin(transport, newcomers()).end)
         return request
 
     server.request_factory = make_request

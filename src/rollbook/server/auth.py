@@ -1,6 +1,7 @@
 """The cluster's token opens everything. A rollout's key opens only that rollout's model calls."""
 
 import hmac
+from collections.abc import Mapping
 
 from aiohttp import web
 
@@ -13,12 +14,12 @@ def rollout_key(token: str, rollout: str) -> str:
 
 
 def require_token(request: web.BaseRequest, token: str) -> None:
-    if not _presents(request, token):
+    if not _presents(request.headers, token):
         raise ApiError(401, "unauthorized", "Send the cluster's token as `Authorization: Bearer TOKEN`.")
 
 
-def require_rollout_key(request: web.BaseRequest, token: str, rollout: str) -> None:
-    if not _presents(request, token) and not _presents(request, rollout_key(token, rollout)):
+def require_rollout_key(headers: Mapping[str, str], token: str, rollout: str) -> None:
+    if not _presents(headers, token) and not _presents(headers, rollout_key(token, rollout)):
         raise ApiError(
             401,
             "invalid_api_key",
@@ -27,7 +28,7 @@ def require_rollout_key(request: web.BaseRequest, token: str, rollout: str) -> N
         )
 
 
-def _presents(request: web.BaseRequest, secret: str) -> bool:
-    scheme, _, bearer = request.headers.get("Authorization", "").partition(" ")
-    offers = (bearer if scheme.lower() == "bearer" else "", request.headers.get("x-api-key", ""))
+def _presents(headers: Mapping[str, str], secret: str) -> bool:
+    scheme, _, bearer = headers.get("authorization", "").partition(" ")
+    offers = (bearer if scheme.lower() == "bearer" else "", headers.get("x-api-key", ""))
     return any(offer and hmac.compare_digest(utf8(offer.strip()), utf8(secret)) for offer in offers)

@@ -18,6 +18,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.ports import Draft, Presence, Progress
 from rollbook.protocol.waiting import now
 from rollbook.server import meters
+from rollbook.server.plain import PlainRequest
 from rollbook.wire import rows
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.dialect import Dialect
@@ -40,7 +41,7 @@ def _chunk(data: bytes) -> bytes:
 class HttpCaller:
     def __init__(
         self,
-        http: web.Request,
+        http: web.Request | PlainRequest,
         request: CallRequest,
         dialect: Dialect,
         chat: ChatRequest,

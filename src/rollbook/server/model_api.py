@@ -2,7 +2,7 @@
 
 import asyncio
 import re
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 from hashlib import sha256
 from typing import Protocol
@@ -11,16 +11,18 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from rollbook.adapters.upstream import Rejected, Upstreams
+from rollbook.core import limits
 from rollbook.core.errors import ApiError, NotAdmitted, ensure
 from rollbook.core.request import CallRequest, checked_name
 from rollbook.protocol import timing
 from rollbook.protocol.ports import Caller
 from rollbook.protocol.waiting import now
-from rollbook.server import arrival, intake, meters
+from rollbook.server import arrival, connection, intake, meters
 from rollbook.server.auth import require_rollout_key
 from rollbook.server.caller import HttpCaller
 from rollbook.server.intake import Intake, Seat
 from rollbook.server.order import Order
+from rollbook.server.plain import Head, PlainRequest, Refusal
 from rollbook.text import utf8
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.chat_dialect import Chat
@@ -37,7 +39,12 @@ KEEP_ALIVE_S = 30.0
 _DIALECTS: dict[str, type[Dialect]] = {"chat/completions": Chat, "responses": Responses, "messages": Messages}
 _CLIENT_GONE = 499
 _NUMBER = re.compile(r"0*(0|[1-9][0-9]{0,17})")
+_PLAIN_TARGET = re.compile(
+    rf"(?:/t/([0-9]+))?/r/(\w[\w.:-]*)/v1/({'|'.join(_DIALECTS)})(?:\?[\w=&.-]*)?", re.ASCII
+)
+"""The targets of model calls that need no unquoting."""
 
+_Http = web.Request | PlainRequest
 _Answer = Callable[[web.Request, str, int | None], Awaitable[web.StreamResponse]]
 
 
@@ -73,6 +80,7 @@ def add_routes(
     token: str,
     keep_alive_s: float = KEEP_ALIVE_S,
     room: Intake | None = None,
+    body_bytes: int = limits.BODY_BYTES,
 ) -> None:
     """The app must run with `handler_cancellation=True`, or a client that leaves stops no generation."""
     room, order, bookmarks = room or Intake(), Order(), Bookmarks()
@@ -80,11 +88,13 @@ def add_routes(
     meters.BUFFER_LIMIT.set(room.most.bytes)
 
     async def take_in(
-        kind: type[Dialect], http: web.Request, rollout: str, seat: Seat
+        kind: type[Dialect], http: _Http, rollout: str, seat: Seat
     ) -> tuple[Dialect, ChatRequest]:
         came = arrival.current()
         with order.place(rollout, came) as place:
-            text = await intake.read(http, http.client_max_size, seat)
+            text = await (
+                http.read(seat) if isinstance(http, PlainRequest) else intake.read(http, body_bytes, seat)
+            )
             try:
                 async with asyncio.timeout_at(came.reached + timing.INTAKE):
                     await upstreams.scheduler.for_request(retry=seat.retry, waited_s=now() - came.reached)
@@ -109,10 +119,9 @@ def add_routes(
             ensure(earlier, "A call that a client may have received has no row")
             seat.grow(len(text) + sum(map(len, earlier)))
 
-    async def call(
-        kind: type[Dialect], http: web.Request, rollout: str, timeline: int | None
-    ) -> web.StreamResponse:
-        key = http.headers.get("Idempotency-Key")
+    async def call(kind: type[Dialect], http: _Http, rollout: str, timeline: int | None) -> bool:
+        """Writes the reply, and says whether the connection may be used again."""
+        key = http.headers.get("idempotency-key")
         retry = _whole_number(http.headers.get("x-stainless-retry-count", ""))
         with room.seat(rollout, retry=bool(retry or key)) as seat:
             dialect, chat = await take_in(kind, http, rollout, seat)
@@ -122,9 +131,7 @@ def add_routes(
             caller = HttpCaller(http, request, dialect, chat, upstreams, seat.add, reached)
             return await answer(http, request, caller, now() - reached)
 
-    async def answer(
-        http: web.Request, request: CallRequest, caller: HttpCaller, waited_s: float
-    ) -> web.StreamResponse:
+    async def answer(http: _Http, request: CallRequest, caller: HttpCaller, waited_s: float) -> bool:
         caller.keep_alive(keep_alive_s)
         try:
             await worker.serve(request, caller, waited_s)
@@ -133,15 +140,33 @@ def add_routes(
                 if not caller.socket.begun:
                     raise
                 caller.fail(engine_error(error.status, error.body) if isinstance(error, Rejected) else error)
-            return _Finished(keep_alive=False)
+            return False
         finally:
             caller.forget()
-        return _Finished(keep_alive=http.keep_alive and not caller.socket.begun)
+        return http.keep_alive and not caller.socket.begun
+
+    async def routed_call(
+        kind: type[Dialect], http: web.Request, rollout: str, timeline: int | None
+    ) -> web.StreamResponse:
+        return _Finished(keep_alive=await call(kind, http, rollout, timeline))
+
+    async def plain_call(timeline: str | None, rollout: str, path: str, http: PlainRequest) -> Refusal | bool:
+        kind = _DIALECTS[path]
+        try:
+            _authorize(http.headers, token, rollout)
+            return await call(kind, http, rollout, _timeline(timeline))
+        except ApiError as error:
+            return _refusal(kind, error)
+
+    def route_plainly(head: Head) -> connection.Handler | None:
+        if head.length > body_bytes or not (found := _PLAIN_TARGET.fullmatch(head.target)):
+            return None
+        return partial(plain_call, found[1], found[2], found[3])
 
     async def count_tokens(http: web.Request, rollout: str, timeline: int | None) -> web.StreamResponse:
         """Only the engine knows its template, and every engine reports the prompt of a one-token reply."""
         with room.seat(rollout) as seat:
-            text = await intake.read(http, http.client_max_size, seat)
+            text = await intake.read(http, body_bytes, seat)
             async with seat.turn():
                 _, chat = _parse(Messages, text, [], None, max_tokens=1)
             assert chat
@@ -160,9 +185,10 @@ def add_routes(
             "The base URL ends in /r/ROLLOUT/v1 for OpenAI's clients, and in /r/ROLLOUT for Anthropic's.",
         )
 
+    app[connection.ROUTE] = route_plainly
     for base in ("/r/{rollout:[^/]+}", "/t/{timeline}/r/{rollout:[^/]+}"):
         for path, kind in _DIALECTS.items():
-            app.router.add_post(f"{base}/v1/{path}", _handler(partial(call, kind), token, kind))
+            app.router.add_post(f"{base}/v1/{path}", _handler(partial(routed_call, kind), token, kind))
         app.router.add_post(f"{base}/v1/messages/count_tokens", _handler(count_tokens, token, Messages))
         app.router.add_get(f"{base}/v1/models", _handler(models, token))
         app.router.add_route("*", base + "/{rest:.*}", _handler(unknown, token))
@@ -184,26 +210,31 @@ def _handler(answer: _Answer, token: str, dialect: type[Dialect] | None = None) 
     async def handle(http: web.Request) -> web.StreamResponse:
         kind = dialect or (Messages if "anthropic-version" in http.headers else Chat)
         try:
-            rollout = checked_name("rollout", http.match_info["rollout"])
-            require_rollout_key(http, token, rollout)
-            return await answer(http, rollout, _timeline(http))
-        except Rejected as error:
-            meters.ERRORS.labels(error.status, error.code).inc()
-            body = kind.rejection(error.status, error.body)
-            shaped = {} if body is error.body else {"Content-Type": "application/json"}
-            return web.Response(status=error.status, body=body, headers=error.headers | shaped)
+            _authorize(http.headers, token, rollout := http.match_info["rollout"])
+            return await answer(http, rollout, _timeline(http.match_info.get("timeline")))
         except ApiError as error:
-            meters.ERRORS.labels(error.status, error.code).inc()
-            # Left alone, the SDKs would also retry a 409 or a 502, and spend all retries within 1.5 s.
-            hint = {"Retry-After": "1"} if error.status == 503 else {"x-should-retry": "false"}
-            body = dumps(kind.error(error))
-            return web.Response(status=error.status, body=body, content_type="application/json", headers=hint)
+            status, headers, body = _refusal(kind, error)
+            return web.Response(status=status, headers=headers, body=body)
 
     return handle
 
 
-def _timeline(http: web.Request) -> int | None:
-    text = http.match_info.get("timeline")
+def _authorize(headers: Mapping[str, str], token: str, rollout: str) -> None:
+    require_rollout_key(headers, token, checked_name("rollout", rollout))
+
+
+def _refusal(kind: type[Dialect], error: ApiError) -> Refusal:
+    meters.ERRORS.labels(error.status, error.code).inc()
+    json = {"Content-Type": "application/json"}
+    if isinstance(error, Rejected):
+        body = kind.rejection(error.status, error.body)
+        return Refusal(error.status, error.headers | ({} if body is error.body else json), body)
+    # Left alone, the SDKs would also retry a 409 or a 502, and spend all retries within 1.5 s.
+    hint = {"Retry-After": "1"} if error.status == 503 else {"x-should-retry": "false"}
+    return Refusal(error.status, hint | json, dumps(kind.error(error)))
+
+
+def _timeline(text: str | None) -> int | None:
     if text is None:
         return None
     if not (timeline := _whole_number(text)):

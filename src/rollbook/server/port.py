@@ -13,6 +13,7 @@ from aiohttp.http import HttpProcessingError
 
 from rollbook.adapters.client_tls import ClientTls
 from rollbook.server.arrival import Timed, note_arrivals
+from rollbook.server.connection import ROUTE, Connection, Site
 
 logger = logging.getLogger(__name__)
 
@@ -29,13 +30,17 @@ async def open_port(
     assert runner.server
     logging.getLogger("aiohttp.server").addFilter(_without_the_request)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    door = _Door(sock, partial(Timed, partial(ClientTls, tls, runner.server) if tls else runner.server))
-    note_arrivals(runner.server, lambda: door.newcomers)
+    site = Site(runner.server, runner.app.get(ROUTE), lambda: door.newcomers)
+    serve = partial(Connection, site)
+    door: _Door = _Door(sock, partial(Timed, partial(ClientTls, tls, serve) if tls else serve))
+    note_arrivals(runner.server, site.newcomers)
     door.open()
     try:
         yield
     finally:
         door.close()
+        for connection in list(site.connections):
+            connection.transport.close()
 
 
 class _Door:

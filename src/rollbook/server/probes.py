@@ -41,7 +41,7 @@ def add_routes(app: web.Application, token: str) -> None:
     async def handle(http: web.Request) -> web.Response:
         try:
             rollout = checked_name("rollout", http.match_info["rollout"])
-            require_rollout_key(http, token, rollout)
+            require_rollout_key(http.headers, token, rollout)
             if http.method == "POST":
                 await wait(http, rollout)
         except ApiError as error:
