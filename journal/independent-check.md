@@ -10,7 +10,7 @@ It prints `kept`, `BROKEN` or `untried` for each check, with counts, and exits 1
 and `record.json`, which `--recheck` judges again. The seed fixes the faults and the agents' choices, but not the timing.
 Restarted processes load the source afresh, so put a copy on `PYTHONPATH` if you will edit it meanwhile.
 
-[The latest round](#the-whole-check-at-2ec7ae1) is last. The results before it are for commit `9d81ac4`, unless they name another. None of the five promises was broken, and all four
+[The latest round](#the-sixth-promise) is last. The results before it are for commit `9d81ac4`, unless they name another. None of the five promises was broken, and all four
 runs exited 0. Two [known limits](#known-limits) remain, both in the manual. One misleading message, which now and then made a
 whole run exit 1 at `6116253`, did not appear in the one run of its probe.
 
@@ -343,3 +343,57 @@ failures that led to it was traced. Two of the new checks are weaker than they s
 - A 410 `call_abandoned` is excused if its rollout ends at any time, in any timeline, even by a later `finish`. So under faults, a late try that ends its retry
   shows only in a rollout that never ends. The plant picks such a rollout. `probe_overtaking.py` checks it exactly.
 - With slow keepers, a refusal for any reason passes, and then that checkpoint is not judged.
+
+## The sixth promise
+
+Until this round the check counted a reply as received once the client's kernel had it. That is the product's own
+witness, so the check could not see a reply that no process read. It now judges samples in two ways.
+
+- **Under faults**, agents are also stopped or frozen with a reply unread, reset as they read, sample twice at once, and rerun a tool after a
+  restore. An ended rollout may train only on what is in its process's memory, which a restore takes back to the snapshot.
+- **Stories** (`--only stories`) do one random thing at a time in each of 120 rollouts, through eight checkpoints, four restores, a crash, the loss of each disk and a move
+  to a new cluster. Races blur the order of events under faults, but here it is known. So `evidence.py`, which restates the manual's rules, says
+  exactly which proof or reason each call must have. The process's memory is judged as well, since a rule can itself be wrong. With `--hurried`,
+  segments are tiny and idle rollouts leave memory at once, so the evidence must survive snapshots and the index.
+
+Thirteen forged stories and four more forged records show that these checks can fail. So does `0f3e9b8`, which fails the probes of a dead worker's kernel, keyless retries,
+best-of-8, an unread reply, an older snapshot, and a request that waited through a restore.
+
+### What it found
+
+| Steps | What was wrong | Outcome |
+| --- | --- | --- |
+| A request had two replies. An older snapshot's agent repeats it, and is replayed the childless one | The other reply's branch was trained on, though the agent lacked it | Fixed |
+| A directory of an earlier release has a shelved rollout whose only call is owed | New checkpoints did not list it to resume | Fixed |
+| A request names an ended timeline in its query and the present one in its body | It was obeyed | Fixed: it gets a 400 |
+| A frozen agent is restored, reruns its tool, and at once prunes or summarises its history | Its unread reply is trained on, with the proof `socket` | **Remains**, and the manual lists it as unknowable. After a summary it is. A pruned request still ends in the same reply, so that case could be told |
+| An older snapshot's agent is replayed a reply that the replaced agent had quoted, does not read it, and asks again | Both replies are trained on | **Remains.** It follows the rule that a replay keeps a call, and the manual does not list it |
+
+The stories excuse those last two, and the cases in [the manual's list](../docs/promises.md#what-nobody-can-know).
+
+### Checks that changed with the rules
+
+| Was | Is |
+| --- | --- |
+| A keyless try that is replaced gets 410, and a retry with the same count replaces or replays it | It gets 503 `call_replaced`, and only a higher count does. With a key it is still 410 |
+| A count of 0 beside an open retry is a second sample | It is `overtaken`. Once the retry is answered, a late try is a second sample that is not trained on |
+| A silent client's doubt may refuse a checkpoint | Only a lost worker's may. A reply that a client got is a row, or unconfirmed if that client reset or its worker was struck |
+| Every request has a call that is trained on | Unless the record gives grounds for `unproven` or `left_behind` |
+| An older directory gives the same samples and rollouts | Less a cancelled rollout's unproven reply, and with a rollout whose only call is owed |
+
+### Results
+
+They are from a machine whose load was 50 to 70 on 32 cores. `everything` ran at `c0e399b` on six of them in 17 minutes. Nine of its 13 parts passed, and what failed was run again after its cause was fixed.
+
+| Part | Result |
+| --- | --- |
+| Faults with etcd and TLS, and churn with each store | 13,059 attempts and 62 committed checkpoints, with no violation |
+| Stories, twice | 9,325 checks of a trained call against its process's memory, and 123,959 verdicts against the rules, with no violation |
+| A directory and an archive of `0f3e9b8` | They open whole with SQLite and with etcd, including a checkpoint whose samples that release cannot read |
+| Hung and dead model servers, the 410s after compaction and the loss of each disk, and 37 MB of metadata | No violation |
+
+Two faults of the check itself showed under that load. It took the kernel's count of dropped packets as a sign that a reply had been sent, but a keep-alive probe
+counts too, so 25 stories went wrong in one run and another run crashed. And the probe of best-of-8 gave its generations 0.5 s, and once got seven replies for eight clients.
+That fits a retry that came after a twin was answered, which the manual allows. It now holds the generations until all eight are open.
+
+Not checked from outside in this round: network cuts, real engines, proxies, what a span says of its sampling, and the cost of many large checkpoints.

@@ -6,6 +6,7 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from tests.independent.cluster import until
 from tests.independent.probe import probe
 from tests.independent.probe_control import ids
 from tests.independent.wire import PATHS, request_body
@@ -164,21 +165,32 @@ def keyless(b):
     b.equal(b.say(r, turns, marks(1))[0], call, "a call in doubt matches at any count")
 
 
-@probe("overtaking: best-of-8 gets 8 replies, whichever tries fail and whenever their retries come")
+@probe("overtaking: best-of-8 gets 8 replies, whichever tries fail, if none has been answered yet")
 def best_of(b):
     def client(r, draw):
         for count in range(3):
             time.sleep(draw.uniform(0, 0.08))
-            exchange = b.send(r, [f"{r} wait=0.5"], marks(count))
+            exchange = b.send(r, [f"{r} hold"], marks(count))
             if count == 0 and draw.random() < 0.6:
                 exchange.done(draw.uniform(0, 0.1))
+            if not exchange.over:
+                waiting[r].add(exchange)
             if exchange.done().reply:
                 return exchange.reply[0]
+            waiting[r].discard(exchange)
         return exchange.code
 
     rollouts = [b.fresh() for _ in range(12)]
+    waiting = {r: set() for r in rollouts}
+
+    def calm():
+        return all(len(waiting[r]) == 8 == b.fates(r).count("open") for r in rollouts)
+
     with ThreadPoolExecutor(96) as pool:
         got = {r: [pool.submit(client, r, random.Random(f"{r}/{n}")) for n in range(8)] for r in rollouts}
+        until(lambda: calm() and calm(), "eight open calls in each rollout", 30)
+        for r in rollouts:
+            b.model.released[r].set()
     for r, futures in got.items():
         calls = {future.result() for future in futures}
         b.equal([b.post(f"rollouts/{r}/ack", call=call).status for call in calls], [200] * 8, f"{calls}")

@@ -49,6 +49,7 @@ def timelines(b):
                 b.equal(
                     b.cluster.ask(method, f"{path}?timeline={bad}", body or None).status, 400, f"{path} {bad}"
                 )
+    b.equal(b.post(f"rollouts/{r}/cancel?timeline={now - 1}", timeline=now).status, 400, "two timelines")
     untouched(b, r, "after all those")
     for method, path, body in about(r, call):
         b.equal(

@@ -25,7 +25,7 @@ class Telling:
         def guarded(story):
             try:
                 return None if story.spoilt else step(story)
-            except (Stuck, KeyError, ValueError, StopIteration) as error:
+            except Exception as error:
                 return story.expect("the story to go on", repr(error), False)
 
         with ThreadPoolExecutor(self.width) as pool:

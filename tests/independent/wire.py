@@ -31,7 +31,7 @@ class Exchange:
 
     def __init__(self, url, method, path, key=None, body=None, headers=None, sock=None):
         self.raw, self.body, self.headers = b"", b"", {}
-        self.status = self.stamp = self.earliest = None
+        self.status = self.stamp = self.earliest = self.balance = None
         self.whole = self.over = False
         data = body if isinstance(body, bytes) else b"" if body is None else json.dumps(body).encode()
         fields = {"Host": "localhost", "Content-Type": "application/json", "Content-Length": len(data)}
@@ -133,11 +133,18 @@ class Exchange:
     def lose_data(self):
         """Stay alive to the worker's probes, but take and acknowledge no byte of a reply."""
         drop(self.sock, DROP_DATA)
+        self.balance = -self._segments() + self._drops()
+
+    def _segments(self):
+        return struct.unpack_from("I", self.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 144), 140)[0]
+
+    def _drops(self):
+        return struct.unpack("9I", self.sock.getsockopt(socket.SOL_SOCKET, SO_MEMINFO, 36))[8]
 
     @property
     def dropped(self):
-        """How many packets the kernel has dropped for this socket."""
-        return struct.unpack("9I", self.sock.getsockopt(socket.SOL_SOCKET, SO_MEMINFO, 36))[8]
+        """Has `lose_data` lost any? A probe counts as a drop too, but also as a segment that came in."""
+        return self.balance is not None and self._drops() - self._segments() > self.balance
 
     def hang_up_rudely(self):
         """Reset as soon as the reply is read, ahead of the kernel's delayed acknowledgement."""
