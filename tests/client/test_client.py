@@ -3,9 +3,11 @@
 import asyncio
 import hmac
 import json
+import math
 import multiprocessing
 import pickle
 import socket
+import struct
 import subprocess
 import sys
 from contextlib import ExitStack
@@ -27,6 +29,7 @@ from rollbook import (
 )
 from rollbook.cli.main import app
 from rollbook.client import transport
+from rollbook.core.cluster.placement import shard_of
 from tests.support.threaded import serving
 from tests.support.waiting import until
 
@@ -54,7 +57,7 @@ class Worker:
 
     def __init__(self, answers, probes_first):
         self.requests = []
-        self.timeline = 3
+        self.timeline, self.homes, self.glances = 3, [], 0
         self._answers = list(answers)
         self._probes_left = probes_first
 
@@ -64,12 +67,15 @@ class Worker:
             return web.Response(status=503)
         assert request.headers["Authorization"] == f"Bearer {TOKEN}"
         if request.path == "/v1/timeline":
-            return web.json_response({"timeline": self.timeline})
+            self.glances += 1
+            return web.json_response({"timeline": self.timeline, "homes": self.homes})
         self.requests.append((request.raw_path, await request.json() if request.can_read_body else None))
         while self._probes_left > 0:
             await asyncio.sleep(0.01)
         answer = self._answers.pop(0) if len(self._answers) > 1 else self._answers[0]
         status, body = answer if isinstance(answer, tuple) else (200, answer)
+        if isinstance(body, bytes):
+            return web.Response(body=body, content_type=transport.PACKED)
         return web.Response(status=status, text=body if isinstance(body, str) else json.dumps(body))
 
 
@@ -400,6 +406,79 @@ def test_agents_get_a_url_and_their_own_key_even_while_the_cluster_is_down(dead)
     assert book.key("task:1") == hmac.new(TOKEN.encode(), b"task:1", "sha256").hexdigest()
     with pytest.raises(ValueError, match="not a rollout id"):
         book.base_url("repo/task")
+
+
+def workers_of(book):
+    return [book.base_url(f"r{n}").partition("/r/")[0] for n in range(200)]
+
+
+def test_one_request_sends_each_rollout_to_its_shards_home_for_good(worker):
+    first, *others = workers = [worker(STATUS) for _ in range(4)]
+    urls = [each.url for each in workers]
+    first.homes = homes = [urls[:2], urls[2:], urls[2:], urls[:2]]
+    book = Rollbook(urls, TOKEN)
+    book.status()
+    chosen = workers_of(book)
+    assert all(url in homes[shard_of(f"r{n}", 4)] for n, url in enumerate(chosen))
+    assert set(chosen) == set(urls)
+    first.homes = homes[1:] + homes[:1]
+    assert workers_of(book) == workers_of(pickle.loads(pickle.dumps(book))) == chosen
+    assert [each.glances for each in (first, *others)] == [1, 0, 0, 0]
+
+
+@pytest.mark.parametrize(
+    "homes",
+    [["a", "b", "c", "x"], ["x", "y", "z"], ["a", "b"], ["a", "a", "b", "c"], ["a", "b", "c", ""]],
+    ids=["a subset", "proxies", "a host with no shard", "uneven", "an unknown host"],
+)
+def test_homes_that_do_not_fit_a_clients_workers_are_ignored(worker, homes):
+    workers = {name: worker(STATUS) for name in "abcxyz"}
+    urls = [workers[name].url for name in "abc"]
+    unaware = workers_of(Rollbook(urls, TOKEN))
+    workers["a"].homes = [[workers[name].url for name in home] for home in homes]
+    assert workers_of(Rollbook(urls, TOKEN)) == unaware
+
+
+def test_homes_that_are_learnt_too_late_move_no_rollout(worker):
+    workers = [worker(STATUS), worker(STATUS)]
+    book = Rollbook([each.url for each in workers], TOKEN)
+    workers[0].timeline = "no number"
+    before = workers_of(book)
+    workers[0].timeline, workers[0].homes = 3, [[each.url] for each in workers]
+    assert (book.timeline(), workers_of(book)) == (3, before)
+
+
+def frames(*items):
+    texts = [(json.dumps(each).encode(), arrays) for each, arrays in items]
+    return b"".join(struct.pack("<QQ", len(text), len(arrays)) + text + arrays for text, arrays in texts)
+
+
+FRAMED = {
+    "rollout": "r",
+    "state": "live",
+    "metadata": {},
+    "calls": ["c"],
+    "tokens": 3,
+    "weight_versions": [],
+    "split": {"reason": "root", "call": "c"},
+    "left_out": [],
+    "spans": [{"call": "c", "start": 1, "end": 3, "trained": True}],
+}
+ARRAYS = struct.pack("<2d3I", -0.1, -math.inf, 7, 2**32 - 1, 9)
+WHOLE = frames((FRAMED, ARRAYS), ({"end": True, "count": 1}, b""))
+
+
+@pytest.mark.parametrize("cut", [7, 40, len(frames((FRAMED, ARRAYS))) - 1, len(WHOLE) - 1])
+def test_packed_samples_that_break_off_are_read_afresh(worker, cut):
+    [sample] = Rollbook(worker(WHOLE[:cut], WHOLE).url, TOKEN).samples("r")
+    arrays = [each.tolist() for each in (sample.token_ids, sample.loss_mask, sample.logprobs)]
+    assert arrays == [[7, 2**32 - 1, 9], [0, 1, 1], [0, -0.1, -math.inf]]
+
+
+def test_packed_arrays_that_are_too_short_are_an_error(worker):
+    short = frames((FRAMED, ARRAYS[:-4]), ({"end": True, "count": 1}, b""))
+    with pytest.raises(RollbookError, match="do not fit"):
+        Rollbook(worker(short).url, TOKEN).samples("r")
 
 
 def test_a_cluster_is_found_from_its_directory_or_its_file(worker, dead, tmp_path):

@@ -3,13 +3,19 @@
 import asyncio
 import json
 from itertools import islice
+from urllib.request import Request, urlopen
 
 import numpy as np
 import pytest
 
 from rollbook import AsyncRollbook, Rollbook, TimelineEnded
+from rollbook.client import follow
+from rollbook.client.cluster import Cluster
+from rollbook.client.transport import PACKED
+from rollbook.core.cluster.placement import shard_of
 from rollbook.core.shard.lookup import PAGE_ROLLOUTS
 from rollbook.server.control_api.sample_forms import CHOSEN_TOKENS, MOST_CHOSEN
+from tests.support.samples import exactly, from_json
 
 
 def finished(scene, count):
@@ -44,6 +50,57 @@ def test_samples_are_arrays_that_carry_their_weight_versions(scene):
         (each.version, sample.token_ids[each.start : each.end].tolist()) for each in sample.weight_versions
     ]
     assert ranges == [("7", made[0].token_ids), ("step-8", made[1].token_ids)]
+
+
+def test_packed_samples_are_those_that_the_json_gives(scene):
+    book, agent = Rollbook.from_dir(scene.cluster.dir), scene.agent(temperature=0.5)
+    cursor = caught_up(scene, book)
+    book.set_weights("first")
+    agent.turn()
+    twin = agent.snapshot()
+    twin.messages[-1] = {"role": "user", "content": "Try another way."}
+    book.set_weights("second")
+    agent.delivered(), agent.turn(), twin.turn(), agent.turn()
+    book.finish(agent.rollout, metadata={"reward": 0.5, "note": "é\n"})
+    checkpoint, path = scene.checkpoint().take().name, f"/v1/rollouts/{agent.rollout}/samples"
+
+    expected = from_json(scene.cluster, path)
+    assert {span.trained for sample in expected for span in sample.spans} == {True, False}
+    assert expected[0].left_out and expected[0].spans[0].sampling["temperature"] == 0.5
+    [ended] = book.follow(cursor, wait=False)
+    assert ended.left_out == expected[0].left_out
+    whole = book.all_samples(), book.all_samples(checkpoint=checkpoint)
+    for found in ended.samples, book.samples(agent.rollout), *whole:
+        assert exactly(each for each in found if each.rollout == agent.rollout) == exactly(expected)
+
+
+@pytest.mark.parametrize(
+    ("accept", "packed"),
+    [(f"text/plain, {PACKED}", True), ("*/*", False), (PACKED[:-1] + "2", False), (f"{PACKED};q=0", False)],
+)
+def test_samples_are_packed_only_for_a_client_that_names_that_version(scene, accept, packed):
+    cluster = Cluster.from_dir(scene.cluster.dir)
+    headers = {"Authorization": f"Bearer {cluster.token}", "Accept": accept}
+    with urlopen(Request(f"{cluster.urls[0]}/v1/rollouts/none/samples", headers=headers)) as answer:
+        assert answer.headers["Content-Type"] == (PACKED if packed else "application/x-ndjson")
+
+
+def test_a_rollouts_url_is_on_the_host_that_leads_its_shard(own_scene):
+    book = Rollbook.from_dir(own_scene.cluster.dir)
+    workers = {host.name: host.workers for host in book.hosts().hosts}
+    leaders = [shard.leader for shard in book.status().shards]
+    for rollout in map(str, range(50)):
+        assert book.base_url(rollout).partition("/r/")[0] in workers[leaders[shard_of(rollout, len(leaders))]]
+
+
+def test_answers_that_stop_early_keep_the_feeds_order(scene, monkeypatch):
+    monkeypatch.setattr(follow, "ABREAST", 3)
+    book, read = Rollbook.from_dir(scene.cluster.dir), follow.Feed._read
+    cursor = caught_up(scene, book)
+    finished(scene, 20)
+    monkeypatch.setattr(follow.Feed, "_read", lambda feed, via, endings: read(feed, via, endings[:2]))
+    followed = [(each.cursor, each.samples[0].rollout) for each in book.follow(cursor, wait=False)]
+    assert followed == [(each.cursor, each.rollout) for each in book.endings(cursor)]
 
 
 async def test_a_waiting_follower_gets_a_rollout_that_ends_later(scene):

@@ -5,6 +5,7 @@ import pytest
 from rollbook import Rollbook
 from rollbook.stub import routed_experts
 from tests.engines.support import ENGINES, running_scene
+from tests.support.samples import exactly, from_json
 
 
 @pytest.mark.parametrize("engine", ENGINES)
@@ -21,4 +22,6 @@ def test_each_branch_has_the_experts_of_its_own_tokens(engine, tmp_path):
         for sample in ended.samples:
             by_token = sample.routed_experts.reshape(len(sample.routed_experts), -1)
             assert by_token.tolist() == routed_experts(sample.token_ids.tolist())
+        path = f"/v1/rollouts/{agent.rollout}/samples?include=routed_experts"
+        assert exactly(ended.samples) == exactly(from_json(scene.cluster, path))
         assert [sample.routed_experts for sample in book.samples(agent.rollout)] == [None, None]

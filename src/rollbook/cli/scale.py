@@ -45,6 +45,10 @@ def scale(
     last_kb: LastKb = None,
     latency: Latency = None,
     think: Think = None,
+    routing: Annotated[
+        Literal["random", "base-url"],
+        Option(help="Send each call to any worker, or to the one that the client's `base_url` names."),
+    ] = "random",
     checkpoints: Annotated[int | None, Option(min=1, help="Checkpoints to time.")] = None,
     hold: Annotated[float | None, Option(min=0, max=25, help="Seconds that each snapshot takes.")] = None,
     play: Annotated[float | None, Option(min=1, help="Seconds of calls after each.")] = None,
@@ -99,7 +103,7 @@ def scale(
         all_workers = len(target.urls) if target else settings.hosts * settings.workers
         rollouts = rollouts or CALLERS_PER_WORKER * all_workers
     shape = given(rollouts=rollouts, first_kb=first_kb, last_kb=last_kb, latency_s=latency, think_s=think)
-    settings = replace(settings, profile=replace(settings.profile, **shape))
+    settings = replace(settings, profile=replace(settings.profile, at_home=routing == "base-url", **shape))
     plan = replace(plan, settings=settings, **given(warm_s=warm, ramp_s=ramp, audit_s=audit))
     with drill_errors():
         result = perform(plan, me, target, claim_directory(out))

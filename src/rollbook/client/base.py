@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from os import PathLike
 from typing import Self
 
-from rollbook.client.cluster import Cluster
+from rollbook.client.cluster import Cluster, checked_rollout
 from rollbook.client.timeline import Timeline
 
 DEFAULT_TIMEOUT_S = 60.0
@@ -51,13 +51,15 @@ class ClientBase:
     def base_url(self, rollout: str, *, timeline: int | None = None) -> str:
         """A base URL for the rollout's agent. Rollouts are spread over the workers, living or not.
 
+        It prefers the host that is home to the rollout's shard, which saves each call some round trips.
+
         With `timeline`, the agent gets 410 once the run has been restored. So give none for an agent that
         will be restored from a memory image, which keeps its URL.
         """
-        url = self._cluster.base_url(rollout, timeline)
+        checked_rollout(rollout)
         self._timeline.named(timeline)
         self._timeline.glance(self._cluster, self._timeout_s)
-        return url
+        return self._cluster.base_url(rollout, timeline, self._timeline.homes)
 
     def key(self, rollout: str) -> str:
         """The API key that opens this rollout's model calls and nothing else."""

@@ -4,8 +4,10 @@ import hmac
 import re
 import ssl
 import zlib
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from hashlib import blake2b
 from itertools import chain, zip_longest
 from os import PathLike
 from pathlib import Path
@@ -18,6 +20,8 @@ from rollbook import config, paths, tls
 from rollbook.client.errors import RollbookError
 
 _ROLLOUT_ID = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:-]{0,199}")
+Homes = Sequence[Sequence[str]]
+"""The workers that are nearest to each shard."""
 
 
 class _HostEntry(Struct):
@@ -81,15 +85,31 @@ class Cluster:
         except OSError as error:
             raise ValueError(f"Cannot read a CA from {self.ca}: {error.strerror}.") from error
 
-    def base_url(self, rollout: str, timeline: int | None = None) -> str:
-        worker = self.urls[zlib.crc32(_checked(rollout).encode()) % len(self.urls)]
+    def usable(self, homes: Homes) -> Homes:
+        """Those homes, if they share the rollouts evenly among exactly this client's workers. Otherwise none.
+
+        A round trip saved is not worth an idle host, and a client's own URLs may be the only way in.
+        """
+        homes = [[str(URL(url)) for url in home] for home in homes]
+        shares = Counter(chain.from_iterable(homes))
+        even = all(homes) and len(set(shares.values())) == 1
+        return homes if even and shares.keys() == set(self.urls) else ()
+
+    def worker_of(self, rollout: str, homes: Homes = ()) -> str:
+        name = checked_rollout(rollout).encode()
+        shard = int.from_bytes(blake2b(name, digest_size=8).digest())
+        workers = homes[shard % len(homes)] if homes else self.urls
+        return workers[zlib.crc32(name) % len(workers)]
+
+    def base_url(self, rollout: str, timeline: int | None = None, homes: Homes = ()) -> str:
+        worker = self.worker_of(rollout, homes)
         return f"{worker}{'' if timeline is None else f'/t/{timeline}'}/r/{rollout}/v1"
 
     def key(self, rollout: str) -> str:
-        return hmac.digest(self.token.encode(), _checked(rollout).encode(), "sha256").hex()
+        return hmac.digest(self.token.encode(), checked_rollout(rollout).encode(), "sha256").hex()
 
 
-def _checked(rollout: str) -> str:
+def checked_rollout(rollout: str) -> str:
     if not _ROLLOUT_ID.fullmatch(rollout):
         raise ValueError(f"{rollout!r} is not a rollout id, which must match {_ROLLOUT_ID.pattern}")
     return rollout

@@ -1,6 +1,8 @@
 """Following a run: each rollout as it ends, with its samples."""
 
+import asyncio
 from collections.abc import AsyncGenerator, AsyncIterator
+from itertools import takewhile
 from urllib.parse import urlencode
 
 import msgspec
@@ -12,6 +14,10 @@ from rollbook.client.transport import Rows, Transport
 
 AT_ONCE = 32
 """This many of the longest ids fit in a request line of 8 KB."""
+ABREAST = 8
+"""Requests at a time, each to another worker if there are enough, since building samples is their work."""
+REQUEST_BYTES = 2**23
+"""A request names as many rollouts as would make arrays of this size, going by the last ones."""
 MAX_WAIT_S = 10.0
 
 
@@ -33,18 +39,46 @@ class Feed(Rows[EndedRollout]):
         self._experts = experts
 
     async def batches(self) -> AsyncGenerator[list[EndedRollout], None]:
+        """No request is under way while the caller has a batch, so it may block its loop for any time."""
+        transports: list[Transport] = []
+        share = 1
+        read: dict[str, EndedRollout | None] = {}
         async for endings in ending_pages(self._transport, *self._start, self._wait_s):
+            transports = transports or self._transport.abreast(ABREAST)
             while endings:
-                ended = await self._read(endings[:AT_ONCE])
-                del endings[: len(ended)]
-                yield [each for each in ended if each]
+                unread = [each for each in endings[: share * ABREAST] if each.cursor not in read]
+                found = await self._read_abreast(transports, unread, share)
+                read.update(found)
+                size = sum(sample.nbytes for each in found.values() if each for sample in each.samples)
+                share = max(1, min(AT_ONCE, REQUEST_BYTES * len(found) // (size + 1)))
+                ready = list(takewhile(lambda each: each.cursor in read, endings))
+                del endings[: len(ready)]
+                yield [ended for each in ready if (ended := read.pop(each.cursor))]
 
-    async def _read(self, endings: list[Ending]) -> list[EndedRollout | None]:
+    async def _read_abreast(
+        self, transports: list[Transport], endings: list[Ending], share: int
+    ) -> dict[str, EndedRollout | None]:
+        """Some or all of them, by cursor."""
+        parts = [endings[at : at + share] for at in range(0, len(endings), share)]
+        tasks = [asyncio.create_task(self._read(*pair)) for pair in zip(transports, parts, strict=False)]
+        try:
+            answers = await asyncio.gather(*tasks)
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+        return {
+            ending.cursor: ended
+            for part, answer in zip(parts, answers, strict=True)
+            for ending, ended in zip(part, answer, strict=False)
+        }
+
+    async def _read(self, transport: Transport, endings: list[Ending]) -> list[EndedRollout | None]:
         """The first few, as the worker sees fit. None for one that was deleted since it was listed."""
         names = ",".join(each.rollout for each in endings)
         path = f"/v1/samples{samples_query(self._experts, rollouts=names, timeline=endings[0].timeline)}"
         try:
-            samples, end = await self._transport.whole(path, Sample)
+            samples, end = await transport.whole(path, Sample)
         except RequestRejected as error:
             if error.code != "rollout_deleted":
                 raise

@@ -139,6 +139,12 @@ class Restored(Record):
     timeline: int
 
 
+class Present(Record):
+    timeline: int
+    homes: list[list[str]] = []
+    """For each shard, the workers of the host that leads it whenever it can."""
+
+
 class WeightVersion(Record):
     version: str | None
 

@@ -82,8 +82,11 @@ class Sample:
 
     @classmethod
     def from_json(cls, value: Any) -> Self:
+        """`value` is a line of JSON, or the JSON of a frame with the frame's `arrays`."""
         import numpy as np
 
+        if isinstance(value, dict) and "arrays" in value:
+            return cls._unpacked(msgspec.convert(value, _SampleFrame))
         line = msgspec.convert(value, SampleLine)
         arrays: dict[str, Any] = {
             "token_ids": np.array(line.token_ids, np.int64),
@@ -95,26 +98,64 @@ class Sample:
             arrays["routed_experts"] = np.frombuffer(data, experts.dtype).reshape(experts.shape)
         return cls(**msgspec.structs.asdict(line) | arrays)
 
+    @classmethod
+    def _unpacked(cls, frame: "_SampleFrame") -> Self:
+        import numpy as np
 
-class RoutedExperts(Struct):
+        fields, trained = msgspec.structs.asdict(frame), [span for span in frame.spans if span.trained]
+        data, length = fields.pop("arrays"), fields.pop("tokens")
+        try:
+            values = np.frombuffer(data, "<f8", sum(span.end - span.start for span in trained))
+            ids = np.frombuffer(data, "<u4", length, values.nbytes)
+            mask, logprobs, at = np.zeros(length, np.uint8), np.zeros(length, np.float64), 0
+            for span in trained:
+                mask[span.start : span.end] = 1
+                logprobs[span.start : span.end] = values[at : (at := at + span.end - span.start)]
+            if layout := frame.routed_experts:
+                experts = np.frombuffer(data, layout.dtype, offset=values.nbytes + ids.nbytes)
+                fields["routed_experts"] = experts.reshape(layout.shape).copy()
+        except ValueError as error:
+            raise msgspec.ValidationError(f"Its arrays do not fit its spans: {error}") from error
+        return cls(**fields, token_ids=ids.astype(np.int64), loss_mask=mask, logprobs=logprobs)
+
+    @property
+    def nbytes(self) -> int:
+        """The size of its arrays."""
+        arrays = self.token_ids, self.loss_mask, self.logprobs, self.routed_experts
+        return sum(each.nbytes for each in arrays if each is not None)
+
+
+class _Layout(Struct):
     dtype: str
     shape: list[int]
+
+
+class RoutedExperts(_Layout):
     data: bytearray
 
 
-class SampleLine(Struct):
+class _Described(Struct):
     rollout: str
     state: RolloutState
     metadata: Any
     calls: list[str]
-    token_ids: list[int]
-    loss_mask: list[int]
-    logprobs: list[float]
     spans: list[Span]
     weight_versions: list[Weights]
     split: Split
     left_out: list[LeftOut]
+
+
+class SampleLine(_Described):
+    token_ids: list[int]
+    loss_mask: list[int]
+    logprobs: list[float]
     routed_experts: RoutedExperts | None = None
+
+
+class _SampleFrame(_Described):
+    tokens: int
+    arrays: Any
+    routed_experts: _Layout | None = None
 
 
 class Ending(Rollout):

@@ -7,9 +7,9 @@ program that has not heard of a restore gets 410.
 
 from contextlib import suppress
 
-from rollbook.client.cluster import Cluster
+from rollbook.client.cluster import Cluster, Homes
 from rollbook.client.errors import RollbookError
-from rollbook.client.records import Restored
+from rollbook.client.records import Present
 from rollbook.client.threads import run_apart
 from rollbook.client.transport import SILENT_AFTER_S, Transport, parse
 
@@ -21,6 +21,9 @@ class Timeline:
     def __init__(self) -> None:
         self.number: int | None = None
         self._glanced = False
+        self._told: Homes | None = None
+        self.homes: Homes = ()
+        """They come with the timeline. The first `glance` fixes them, so that no rollout changes worker."""
 
     def first_seen(self, present: int) -> int:
         """The run is in `present`. That is news only to a client that is in no timeline yet."""
@@ -39,15 +42,23 @@ class Timeline:
             return given
         if self.number is not None:
             return self.number
+        return await self._ask(transport)
+
+    async def _ask(self, transport: Transport) -> int:
         _, answer = await transport.request("GET", "/v1/timeline")
-        return self.first_seen(parse(Restored, answer).timeline)
+        present = parse(Present, answer)
+        self._told = present.homes
+        return self.first_seen(present.timeline)
 
     def glance(self, cluster: Cluster, timeout_s: float) -> None:
         """Learn it before an agent starts, since the client's first request may come after a restore.
 
         URLs and keys are given out even while the cluster is down, so this tries briefly, and only once.
         """
-        if self.number is None and not self._glanced:
-            self._glanced = True
+        if self._glanced:
+            return
+        if self._told is None:
             with suppress(RollbookError):
-                run_apart(self.resolve(Transport(cluster, min(timeout_s, GLANCE_S))))
+                run_apart(self._ask(Transport(cluster, min(timeout_s, GLANCE_S))))
+        if not self._glanced:  # Another thread may have given out a URL meanwhile.
+            self.homes, self._glanced = cluster.usable(self._told or ()), True

@@ -6,10 +6,12 @@ it may move between event loops, threads and processes.
 
 import asyncio
 import json
+import struct
 import time
 from abc import ABC, abstractmethod
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import aclosing
+from copy import copy
 from typing import Any, Generic, Protocol, Self, TypeVar
 
 import aiohttp
@@ -39,6 +41,9 @@ PROBE_EVERY_S = 0.5
 SILENT_AFTER_S = 2.0
 ANSWER_LIMIT_S = 35.0  # Longer than any pause.
 MAX_BACKOFF_S = 1.0
+PACKED = "application/vnd.rollbook.samples.v1"
+"""Samples as frames: two lengths, the JSON, and the arrays. Only lists of samples come in this form."""
+_LENGTHS = struct.Struct("<QQ")
 _UNEXPECTED = "unexpected_answer"
 _GIVE_CA = "Give the cluster's ca.pem as `ca=`, or to a command as ROLLBOOK_CA."
 
@@ -51,12 +56,20 @@ _WORTH_RETRYING = (_NotNow, aiohttp.ClientError, OSError)
 
 
 class Transport:
-    def __init__(self, cluster: Cluster, timeout_s: float, decode: Decode = msgspec.json.decode) -> None:
-        """`decode` takes a line of a listing."""
-        self._decode = decode
+    def __init__(self, cluster: Cluster, timeout_s: float, decode: Decode | None = None) -> None:
+        """`decode` takes a line of a listing. With one, samples too are asked for as lines of JSON."""
+        self._decode = decode or msgspec.json.decode
+        self._accept = "*/*" if decode else f"{PACKED}, */*"
         self._cluster = cluster
         self._timeout_s = timeout_s
         self._preferred = 0
+
+    def abreast(self, count: int) -> list[Self]:
+        """Itself, and others that start at the workers after its own. Each then fails over by itself."""
+        others = [copy(self) for _ in range(count - 1)]
+        for step, other in enumerate(others, 1):
+            other._preferred = (self._preferred + step) % len(self._cluster.urls)
+        return [self, *others]
 
     async def request(
         self,
@@ -113,6 +126,7 @@ class Transport:
         self, session: aiohttp.ClientSession, method: str, url: str, data: bytes | None
     ) -> aiohttp.ClientResponse:
         headers = {"Authorization": f"Bearer {self._cluster.token}", "Content-Type": "application/json"}
+        headers["Accept"] = self._accept
         target = URL(url, encoded=True)
         return await session.request(method, target, data=data, headers=headers, allow_redirects=False)
 
@@ -184,7 +198,7 @@ def parse(record: type[R], value: Any) -> R:
 def _session(cluster: Cluster, answer_limit_s: float = ANSWER_LIMIT_S) -> aiohttp.ClientSession:
     limits = aiohttp.ClientTimeout(total=None, sock_read=answer_limit_s)
     connector = aiohttp.TCPConnector(force_close=True, ssl=cluster.trust())
-    return aiohttp.ClientSession(timeout=limits, connector=connector)
+    return aiohttp.ClientSession(timeout=limits, connector=connector, read_bufsize=2**20)
 
 
 async def _unless_silent(
@@ -242,10 +256,10 @@ async def _read_listing(
         if response.status != 200:
             raise RequestRejected(response.status, _UNEXPECTED, str(await _read_answer(response)))
         count = 0
-        async for lines in _lines(response):
+        async for items in (_frames if response.content_type == PACKED else _lines)(response, decode):
             rows: list[Any] = []
-            for line in lines:
-                match _decode_line(line, decode):
+            for item in items:
+                match item:
                     case {"end": True, "count": promised} as last:
                         end.update(last)
                         if promised != count + len(rows):
@@ -261,7 +275,7 @@ async def _read_listing(
         raise _NotNow(f"it stopped after {count} rows, with no end line")
 
 
-async def _lines(response: aiohttp.ClientResponse) -> AsyncIterator[list[bytes]]:
+async def _lines(response: aiohttp.ClientResponse, decode: Decode) -> AsyncIterator[Iterator[Any]]:
     """Whole lines of any length, as many at a time as have arrived."""
     pending: list[bytes] = []
     async for chunk in response.content.iter_any():
@@ -270,9 +284,28 @@ async def _lines(response: aiohttp.ClientResponse) -> AsyncIterator[list[bytes]]
             *lines, partial = b"".join(pending).split(b"\n")
             pending = [partial]
             if lines := [line for line in lines if line.strip()]:
-                yield lines
+                yield (_decode_line(line, decode) for line in lines)
     if last := b"".join(pending).strip():
-        yield [last]
+        yield iter([_decode_line(last, decode)])
+
+
+async def _frames(response: aiohttp.ClientResponse, decode: Decode) -> AsyncIterator[Iterator[Any]]:
+    """Each whole frame's JSON, with its `arrays` if it is a sample's."""
+    pending = bytearray()
+    async for chunk in response.content.iter_any():
+        pending += chunk
+        items = []
+        while len(pending) >= _LENGTHS.size:
+            text, arrays = _LENGTHS.unpack_from(pending)
+            if (end := (middle := _LENGTHS.size + text) + arrays) > len(pending):
+                break
+            item = _decode_line(bytes(pending[_LENGTHS.size : middle]), decode)
+            if isinstance(item, dict) and "tokens" in item:
+                item["arrays"] = pending[middle:end]
+            items.append(item)
+            del pending[:end]
+        if items:
+            yield iter(items)
 
 
 def _decode_line(line: bytes, decode: Decode) -> Any:

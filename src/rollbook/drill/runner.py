@@ -11,7 +11,9 @@ from pathlib import Path
 import msgspec
 
 from rollbook.client import AsyncRollbook, RollbookError
-from rollbook.client.cluster import Cluster
+from rollbook.client.cluster import Cluster, Homes
+from rollbook.client.records import Present
+from rollbook.client.transport import Transport, parse
 from rollbook.drill import record
 from rollbook.drill.cluster import LocalCluster
 from rollbook.drill.errors import DrillError
@@ -98,6 +100,7 @@ async def stage(
         book = AsyncRollbook(target.urls, target.token, timeout_s=REQUEST_TIMEOUT_S)
         try:
             timeline = (await book.status()).timeline
+            homes = await _homes(target) if settings.profile.at_home and not settings.proxy else ()
         except RollbookError as error:
             raise DrillError(str(error)) from error
         workers = list(target.urls)
@@ -115,8 +118,14 @@ async def stage(
             directory=str(directory),
             index=0,
             processes=settings.process_count,
+            homes=homes,
         )
         yield setup, book, cluster
+
+
+async def _homes(target: Cluster) -> Homes:
+    _, answer = await Transport(target, REQUEST_TIMEOUT_S).request("GET", "/v1/timeline")
+    return target.usable(parse(Present, answer).homes)
 
 
 def first_error(error: BaseException) -> str:

@@ -117,7 +117,7 @@ class Agent:
             self._harness,
             episode,
             request,
-            self._another_worker(),
+            self._harness.home_of(episode.rollout) if self._profile.at_home else self._another_worker(),
             self._rng,
             retry=retry,
             keyed=self._keyed and request.role != "parallel",

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from rollbook import stub
+from rollbook.client.cluster import Cluster, Homes
 from rollbook.drill.record import Attempt, Word, Writer, reply_digest, tokens_digest
 from rollbook.drill.traffic.connection import Pool, post
 from rollbook.drill.traffic.dialects import dialect_of
@@ -31,6 +32,7 @@ class Harness:
     timeline: int
     pool: Pool
     writer: Writer
+    homes: Homes = ()
     taken: set[str] = field(default_factory=set)
     """The calls whose replies agents have acted on, in this timeline."""
     replies: int = 0
@@ -39,6 +41,9 @@ class Harness:
     lingering: dict["Exchange", asyncio.TimerHandle] = field(default_factory=dict)
     vanished: set[str] = field(default_factory=set)
     """Rollouts whose agents have gone silent for good, which the trainer has yet to notice."""
+
+    def home_of(self, rollout: str) -> str:
+        return Cluster(self.workers, self.token).worker_of(rollout, self.homes)
 
     def linger(self, exchange: "Exchange", seconds: float) -> None:
         """Keep a socket open although its client has moved on."""

@@ -13,6 +13,7 @@ from typing import Any
 import msgspec
 import uvloop
 
+from rollbook.client.cluster import Homes
 from rollbook.drill.record import Lag, Resumed, Way, Writer
 from rollbook.drill.traffic.agent import Agent
 from rollbook.drill.traffic.connection import Pool
@@ -37,6 +38,7 @@ class Setup(msgspec.Struct):
     directory: str
     index: int
     processes: int
+    homes: Homes = ()
 
 
 class Generator:
@@ -52,6 +54,7 @@ class Generator:
             setup.timeline,
             Pool(setup.workers),
             Writer(Path(setup.directory) / f"clients-{setup.run}-{setup.index}.jsonl"),
+            setup.homes,
         )
         indexes = range(setup.index, setup.profile.rollouts, setup.processes)
         self._agents = [Agent(self._harness, index, setup.seed) for index in indexes]
@@ -90,7 +93,7 @@ class Generator:
 
     async def route(self, workers: list[str]) -> None:
         """Send new requests only to these, as a load balancer would once its health checks had failed."""
-        self._harness.workers = workers
+        self._harness.workers, self._harness.homes = workers, ()
 
     async def freeze(self, share: float) -> None:
         for agent in self._agents:

@@ -24,6 +24,8 @@ class Profile(Struct, frozen=True):
     """The mean time between a reply and the next call."""
     hasty: float = 0.1
     """The share of calls that follow their parent at once, on another worker."""
+    at_home: bool = False
+    """Each rollout's calls go to the worker that `base_url` names. Otherwise each goes to another."""
     busy: float = 0.002
     """The share of rollouts that never think, and whose generations are 20 times quicker."""
     stream: float = 0.3

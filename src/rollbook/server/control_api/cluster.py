@@ -24,11 +24,14 @@ async def weights(request: Request) -> dict[str, str | None]:
     return {"version": (await request.view.read()).run.weight_version}
 
 
-async def timeline(request: Request) -> dict[str, int]:
+async def timeline(request: Request) -> dict[str, Any]:
     """A shard confirms it, so it does not lag behind a restore, and needs no control store."""
     shards = await request.shards()
     await shards.ask(shards.numbers[0], ListDoubts(), shards.timeline)
-    return {"timeline": shards.timeline}
+    config, view = request.config, request.view
+    sites, hosts = config.sites() | view.run.sites, [each.favourite for each in view.placements]
+    homes = [config.worker_urls(host, sites[host]) if host in sites else [] for host in hosts]
+    return {"timeline": shards.timeline, "homes": homes}
 
 
 async def status(request: Request) -> dict[str, Any]:

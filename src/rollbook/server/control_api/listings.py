@@ -8,12 +8,14 @@ from msgspec.structs import replace
 
 from rollbook.core.cluster.metadata import filled
 from rollbook.core.cluster.run import Checkpoint, committed, whole
+from rollbook.core.commands import Outline, Scope
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control import records
 from rollbook.protocol.control.harvest import Harvest
 from rollbook.protocol.control.metadata import Metadata
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.server.control_api import forms, sample_forms
+from rollbook.server.control_api.list_forms import LINES, PACKED
 from rollbook.server.control_api.request import Request
 
 _CHECKPOINTS_AT_ONCE = 256
@@ -80,22 +82,33 @@ async def samples(request: Request) -> web.StreamResponse:
     harvest, chosen = Harvest(await request.shards_in()), query.chosen()
     outlines = harvest.outlines_of(chosen) if chosen else harvest.outlines(None)
     end: dict[str, Any] = {"rollouts": []} if chosen else {}
-    return await request.stream(sample_forms.sample_lines(harvest, outlines, None, query, end), end)
+    return await _samples(request, harvest, outlines, None, query, end)
 
 
 async def rollout_samples(request: Request) -> web.StreamResponse:
     query = request.query(sample_forms.SamplesQuery)
     harvest = Harvest(await request.shards_in())
     outlines, end = harvest.outlines_of([request.rollout]), {"rollout": request.rollout}
-    return await request.stream(sample_forms.sample_lines(harvest, outlines, None, query, end), end)
+    return await _samples(request, harvest, outlines, None, query, end)
 
 
 async def checkpoint_samples(request: Request) -> web.StreamResponse:
     query, checkpoint = request.query(sample_forms.SamplesQuery), whole(await request.find_checkpoint())
     harvest = Harvest(await (request.shards_in() if query.timeline else request.shards()))
-    end: dict[str, Any] = {}
-    lines = sample_forms.sample_lines(harvest, harvest.outlines(checkpoint), checkpoint.scope, query, end)
-    return await request.stream(lines, end)
+    return await _samples(request, harvest, harvest.outlines(checkpoint), checkpoint.scope, query, {})
+
+
+async def _samples(
+    request: Request,
+    harvest: Harvest,
+    outlines: AsyncIterator[list[Outline]],
+    scope: Scope | None,
+    query: sample_forms.SamplesQuery,
+    end: dict[str, Any],
+) -> web.StreamResponse:
+    packed = request.accepts(PACKED)
+    lines = sample_forms.sample_lines(harvest, outlines, scope, query, end, packed=packed)
+    return await request.stream(lines, end, PACKED if packed else LINES)
 
 
 async def endings(request: Request) -> web.StreamResponse:

@@ -11,7 +11,7 @@ from typing import Annotated, Any, Literal, NamedTuple
 from msgspec import Meta, Struct, json, structs
 
 from rollbook.client import hosts, inquiries, records, samples, verification
-from rollbook.server.control_api import forms, sample_forms
+from rollbook.server.control_api import forms, list_forms, sample_forms
 
 JSON, NDJSON = "application/json", "application/x-ndjson"
 _SCHEMAS = "#/components/schemas/{name}"
@@ -136,7 +136,7 @@ OPERATIONS = {
     "POST /v1/weights": Operation(
         "setWeights", "Set the weight version of new calls", records.WeightVersion, forms.Weights),
     "GET /v1/weights": Operation("getWeights", "The weight version of new calls", records.WeightVersion),
-    "GET /v1/timeline": Operation("getTimeline", "The present timeline", records.Restored),
+    "GET /v1/timeline": Operation("getTimeline", "The timeline, and the shards' homes", records.Present),
     "GET /v1/hosts": Operation("listHosts", "The hosts, and the copies that are moving", hosts.Hosts),
     "POST /v1/hosts/{host}/add": Operation(
         "addHost", "Add a host, or end its drain", hosts.Hosts, forms.AddHost),
@@ -196,6 +196,8 @@ def _operation(path: str, operation: Operation, schemas: dict[Any, dict[str, Any
     elif line := schemas[operation.answer].get("items"):
         whole = "The schema is that of each line. The list is whole only if its last line is an `End`."
         done = answer(whole, NDJSON, line, schemas[End], schemas[Error])
+        if operation.answer == _SAMPLES:
+            done["content"][list_forms.PACKED.media] = {}
     else:
         done = answer("Done.", JSON, schemas[operation.answer])
     others = {

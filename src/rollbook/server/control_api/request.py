@@ -19,6 +19,7 @@ from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server import arrival, intake
 from rollbook.server.control_api import forms
+from rollbook.server.control_api.list_forms import LINES, ListForm
 
 
 class Request:
@@ -78,25 +79,33 @@ class Request:
             return filled(checkpoint, b"null")
         return await Metadata(self.worker).fill(checkpoint)
 
+    def accepts(self, form: ListForm) -> bool:
+        """Only if it names the form, so that `*/*` keeps getting JSON."""
+        named = ",".join(self.http.headers.getall("Accept", ())).lower().split(",")
+        return form.media in map(str.strip, named)
+
     async def stream(
-        self, pages: AsyncIterator[Sequence[object]], end: dict[str, Any] | None = None
+        self,
+        pages: AsyncIterator[Sequence[object]],
+        end: dict[str, Any] | None = None,
+        form: ListForm = LINES,
     ) -> web.StreamResponse:
         """A failure before the first page is a status. A later one takes the place of the last line.
 
         That line also has whatever is in `end` once the pages have run out.
         """
         page = await anext(pages, None)
-        response = web.StreamResponse(headers={"Content-Type": "application/x-ndjson"})
+        response = web.StreamResponse(headers={"Content-Type": form.media})
         await response.prepare(self.http)
-        count, encoder = 0, json.Encoder()
+        count = 0
         try:
             while page is not None:
                 count += len(page)
-                await response.write(encoder.encode_lines(page))
+                await response.write(form.items(page))
                 await asyncio.sleep(0)  # A long listing must not keep calls waiting.
                 page = await anext(pages, None)
             last = json.encode({"end": True, "count": count, **(end or {})})
         except ApiError as error:
             last = forms.error_json(error)
-        await response.write_eof(last + b"\n")
+        await response.write_eof(form.last(last))
         return response

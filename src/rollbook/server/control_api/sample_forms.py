@@ -1,7 +1,8 @@
-"""The JSON of samples, and of the feed of ended rollouts."""
+"""Samples, as JSON or with packed arrays, and the feed of ended rollouts."""
 
 import asyncio
 import struct
+import time
 from collections import Counter
 from collections.abc import AsyncIterator, Sequence
 from typing import Annotated, Any, Literal, Protocol
@@ -25,6 +26,8 @@ MAX_WAIT_S = 25
 MOST_CHOSEN = 100
 CHOSEN_TOKENS = 2**20
 """An answer about chosen rollouts ends with the one that takes it to this many tokens."""
+SLICE_S = 0.001
+"""Building samples gives way to the worker's calls after this long."""
 Lines = AsyncIterator[list[dict[str, Any]]]
 
 
@@ -67,12 +70,15 @@ async def sample_lines(
     scope: Scope | None,
     query: SamplesQuery,
     end: dict[str, Any],
+    *,
+    packed: bool = False,
 ) -> Lines:
     """One sample at a time, since each can be megabytes. The totals go in `end`.
 
     If `end` has a `rollout`, or a list of `rollouts`, what is known of each goes there too.
     """
     splits, omissions, tokens = Counter[str](), Counter[str](), 0
+    arrays, with_experts, slices = _arrays_packed if packed else _arrays_json, bool(query.include), _Slices()
     end |= {"timeline": scope.timeline if scope else harvest.timeline}
     end |= {"split_counts": splits, "left_out_counts": omissions}
     async for page in outlines:
@@ -83,10 +89,10 @@ async def sample_lines(
             omissions.update(call.reason for call in left_out)
             if end.get("rollout") == outline.rollout:
                 end |= about
-            async for line in _build(included, stored, with_experts=bool(query.include)):
-                splits[line["split"].reason] += 1
-                tokens += len(line["token_ids"])
-                yield [about | line]
+            async for sample, experts in _build(included, stored, slices, with_experts=with_experts):
+                splits[sample.split.reason] += 1
+                tokens += len(sample.token_ids) // TOKEN_BYTES
+                yield [about | _sample_json(sample) | arrays(sample, experts, with_experts)]
             if "rollouts" in end:
                 end["rollouts"].append(about)
                 if tokens >= CHOSEN_TOKENS:
@@ -94,9 +100,21 @@ async def sample_lines(
         yield []
 
 
+class _Slices:
+    """Giving way after every call would starve the reader on a busy worker, whose turns are long."""
+
+    def __init__(self) -> None:
+        self._until = time.monotonic() + SLICE_S
+
+    async def give_way(self) -> None:
+        if time.monotonic() >= self._until:
+            await asyncio.sleep(0)
+            self._until = time.monotonic() + SLICE_S
+
+
 async def _build(
-    included: list[Step], stored: AsyncIterator[bytes], *, with_experts: bool
-) -> AsyncIterator[dict[str, Any]]:
+    included: list[Step], stored: AsyncIterator[bytes], slices: _Slices, *, with_experts: bool
+) -> AsyncIterator[tuple[Sample, Experts | None]]:
     builder = Builder(included)
     experts: dict[str, Experts | None] = {}
     for step in included:
@@ -104,10 +122,9 @@ async def _build(
         if with_experts:
             experts[step.id] = rows.routed_experts_of(row, experts.get(step.parent.id or ""))
         for sample in builder.add(step, rows.delta_of(row)):
-            extra = {"routed_experts": experts_json(experts[sample.spans[-1].call])} if with_experts else {}
-            yield _sample_json(sample) | extra
+            yield sample, experts.get(sample.spans[-1].call)
         experts = {call: kept for call, kept in experts.items() if builder.awaits_child_of(call)}
-        await asyncio.sleep(0)
+        await slices.give_way()
 
 
 def _state(ended: Ended | None) -> str:
@@ -120,14 +137,6 @@ def _rollout_json(rollout: str, ended: Ended | None) -> dict[str, Any]:
 
 
 def _sample_json(sample: Sample) -> dict[str, Any]:
-    """Most tokens are not trained on, so the mask and the logprobs are written as runs of text."""
-    mask, logprobs, at = list[bytes](), list[bytes](), 0
-    for span in sample.spans:
-        if span.trained and span.end > span.start:
-            mask += b"0," * (span.start - at), b"1," * (span.end - span.start)
-            logprobs += b"0.0," * (span.start - at), dumps(span.delta.logprobs)[1:-1], b","
-            at = span.end
-    length = len(sample.token_ids) // TOKEN_BYTES
     return {
         "calls": [span.call for span in sample.spans],
         "split": sample.split,
@@ -137,16 +146,52 @@ def _sample_json(sample: Sample) -> dict[str, Any]:
             for span in sample.spans
             for version, start, end in span.delta.weights
         ],
-        "token_ids": struct.unpack(f"<{length}I", sample.token_ids),
-        "loss_mask": Raw(b"[%b]" % b"".join([*mask, b"0," * (length - at)])[:-1]),
-        "logprobs": Raw(b"[%b]" % b"".join([*logprobs, b"0.0," * (length - at)])[:-1]),
     }
 
 
 def _span_json(span: Span) -> dict[str, Any]:
-    shown = {field: getattr(span, field) for field in ("call", "start", "end", "trained", "proof")}
-    shown["weight_version"] = span.delta.weights[0][0] if span.delta.weights else None
-    return shown | span.delta.origin._asdict() | {"sampling": Raw(span.delta.origin.sampling)}
+    call, start, end, trained, proof, delta = span
+    finish_reason, model, sampling, media, restarts = delta.origin
+    return {
+        "call": call,
+        "start": start,
+        "end": end,
+        "trained": trained,
+        "proof": proof,
+        "weight_version": delta.weights[0][0] if delta.weights else None,
+        "finish_reason": finish_reason,
+        "model": model,
+        "sampling": Raw(sampling),
+        "media": media,
+        "restarts": restarts,
+    }
+
+
+def _arrays_json(sample: Sample, experts: Experts | None, with_experts: bool) -> dict[str, Any]:
+    """Most tokens are not trained on, so the mask and the logprobs are written as runs of text."""
+    mask, logprobs, at = list[bytes](), list[bytes](), 0
+    for span in sample.spans:
+        if span.trained and span.end > span.start:
+            mask += b"0," * (span.start - at), b"1," * (span.end - span.start)
+            logprobs += b"0.0," * (span.start - at), dumps(span.delta.logprobs)[1:-1], b","
+            at = span.end
+    length = len(sample.token_ids) // TOKEN_BYTES
+    return {
+        "token_ids": struct.unpack(f"<{length}I", sample.token_ids),
+        "loss_mask": Raw(b"[%b]" % b"".join([*mask, b"0," * (length - at)])[:-1]),
+        "logprobs": Raw(b"[%b]" % b"".join([*logprobs, b"0.0," * (length - at)])[:-1]),
+    } | ({"routed_experts": experts_json(experts)} if with_experts else {})
+
+
+def _arrays_packed(sample: Sample, experts: Experts | None, with_experts: bool) -> dict[str, Any]:
+    """The spans say where the logprobs go, and what the mask is."""
+    trained = (span.delta.logprobs for span in sample.spans if span.trained)
+    arrays = [struct.Struct(f"<{len(each)}d").pack(*each) for each in trained]
+    layout = {"dtype": experts.dtype, "shape": experts.shape} if experts else None
+    return {
+        "tokens": len(sample.token_ids) // TOKEN_BYTES,
+        "arrays": [*arrays, sample.token_ids, experts.data if experts else b""],
+    } | ({"routed_experts": layout} if with_experts else {})
 
 
 async def ending_lines(shards: Shards, query: FeedQuery, end: dict[str, Any]) -> Lines:
