@@ -26,8 +26,8 @@ from tests.support.waiting import until
 _CLONE_NEWNET, _PR_SET_PDEATHSIG = 0x40000000, 1
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _ENV = os.environ | {"PATH": f"{os.environ['PATH']}:/usr/sbin:/sbin"}
-BRIDGE = "10.77.0.1"
-PEERS = "10.77.0.128/25"
+BRIDGE = "10.90.0.1"
+PEERS = "10.90.0.128/25"
 PORT = 8400
 _NEW = "tcp flags & (syn | ack) == syn"
 _FROM, _TO = f'iifname "eth0" ip saddr {PEERS}', f'oifname "eth0" ip daddr {PEERS}'
@@ -113,7 +113,7 @@ def _process(command, **options):
 
 class Host:
     def __init__(self, index):
-        self.name, self.address = f"h{index}", f"10.77.0.{200 + index}"
+        self.name, self.address = f"h{index}", f"10.90.0.{200 + index}"
         self.worker = f"http://{self.address}:{PORT}"
         self.inside = []
 
