@@ -16,6 +16,7 @@ from rollbook.core.cluster.placement import shard_of
 from rollbook.core.shard.lookup import PAGE_ROLLOUTS
 from rollbook.server.control_api.sample_forms import CHOSEN_TOKENS, MOST_CHOSEN
 from tests.support.samples import exactly, from_json
+from tests.support.waiting import until
 
 
 def finished(scene, count):
@@ -88,9 +89,13 @@ def test_samples_are_packed_only_for_a_client_that_names_that_version(scene, acc
 def test_a_rollouts_url_is_on_the_host_that_leads_its_shard(own_scene):
     book = Rollbook.from_dir(own_scene.cluster.dir)
     workers = {host.name: host.workers for host in book.hosts().hosts}
-    leaders = [shard.leader for shard in book.status().shards]
-    for rollout in map(str, range(50)):
-        assert book.base_url(rollout).partition("/r/")[0] in workers[leaders[shard_of(rollout, len(leaders))]]
+    chosen = {str(n): book.base_url(str(n)).partition("/r/")[0] for n in range(50)}
+
+    def led_from_there():
+        leaders = [workers.get(shard.leader, ()) for shard in book.status().shards]
+        return all(url in leaders[shard_of(rollout, len(leaders))] for rollout, url in chosen.items())
+
+    until(led_from_there, "each shard to be led at home")  # A host that starts late leads none at first.
 
 
 def test_answers_that_stop_early_keep_the_feeds_order(scene, monkeypatch):
