@@ -458,13 +458,14 @@ FRAMED = {
     "state": "live",
     "metadata": {},
     "calls": ["c"],
-    "tokens": 3,
+    "tokens": 4,
+    "float_bytes": [8, 4],
     "weight_versions": [],
     "split": {"reason": "root", "call": "c"},
     "left_out": [],
-    "spans": [{"call": "c", "start": 1, "end": 3, "trained": True}],
+    "spans": [{"call": "c", "start": at, "end": end, "trained": True} for at, end in ((1, 3), (3, 4))],
 }
-ARRAYS = struct.pack("<2d3I", -0.1, -math.inf, 7, 2**32 - 1, 9)
+ARRAYS = struct.pack("<2df4I", -0.1, -math.inf, -0.5, 7, 2**32 - 1, 9, 5)
 WHOLE = frames((FRAMED, ARRAYS), ({"end": True, "count": 1}, b""))
 
 
@@ -472,7 +473,7 @@ WHOLE = frames((FRAMED, ARRAYS), ({"end": True, "count": 1}, b""))
 def test_packed_samples_that_break_off_are_read_afresh(worker, cut):
     [sample] = Rollbook(worker(WHOLE[:cut], WHOLE).url, TOKEN).samples("r")
     arrays = [each.tolist() for each in (sample.token_ids, sample.loss_mask, sample.logprobs)]
-    assert arrays == [[7, 2**32 - 1, 9], [0, 1, 1], [0, -0.1, -math.inf]]
+    assert arrays == [[7, 2**32 - 1, 9, 5], [0, 1, 1, 1], [0, -0.1, -math.inf, -0.5]]
 
 
 def test_packed_arrays_that_are_too_short_are_an_error(worker):

@@ -34,7 +34,7 @@ class Call:
 
     def delta(self):
         return Delta(
-            self.shared, packed(self.prompt[self.shared :]), packed(self.reply), [-1.0] * len(self.reply)
+            self.shared, packed(self.prompt[self.shared :]), packed(self.reply), bytes(4 * len(self.reply))
         )
 
 
@@ -125,7 +125,9 @@ def test_whole_prompts_are_let_go_as_their_samples_come_out():
     tracemalloc.start()
     try:
         for n, step in enumerate(steps):
-            count += len(builder.add(step, Delta(0, packed([n]) * (prompt_bytes // 4), packed([7]), [-1.0])))
+            count += len(
+                builder.add(step, Delta(0, packed([n]) * (prompt_bytes // 4), packed([7]), bytes(4)))
+            )
         peak = tracemalloc.get_traced_memory()[1]
     finally:
         tracemalloc.stop()

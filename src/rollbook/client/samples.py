@@ -103,16 +103,17 @@ class Sample:
         import numpy as np
 
         fields, trained = msgspec.structs.asdict(frame), [span for span in frame.spans if span.trained]
-        data, length = fields.pop("arrays"), fields.pop("tokens")
+        data, length, widths = fields.pop("arrays"), fields.pop("tokens"), fields.pop("float_bytes")
         try:
-            values = np.frombuffer(data, "<f8", sum(span.end - span.start for span in trained))
-            ids = np.frombuffer(data, "<u4", length, values.nbytes)
             mask, logprobs, at = np.zeros(length, np.uint8), np.zeros(length, np.float64), 0
-            for span in trained:
+            for span, width in zip(trained, widths, strict=True):
+                values = np.frombuffer(data, "<f4" if width == 4 else "<f8", span.end - span.start, at)
                 mask[span.start : span.end] = 1
-                logprobs[span.start : span.end] = values[at : (at := at + span.end - span.start)]
+                logprobs[span.start : span.end] = values
+                at += values.nbytes
+            ids = np.frombuffer(data, "<u4", length, at)
             if layout := frame.routed_experts:
-                experts = np.frombuffer(data, layout.dtype, offset=values.nbytes + ids.nbytes)
+                experts = np.frombuffer(data, layout.dtype, offset=at + ids.nbytes)
                 fields["routed_experts"] = experts.reshape(layout.shape).copy()
         except ValueError as error:
             raise msgspec.ValidationError(f"Its arrays do not fit its spans: {error}") from error
@@ -154,6 +155,7 @@ class SampleLine(_Described):
 
 class _SampleFrame(_Described):
     tokens: int
+    float_bytes: list[Literal[4, 8]]
     arrays: Any
     routed_experts: _Layout | None = None
 

@@ -42,4 +42,4 @@ def call_of(row: bytes) -> str:
 def delta_of(row: bytes) -> Delta:
     body = row.partition(b">")[2]
     (shared, prompt, reply), tokens = _SIZES.unpack_from(body), body[_SIZES.size :]
-    return Delta(shared, tokens[:prompt], tokens[prompt : prompt + reply], [-1.0] * (reply // TOKEN_BYTES))
+    return Delta(shared, tokens[:prompt], tokens[prompt : prompt + reply], bytes(reply))

@@ -79,6 +79,7 @@ class _Basis(Struct, array_like=True, gc=False):
 class _PerThread(threading.local):
     def __init__(self) -> None:
         self.compressor = zstandard.ZstdCompressor(1)
+        self.decompressor = zstandard.ZstdDecompressor()
 
 
 _own = _PerThread()
@@ -180,7 +181,8 @@ def tokens_of(row: bytes, parent: Tokens | None) -> Tokens:
     stored = _open(row)
     prompt = (parent.prompt_token_ids + parent.token_ids)[: stored.shared] if parent else []
     ensure(len(prompt) == stored.shared, "A row was read without the tokens of its parent")
-    return Tokens(prompt + _unpack_ids(stored.prompt), _unpack_ids(stored.token_ids), _logprobs(stored))
+    logprobs = unpack_logprobs(stored.logprobs, stored.token_ids)
+    return Tokens(prompt + _unpack_ids(stored.prompt), _unpack_ids(stored.token_ids), logprobs)
 
 
 def delta_of(row: bytes) -> Delta:
@@ -188,12 +190,13 @@ def delta_of(row: bytes) -> Delta:
     stored = _open(row)
     weights = [(span.version, span.start, span.end) for span in stored.spans]
     how = origin(stored.request, stored.reply, stored.added, stored.restarts)
-    return Delta(stored.shared, stored.prompt, stored.token_ids, _logprobs(stored), weights, how)
+    return Delta(stored.shared, stored.prompt, stored.token_ids, stored.logprobs, weights, how)
 
 
-def _logprobs(stored: _Row) -> list[float]:
-    code = "f" if len(stored.logprobs) == len(stored.token_ids) else "d"
-    logprobs = list(struct.unpack(f"<{len(stored.token_ids) // 4}{code}", stored.logprobs))
+def unpack_logprobs(packed: bytes, token_ids: bytes) -> list[float]:
+    """The tokens that they are of tell how wide each is."""
+    code = "f" if len(packed) == len(token_ids) else "d"
+    logprobs = list(struct.unpack(f"<{len(token_ids) // 4}{code}", packed))
     return logprobs if math.isfinite(sum(logprobs)) else [number(value) for value in logprobs]
 
 
@@ -250,7 +253,7 @@ def _unversioned(data: bytes, known: Container[bytes]) -> bytes:
 
 
 def _open(row: bytes) -> _Row:
-    return _decode_row(zstandard.decompress(_unversioned(row, (b"\x01", _ROW_VERSION))))
+    return _decode_row(_own.decompressor.decompress(_unversioned(row, (b"\x01", _ROW_VERSION))))
 
 
 def _open_basis(basis: bytes) -> _Basis:

@@ -43,7 +43,8 @@ class Delta(NamedTuple):
     prompt: bytes
     """The rest of the prompt."""
     reply: bytes
-    logprobs: Sequence[float]
+    logprobs: bytes
+    """Little-endian floats, all of 32 bits or all of 64."""
     weights: Sequence[tuple[str | None, int, int]] = ()
     """Each weight version, with the range of the reply's tokens that it generated."""
     origin: Origin = Origin()

@@ -173,7 +173,8 @@ def _arrays_json(sample: Sample, experts: Experts | None, with_experts: bool) ->
     for span in sample.spans:
         if span.trained and span.end > span.start:
             mask += b"0," * (span.start - at), b"1," * (span.end - span.start)
-            logprobs += b"0.0," * (span.start - at), dumps(span.delta.logprobs)[1:-1], b","
+            values = rows.unpack_logprobs(span.delta.logprobs, span.delta.reply)
+            logprobs += b"0.0," * (span.start - at), dumps(values)[1:-1], b","
             at = span.end
     length = len(sample.token_ids) // TOKEN_BYTES
     return {
@@ -185,12 +186,12 @@ def _arrays_json(sample: Sample, experts: Experts | None, with_experts: bool) ->
 
 def _arrays_packed(sample: Sample, experts: Experts | None, with_experts: bool) -> dict[str, Any]:
     """The spans say where the logprobs go, and what the mask is."""
-    trained = (span.delta.logprobs for span in sample.spans if span.trained)
-    arrays = [struct.Struct(f"<{len(each)}d").pack(*each) for each in trained]
+    trained = [span.delta for span in sample.spans if span.trained]
     layout = {"dtype": experts.dtype, "shape": experts.shape} if experts else None
     return {
         "tokens": len(sample.token_ids) // TOKEN_BYTES,
-        "arrays": [*arrays, sample.token_ids, experts.data if experts else b""],
+        "float_bytes": [4 if len(each.logprobs) == len(each.reply) else 8 for each in trained],
+        "arrays": [*(each.logprobs for each in trained), sample.token_ids, experts.data if experts else b""],
     } | ({"routed_experts": layout} if with_experts else {})
 
 
