@@ -16,7 +16,7 @@ from rollbook.drill.scale.session import judge
 from tests.support.cluster import ROLLBOOK
 
 SMALL = "--rollouts 60 --first-kb 1 --last-kb 4 --latency 0.2 --think 0.2 --processes 1"
-SHORT = "--checkpoints 2 --hold 1 --warm 2 --play 2 --audit 8"
+SHORT = "--checkpoints 2 --hold 1 --warm 2 --play 2 --audit 8 --routing base-url --save-to archive"
 
 
 @pytest.fixture(scope="module")
@@ -56,6 +56,14 @@ def test_the_merged_record_is_checked_and_its_checks_bite(spread_run):
     del merged.attempts[len(merged.attempts) // 2 :]
     found = {kind for verdict in check(History(merged)) for kind in verdict.violations}
     assert {"phantom", "altered reply"} <= found
+
+
+def test_the_trainer_follows_deletes_and_saves_while_each_rollout_keeps_to_one_worker(spread_run):
+    figures, merged = json.loads((spread_run / "result.json").read_text())["figures"], record.load(spread_run)
+    assert figures["followed_calls"] and figures["saves"] and figures["ended_to_deleted_p50_ms"] > 0
+    assert {each.timeline for each in merged.deletions if each.rollouts} == {1, 2}
+    routes = {(attempt.rollout, attempt.worker) for attempt in merged.attempts}
+    assert len(routes) == len(dict(routes)) and len(set(dict(routes).values())) == 3
 
 
 def test_a_violation_found_in_a_fork_fails_the_run(spread_run, tmp_path):

@@ -49,6 +49,12 @@ def scale(
         Literal["random", "base-url"],
         Option(help="Send each call to any worker, or to the one that the client's `base_url` names."),
     ] = "random",
+    follow: Annotated[
+        bool | None, Option(help="Read and delete each ended rollout. On by default, but for `saturated`.")
+    ] = None,
+    save_to: Annotated[
+        str | None, Option(metavar="LOCATION", help="Where a trainer that follows saves its checkpoints.")
+    ] = None,
     checkpoints: Annotated[int | None, Option(min=1, help="Checkpoints to time.")] = None,
     hold: Annotated[float | None, Option(min=0, max=25, help="Seconds that each snapshot takes.")] = None,
     play: Annotated[float | None, Option(min=1, help="Seconds of calls after each.")] = None,
@@ -105,6 +111,7 @@ def scale(
     shape = given(rollouts=rollouts, first_kb=first_kb, last_kb=last_kb, latency_s=latency, think_s=think)
     settings = replace(settings, profile=replace(settings.profile, at_home=routing == "base-url", **shape))
     plan = replace(plan, settings=settings, **given(warm_s=warm, ramp_s=ramp, audit_s=audit))
+    plan = replace(plan, **given(follows=follow, save_to=save_to))
     with drill_errors():
         result = perform(plan, me, target, claim_directory(out))
     if not result:

@@ -322,6 +322,12 @@ class Deletion(Struct, tag=True):
     rollouts: list[str]
 
 
+class Save(Struct, tag=True):
+    checkpoint: str
+    began: float
+    ended: float
+
+
 class Dropped(Struct, tag=True):
     """Checkpoints that the trainer had deleted by then."""
 
@@ -351,6 +357,7 @@ Event = (
     | Samples
     | Catalogue
     | Deletion
+    | Save
     | Dropped
     | End
     | Lag
@@ -404,6 +411,7 @@ class Record:
     samples: list[Samples] = field(default_factory=list)
     catalogues: list[Catalogue] = field(default_factory=list)
     deletions: list[Deletion] = field(default_factory=list)
+    saves: list[Save] = field(default_factory=list)
     dropped: list[Dropped] = field(default_factory=list)
     lags: list[Lag] = field(default_factory=list)
     usages: list[Usage] = field(default_factory=list)
@@ -433,6 +441,7 @@ def load(directory: Path) -> Record:
         Samples: record.samples,
         Catalogue: record.catalogues,
         Deletion: record.deletions,
+        Save: record.saves,
         Dropped: record.dropped,
         Lag: record.lags,
         Usage: record.usages,

@@ -33,6 +33,7 @@ def measure(history: History) -> Figures:
     yield from _rate_and_cost(history)
     yield from _checkpoints(history)
     yield from _restore(history)
+    yield from _learning(record)
     yield from _latencies(history)
     yield from _spread("generator_lag", [lag.worst_s for lag in record.lags])
     yield "clock_error_ms", 1000 * max((clock.error_s for clock in record.clocks), default=0)
@@ -117,6 +118,16 @@ def _restore(history: History) -> Figures:
             yield "restore_request_ms", 1000 * (restore.ended - restore.began)
             yield "restore_until_admitted_ms", 1000 * (restore.ended - restore.began + last - min(sent))
             yield "restore_sending_ms", 1000 * (Spread.of(sent).p99 - min(sent))
+
+
+def _learning(record: Record) -> Figures:
+    yield "followed_calls", sum(len(each.rows) for each in record.listings if each.of == "ended")
+    words = (word for word in reversed(record.words) if word.verb != "ack" and word.status == 200)
+    ended = {(word.timeline, word.rollout): word.ended for word in words}
+    deleted = (((each.timeline, name), each.ended) for each in record.deletions for name in each.rollouts)
+    yield from _spread("ended_to_deleted", [at - ended[key] for key, at in deleted if key in ended])
+    yield "saves", len(record.saves)
+    yield "save_worst_ms", 1000 * max((each.ended - each.began for each in record.saves), default=0)
 
 
 def _latencies(history: History) -> Figures:

@@ -25,6 +25,7 @@ from rollbook.drill.readings import few_at_a_time
 from rollbook.drill.record import End, Pause, Restore, Start, Writer
 from rollbook.drill.scale import member
 from rollbook.drill.scale.clock import Teller
+from rollbook.drill.scale.learner import learning
 from rollbook.drill.scale.plan import SNAPSHOT_AFTER_S, SNAPSHOT_HOLD_S, Plan
 from rollbook.drill.scale.readings import BulkReadings
 from rollbook.drill.traffic.fleet import Fleet
@@ -48,11 +49,14 @@ class _Trainer(Trainer):
 async def lead(plan: Plan, target: Cluster | None, directory: Path, say: Callable[[str], None]) -> None:
     """Leave the whole record in `directory`. If the plan names no machines, play the agents here too."""
     async with AsyncExitStack() as stack:
-        setup, book, _ = await stack.enter_async_context(runner.stage(plan.settings, directory, say, target))
+        stage = runner.stage(plan.settings, directory, say, target)
+        setup, book, cluster = await stack.enter_async_context(stage)
         target = Cluster(setup.workers, setup.token)
         if alone := not plan.machines:
             start = time.time() + LOCAL_START_S
             plan = replace(plan, start=start, machines=("127.0.0.1", "agents"), port=free_ports(1))
+            if cluster and not plan.save_to:
+                plan = replace(plan, save_to=str(directory.absolute() / "archive"))
         inbox = _Inbox(plan, target, directory)
         await stack.enter_async_context(inbox.open("127.0.0.1" if alone else "0.0.0.0"))
         if alone:
@@ -141,18 +145,24 @@ class _Run:
             raise DrillError(f"Not ready at the start, or given other options: {', '.join(sorted(silent))}.")
         if plan.settings.restores:
             await self._restore()
-        for due in plan.pauses:
-            await asyncio.sleep(due - time.time())
-            if time.time() + plan.settings.hold_s < plan.end:
-                await trainer.try_checkpoint()
-        await asyncio.sleep(plan.end - time.time())
+        async with self._learning(plan.save_to):
+            for due in plan.pauses:
+                await asyncio.sleep(due - time.time())
+                if time.time() + plan.settings.hold_s < plan.end:
+                    await trainer.try_checkpoint()
+            await asyncio.sleep(plan.end - time.time())
         await self._collect()
         await self._read_back()
         await trainer.readings.catalogue()
         if len(trainer.committed) < len(plan.pauses) + bool(plan.settings.restores):
             raise DrillError("Some checkpoints were refused, or had no time left.")
 
-    async def _restore(self) -> None:
+    def _learning(self, save_to: str | None = None) -> contextlib.AbstractAsyncContextManager[None]:
+        if not self._plan.follows:
+            return contextlib.nullcontext()
+        return learning(self._trainer, self._readings, save_to)
+
+    async def _checkpoint_to_restore(self) -> Pause:
         plan, trainer = self._plan, self._trainer
         await asyncio.sleep(plan.snapshot_pause - time.time())
         pause = await trainer.try_checkpoint(hold_s=SNAPSHOT_HOLD_S)
@@ -160,6 +170,13 @@ class _Run:
             raise DrillError(f"The checkpoint to restore was {pause.state}: {pause.reason}: {pause.detail}")
         if (pause.prepared or pause.ended) > plan.snapshot_pause + SNAPSHOT_AFTER_S - MARGIN_S:
             raise DrillError("The prepare answered too late for the agents' snapshots.")
+        return pause
+
+    async def _restore(self) -> None:
+        plan, trainer = self._plan, self._trainer
+        async with self._learning():
+            pause = await self._checkpoint_to_restore()
+            await asyncio.sleep(plan.first_stop - time.time())
         await asyncio.sleep(plan.first_stop + 1 - time.time())
         await self._read_back()
         if (late_s := time.time() - plan.restore) > 0:

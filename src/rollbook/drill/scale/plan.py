@@ -29,6 +29,10 @@ class Plan(Struct, frozen=True):
     ramp_s: float | None = None
     """The agents' first calls are spread over this long, or over one cycle. Each stores a whole history."""
     audit_s: float = 30
+    follows: bool = True
+    """The trainer reads each rollout's samples as it ends, and deletes it."""
+    save_to: str | None = None
+    """Where it also saves the timed checkpoints. On one machine, the default is beside the record."""
     start: float = 0
     machines: tuple[str, ...] = ()
     """The trainer's address, and then the names of those that play agents."""
@@ -85,6 +89,6 @@ PLANS = {
         _agents("today", 4000),
         _agents("tenfold", 40_000),
         _agents("reach", 100_000),
-        Plan("saturated", _SATURATED),
+        Plan("saturated", _SATURATED, follows=False),
     )
 }

@@ -47,6 +47,25 @@ class BulkReadings:
                 return listing
             await asyncio.sleep(0.5)
 
+    async def ended(self, timeline: int, rollouts: list[str]) -> dict[str, list[Row]]:
+        """Record the rows of those ended rollouts whose calls all have an outcome, and return them."""
+
+        async def read(rollout: str) -> list[Row]:
+            path = f"/v1/rollouts/{rollout}/calls?timeline={timeline}"
+            return await insist(lambda: self._rows(session, next(self._workers) + path, _Parsed()))
+
+        at = time.time()
+        async with _session() as session:
+            found = await few_at_a_time([partial(read, each) for each in rollouts], LISTINGS_AT_ONCE)
+        settled = {
+            rollout: rows
+            for rollout, rows in zip(rollouts, found, strict=True)
+            if all(row.fate not in ("open", "in_doubt") for row in rows)
+        }
+        rows = list(itertools.chain.from_iterable(settled.values()))
+        self._writer.write(Listing("ended", timeline, at, rows, bare=True))
+        return settled
+
     async def checkpoints(self, pauses: Sequence[Pause]) -> None:
         parsed = _Parsed()
 
@@ -61,21 +80,17 @@ class BulkReadings:
 
     async def _read(self, listing: Listing, path: str, parsed: _Parsed) -> Listing:
         listing.at = time.time()
-        rows = await insist(lambda: self._rows(next(self._workers) + path, parsed))
+        async with _session() as session:
+            rows = await insist(lambda: self._rows(session, next(self._workers) + path, parsed))
         listing.rows = [row for row in rows if row.rollout.startswith(self._prefix)]
         listing.foreign = len(rows) - len(listing.rows)
         return listing
 
-    async def _rows(self, url: str, parsed: _Parsed) -> list[Row]:
+    async def _rows(self, session: aiohttp.ClientSession, url: str, parsed: _Parsed) -> list[Row]:
         rows: list[Row] = []
-        rest, timeout = b"", aiohttp.ClientTimeout(sock_read=60)
+        rest = b""
         try:
-            async with (
-                aiohttp.ClientSession(
-                    timeout=timeout, raise_for_status=True, read_bufsize=1 << 20
-                ) as session,
-                session.get(url, headers={"Authorization": f"Bearer {self._token}"}) as response,
-            ):
+            async with session.get(url, headers={"Authorization": f"Bearer {self._token}"}) as response:
                 async for chunk in response.content.iter_any():
                     *lines, last, unfinished = (b"\n" + rest + chunk).split(b"\n")
                     rows += map(parsed.__getitem__, filter(None, lines))
@@ -86,6 +101,11 @@ class BulkReadings:
         if end.count != len(rows):
             raise IncompleteListing(f"{url} gave {len(rows):,} rows, and counted {end.count:,}.")
         return rows
+
+
+def _session() -> aiohttp.ClientSession:
+    timeout = aiohttp.ClientTimeout(sock_read=60)
+    return aiohttp.ClientSession(timeout=timeout, raise_for_status=True, read_bufsize=1 << 20)
 
 
 def as_changes(listing: Listing, before: list[Row]) -> Listing:
