@@ -8,7 +8,7 @@ import pytest
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
 from rollbook.protocol.workers import scheduler
-from rollbook.protocol.workers.scheduler import Scheduler
+from rollbook.protocol.workers.scheduler import Backlog, Scheduler
 from rollbook.server.arrival import Arrival
 
 
@@ -66,6 +66,53 @@ async def test_the_wait_before_a_request_was_read_counts_too(full):
     waits = (full.for_request(retry=False, waited_s=s) for s in (0, 0, timing.OVERLOADED + 1))
     *in_time, late = await asyncio.gather(*waits, return_exceptions=True)
     assert in_time == [None, None] and late.code == "worker_busy"
+
+
+def through_a_queue(arrivals):
+    """Given the arrivals of each tenth of a second, of which 10 are served. Returns refusals and waits."""
+    backlog, waiting, refused, waits_s = Backlog(), 0, [], []
+    for tenth, count in enumerate(arrivals):
+        admitted = 0
+        for _ in range(count):
+            admitted += backlog.admits(tenth / 10, waiting + admitted)
+        for _ in range(min(10, waiting := waiting + admitted)):
+            backlog.served()
+            waiting -= 1
+        refused.append(count - admitted)
+        waits_s.append(waiting / 100)
+    return refused, waits_s
+
+
+@pytest.mark.parametrize(
+    "arrivals",
+    [[1800] + [0] * 200, [450] * 4 + [10] * 300, [45] * 40 + [8] * 300, [16] * 120 + [5] * 200],
+    ids=["at once", "and each answer brings a call", "over four seconds", "a long ramp"],
+)
+def test_a_burst_is_never_refused(arrivals):
+    refused, waits_s = through_a_queue(arrivals)
+    assert max(waits_s) > 7 and not any(refused)
+
+
+def test_a_standing_queue_is_kept_short_and_leaves_no_trace():
+    refused, waits_s = through_a_queue([25] * 600 + [5] * 50 + [1500] + [5] * 100)
+    assert min(waits_s[:600]) > 0 and max(waits_s[200:600]) < 1
+    assert not any(refused[601:]) and not waits_s[620]
+
+
+async def test_a_request_that_meets_a_standing_queue_is_refused_without_waiting():
+    moment = 0.0
+    shared = Scheduler(lambda: moment)
+    shared.reopen([asyncio.get_running_loop().create_future()], [])
+    waiting = []
+    for moment in range(scheduler.GROWING_S + 1):  # noqa: B007
+        shared.reopen([], [])
+        waiting += [asyncio.create_task(shared.for_request(retry=False)) for _ in range(20)]
+        await pass_turns(1)
+    with pytest.raises(ApiError, match="cannot keep up"):
+        shared.for_request(retry=True).send(None)
+    moment += scheduler.REOPENING_S
+    ended = await asyncio.gather(*waiting, return_exceptions=True)
+    assert not any(ended[:100])
 
 
 async def pass_turns(count):

@@ -26,8 +26,50 @@ WOKEN_PER_TURN = 4
 """These go on however long the turn is."""
 MOST_PER_TURN = 24
 """And these while it has time left, since calls that take a step together cost less."""
+GROWING_S = 5
+"""A queue stands, and is no burst, once it has grown in each of this many seconds,"""
+STANDING_S = 8.0
+"""and holds this much work."""
+SHORT_S = 0.5
+"""It is then kept to this much work,"""
+CALM_S = 2.0
+"""until nothing has been refused for this long."""
 
 _Queue = deque[tuple[float, int, asyncio.Future[None]]]
+
+
+class Backlog:
+    """Tells a queue of requests that stands from a burst, which is worth waiting out.
+
+    Every rollout's first call, a restore and the end of a pause each make a long queue. But an agent sends
+    nothing more until it is answered, so that queue stops growing once all of them are in it.
+    """
+
+    def __init__(self) -> None:
+        self._second = self._refused = -math.inf
+        self._joined = self._served = 0
+        self._growing = 0
+        self._per_s = 0.0
+
+    def served(self) -> None:
+        self._served += 1
+
+    def admits(self, moment: float, waiting: int) -> bool:
+        """Whether one more may join those `waiting`."""
+        if (span_s := moment - self._second) >= 1:
+            grew = span_s < STANDING_S and self._joined > 1.1 * self._served
+            self._growing = self._growing + 1 if grew else 0
+            self._per_s = (self._per_s + self._served / span_s) / 2
+            self._second, self._joined, self._served = moment, 0, 0
+        if moment < self._refused + CALM_S:
+            most_s = SHORT_S
+        else:
+            most_s = STANDING_S if self._growing >= GROWING_S else math.inf
+        if most_s < math.inf and waiting > max(most_s * self._per_s, MOST_PER_TURN):
+            self._refused = moment
+            return False
+        self._joined += 1
+        return True
 
 
 class Scheduler:
@@ -41,6 +83,7 @@ class Scheduler:
         self._starts: deque[Callable[[], None]] = deque()
         self._unwritten = 0
         self._reopened = self._written = -math.inf
+        self._backlog = Backlog()
         self._replies: _Queue = deque()
         self._retries: _Queue = deque()
         self._requests: _Queue = deque()
@@ -86,13 +129,16 @@ class Scheduler:
             await self._wait(self._replies, self._clock())
 
     async def for_request(self, *, retry: bool, waited_s: float = 0.0) -> None:
-        """Raises a 503 once its wait, with what it has `waited_s` already, is too long."""
+        """Raises a 503 at once if the queue stands, or once its wait and `waited_s` add up to too long."""
         if not self._is_full():
             return
+        if not self._backlog.admits(self._clock(), len(self._retries) + len(self._requests)):
+            raise WorkerBehind
         asked = self._clock() - waited_s
         await self._wait(self._retries if retry else self._requests, asked)
         if self._clock() - asked > timing.OVERLOADED:
             raise WorkerBehind
+        self._backlog.served()
 
     async def _wait(self, queue: _Queue, asked: float) -> None:
         place = next(self._places)
