@@ -1,7 +1,7 @@
 """One worker under more calls than it can take: a burst, then a standing overload, then an easy load.
 
-Calls come at set rates whatever the answers, and a 503 is retried twice after its Retry-After, as the SDKs do.
-The machine's speed may vary during a run, so goodput is also given for each second of the worker's CPU. At the
+Calls come at set rates whatever the answers, and a 503 is retried twice after a second, as the SDKs do. The
+machine's speed may vary during a run, so goodput is also given for each second of the worker's CPU. At the
 end every reply must be a delivered row and every delivered row a reply, and no worker may have been evicted.
 """
 
@@ -149,9 +149,9 @@ async def main(options: argparse.Namespace, directory: Path) -> None:
         load = Load(url, token, await cluster.worker_pid(url))
         await measure(load, options)
         await asyncio.sleep(1)
-        async with AsyncRollbook(cluster.workers[1:], token) as book:
-            if {call.id async for call in book.calls() if call.fate == "delivered"} != load.replies:
-                raise DrillError("The ledger's delivered calls are not the replies that came.")
+        calls = AsyncRollbook(cluster.workers[1:], token).calls()
+        if {call.id async for call in calls if call.fate == "delivered"} != load.replies:
+            raise DrillError("The ledger's delivered calls are not the replies that came.")
         # A call's id has the incarnation of its worker.
         if len({id.split("-")[2] for id in load.replies}) > 1:
             raise DrillError("The worker was evicted.")

@@ -16,9 +16,9 @@ from rollbook.protocol.keepers import dock, log
 from rollbook.protocol.keepers.dock import Dock
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.keepers.watchdog import Watchdog
-from rollbook.protocol.workers import line
+from rollbook.protocol.workers import flow_control
 from rollbook.protocol.workers.attempt import Attempt
-from rollbook.protocol.workers.line import Line
+from rollbook.protocol.workers.flow_control import Window, _Quota
 from rollbook.sim import world
 from rollbook.sim.connection import Connection
 from rollbook.sim.history import NEVER, Generated
@@ -34,8 +34,8 @@ READ_BYTES = 2**16 // SCALE
 ROWS_PER_S = 50
 """What a keeper gets through. With three hosts, each is sent every row."""
 SIZES = [
-    (line, "SHARD_BYTES"),
-    (line, "LARGE_BYTES"),
+    (flow_control, "SHARD_BYTES"),
+    (flow_control, "LARGE_BYTES"),
     (dock, "DOCK_BYTES"),
     (log, "SENT_BYTES"),
     (timing, "BYTES_PER_SECOND"),
@@ -141,6 +141,64 @@ async def too_many_calls_are_refused_before_they_generate(stage):
     assert places(stage) == before
 
 
+async def a_standing_jam_is_refused_soon_and_a_later_crowd_is_not(stage):
+    """Its generations are long, so that their rows come far too late to stop the calls behind them."""
+    late, capacity = [], ROWS_PER_S
+
+    async def watch(connection):
+        began = stage.world.now
+        await connection.over
+        return connection.exchange, stage.world.now - began
+
+    for second in range(40):
+        watched = [stage.world.spawn(watch(each)) for each in crowd(stage, 3 * capacity)]
+        late += watched * (second >= 30)
+        await asyncio.sleep(1)
+    ended = [await each for each in late]
+    refused = [(exchange, took_s) for exchange, took_s in ended if exchange.error]
+    assert 0.6 * 10 * capacity < len(ended) - len(refused) < len(refused)
+    assert all(exchange.admitted_at == NEVER for exchange, _ in refused), "Wasted."
+    assert max(took_s for _, took_s in refused) < 3, "It was refused late."
+    await asyncio.sleep(2 * timing.QUOTA)
+    assert await outcomes(crowd(stage, 8 * capacity)) == {None: 8 * capacity}, "The quota stayed."
+
+
+def test_a_standing_jam(monkeypatch):
+    monkeypatch.setitem(globals(), "ROWS_PER_S", 15)
+    script, shape = (
+        a_standing_jam_is_refused_soon_and_a_later_crowd_is_not,
+        SHAPE | {"shards": 1, "generate_s": 3},
+    )
+    assert not perform(script, 1, **shape)
+    assert "refused late" in str(perform(script, 1, Plant(_Quota.wait, "if standing", "if False"), **shape))
+
+
+async def two_of_many_workers_have_all_of_a_shards_calls(stage):
+    """As when agents call the shard's own host."""
+    began = stage.world.now
+    assert await outcomes([stage.send(stage.workers[each % 2]) for each in range(200)]) == {None: 200}
+    assert stage.world.now - began < 2, "Rows went one at a time."
+
+
+def test_a_leader_lends_its_room_to_the_workers_that_use_it(monkeypatch):
+    monkeypatch.setitem(globals(), "ROWS_PER_S", 1000)
+    script = two_of_many_workers_have_all_of_a_shards_calls
+    shape = SHAPE | {"shards": 1, "workers": 8, "generate_s": 0.2, "latency_s": 0.003, "sync_s": 0.01}
+    assert not perform(script, 1, **shape)
+    assert "one at a time" in str(
+        perform(script, 1, Plant(Dock.credit, "return credit", "return 0"), **shape)
+    )
+
+
+async def test_credits_are_shared_and_never_add_up_to_more_than_the_most():
+    docked, credits = Dock(), {}
+    for _ in range(3):
+        for worker in "abcd":
+            credits[worker] = docked.credit(worker, "call", 100 * dock.DOCK_BYTES)
+            assert sum(credits.values()) <= dock.DOCK_BYTES
+    assert set(credits.values()) == {dock.DOCK_BYTES // 4}
+
+
 async def a_leader_that_is_often_late_keeps_its_lead(stage):
     before = places(stage)
     for seconds in (0.3, 0.5, 1.4, 0.4, 1.4):
@@ -174,13 +232,13 @@ SCRIPTS = {
         Plant(Watchdog._ping, "2 * timing.WORKER_SILENCE", "timing.PING_REPLY"),
         "evicted",
     ),
-    a_crowd_is_served_at_the_keepers_pace: (Plant(Line.fits, "<= SHARD_BYTES", "> 0"), "Calls failed"),
+    a_crowd_is_served_at_the_keepers_pace: (Plant(Window.covers, "<= self.credit", "> 0"), "Calls failed"),
     a_checkpoint_holds_the_replies_that_are_in_line: (
         Plant(Gate.line_up, "self._in_line.add(attempt)", "pass"),
         "left out",
     ),
     too_many_calls_are_refused_before_they_generate: (
-        Plant(Attempt._let_ledger_catch_up, "if line :=", "if line := False and"),
+        Plant(Attempt._reserve, "if not ticket.reserved:", "if False:"),
         "Wasted",
     ),
     a_leader_that_is_often_late_keeps_its_lead: (Plant(Replica._hear, "max(late_s,", "min(0,"), "deposed"),
@@ -225,7 +283,7 @@ async def a_client_leaves_while_its_row_waits_to_be_called_in(stage):
 
 
 def test_a_row_that_was_given_up_is_not_called_in(monkeypatch):
-    monkeypatch.setattr(line, "SHARD_BYTES", 100)
+    monkeypatch.setattr(flow_control, "SHARD_BYTES", 100)
     monkeypatch.setattr(dock, "DOCK_BYTES", 100)
     script, shape = a_client_leaves_while_its_row_waits_to_be_called_in, SHAPE | {"shards": 1}
     assert not perform(script, 1, **shape)

@@ -27,7 +27,8 @@ from rollbook.protocol.pace import Pacer
 from rollbook.protocol.routes import Routes
 from rollbook.protocol.waiting import Signal
 from rollbook.protocol.workers.attempt import Attempt
-from rollbook.protocol.workers.ledger import MAX_OVERDUE, Ledger
+from rollbook.protocol.workers.flow_control import MAX_OVERDUE
+from rollbook.protocol.workers.ledger import Ledger
 from rollbook.protocol.workers.worker import Worker
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import PLANTS, Plant
@@ -192,7 +193,7 @@ async def a_shard_recovered_from_a_damaged_copy_is_taken_over(stage):
         await stage.health()
 
 
-@script(Plant(Ledger.require_room, ">= MAX_OVERDUE", "< 0"), "pile up")
+@script(Plant(Ledger.require_room, "self.windows[shard].shut", "False"), "pile up")
 async def calls_do_not_pile_up_at_a_stalled_shard(stage):
     worker = stage.workers[0]
     attempts = stage.program(worker).session.attempts

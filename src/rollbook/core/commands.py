@@ -16,7 +16,8 @@ class Message(Struct, array_like=True, tag=True, gc=False):
 
 
 class Done(Message):
-    pass
+    credit: int = 0
+    """In the answer to a row: how many bytes of rows its sender may have on their way to the shard."""
 
 
 class Refused(Message):

@@ -82,12 +82,18 @@ JOIN_PATIENCE = 1.0
 LEDGER_PATIENCE = 12.0
 DOCK_ROUND = 0.6
 """A leader calls in about as many large rows as it stores in this long. Its other commands wait for them."""
+CREDIT = 1.0
+"""How long the credit on a leader's answer lasts."""
 BEHIND = 2.0
-"""Once rows wait this long for a shard, the calls that would join them are delayed before they generate."""
+"""Once rows wait this long for a shard, only a quota of calls may generate for it."""
+QUOTA = 10.0
+"""How long the quota lasts after the last call or row that had to wait."""
 TRICKLE = 0.5
-"""How often a tenth of those start, while no row waits."""
+"""How often it grows by a tenth of the calls that wait, while no row does."""
+SHORT_DELAY = 1.5
+"""How long a call waits for a ticket if another has lately been refused one."""
 DELAY = 12.0
-"""How long such a call waits. It then gets a 503."""
+"""How long it waits otherwise. It then gets a 503."""
 IN_LINE = 22.0
 """The most that this and its row's wait for a turn may add up to."""
 STORED = 26.0

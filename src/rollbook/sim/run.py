@@ -15,7 +15,7 @@ from rollbook.core.cluster import metadata
 from rollbook.core.shard import lookup, queries, summary, upkeep
 from rollbook.protocol import timing
 from rollbook.protocol.keepers import dock, election, janitor, log, reading
-from rollbook.protocol.workers import line
+from rollbook.protocol.workers import flow_control
 from rollbook.sim.bucket import Bucket
 from rollbook.sim.heir import heir_of
 from rollbook.sim.plants import PLANTS, Plant, planted
@@ -28,8 +28,8 @@ _SMALL_BUFFERS = (
     (log, "TAIL_BYTES", 300),
     (log, "SENT_BYTES", 700),
     (log, "LONGEST_TAIL_BYTES", 1000),
-    (line, "SHARD_BYTES", 300),
-    (line, "LARGE_BYTES", 80),
+    (flow_control, "SHARD_BYTES", 300),
+    (flow_control, "LARGE_BYTES", 80),
     (dock, "DOCK_BYTES", 150),
     (log, "MAX_UNSYNCED_BYTES", 20_000),
     (queries, "PAGE_CALLS", 25),

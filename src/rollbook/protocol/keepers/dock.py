@@ -1,10 +1,12 @@
-"""A leader calls in large rows a few at a time, however many workers have one for it.
+"""A leader's side of the workers' windows: it takes in about as many bytes as it has lately stored.
 
-Sent all at once, they would share the network with replication and starve it. This only paces them: a row
-that comes without being called is stored all the same.
+Sent all at once, rows would share the network with replication and starve it. So the leader divides its room
+among the workers that send rows, as credit on its answers. A row beyond a worker's credit is offered, and
+called in. This only paces them: a row that comes uninvited is stored all the same.
 """
 
 import math
+from collections import OrderedDict
 from collections.abc import Awaitable
 from dataclasses import dataclass, field
 
@@ -15,6 +17,8 @@ from rollbook.protocol.waiting import Signal, now
 
 DOCK_BYTES = 2**22
 """The most that may have been called in and not be confirmed yet. An eighth of it always may."""
+_LENT = 1 / 3
+"""The share of what it has lately stored that a leader lends. A prepare waits for rows that are under way."""
 
 
 @dataclass(slots=True)
@@ -31,9 +35,25 @@ class Dock:
         self._called: dict[str, _Row] = {}
         self._cleared, self._at = 0.0, now()
         """About how many bytes were confirmed in the last `DOCK_ROUND`."""
+        self._credits: OrderedDict[str, tuple[int, float]] = OrderedDict()
+        """Each worker's, and when it runs out."""
+        self._lent = 0
 
     def __contains__(self, attempt: str) -> bool:
         return attempt in self._called
+
+    def credit(self, worker: str, attempt: str, size: int) -> int:
+        """For the answer to a row. The credits that are in force never add up to more than the pool."""
+        self._count(0 if attempt in self else size)
+        credits = self._credits
+        self._lent -= credits.pop(worker, (0, 0))[0]
+        while credits and next(iter(credits.values()))[1] < self._at:
+            self._lent -= credits.popitem(last=False)[1][0]
+        pool = min(self._cleared * _LENT, DOCK_BYTES)
+        credit = max(0, int(min(pool / (len(credits) + 1), pool - self._lent)))
+        credits[worker] = credit, self._at + timing.CREDIT
+        self._lent += credit
+        return credit
 
     async def offer(self, offer: Offer) -> Reply:
         """A row that is told to wait keeps its place if it is offered again."""
@@ -59,10 +79,14 @@ class Dock:
             self._call_in(row.size)
         return answer
 
-    def _call_in(self, cleared: int = 0) -> None:
+    def _count(self, cleared: int) -> None:
         moment = now()
         self._cleared = cleared + self._cleared * math.exp((self._at - moment) / timing.DOCK_ROUND)
         self._at = moment
+
+    def _call_in(self, cleared: int = 0) -> None:
+        self._count(cleared)
+        moment = self._at
         self._called = {attempt: row for attempt, row in self._called.items() if row.expires > moment}
         while self._offered and self._has_room():
             row = self._offered.pop(attempt := next(iter(self._offered)))
@@ -71,7 +95,9 @@ class Dock:
                 self._called[attempt] = row
                 row.called.fire()
 
+    @property
+    def _room(self) -> float:
+        return min(DOCK_BYTES / 8 + self._cleared, DOCK_BYTES)
+
     def _has_room(self) -> bool:
-        return sum(row.size for row in self._called.values()) < min(
-            DOCK_BYTES / 8 + self._cleared, DOCK_BYTES
-        )
+        return sum(row.size for row in self._called.values()) < self._room

@@ -96,6 +96,9 @@ class Leader(Quorum):
     def _carry_out(self, asked: Ask, decision: Decision, answer: Reply) -> Awaitable[Reply]:
         if type(answer) in _USUAL and not decision.evicted:
             self.append(decision)
+            if isinstance(command := asked.command, commands.Record) and command.draft:
+                size = len(command.draft.row)
+                answer = commands.Done(self.dock.credit(asked.sender.worker, command.attempt, size))
             return self._enough_for(asked, answer)
         if not isinstance(answer, commands.Answer) or isinstance(answer, commands.Wait):
             return _ready(answer)

@@ -5,6 +5,7 @@ import logging
 import math
 from collections.abc import Awaitable
 from contextlib import suppress
+from functools import partial
 
 from rollbook.core import commands
 from rollbook.core.call import CUT, NO_ROOM, TAKEN, TAKEN_SLOWLY, UNKNOWN, UNSENT, Event, Stamp
@@ -15,8 +16,8 @@ from rollbook.core.worker.gate import Gate, Phase
 from rollbook.protocol import timing
 from rollbook.protocol.ports import Caller, Presence
 from rollbook.protocol.waiting import Signal, fail, now, resolve
+from rollbook.protocol.workers.flow_control import Ticket
 from rollbook.protocol.workers.ledger import Fenced, Ledger, TimelineEnded
-from rollbook.protocol.workers.line import Line
 from rollbook.protocol.workers.tries import Tries
 
 logger = logging.getLogger(__name__)
@@ -64,7 +65,7 @@ class Attempt:
         self._permitted_at = -math.inf
         """When the latest permission was asked for."""
         self._held_up = self._withheld = False
-        self._line: Line | None = None
+        self._ticket: Ticket | None = None
         self._delayed_s = 0.0
 
     def stop(self, error: ApiError) -> None:
@@ -89,7 +90,7 @@ class Attempt:
             self._interruptible = None
             self.stop(error)
         self._interruptible = None
-        self._leave_line()
+        self._give_back_ticket()
         outcome = await self._outcome() if self._written else UNSENT
         cause = self._error.code if self._error else _CAUSES[outcome]
         if outcome is CUT and self._withheld and not self._error:
@@ -131,7 +132,7 @@ class Attempt:
                 step = await self._arrive()
             if isinstance(step, commands.Generate):
                 self.unresolved, self._told = step.unresolved, commands.Generate(step.basis)
-                await self._let_ledger_catch_up(large=not step.basis)
+                await self._reserve(first=not step.basis)
             if self._gate.phase(self.id) is Phase.QUEUED:
                 await self._wait_at_gate(arrived)
             self._gate.start(self.id)
@@ -158,31 +159,30 @@ class Attempt:
             ):
                 raise WorkerBehind
 
-    async def _let_ledger_catch_up(self, *, large: bool) -> None:
-        """It steps out of the gate's way meanwhile, or a prepare would wait for it to start."""
-        if line := self._ledger.jammed_line(self._shard, large=large):
+    async def _reserve(self, *, first: bool) -> None:
+        """If it has to wait it steps out of the gate's way, or a prepare would wait for it to start."""
+        ticket = self._ticket = self._ledger.windows[self._shard].ticket(first=first)
+        if not ticket.reserved:
             self._gate.start(self.id)
             self._progressed.fire()
-            self._delayed_s = await line.delay()
+            began = now()
+            await ticket.reserve()
+            self._delayed_s = now() - began
             self._gate.enter(self.id)
 
     async def _turn(self, size: int) -> None:
-        line = self._line = self._ledger.line(self._shard, size)
-        if (first := line.enter(self.id, size)) and line.fits(size):
+        assert self._ticket
+        if self._ticket.board(size):
             return
         began = now() - self._delayed_s
         self._gate.line_up(self.id)
-        if not first:
-            await line.wait(self.id, timing.IN_LINE - self._delayed_s)
-        if not line.fits(size):
-            await self._ledger.offer(self._shard, self.id, size, began + timing.IN_LINE - now())
+        await self._ticket.wait(began + timing.IN_LINE, partial(self._ledger.offer, self._shard, self.id))
         self._delayed_s = now() - began
         await self._check_presence()
 
-    def _leave_line(self) -> None:
-        if line := self._line:
-            self._line = None
-            line.leave(self.id)
+    def _give_back_ticket(self) -> None:
+        if self._ticket:
+            self._ticket.give_back()
 
     def _too_late(self) -> None:
         self.stop(NotAdmitted())
@@ -232,7 +232,7 @@ class Attempt:
         record = commands.Record(self._request.rollout, self.id, draft, stamp, self._told if draft else None)
         patience = min(timing.LEDGER_PATIENCE, timing.STORED - self._delayed_s)
         await self._ledger.ask(self._shard, record, self.timeline, patience)
-        self._leave_line()
+        self._give_back_ticket()
 
     async def _outcome(self) -> Event:
         """Watch the socket until the client's end has taken the whole reply, or never will."""

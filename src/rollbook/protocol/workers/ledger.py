@@ -12,10 +12,8 @@ from rollbook.protocol import timing
 from rollbook.protocol.messages import Ask, Declined, NotLeader, Offer, Outdated, Reply, Superseded
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import now
-from rollbook.protocol.workers.line import LedgerBusy, Line, is_large
+from rollbook.protocol.workers.flow_control import LedgerBusy, Window
 from rollbook.protocol.workers.slack import Slack
-
-MAX_OVERDUE = 16
 
 
 class LedgerUnavailable(ApiError):
@@ -56,8 +54,7 @@ class Ledger:
         self._terms = [placement.term for placement in process.view.placements]
         self._targets = [placement.leader or placement.voters[0] for placement in process.view.placements]
         self._in_flight: list[dict[asyncio.Future[Any], None]] = [{} for _ in self._terms]
-        self._overdue = [0] * len(self._terms)
-        self._lines = [(Line(self._workers), Line(self._workers)) for _ in self._terms]
+        self.windows = [Window(self._workers) for _ in self._terms]
         self._slack = Slack(process.cpu_s)
 
     @property
@@ -98,6 +95,8 @@ class Ledger:
             told, gap_s = run if with_run else None, self._slack.gap_s()
             asked = Ask(shard, self._sender, timeline, run.serial, command, told, gap_s)
             reply = await self._try(host, asked, size)
+            if size:
+                self.windows[shard].grant(reply.credit if isinstance(reply, Done) else 0)
             if isinstance(reply, Refused):
                 raise reply.error()
             if isinstance(reply, Superseded):
@@ -111,7 +110,7 @@ class Ledger:
                 backoff = min(2 * backoff, timing.HEARTBEAT / 2)
                 await view.changed.wait(backoff)
             failed = not isinstance(reply, Superseded | Outdated)
-            if failed and isinstance(command, Record) and not self.line(shard, size).fits(size):
+            if failed and isinstance(command, Record) and not self.windows[shard].covers(size):
                 await self.offer(shard, command.attempt, size, began + patience - now())
 
     async def insist(self, shard: int, command: Command, timeline: int) -> None:
@@ -119,26 +118,18 @@ class Ledger:
         try:
             await self.ask(shard, command, timeline)
         except LedgerUnavailable:
-            self._overdue[shard] += 1
+            self.windows[shard].overdue += 1
             try:
                 await self.ask(shard, command, timeline, math.inf)
             finally:
-                self._overdue[shard] -= 1
+                self.windows[shard].overdue -= 1
 
     def require_room(self, rollout: str) -> None:
         """Each call that fails at a stalled shard stays in memory until the shard has heard of that."""
         require_reach(self._process)
         shard = self.shard_of(rollout)
-        if self._overdue[shard] >= MAX_OVERDUE:
+        if self.windows[shard].shut:
             raise _leaderless(shard)
-
-    def line(self, shard: int, size: int) -> Line:
-        return self._lines[shard][is_large(size)]
-
-    def jammed_line(self, shard: int, *, large: bool) -> Line | None:
-        """The line that a new call must wait for, if any. `large` is only a guess at its row."""
-        small_rows, large_rows = self._lines[shard]
-        return large_rows if large and large_rows.jammed else small_rows if small_rows.jammed else None
 
     async def offer(self, shard: int, attempt: str, size: int, patience: float) -> None:
         """Returns once the shard's leader has called the row in."""
