@@ -29,7 +29,6 @@ from rollbook.drill.traffic.connection import Pool, post
 ROLLOUTS = 200
 CALLERS = 128
 """While capacity is measured."""
-RETRIES = 2
 EASY = 0.45
 """Of capacity, after the overload."""
 NORMAL_S = 0.5
@@ -47,7 +46,8 @@ class Try(NamedTuple):
 
 
 class Load:
-    def __init__(self, url: str, token: str, pid: int) -> None:
+    def __init__(self, url: str, token: str, pid: int, retries: int) -> None:
+        self._retries = retries
         self._url, self._token, self._pid, self._pool = url, token, pid, Pool([url])
         self._numbers, self._histories = count(), [b""] * ROLLOUTS
         self.tries: list[Try] = []
@@ -64,7 +64,7 @@ class Load:
     async def call(self) -> None:
         number = next(self._numbers)
         messages = [self._histories[number % ROLLOUTS], b',{"role":"user","content":"%d"}' % number]
-        for retry in range(1 + RETRIES):
+        for retry in range(1 + self._retries):
             await asyncio.sleep(bool(retry))
             if await self._send(number % ROLLOUTS, messages, retry):
                 return
@@ -137,6 +137,10 @@ async def measure(load: Load, options: argparse.Namespace) -> None:
         await load.offer(group, capacity * EASY, options.after)
     print(f"Overload  {load.describe(before[0], eased)}")
     print(f"Goodput   {kept / capacity:.0%}, and {kept_per_cpu_s / per_cpu_s:.0%} for a second of CPU")
+    refusals = sum(bool(each.error) and before[0] <= each.ended < eased for each in load.tries)
+    if refusals:
+        spare_s = (kept / kept_per_cpu_s - kept / per_cpu_s) * (eased - before[0])
+        print(f"Refusals  {1000 * spare_s / refusals:.2f} ms of CPU each, and a call {1000 / per_cpu_s:.2f}")
     last = max((each.sent for each in load.tries if each.error or each.took_s > NORMAL_S), default=0)
     print(f"Recovery  {max(0, last - eased):.1f} s, of {options.after:g} watched")
 
@@ -146,7 +150,7 @@ async def main(options: argparse.Namespace, directory: Path) -> None:
     try:
         await cluster.start()
         url, token = cluster.workers[0], json.loads((directory / "cluster.json").read_text())["token"]
-        load = Load(url, token, await cluster.worker_pid(url))
+        load = Load(url, token, await cluster.worker_pid(url), options.retries)
         await measure(load, options)
         await asyncio.sleep(1)
         calls = AsyncRollbook(cluster.workers[1:], token).calls()
@@ -166,6 +170,7 @@ if __name__ == "__main__":
     parser.add_argument("--seconds", type=float, default=60, help="How long it lasts.")
     parser.add_argument("--after", type=float, default=20, help="How long the easy load lasts.")
     parser.add_argument("--burst", type=float, default=10, help="The seconds of work that come within two.")
+    parser.add_argument("--retries", type=int, default=2, help="Of a call that gets a 503.")
     parser.add_argument("--kb", type=int, default=128, help="The size of a request.")
     parser.add_argument("--stubs", type=int, default=4, help="The stub's processes.")
     with tempfile.TemporaryDirectory(prefix="rollbook-overload-") as folder:

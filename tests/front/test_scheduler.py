@@ -74,7 +74,9 @@ def through_a_queue(arrivals):
     for tenth, count in enumerate(arrivals):
         admitted = 0
         for _ in range(count):
-            admitted += backlog.admits(tenth / 10, waiting + admitted)
+            if backlog.admits(tenth / 10, waiting + admitted):
+                backlog.joined()
+                admitted += 1
         for _ in range(min(10, waiting := waiting + admitted)):
             backlog.served()
             waiting -= 1
@@ -99,20 +101,46 @@ def test_a_standing_queue_is_kept_short_and_leaves_no_trace():
     assert not any(refused[601:]) and not waits_s[620]
 
 
-async def test_a_request_that_meets_a_standing_queue_is_refused_without_waiting():
-    moment = 0.0
+async def test_once_the_queue_stands_only_those_who_have_waited_long_keep_their_places():
+    moment, waiting = 0.0, []
     shared = Scheduler(lambda: moment)
-    shared.reopen([asyncio.get_running_loop().create_future()], [])
-    waiting = []
-    for moment in range(scheduler.GROWING_S + 1):  # noqa: B007
-        shared.reopen([], [])
+    while shared.admits():
+        shared.reopen([asyncio.get_running_loop().create_future()], [])  # So that none is served.
         waiting += [asyncio.create_task(shared.for_request(retry=False)) for _ in range(20)]
         await pass_turns(1)
-    with pytest.raises(ApiError, match="cannot keep up"):
-        shared.for_request(retry=True).send(None)
-    moment += scheduler.REOPENING_S
+        moment += 1
+    assert moment == scheduler.GROWING_S
     ended = await asyncio.gather(*waiting, return_exceptions=True)
-    assert not any(ended[:100])
+    assert not any(ended[:-20]) and {each.code for each in ended[-20:]} == {"worker_busy"}
+
+
+@pytest.mark.parametrize("plain", [True, False])
+async def test_a_worker_whose_queue_stands_refuses_a_call_unread_and_a_wrong_key_first(
+    front, monkeypatch, plain
+):
+    async def status(key, body):
+        headers = {"Authorization": f"Bearer {key}"}
+        async with front.http.post(
+            "/r/r/v1/chat/completions", data=body, headers=headers, chunked=None if plain else True
+        ) as answer:
+            return answer.status, (await answer.json())["error"]["code"], answer.headers.get("Retry-After")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Backlog, "admits", lambda *_: False)
+        for size in 1, 500_000:
+            assert await status(front.token, b"x" * size) == (503, "worker_busy", "1")
+        assert await status("wrong", b"x") == (401, "invalid_api_key", None)
+    assert (await status(front.token, b"x"))[0] == 400
+
+
+async def test_a_long_pipeline_of_refused_calls_is_answered_in_full(front):
+    url = front.http._base_url
+    reader, writer = await asyncio.open_connection(url.host, url.port)
+    writer.write(b"POST /r/r/v1/messages HTTP/1.1\r\nHost: x\r\nContent-Length: 1\r\n\r\nx" * 1500)
+    async with asyncio.timeout(20):
+        for _ in range(1500):
+            await reader.readuntil(b"HTTP/1.1 401")
+    writer.close()
 
 
 async def pass_turns(count):

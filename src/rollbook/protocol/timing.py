@@ -27,8 +27,6 @@ BUSY_SPAN = 0.3
 """About how far back a worker looks to say how busy it is. The burst at a reopening is shorter."""
 SETTLE_DELAY = HEARTBEAT
 """How long an outcome waits for another call's sync. No client waits for it."""
-ARRIVAL_DELAY = 0.005
-"""How long an arrival that has been answered waits for another call's round to take it to a follower."""
 HEDGE = 0.01
 """How long a round may take before the third copy is asked too."""
 HEDGE_ROUNDS = 3

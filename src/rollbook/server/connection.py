@@ -32,7 +32,8 @@ _BUG = Refusal(
 
 Handler = Callable[[PlainRequest], Awaitable[Refusal | bool]]
 """Gives a refusal, or else has written the response and says whether the connection may be used again."""
-Route = Callable[[Head], Handler | None]
+Route = Callable[[Head], Handler | Refusal | None]
+"""A refusal here needs no task, which counts when an overloaded worker refuses most of its requests."""
 ROUTE: web.AppKey[Route] = web.AppKey("plain_route")
 
 
@@ -82,7 +83,11 @@ class Connection(asyncio.Protocol):
             if not (head := read_head(data)) or not (handler := self._site.route(head)):
                 return self._hand_over().data_received(bytes(data))
             self._request, data = PlainRequest(head, self.transport), memoryview(data)[head.size :]
-            self._task = self._loop.create_task(self._serve(handler, self._request))
+            if isinstance(handler, Refusal):
+                self._refuse(handler, keep_alive=head.keep_alive)
+                self._linger(self._request)
+            else:
+                self._task = self._loop.create_task(self._serve(handler, self._request))
         if (request := self._request) and (missing := request.missing):
             request.add(data[:missing])
             data = data[missing:]
@@ -91,6 +96,9 @@ class Connection(asyncio.Protocol):
         self._later += data
         if len(self._later) + (request.backlog if request else 0) > BACKLOG_BYTES:
             self.transport.pause_reading()
+        if self._later and not self._task:  # In a later turn, or a pipeline of refusals would recurse.
+            self._loop.call_soon(self._go_on)
+            return None
         return self._go_on()
 
     async def _serve(self, handler: Handler, request: PlainRequest) -> None:
@@ -112,11 +120,14 @@ class Connection(asyncio.Protocol):
             self._refuse(_BUG, keep_alive=False)
         finally:
             self._task = self._arrival = None
-            request.ignore_body()
-            self._closes_at = self._loop.time() + (LINGER_S if request.missing else IDLE_S)
-            if request.missing:
-                self._close_when_due()
+            self._linger(request)
             self._go_on()
+
+    def _linger(self, answered: PlainRequest) -> None:
+        answered.ignore_body()
+        self._closes_at = self._loop.time() + (LINGER_S if answered.missing else IDLE_S)
+        if answered.missing:
+            self._close_when_due()
 
     def _refuse(self, refusal: Refusal, *, keep_alive: bool) -> None:
         if not self.transport.is_closing():

@@ -12,7 +12,7 @@ from aiohttp.typedefs import Handler
 
 from rollbook.adapters.upstream import Rejected, Upstreams
 from rollbook.core import limits
-from rollbook.core.errors import ApiError, NotAdmitted, ensure
+from rollbook.core.errors import ApiError, NotAdmitted, WorkerBehind, ensure
 from rollbook.core.request import CallRequest, checked_name
 from rollbook.protocol import timing
 from rollbook.protocol.ports import Caller
@@ -148,20 +148,29 @@ def add_routes(
     async def routed_call(
         kind: type[Dialect], http: web.Request, rollout: str, timeline: int | None
     ) -> web.StreamResponse:
+        if not upstreams.scheduler.admits():
+            raise WorkerBehind
         return _Finished(keep_alive=await call(kind, http, rollout, timeline))
 
-    async def plain_call(timeline: str | None, rollout: str, path: str, http: PlainRequest) -> Refusal | bool:
-        kind = _DIALECTS[path]
+    async def plain_call(
+        kind: type[Dialect], timeline: str | None, rollout: str, http: PlainRequest
+    ) -> Refusal | bool:
         try:
-            _authorize(http.headers, token, rollout)
             return await call(kind, http, rollout, _timeline(timeline))
         except ApiError as error:
             return _refusal(kind, error)
 
-    def route_plainly(head: Head) -> connection.Handler | None:
+    def route_plainly(head: Head) -> connection.Handler | Refusal | None:
         if head.length > body_bytes or not (found := _PLAIN_TARGET.fullmatch(head.target)):
             return None
-        return partial(plain_call, found[1], found[2], found[3])
+        kind = _DIALECTS[found[3]]
+        try:
+            _authorize(head.headers, token, found[2])
+        except ApiError as error:
+            return _refusal(kind, error)
+        if not upstreams.scheduler.admits():
+            return _refusal(kind, WorkerBehind())
+        return partial(plain_call, kind, found[1], found[2])
 
     async def count_tokens(http: web.Request, rollout: str, timeline: int | None) -> web.StreamResponse:
         """Only the engine knows its template, and every engine reports the prompt of a one-token reply."""

@@ -6,8 +6,10 @@ this module refuses nothing, and need only agree with aiohttp on the requests th
 
 import asyncio
 import re
+import time
 from collections.abc import Mapping
 from email.utils import formatdate
+from functools import lru_cache
 from http.client import responses
 from typing import NamedTuple
 
@@ -64,6 +66,11 @@ def read_head(data: bytes | memoryview) -> Head | None:
     return Head(len(text), start[1].decode(), headers, int(length), parser.should_keep_alive())
 
 
+@lru_cache(1)
+def _date(second: int) -> str:
+    return formatdate(second, usegmt=True)
+
+
 class Refusal(NamedTuple):
     status: int
     headers: Mapping[str, str]
@@ -72,7 +79,7 @@ class Refusal(NamedTuple):
     def spelled(self, *, keep_alive: bool) -> bytes:
         """As aiohttp spells it."""
         headers = {**self.headers, "Content-Length": len(self.body)}
-        headers |= {"Date": formatdate(usegmt=True), "Server": SERVER_SOFTWARE}
+        headers |= {"Date": _date(int(time.time())), "Server": SERVER_SOFTWARE}
         if self.body:
             headers.setdefault("Content-Type", "application/octet-stream")
         if not keep_alive:

@@ -18,7 +18,7 @@ from itertools import count
 from rollbook.core.errors import WorkerBehind
 from rollbook.protocol import timing
 from rollbook.protocol.precedence import LULL_S, REOPENING_S
-from rollbook.protocol.waiting import now, resolve
+from rollbook.protocol.waiting import fail, now, resolve
 
 TURN_S = 0.03
 """Once a turn has spent this long, the rest wait for later turns."""
@@ -51,8 +51,14 @@ class Backlog:
         self._growing = 0
         self._per_s = 0.0
 
+    def joined(self) -> None:
+        self._joined += 1
+
     def served(self) -> None:
         self._served += 1
+
+    def stands(self, moment: float) -> bool:
+        return moment < self._refused + CALM_S
 
     def admits(self, moment: float, waiting: int) -> bool:
         """Whether one more may join those `waiting`."""
@@ -61,15 +67,13 @@ class Backlog:
             self._growing = self._growing + 1 if grew else 0
             self._per_s = (self._per_s + self._served / span_s) / 2
             self._second, self._joined, self._served = moment, 0, 0
-        if moment < self._refused + CALM_S:
-            most_s = SHORT_S
-        else:
-            most_s = STANDING_S if self._growing >= GROWING_S else math.inf
-        if most_s < math.inf and waiting > max(most_s * self._per_s, MOST_PER_TURN):
-            self._refused = moment
-            return False
-        self._joined += 1
-        return True
+        stands = self.stands(moment)
+        if not stands and self._growing < GROWING_S:
+            return True
+        if waiting <= max((SHORT_S if stands else STANDING_S) * self._per_s, MOST_PER_TURN):
+            return True
+        self._refused = moment
+        return False
 
 
 class Scheduler:
@@ -128,12 +132,24 @@ class Scheduler:
         if self._is_full():
             await self._wait(self._replies, self._clock())
 
+    def admits(self) -> bool:
+        """Asked once for each request, before its body is read, since a refusal must cost little."""
+        moment = self._clock()
+        stood = self._backlog.stands(moment)
+        if self._backlog.admits(moment, len(self._retries) + len(self._requests)):
+            return True
+        # The latest to have joined can still be refused promptly, and the queue is short that much sooner.
+        for queue in () if stood else (self._retries, self._requests):
+            while queue and queue[-1][0] > moment - timing.SHORT_DELAY:
+                fail(queue.pop()[-1], WorkerBehind())
+        return False
+
     async def for_request(self, *, retry: bool, waited_s: float = 0.0) -> None:
-        """Raises a 503 at once if the queue stands, or once its wait and `waited_s` add up to too long."""
+        """Raises a 503 once its wait, with what it has `waited_s` already, is too long."""
+        self._backlog.joined()
         if not self._is_full():
+            self._backlog.served()
             return
-        if not self._backlog.admits(self._clock(), len(self._retries) + len(self._requests)):
-            raise WorkerBehind
         asked = self._clock() - waited_s
         await self._wait(self._retries if retry else self._requests, asked)
         if self._clock() - asked > timing.OVERLOADED:
