@@ -17,7 +17,6 @@ from itertools import count
 
 from rollbook.core.errors import WorkerBehind
 from rollbook.protocol import timing
-from rollbook.protocol.precedence import LULL_S, REOPENING_S
 from rollbook.protocol.waiting import fail, now, resolve
 
 TURN_S = 0.03
@@ -26,6 +25,10 @@ WOKEN_PER_TURN = 4
 """These go on however long the turn is."""
 MOST_PER_TURN = 24
 """And these while it has time left, since calls that take a step together cost less."""
+REOPENING_S = 1.0
+"""The longest that a reopening keeps other work waiting."""
+LULL_S = 0.05
+"""Nor does it once no held reply has left for this long, since the rest are waiting for somebody else."""
 GROWING_S = 5
 """A queue stands, and is no burst, once it has grown in each of this many seconds,"""
 STANDING_S = 8.0
