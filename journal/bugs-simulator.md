@@ -300,3 +300,17 @@ while a copy was still being filled. Both were the simulator's, and both fail th
 Raising the limit would have passed the first seed and hidden a move that never ends. Lifting the slow settings at the healing would have given one fixed limit, and hidden the bugs that need them.
 
 The same weakness is in the product in principle: a shard whose traffic fills one piece for each round trip leaves a new copy nothing to catch up with. With a round trip of 5 ms that would take at least 200 MB a second for one shard.
+
+## Sweeps with samples
+
+About 18,000 fresh seeds ran once the simulator [judged samples](judging-samples.md), over three commits while the protocol was still changing. None failed a check of samples' contents, and six failed others.
+
+| Seeds run | At | Failed | What we found |
+| --- | --- | --- | --- |
+| 4,000 | `48ef222` | 300002800, `samples` | The oracle's. A delayed deletion landed between the audit's last listing and its last samples |
+| 8,000 | `b4d2579` | 301006992, `refusal` | The product's. A refusal after a restore named a doubt from the timeline before. It passes there with only `db88b89` added |
+| 6,000 | `70082d7` | 302000003, `book` | The product's. A query left the leader with an empty branch for a loaded checkpoint, and so it alone forgot that a rollout had been deleted |
+| | | 302006093, `book` | The product's. Each restore stamped an unconfirmed call anew, while a copy may skip all but two restores in deriving a branch |
+| | | 302003864 and 302005370, `leak` | The simulator's. It judged a log's length while it still padded that log, and a pass over the graves holds the log's start for as long as it takes. We first let it rest for up to 3 s at a time, which was not enough. It now stops padding for the last 20 s |
+
+The last four pass at `70082d7` with only their fixes added.

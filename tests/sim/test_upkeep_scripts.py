@@ -16,6 +16,8 @@ from rollbook.core.facts import Card
 from rollbook.core.lineage import Link
 from rollbook.core.shard import transfer, upkeep
 from rollbook.core.shard.census import Recount, Roll
+from rollbook.core.shard.lookup import Lookup
+from rollbook.core.shard.rollout import Branch
 from rollbook.core.tally import Tally
 from rollbook.protocol import timing
 from rollbook.protocol.control import restoring
@@ -27,7 +29,8 @@ from rollbook.protocol.keepers import examination, janitor
 from rollbook.protocol.keepers.examination import Examiner
 from rollbook.protocol.keepers.log import Log
 from rollbook.sim.archives import Archives
-from rollbook.sim.history import Start
+from rollbook.sim.books import check_books
+from rollbook.sim.history import NEVER, Start
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
 from tests.sim.test_scripts import SEEDS, SEEDS_WITHOUT_FIX
@@ -97,6 +100,44 @@ async def a_restore_is_repeated_after_its_checkpoint_was_deleted_and_loaded_agai
         assert await stage.start(stage.workers[0], repeat()) == 2
     except ApiError as error:
         raise AssertionError(error.code) from error
+
+
+@script(
+    Plant(Lookup.derived, "branch == Branch()", "timeline not in rollout.branches"),
+    "freed",
+    **ARCHIVING | {"churns": False},
+)
+async def a_deletion_outlasts_a_load_though_the_leader_has_listed_the_loaded_checkpoint(stage):
+    requests = stage.requests
+    deleted, _ = await some_calls(stage, 2)
+    await checkpoint(stage, "pin")
+    await requests.declare("cancel", deleted.prompt.rollout)
+    await requests.delete_rollout(deleted.prompt.rollout)
+    archives, pause = (
+        Archives(stage.world, stage.cluster, requests, stage.fleet),
+        await checkpoint(stage, "c"),
+    )
+    await archives.save(pause)
+    await archives.load(pause)
+    await archives.audit()
+    stage.world.history.starts[timeline := await requests.restore("c")] = Start(pause, stage.world.now, True)
+    late = stage.fleet.send(deleted.prompt, timeline, stage.workers[0], marked=False, pinned=False)
+    await late.over
+    assert late.exchange.error == "rollout_ended", "Its id was freed."
+
+
+@script(Plant(Branch.restored, "flag_as_of(call.unconfirmed, epoch)[0]", "epoch"), "differ", churns=False)
+async def every_copy_has_the_same_unconfirmed_call_after_three_restores(stage):
+    """A leader derives each timeline's branch as it is asked for, and a follower skips some."""
+    lost = stage.send(stage.workers[0])
+    lost.at_step["written"] = lambda: lost.leave("reset")
+    await stage.until(lambda: lost.exchange.settled_at < NEVER)
+    for name in "abc":
+        await stage.requests.read_checkpoint(pause := await checkpoint(stage, name))
+        stage.world.history.starts[await stage.requests.restore(name)] = Start(pause, stage.world.now)
+        await stage.requests.calls(None)
+    await asyncio.sleep(1)
+    check_books(stage.world, stage.cluster)
 
 
 @script(Plant(transfer.too_early, "if of_a_checkpoint or", "if True or"), "was admitted", **ARCHIVING)

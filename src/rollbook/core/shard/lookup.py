@@ -120,11 +120,8 @@ class Lookup:
             restores.append(base)
             timeline = base.base_timeline
         branch = rollout.branches.get(timeline) or Branch()
-        if (
-            restores
-            and timeline not in rollout.branches
-            and (first := restores[-1]).taken_in in self.summary.timelines
-        ):
+        # An empty branch says no more than none does. A leader may have kept one from a query.
+        if restores and (first := restores[-1]).taken_in in self.summary.timelines and branch == Branch():
             # An archive has no deleted rollouts, but this shard still knows those of its own checkpoint.
             own = self.derived(rollout, first.taken_in)
             branch = own if own.deleted_by(first.base_epoch) else branch

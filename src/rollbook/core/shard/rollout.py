@@ -128,7 +128,9 @@ class Branch:
             call.id: replace(
                 call,
                 state=state(call),
-                stamp=call.stamp if call.in_checkpoint(epoch) else Stamp(epoch),
+                stamp=call.stamp
+                if call.in_checkpoint(epoch)
+                else Stamp(flag_as_of(call.unconfirmed, epoch)[0]),
                 cause=RESTORED,
                 claim=None,
                 retry=0,
