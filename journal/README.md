@@ -43,6 +43,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 ## Training
 
 - [Samples](samples.md)
+- [Reading as fast as the run makes, and a rollout's worker](reading-the-run.md)
 - [Which timeline a client speaks for](client-timeline.md)
 - [Token-in mode](token-in.md)
 - [How a generation ended, and when to try again](endings.md)
