@@ -191,3 +191,13 @@ def test_large_endings_are_each_read_about_once():
         page = story.ask(commands.ListOutlines(None, cursor, names))
         cursor, listed = page.cursor, listed + len(page.items)
     assert (listed, story.reads) == (len(names), 2 * len(names))
+
+
+def test_reading_a_loaded_checkpoint_does_not_hide_a_deletion_from_its_restore():
+    story = finished(1)
+    story.ask(commands.Delete("r", story.epoch))
+    own = story.checkpoint()
+    story.ask(commands.Freeze(loaded := commands.Scope(-1, own.epoch)))
+    assert calls_in(story, loaded) == 0
+    story.decide(lambda decision: decision.add(facts.Restored(2, story.epoch, -1, own.epoch, own.timeline)))
+    assert ask_after(story, "r", None) == "rollout_ended"
