@@ -36,6 +36,8 @@ class Case(NamedTuple):
     stream: bool = False
     familiar: bool = True
     """Otherwise each request's spacing differs from the last one's, so that all of it must be read."""
+    reuse: bool = True
+    """Otherwise each call has a new connection."""
 
 
 CASES = {
@@ -47,6 +49,7 @@ CASES = {
     "messages": Case(path="messages"),
     "messages-stream": Case(path="messages", stream=True),
     "4kb": Case(SMALL),
+    "4kb-connecting": Case(SMALL, reuse=False),
 }
 
 
@@ -54,11 +57,14 @@ class Load:
     def __init__(self, url: str, token: str) -> None:
         self.url, self.token, self.pool, self.calls = url, token, Pool([url]), 0
 
-    async def exchange(self, request: bytes):
-        connection, done = self.pool.take(self.url, reuse=True), asyncio.Event()
+    async def exchange(self, request: bytes, *, reuse: bool = True):
+        connection, done = self.pool.take(self.url, reuse=reuse), asyncio.Event()
         connection.send(request, done.set)
         await done.wait()
-        self.pool.give_back(self.url, connection)
+        if reuse:
+            self.pool.give_back(self.url, connection)
+        else:
+            connection.close()
         return connection.response
 
     async def agent(self, case: Case, script: Script, agent: int) -> None:
@@ -69,7 +75,7 @@ class Load:
                 head, *rest = script.request(episode, 1).parts(stream=case.stream)
                 body = dialect.spell([head + b" " * (0 if case.familiar else episode.turn), *rest])
                 request = post(self.url, f"/r/{episode.rollout}/v1/{case.path}", self.token, body)
-                if isinstance(reply := dialect.read(await self.exchange(request)), str):
+                if isinstance(reply := dialect.read(await self.exchange(request, reuse=case.reuse)), str):
                     raise DrillError(f"A call failed: {reply}")
                 self.calls += 1
                 episode = script.advance(episode, reply)
