@@ -37,8 +37,9 @@ def rollout_of(upstreams, url):
 
 
 async def generate(upstreams, rollout, left_s=LEFT_S):
-    async with asyncio.timeout(20), reaching_by(now() + left_s):
-        return await upstreams.generate(rollout, b"{}")
+    async with asyncio.timeout(20):
+        with reaching_by(now() + left_s):
+            return await upstreams.generate(rollout, b"{}")
 
 
 async def test_a_call_with_little_time_left_leaves_a_dead_server_for_another(start_engine, dead_url):
@@ -101,7 +102,7 @@ async def test_a_clients_last_retry_goes_to_another_server(start_engine):
     home, other = await start_engine(), await start_engine()
     async with Upstreams([home.url, other.url]) as upstreams:
         for retry, counts in enumerate([(1, 0), (2, 0), (2, 1)]):
-            async with reaching_by(now() + 30, retry):
+            with reaching_by(now() + 30, retry):
                 await upstreams.generate(rollout_of(upstreams, home.url), b"{}")
             assert (len(home.seen), len(other.seen)) == counts
 

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 from collections.abc import Sequence
-from contextlib import AbstractAsyncContextManager
+from contextlib import AbstractContextManager
 from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import lru_cache
@@ -13,6 +13,7 @@ from typing import Any
 
 from rollbook.adapters.engine_http import Answer, Server, Unreached
 from rollbook.adapters.engine_probe import EngineProbe
+from rollbook.adapters.time_limit import TimeLimit
 from rollbook.config import Engine, public_url
 from rollbook.core.errors import ApiError
 from rollbook.core.worker.engines import AILING, Health, Sighting
@@ -39,20 +40,20 @@ _RANKINGS = 4096
 class _Journey:
     def __init__(self, deadline: float, retry: int) -> None:
         self.deadline, self.retry = deadline, retry
-        self.timeout = asyncio.Timeout(deadline)
+        self.limit = TimeLimit(deadline)
         self.reached = False
         self.hurried = False
         """It has left one server for the sake of its deadline."""
         self.moves = 0
 
-    async def __aenter__(self) -> None:
-        await self.timeout.__aenter__()
+    def __enter__(self) -> None:
+        self.limit.__enter__()
         self._token = _journey.set(self)
 
-    async def __aexit__(self, *ending: Any) -> None:
+    def __exit__(self, *ending: Any) -> None:
         _journey.reset(self._token)
         try:
-            await self.timeout.__aexit__(*ending)
+            self.limit.__exit__(*ending)
         except TimeoutError:
             message = "The call reached no model server within 30 s."
             raise ApiError(503, "upstream_unavailable", message) from None
@@ -61,7 +62,7 @@ class _Journey:
 _journey: ContextVar[_Journey | None] = ContextVar("journey", default=None)
 
 
-def reaching_by(deadline: float, retry: int = 0) -> AbstractAsyncContextManager[None]:
+def reaching_by(deadline: float, retry: int = 0) -> AbstractContextManager[None]:
     """Goes around one call's generation. Raises a 503 at `deadline`, unless a server has been sent it.
 
     `retry` is its client's count.
@@ -72,25 +73,16 @@ def reaching_by(deadline: float, retry: int = 0) -> AbstractAsyncContextManager[
 @dataclass(slots=True, eq=False)
 class _Try:
     journey: _Journey | None
-    timeout: asyncio.Timeout
+    limit: TimeLimit
     generates: bool
     began: float
     sent: bool = False
 
     def send(self) -> None:
         self.sent = True
-        if (
-            self.generates
-            and self.journey
-            and not self.journey.reached
-            and not self.journey.timeout.expired()
-        ):
+        if self.generates and self.journey and not self.journey.limit.expired:
             self.journey.reached = True
-            self.journey.timeout.reschedule(None)
-
-    def end(self) -> None:
-        if not self.timeout.expired():
-            self.timeout.reschedule(now())
+            self.journey.limit.lift()
 
 
 class Member:
@@ -159,9 +151,9 @@ class Pool:
     async def exchange(self, url: str, path: bytes, body: bytes | None) -> Answer:
         """Like `Server.exchange`. Raises `Hung` if it was given up for another server."""
         member, timers = self.members[url], []
-        this = _Try(_journey.get(), asyncio.timeout(None), body is not None, now())
+        this = _Try(_journey.get(), TimeLimit(), body is not None, now())
         try:
-            async with this.timeout:
+            with this.limit:
                 member.tries.add(this)
                 timers = self._guard(member, this)
                 answer = await member.server.exchange(path, body, sending=this.send)
@@ -186,7 +178,7 @@ class Pool:
 
     def _guard(self, member: Member, this: _Try) -> list[asyncio.TimerHandle]:
         """A connection proves nothing: it may be old, and a frozen process's kernel still makes new ones."""
-        journey, loop = this.journey, asyncio.get_running_loop()
+        journey = this.journey
         if not journey or journey.reached or journey.hurried or len(self.members) == 1:
             return []
         patience_s = journey.deadline - SECOND_TRY_S - this.began
@@ -197,8 +189,9 @@ class Pool:
             if member.heard < this.began and self._has_other(member):
                 journey.hurried = True
                 member.avoid("did not answer in time for a call that had waited")
-                this.end()
+                this.limit.hasten()
 
+        loop = asyncio.get_running_loop()
         return [
             loop.call_later(PING_AFTER_S, member.ping_unless_heard, this.began),
             loop.call_later(patience_s, leave_unless_heard),
@@ -228,4 +221,4 @@ def _move(this: _Try) -> None:
         if now() - this.began < MOVE_AGAIN_S * (2**journey.moves - 1):
             return
         journey.moves += this.sent
-    this.end()
+    this.limit.hasten()

@@ -77,7 +77,7 @@ class HttpCaller:
     async def generate(self, call: str, basis: bytes | None) -> Draft:
         self._call = call
         self._lap(meters.ADMISSION_WAIT)
-        async with reaching_by(self._deadline, self._retry):
+        with reaching_by(self._deadline, self._retry):
             generation = await self._upstreams.generate(self._rollout, self._chat.for_engine, call, basis)
         self._lap(meters.GENERATION)
         mark = self._chat.mark(generation)

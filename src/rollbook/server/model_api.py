@@ -1,6 +1,5 @@
 """The routes that agents call."""
 
-import asyncio
 import re
 from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
@@ -10,6 +9,7 @@ from typing import Protocol
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from rollbook.adapters.time_limit import TimeLimit
 from rollbook.adapters.upstream import Rejected, Upstreams
 from rollbook.core import limits
 from rollbook.core.errors import ApiError, NotAdmitted, WorkerBehind, ensure
@@ -96,7 +96,7 @@ def add_routes(
                 http.read(seat) if isinstance(http, PlainRequest) else intake.read(http, body_bytes, seat)
             )
             try:
-                async with asyncio.timeout_at(came.reached + timing.INTAKE):
+                with TimeLimit(came.reached + timing.INTAKE):
                     await upstreams.scheduler.for_request(retry=seat.retry, waited_s=now() - came.reached)
                     understood = await understand(kind, text, rollout, seat)
                     del text
