@@ -1,6 +1,6 @@
 # aiohttp against uvloop and httptools
 
-**Chosen: our own client on httptools for model servers, and aiohttp's server for agents.**
+**Chosen: our own client on httptools for model servers, and aiohttp's server for agents.** Plain calls have [since left aiohttp](plain-calls.md) too.
 
 Once the parsing had been cut ([cost-of-a-call.md](cost-of-a-call.md)), a fifth of a worker's samples were in aiohttp:
 about 13% in its client and 7% in its server, with the kernel's share of a send counted in the client's. So we built a
