@@ -63,6 +63,8 @@ the time. [Performance](../docs/performance.md) has the current ones.
 
 - [The baseline](baseline.md)
 - [A worker's cost of a call](cost-of-a-call.md)
+- [A native module for the byte passes](native-module.md)
+- [The cost of a continuation in token-in mode](token-in-cost.md)
 - [aiohttp against uvloop and httptools](http-server.md)
 - [Sharing each step among more calls](sharing-steps.md)
 - [Timed runs](timed-runs.md)

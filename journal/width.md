@@ -33,7 +33,7 @@ engine does the same work.
 | `fastokens` 0.3.5 | 425 ms at first, then 11 | 8 ms | It raised on 3 of 20,000 random texts, which had control characters. The process had 63 threads |
 
 `fastokens` is far faster, but a tool's output that the engine's tokenizer takes must not fail here. With templates, a first call of 256 KB
-went from 348 and 365 ms to 219 and 226 ms, in alternating runs. A continuation stayed at about 60 ms.
+went from 348 and 365 ms to 219 and 226 ms, in alternating runs. A continuation stayed at about 60 ms. [Later work](token-in-cost.md) found the cause of those errors, and took it up.
 
 We had believed that a thread kept tokenising off the event loop. For the families of `renderers` it did not, and one long prompt stopped every call
 on its worker. They now encode a batch of one, which lets go of the GIL. They need offsets, so they take no less CPU.
