@@ -66,6 +66,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [A native module for the byte passes](native-module.md)
 - [The cost of a continuation in token-in mode](token-in-cost.md)
 - [aiohttp against uvloop and httptools](http-server.md)
+- [Serving plain calls without aiohttp](plain-calls.md)
 - [Sharing each step among more calls](sharing-steps.md)
 - [Timed runs](timed-runs.md)
 - [The widest gaps between interfaces](width.md)
