@@ -118,7 +118,14 @@ class Load:
         return "; ".join(parts) + " (p50, p99, max)"
 
 
-async def measure(load: Load, options: argparse.Namespace) -> None:
+async def checkpoint(book: AsyncRollbook, hold_s: float) -> None:
+    await asyncio.sleep(2)
+    async with book.checkpoint("overloaded"):
+        await asyncio.sleep(hold_s)
+    print("A checkpoint was committed.", flush=True)
+
+
+async def measure(load: Load, book: AsyncRollbook, options: argparse.Namespace) -> None:
     await load.begin(options.kb)
     before = load.reading()
     await asyncio.gather(*(load.keep_calling(before[0] + 6) for _ in range(CALLERS)))
@@ -132,13 +139,15 @@ async def measure(load: Load, options: argparse.Namespace) -> None:
 
     async with asyncio.TaskGroup() as group:
         before = load.reading()
+        if options.hold:
+            group.create_task(checkpoint(book, options.hold))
         await load.offer(group, capacity * options.times, options.seconds)
         (kept, kept_per_cpu_s), eased = load.goodput(before), time.time()
         await load.offer(group, capacity * EASY, options.after)
     print(f"Overload  {load.describe(before[0], eased)}")
     print(f"Goodput   {kept / capacity:.0%}, and {kept_per_cpu_s / per_cpu_s:.0%} for a second of CPU")
     refusals = sum(bool(each.error) and before[0] <= each.ended < eased for each in load.tries)
-    if refusals:
+    if refusals > len(load.replies):
         spare_s = (kept / kept_per_cpu_s - kept / per_cpu_s) * (eased - before[0])
         print(f"Refusals  {1000 * spare_s / refusals:.2f} ms of CPU each, and a call {1000 / per_cpu_s:.2f}")
     last = max((each.sent for each in load.tries if each.error or each.took_s > NORMAL_S), default=0)
@@ -151,10 +160,10 @@ async def main(options: argparse.Namespace, directory: Path) -> None:
         await cluster.start()
         url, token = cluster.workers[0], json.loads((directory / "cluster.json").read_text())["token"]
         load = Load(url, token, await cluster.worker_pid(url), options.retries)
-        await measure(load, options)
+        book = AsyncRollbook(cluster.workers[1:], token)
+        await measure(load, book, options)
         await asyncio.sleep(1)
-        calls = AsyncRollbook(cluster.workers[1:], token).calls()
-        if {call.id async for call in calls if call.fate == "delivered"} != load.replies:
+        if {call.id async for call in book.calls() if call.fate == "delivered"} != load.replies:
             raise DrillError("The ledger's delivered calls are not the replies that came.")
         # A call's id has the incarnation of its worker.
         if len({id.split("-")[2] for id in load.replies}) > 1:
@@ -171,6 +180,7 @@ if __name__ == "__main__":
     parser.add_argument("--after", type=float, default=20, help="How long the easy load lasts.")
     parser.add_argument("--burst", type=float, default=10, help="The seconds of work that come within two.")
     parser.add_argument("--retries", type=int, default=2, help="Of a call that gets a 503.")
+    parser.add_argument("--hold", type=float, default=0, help="Pause for this long, early in the overload.")
     parser.add_argument("--kb", type=int, default=128, help="The size of a request.")
     parser.add_argument("--stubs", type=int, default=4, help="The stub's processes.")
     with tempfile.TemporaryDirectory(prefix="rollbook-overload-") as folder:

@@ -87,8 +87,14 @@ def through_a_queue(arrivals):
 
 @pytest.mark.parametrize(
     "arrivals",
-    [[1800] + [0] * 200, [450] * 4 + [10] * 300, [45] * 40 + [8] * 300, [16] * 120 + [5] * 200],
-    ids=["at once", "and each answer brings a call", "over four seconds", "a long ramp"],
+    [
+        [1800] + [0] * 200,
+        [450] * 4 + [10] * 300,
+        [45] * 40 + [8] * 300,
+        [16] * 120 + [5] * 200,
+        [30] * 55 + [0] * 200,
+    ],
+    ids=["at once", "and each answer brings a call", "over four seconds", "a long ramp", "slow to arrive"],
 )
 def test_a_burst_is_never_refused(arrivals):
     refused, waits_s = through_a_queue(arrivals)
@@ -97,7 +103,7 @@ def test_a_burst_is_never_refused(arrivals):
 
 def test_a_standing_queue_is_kept_short_and_leaves_no_trace():
     refused, waits_s = through_a_queue([25] * 600 + [5] * 50 + [1500] + [5] * 100)
-    assert min(waits_s[:600]) > 0 and max(waits_s[200:600]) < 1
+    assert min(waits_s[:600]) > 0 and max(waits_s[250:600]) < 1
     assert not any(refused[601:]) and not waits_s[620]
 
 

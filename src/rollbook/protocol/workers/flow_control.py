@@ -202,5 +202,5 @@ class _Quota:
         """Long generations may hold every ticket while the shard idles."""
         self._opening = False
         if not self.behind:
-            self._resize(len(self._delayed) / 10)
+            self._resize(math.ceil(len(self._delayed) / 10))
         self._open_soon()

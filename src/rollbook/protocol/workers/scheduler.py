@@ -31,10 +31,10 @@ LULL_S = 0.05
 """Nor does it once no held reply has left for this long, since the rest are waiting for somebody else."""
 GROWING_S = 5
 """A queue stands, and is no burst, once it has grown in each of this many seconds,"""
-STANDING_S = 8.0
-"""and holds this much work."""
+STANDING_S = 12.0
+"""and holds this much work. So a burst with less work than the two together is never refused."""
 SHORT_S = 0.5
-"""It is then kept to this much work,"""
+"""A standing queue is kept to this much work,"""
 CALM_S = 2.0
 """until nothing has been refused for this long."""
 
