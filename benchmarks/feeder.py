@@ -64,7 +64,7 @@ def call_ids(rollout: str) -> list[str]:
     return [f"chatcmpl-{random.getrandbits(64):016x}-1-{turn:04x}-{digest}" for turn in range(TURNS)]
 
 
-async def _play(ledger: Ledger, run, rollout: str, turns: int) -> None:
+async def play(ledger: Ledger, run, rollout: str, turns: int) -> None:
     """A rollout that plays all its turns is finished."""
     shard, timeline, stamp = ledger.shard_of(rollout), run.timeline, Stamp(run.epoch)
     for id, turn in zip(call_ids(rollout)[:turns], story(rollout), strict=False):
@@ -88,7 +88,7 @@ async def _feed(config_path, rollouts: dict[str, int]) -> None:
 
         async def agent() -> None:
             for rollout, turns in left:
-                await _play(ledger, run, rollout, turns)
+                await play(ledger, run, rollout, turns)
 
         await asyncio.gather(*(agent() for _ in range(AT_ONCE)))
         following.cancel()

@@ -9,7 +9,7 @@ import gc
 import tempfile
 import time
 from collections import Counter
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 from random import Random
 from types import SimpleNamespace
@@ -36,26 +36,30 @@ WARM_UP_S = 2
 
 
 class Load:
-    def __init__(self, workers: list[Process], gap_s: float, row_bytes: int) -> None:
-        self._row = bytes(row_bytes)
-        self._run = run = workers[0].view.run
-        self._ledgers = [Ledger(each, Incarnation(each.name, run.roster[each.name])) for each in workers]
-        for worker, ledger in zip(workers, self._ledgers, strict=True):
+    def __init__(self, workers: list[Process], gap_s: float, row_bytes: int, turns: int) -> None:
+        self._row, self._turns = bytes(row_bytes), turns
+        self.run = run = workers[0].view.run
+        self.ledgers = [Ledger(each, Incarnation(each.name, run.roster[each.name])) for each in workers]
+        for worker, ledger in zip(workers, self.ledgers, strict=True):
             worker.view.listeners.append(ledger.observe)
             ledger._slack = SimpleNamespace(gap_s=lambda: gap_s)
         self._random = Random()
         self._idle: list[tuple[str, Mark | None, int]] = []
         self.waits_s: list[float] = []
+        self.finished: list[str] = []
+        self.stopping = False
 
     async def offer(self, calls_per_s: float, seconds: float) -> None:
         due = began = time.monotonic()
         async with asyncio.TaskGroup() as group:
-            while (due := due + self._random.expovariate(calls_per_s)) < began + seconds:
+            while (
+                due := due + self._random.expovariate(calls_per_s)
+            ) < began + seconds and not self.stopping:
                 await asyncio.sleep(due - time.monotonic())
                 group.create_task(self._call())
 
     async def _call(self) -> None:
-        random, epoch, ledger = self._random, self._run.epoch, self._random.choice(self._ledgers)
+        random, epoch, ledger = self._random, self.run.epoch, self._random.choice(self.ledgers)
         rollout, quote, turn = self._idle.pop(0) if self._idle else (random.randbytes(8).hex(), None, 0)
         id, mark = f"chatcmpl-{random.randbytes(20).hex()}", Mark(random.randbytes(16), bytes(8), b"")
         steps = (step("user", mark.chain) + step("assistant", mark.chain)) * turn + step("user", mark.chain)
@@ -71,25 +75,31 @@ class Load:
         _, record_s = await ask(commands.Record(rollout, id, draft, Stamp(epoch), told))
         self.waits_s.append(arrival_s + record_s)
         await ask(commands.Settle(rollout, id, TAKEN, "taken"))
-        if turn + 1 < TURNS:
+        if turn + 1 < self._turns:
             self._idle.append((rollout, mark, turn + 1))
         else:
             await ask(commands.Declare(rollout, epoch, ending="finished"))
+            self.finished.append(rollout)
+
+
+def keeper_pids(cluster: LocalCluster) -> list[int]:
+    return [each.pid for each in processes.family(cluster.pid) if each.kind == "keeper"]
 
 
 def spent(cluster: LocalCluster) -> Counter[str]:
     total: Counter[str] = Counter()
-    for keeper in (each for each in processes.family(cluster.pid) if each.kind == "keeper"):
-        for thread in Path(f"/proc/{keeper.pid}/task").iterdir():
+    for pid in keeper_pids(cluster):
+        for thread in Path(f"/proc/{pid}/task").iterdir():
             running_ns, _, switches = map(int, (thread / "schedstat").read_text().split())
             total.update(ms=running_ns / 1e6, switches=switches)
-            if thread.name != str(keeper.pid):
+            if thread.name != str(pid):
                 io = dict(line.split(": ") for line in (thread / "io").read_text().splitlines())
                 total.update(thread_ms=running_ns / 1e6, syncs=int(io["syscw"]) / 2)  # And a wake-up.
     return total
 
 
-async def main(options: argparse.Namespace) -> None:
+@asynccontextmanager
+async def loaded_cluster(gap_s: float, row_bytes: int, turns: int = TURNS):
     async with AsyncExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="rollbook-keepers-")))
         cluster = LocalCluster(directory / "cluster", Settings(hosts=3, workers=1, processes=1))
@@ -102,7 +112,11 @@ async def main(options: argparse.Namespace) -> None:
         for worker in workers:
             await worker.view.refresh()
             stack.callback(worker.crew.spawn(worker.view.follow()).cancel)
-        offered = Load(workers, options.gap_ms / 1000, round(1000 * options.row_kb))
+        yield cluster, Load(workers, gap_s, row_bytes, turns)
+
+
+async def main(options: argparse.Namespace) -> None:
+    async with loaded_cluster(options.gap_ms / 1000, round(1000 * options.row_kb)) as (cluster, offered):
         for rate in options.rates:
             await offered.offer(rate, WARM_UP_S)
             before, offered.waits_s = spent(cluster), []
