@@ -40,6 +40,8 @@ STAGGER = 0.3
 WASTE = 1 / 3
 """The share of the log that may be dead before the rows among it are moved."""
 WASTE_WHEN_CROWDED = 1 / 8
+REST = 3
+"""After moving rows, compaction leaves the keepers to the calls for this many times as long as that took."""
 # A step runs without yielding, so these bound the delay that it causes a call.
 STEP_BYTES = 2**19
 STEP_CALLS = 400
@@ -311,9 +313,23 @@ class Janitor:
         rows = await self._step(lambda decision: upkeep.rows_of(decision.book, ids))
         moves: dict[int, int] = {}
         for batch in batches(rows, lambda row: row.size, STEP_BYTES, STEP_CALLS):
+            began = now()
             copies = await self._step(partial(_attach, await self._log.rows(batch)))
+            await self._give_way(now() - began, sum(row.size for row in batch))
             moves |= {old.entry: new.entry for old, new in zip(batch, copies, strict=True)}
         await self._step(partial(self._shelve, ids, moves=moves))
+
+    async def _give_way(self, took_s: float, moved: int) -> None:
+        """Rest in proportion to a step's time, which grows as soon as any copy's core or disk is short.
+
+        The rest ends once calls have added as much to the log as that step will free, so compaction keeps up.
+        """
+        log, shard = self._log, self._log.book.summary
+        if not self._crowded:
+            waste = log.end - shard.start - shard.live_bytes
+            caught_up = log.end + moved * waste / max(shard.live_bytes, 1)
+            rest_s = REST * (took_s - moved / timing.UPKEEP_BYTES_PER_SECOND)
+            await log.synced.until(lambda: log.end >= caught_up, min(rest_s, timing.UPKEEP))
 
 
 def _only(log: Log, fact: facts.Fact) -> Decision:
