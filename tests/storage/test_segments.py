@@ -2,11 +2,13 @@
 
 import json
 import shutil
+import threading
 from pathlib import Path
 from zlib import crc32
 
 import pytest
 
+from rollbook.adapters import disk
 from rollbook.adapters.disk import Directory
 from rollbook.core import commands, facts
 from rollbook.core.call import Incarnation
@@ -265,3 +267,16 @@ async def test_a_snapshot_that_is_cut_short_gives_way_to_the_log_before_it(tmp_p
     again = await opened(tmp_path / "a")
     assert again.whole and again.book.uncarried and not again.indexed
     assert await listings(again) == LISTINGS
+
+
+async def test_a_write_that_stalls_stops_the_keeper(tmp_path, monkeypatch):
+    file, _ = await Directory(tmp_path).open(0)
+    await file.write(0, b"sound", segment=True)
+    freed = threading.Event()
+    monkeypatch.setattr(disk, "STALL_S", 0)
+    monkeypatch.setattr(disk, "_put", lambda *_: freed.wait())
+    try:
+        with pytest.raises(OSError, match="has not finished a write"):
+            await file.write(5, b"stuck", segment=False)
+    finally:
+        freed.set()

@@ -9,7 +9,7 @@ from contextlib import suppress
 from itertools import groupby, pairwise
 from operator import itemgetter
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from rollbook import paths
 from rollbook.adapters.index import Database, remove_index, uncache
@@ -25,26 +25,31 @@ STALL_S = 20
 _in_thread = Threads("disk").run
 
 
-async def _unless_stalled(work: Callable[..., T], *args: object) -> T:
-    """A keeper that went on answering would count as a copy for ever, and never be rebuilt elsewhere."""
-    done = _in_thread(work, *args)
-    timers: list[asyncio.TimerHandle] = []
-    _watch(done, STALL_S, timers)
-    try:
-        return await done
-    finally:
-        timers[-1].cancel()
+class _Watch:
+    """Fails writes that stall. A keeper that went on answering would count as a copy for ever.
 
-
-def _watch(done: asyncio.Future[T], left_s: int, timers: list[asyncio.TimerHandle]) -> None:
-    """Seconds are counted, so that a freeze of this process is not blamed on the disk.
-
-    As a closure this would refer to itself, and every write would leave garbage for the collector's pauses.
+    Seconds are counted, so that a freeze of this process is not blamed on the disk. One timer serves all.
     """
-    if left_s:
-        timers.append(asyncio.get_running_loop().call_later(1, _watch, done, left_s - 1, timers))
-    else:
-        fail(done, OSError(f"The disk has not finished a write in {STALL_S} s."))
+
+    def __init__(self) -> None:
+        self._seconds = 0
+        self._due: dict[asyncio.Future[Any], int] = {}
+
+    def run(self, work: Callable[..., T], *args: object) -> asyncio.Future[T]:
+        done = _in_thread(work, *args)
+        if not self._due:
+            done.get_loop().call_later(1, self._count)
+        self._due[done] = self._seconds + STALL_S
+        return done
+
+    def _count(self) -> None:
+        self._seconds += 1
+        self._due = {done: due for done, due in self._due.items() if not done.done()}
+        for done, due in self._due.items():
+            if due < self._seconds:
+                fail(done, OSError(f"The disk has not finished a write in {STALL_S} s."))
+        if self._due:
+            asyncio.get_running_loop().call_later(1, self._count)
 
 
 def _put(fd: int, offset: int, data: bytes) -> None:
@@ -81,6 +86,7 @@ class Segments:
 
     def __init__(self, stem: Path) -> None:
         self._stem = stem
+        self._unless_stalled = _Watch().run
         self._starts = sorted(
             int(p.stem.partition(".")[2] or 0) for p in paths.inside(stem.parent, f"{stem.name}.*log")
         )
@@ -119,23 +125,23 @@ class Segments:
 
     async def write(self, start: int, data: bytes, *, segment: bool) -> None:
         if segment:
-            self._last = await _unless_stalled(_Open, self._path(start))
+            self._last = await self._unless_stalled(_Open, self._path(start))
             self._starts.append(start)
         assert self._last
-        await _unless_stalled(_put, self._last.fd, start - self._starts[-1], data)
+        await self._unless_stalled(_put, self._last.fd, start - self._starts[-1], data)
 
     async def mend(self, start: int, data: bytes) -> None:
         """The copy that `data` came from may have had in one file what this one has in several."""
         end = start + len(data)
         for at, until in pairwise([start, *(each for each in self._starts if start < each < end), end]):
             holder = self._holder(at)
-            segment = await _unless_stalled(_Open, self._path(holder))
-            await _unless_stalled(_put, segment.fd, at - holder, data[at - start : until - start])
+            segment = await self._unless_stalled(_Open, self._path(holder))
+            await self._unless_stalled(_put, segment.fd, at - holder, data[at - start : until - start])
 
     async def truncate(self, size: int) -> None:
         while self._starts and self._starts[-1] >= size:
-            await _unless_stalled(self._remove, self._starts.pop())
-        self._last = await _unless_stalled(self._cut, self._starts[-1], size) if self._starts else None
+            await self._unless_stalled(self._remove, self._starts.pop())
+        self._last = await self._unless_stalled(self._cut, self._starts[-1], size) if self._starts else None
 
     def _cut(self, start: int, size: int) -> _Open:
         segment = _Open(self._path(start))
@@ -145,7 +151,7 @@ class Segments:
 
     async def trim(self, start: int) -> None:
         while len(self._starts) > 1 and self._starts[1] <= start:
-            await _unless_stalled(self._remove, self._starts.pop(0))
+            await self._unless_stalled(self._remove, self._starts.pop(0))
 
     def _remove(self, start: int) -> None:
         self._path(start).unlink(missing_ok=True)
