@@ -249,7 +249,7 @@ async def upkeep_says_once_that_damage_holds_it_up(stage):
     file.flips = {}
 
 
-@script(Plant(Replica._append, " or self._truncating.locked()", ""), "other bytes")
+@script(Plant(Replica.append, " or self._truncating.locked()", ""), "other bytes")
 async def an_old_append_arrives_while_a_copy_is_emptied(stage):
     await some_calls(stage, 3)
     name = keeper_name(host := followers(stage)[0])

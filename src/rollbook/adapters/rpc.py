@@ -17,7 +17,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any, cast
 
-from msgspec import DecodeError, msgpack
+from msgspec import DecodeError, Struct, msgpack
 
 from rollbook import tls
 from rollbook.adapters.client_socket import keep_alive
@@ -246,7 +246,7 @@ class _Incoming(_Framed):
 
 
 async def serve_peers(
-    config: Config, process: str, crew: Crew, handle: Callable[[Any], Awaitable[Reply]]
+    config: Config, process: str, crew: Crew, handle: Callable[[Any], Reply | Awaitable[Reply]]
 ) -> asyncio.Server:
     """Whatever `handle` raises stops the process. If it returns a future, that must not fail."""
     prove = partial(_proof, config.token, process)
@@ -265,6 +265,8 @@ async def serve_peers(
             return
         if isinstance(reply, asyncio.Future):
             reply.add_done_callback(lambda done: connection.send(number, _encode(done.result())))
+        elif isinstance(reply, Struct):
+            connection.send(number, _encode(reply))
         else:
             crew.spawn(answer(connection, number, reply))
 

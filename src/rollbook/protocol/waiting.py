@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from rollbook.protocol.ports import Network, Unreachable
 
@@ -22,6 +22,10 @@ def resolve(future: asyncio.Future[None]) -> None:
 def fail(future: asyncio.Future[Any], error: BaseException) -> None:
     if not future.done():
         future.set_exception(error)
+
+
+async def promised(answer: T | Awaitable[T]) -> T:
+    return cast(T, await answer if isinstance(answer, Awaitable) else answer)
 
 
 async def within(seconds: float, answer: asyncio.Future[T]) -> T:

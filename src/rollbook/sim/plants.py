@@ -49,7 +49,7 @@ PLANTS = {
     # Replication
     "send_before_fsync": Plant(Quorum.durable, "self._log.durable if", "self._log.end if"),
     "ack_before_fsync": Plant(
-        Replica._append, "Appended(log.end, log.durable)", "Appended(log.end, log.end)"
+        Replica._appended, "Appended(log.end, log.durable)", "Appended(log.end, log.end)"
     ),
     "one_copy_commit": Plant(
         Quorum._count,

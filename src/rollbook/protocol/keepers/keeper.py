@@ -22,6 +22,7 @@ from rollbook.protocol.keepers.reading import Read
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.keepers.watchdog import Watchdog
 from rollbook.protocol.messages import (
+    Append,
     Ask,
     CallBack,
     CopyState,
@@ -50,7 +51,7 @@ from rollbook.protocol.ports import FULL_PACKET_BYTES, ControlUnavailable, Disk
 from rollbook.protocol.process import Process
 from rollbook.protocol.routes import relay
 from rollbook.protocol.view import ControlWentBack
-from rollbook.protocol.waiting import ask
+from rollbook.protocol.waiting import ask, promised
 
 logger = logging.getLogger(__name__)
 
@@ -176,10 +177,12 @@ class Keeper:
         self._watchdog.observe()
 
     async def handle(self, request: KeeperRequest) -> Reply:
-        return await self.begin(request)
+        return await promised(self.begin(request))
 
-    def begin(self, request: KeeperRequest) -> Awaitable[Reply]:
-        """Like `handle`, but it may act at once, and return a future that needs no task."""
+    def begin(self, request: KeeperRequest) -> Reply | Awaitable[Reply]:
+        """Like `handle`, but it may act at once, and return the reply or a future that needs no task."""
+        if type(request) is Append and self.booted and (replica := self.replicas.get(request.shard)):
+            return replica.append(request)
         if type(request) is Ask and self.booted and (replica := self.replicas.get(request.shard)):
             if request.run:
                 self._process.view.learn(request.run)

@@ -1,6 +1,9 @@
 """A keeper's part in one shard: following its leader, and answering a host that is taking over."""
 
 import asyncio
+import math
+from collections import deque
+from typing import NamedTuple
 
 from rollbook.core.shard.takeover import Standing, Terms, common_prefix
 from rollbook.protocol import timing
@@ -18,7 +21,16 @@ from rollbook.protocol.messages import (
     Reply,
     Survey,
 )
-from rollbook.protocol.waiting import now
+from rollbook.protocol.waiting import now, promised
+
+
+class _Sync(NamedTuple):
+    """An append whose answer waits until the disk has up to `end`, or until `due`."""
+
+    request: Append
+    end: int
+    due: float
+    reply: asyncio.Future[Reply]
 
 
 class Replica:
@@ -42,6 +54,8 @@ class Replica:
         self._following = 0
         """The term whose leader's log this one is a prefix of."""
         self._truncating = asyncio.Lock()
+        self._syncs: deque[_Sync] = deque()
+        self._sync_timer: asyncio.TimerHandle | None = None
 
     @property
     def leading(self) -> Leader | None:
@@ -115,10 +129,15 @@ class Replica:
             return Fetched(await self.log.raw(request.start, request.length))
         if isinstance(request, Follow):
             return await self._follow(request)
+        if isinstance(request, Append):
+            return await promised(self.append(request))
+        return await self._fetch(request) if self._heeds(request) else Declined(self.term)
+
+    def _heeds(self, request: Append | Fetch) -> bool:
         if (request.term, request.boot) != (self.term, self.boot):
-            return Declined(self.term)
+            return False
         self._hear()
-        return await (self._append(request) if isinstance(request, Append) else self._fetch(request))
+        return True
 
     async def _follow(self, request: Follow) -> Reply:
         self.fence(request.term)
@@ -127,18 +146,40 @@ class Replica:
         self._following, self.heard, self.following_since, self.stalled = request.term, now(), None, None
         return await self.standing()
 
-    async def _append(self, request: Append) -> Reply:
+    def append(self, request: Append) -> Reply | asyncio.Future[Reply]:
+        """It comes for every round and heartbeat, so it gets no task or timer of its own."""
         log = self.log
         # A leader that has trimmed past this copy empties it, and its earlier appends may still arrive.
-        if self._following != request.term or self._truncating.locked():
+        if not self._heeds(request) or self._following != request.term or self._truncating.locked():
             return Declined(self.term)
         self._yielded = request.term if request.yields else 0
         if not log.backlogged:
             log.append_copy(request.start, request.data, first=request.first)
         end = log.end if request.sync else 0
-        if log.durable < end:
-            log.flush()
-            await log.synced.until(lambda: log.durable >= end, timing.SYNC_REPLY)
+        if log.durable >= end:
+            return self._appended(request, end)
+        log.flush()
+        log.on_sync, reply = self._answer_syncs, asyncio.get_running_loop().create_future()
+        self._syncs.append(_Sync(request, end, now() + timing.SYNC_REPLY, reply))
+        self._sync_timer = self._sync_timer or reply.get_loop().call_later(
+            timing.SYNC_REPLY, self._time_syncs
+        )
+        return reply
+
+    def _answer_syncs(self, moment: float = -math.inf) -> None:
+        syncs = self._syncs
+        while syncs and (syncs[0].end <= self.log.durable or syncs[0].due <= moment):
+            request, end, _, reply = syncs.popleft()
+            if not reply.done():
+                reply.set_result(self._appended(request, end))
+
+    def _time_syncs(self) -> None:
+        self._answer_syncs(now() + 0.001)  # Loops round timers to the millisecond.
+        loop = asyncio.get_running_loop()
+        self._sync_timer = loop.call_at(self._syncs[0].due, self._time_syncs) if self._syncs else None
+
+    def _appended(self, request: Append, end: int) -> Reply:
+        log = self.log
         if self.term != request.term:
             return Declined(self.term)
         self.heard = now()
