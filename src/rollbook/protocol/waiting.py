@@ -14,6 +14,12 @@ def now() -> float:
     return asyncio.get_running_loop().time()
 
 
+def until_tick(period_s: float) -> float:
+    """The time to the clock's next multiple of the period, so that a process wakes once for many chores."""
+    least = period_s / 4
+    return least + -(now() + least) % period_s
+
+
 def resolve(future: asyncio.Future[None]) -> None:
     if not future.done():
         future.set_result(None)

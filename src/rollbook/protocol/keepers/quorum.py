@@ -20,9 +20,10 @@ from rollbook.protocol.keepers.beat import Beat
 from rollbook.protocol.keepers.log import Log, Unreadable
 from rollbook.protocol.messages import Append, Appended, Declined, Follow, NotLeader, Reply
 from rollbook.protocol.pace import Pacer
+from rollbook.protocol.ports import Unreachable
 from rollbook.protocol.process import Process
 from rollbook.protocol.trouble import Trouble
-from rollbook.protocol.waiting import Signal, ask, now
+from rollbook.protocol.waiting import Signal, fail, now, until_tick
 
 logger = logging.getLogger(__name__)
 
@@ -43,12 +44,6 @@ class _Follower:
     due: Signal = field(default_factory=Signal)
 
 
-def _until_heartbeat() -> float:
-    """All of a keeper's heartbeats leave together, so that each peer wakes once for them."""
-    least = timing.HEARTBEAT / 4
-    return least + -(now() + least) % timing.HEARTBEAT
-
-
 class Quorum:
     def __init__(self, process: Process, shard: int, term: int, log: Log) -> None:
         self._process = process
@@ -67,7 +62,24 @@ class Quorum:
         self._hedged = 0
         """Up to here, every follower is prompt."""
         self._unreadable = Trouble(logger, f"Reading shard {shard} for a follower")
+        self._deadlines: dict[asyncio.Future[Reply], float] = {}
         log.on_sync, log.unsent = self._count, self._ends
+        self._tick()
+
+    def _tick(self) -> None:
+        """One timer sends the heartbeats and ends late requests, so that a round needs none of its own.
+
+        All of a keeper's heartbeats leave together, so that each peer wakes once for them.
+        """
+        moment = now()
+        for answer, deadline in self._deadlines.items():
+            if deadline <= moment:
+                fail(answer, Unreachable("no answer in time"))
+        for follower in self._followers.values():
+            if moment - follower.heard >= timing.HEARTBEAT / 4:
+                follower.due.fire()
+        if self._deadlines or not self.deposed:
+            asyncio.get_running_loop().call_later(until_tick(timing.HEARTBEAT), self._tick)
 
     def _ends(self) -> list[int]:
         return [] if self.deposed else [follower.end for follower in self._followers.values()]
@@ -124,9 +136,8 @@ class Quorum:
 
     def _match_followers(self) -> None:
         placement, host = self.placement, self._process.host
-        self._followers = {
-            peer: known for peer, known in self._followers.items() if peer in placement.members
-        }
+        for peer in [peer for peer in self._followers if peer not in placement.members]:
+            self._followers.pop(peer).due.fire()
         for peer in placement.members:
             if peer != host and peer not in self._followers:
                 self._followers[peer] = _Follower(heard=now())
@@ -250,8 +261,8 @@ class Quorum:
             if sync:
                 follower.sync_s += (min(follower.heard - sent, timing.HEARTBEAT) - follower.sync_s) / 8
             self._count(host)
-            if start >= end and not self._is_due(host, follower):
-                await follower.due.wait(_until_heartbeat())
+            if start >= end and self._feeds(host, follower) and not self._is_due(host, follower):
+                await follower.due.wait()
 
     def _feeds(self, host: str, follower: _Follower) -> bool:
         return not self.deposed and self._followers.get(host) is follower
@@ -259,9 +270,14 @@ class Quorum:
     async def _tell(self, host: str, message: Follow | Append) -> Reply | None:
         size = len(message.data) if isinstance(message, Append) else 0
         transfer = timing.CROWDING * size / timing.BYTES_PER_SECOND
-        reply: Reply | None = await ask(
-            self._process.network, keeper_name(host), message, timing.PEER + transfer
-        )
+        answer: asyncio.Future[Reply] = self._process.network.call(keeper_name(host), message)
+        self._deadlines[answer] = now() + timing.PEER + transfer
+        try:
+            reply = await answer
+        except Unreachable:
+            return None
+        finally:
+            del self._deadlines[answer]
         # A copy that is being removed fences itself, and its term then says nothing of a new leader.
         stays = host in self.placement.members and (host, self.placement.serial) != self.dropping
         if isinstance(reply, Declined) and reply.term > self.term and stays:
