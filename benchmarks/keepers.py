@@ -99,10 +99,10 @@ def spent(cluster: LocalCluster) -> Counter[str]:
 
 
 @asynccontextmanager
-async def loaded_cluster(gap_s: float, row_bytes: int, turns: int = TURNS):
+async def loaded_cluster(gap_s: float, row_bytes: int, turns: int = TURNS, watched: int = 1):
     async with AsyncExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="rollbook-keepers-")))
-        cluster = LocalCluster(directory / "cluster", Settings(hosts=3, workers=1, processes=1))
+        cluster = LocalCluster(directory / "cluster", Settings(hosts=3, workers=watched, processes=1))
         stack.push_async_callback(cluster.stop)
         await cluster.start()
         config = load(cluster.directory / CONFIG_NAME)
@@ -116,7 +116,8 @@ async def loaded_cluster(gap_s: float, row_bytes: int, turns: int = TURNS):
 
 
 async def main(options: argparse.Namespace) -> None:
-    async with loaded_cluster(options.gap_ms / 1000, round(1000 * options.row_kb)) as (cluster, offered):
+    gap_s, row_bytes = options.gap_ms / 1000, round(1000 * options.row_kb)
+    async with loaded_cluster(gap_s, row_bytes, watched=options.workers) as (cluster, offered):
         for rate in options.rates:
             await offered.offer(rate, WARM_UP_S)
             before, offered.waits_s = spent(cluster), []
@@ -137,5 +138,6 @@ if __name__ == "__main__":
     parser.add_argument("--seconds", type=float, default=6, help="how long each is timed")
     parser.add_argument("--gap-ms", type=float, default=0, help="what the workers allow; 50 if saturated")
     parser.add_argument("--row-kb", type=float, default=9, help="a first call's row has its whole history")
+    parser.add_argument("--workers", type=int, default=1, help="on each host. The keepers watch them all")
     gc.disable()  # Its pauses here would count as the keepers'.
     uvloop.run(main(parser.parse_args()))

@@ -51,7 +51,7 @@ from rollbook.protocol.ports import FULL_PACKET_BYTES, ControlUnavailable, Disk
 from rollbook.protocol.process import Process
 from rollbook.protocol.routes import relay
 from rollbook.protocol.view import ControlWentBack
-from rollbook.protocol.waiting import ask, promised
+from rollbook.protocol.waiting import ask, promised, until_tick
 
 logger = logging.getLogger(__name__)
 
@@ -101,7 +101,7 @@ class Keeper:
     async def _scrub(self) -> None:
         """Damage that nobody read would wait until the other copies were damaged too."""
         for turn in itertools.count():
-            await asyncio.sleep(timing.SCRUB)
+            await asyncio.sleep(until_tick(timing.SCRUB))
             if replicas := list(self.replicas.values()):
                 await replicas[turn % len(replicas)].log.scrub()
 

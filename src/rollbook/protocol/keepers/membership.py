@@ -24,6 +24,7 @@ from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
 from rollbook.protocol.trouble import Trouble
+from rollbook.protocol.waiting import until_tick
 
 logger = logging.getLogger(__name__)
 
@@ -49,7 +50,7 @@ async def tend_copies(process: Process, leader: Leader, rebuild_after_s: float) 
                 await process.view.refresh()
                 await _step(tending)
         tending.lately = leader.confirmed
-        await asyncio.sleep(2 * timing.HEARTBEAT if leader.placement.floor else 0.01)
+        await asyncio.sleep(until_tick(2 * timing.HEARTBEAT) if leader.placement.floor else 0.01)
 
 
 async def _step(tending: _Tending) -> None:

@@ -12,7 +12,7 @@ from rollbook.protocol.messages import Alive, Ping, Relay
 from rollbook.protocol.ports import ControlUnavailable, Unreachable
 from rollbook.protocol.process import Process
 from rollbook.protocol.trouble import Trouble
-from rollbook.protocol.waiting import ask, every, now, within
+from rollbook.protocol.waiting import ask, every, now, until_tick, within
 
 logger = logging.getLogger(__name__)
 
@@ -74,8 +74,9 @@ class Watchdog:
                     await self._evict(target, "was cut off")
             elif (silent or (refused and misses >= 2)) and await self._others_agree(target):
                 await self._evict(target, "died" if refused else "went silent")
-            urgent = misses or host_of(target.worker) == self._process.host
-            await asyncio.sleep(timing.PING * (1 if urgent else max(1, len(self._watched) / _AT_FULL_RATE)))
+            own = host_of(target.worker) == self._process.host
+            period_s = timing.PING * (1 if own else max(1, len(self._watched) / _AT_FULL_RATE))
+            await asyncio.sleep(timing.PING if misses else until_tick(period_s))
 
     async def _ping(self, target: Incarnation) -> _Sign:
         try:
