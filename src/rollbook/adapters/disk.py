@@ -23,6 +23,8 @@ T = TypeVar("T")
 STALL_S = 20
 
 _in_thread = Threads("disk").run
+_in_turn = Threads("index", most=1).run
+"""Writing an index takes the interpreter's lock for each key. Several at once would crowd out the calls."""
 
 
 class _Watch:
@@ -164,7 +166,7 @@ class IndexFile:
         self.get, self.scan = self._database.get, self._database.scan
 
     async def write(self, changes: Changes) -> None:
-        await _in_thread(self._database.write, changes)
+        await _in_turn(self._database.write, changes)
 
     async def clear(self) -> None:
         await _in_thread(self._database.clear)
