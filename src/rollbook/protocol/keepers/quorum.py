@@ -153,8 +153,10 @@ class Quorum:
         self._synced.push_by(due)
 
     async def confirmation(self) -> None:
-        """Returns once the entry that was just appended is confirmed."""
-        if isinstance(await self._once_confirmed(Done()), NotLeader):
+        """Returns once all that has been appended is confirmed."""
+        if self.deposed or (
+            self.confirmed < self._log.end and isinstance(await self._once_confirmed(Done()), NotLeader)
+        ):
             raise Deposed
 
     def _once_confirmed(
