@@ -38,7 +38,7 @@ The 68 is out of line, and is probably a moment when the core had no busy neighb
   training step would come back to requests that had timed out.
 - **A request is sized by the bytes of the last round's arrays,** because routed experts make a rollout tens of times larger. With 4, 8 and 14 MiB the rates were
   8,245 to 9,561, 10,043 to 12,157 and 9,711 to 12,594. Four requests abreast gave 7,891 to 10,730, and sixteen 9,532 to 11,286.
-- **The worker gives way each millisecond,** and after each sample. Its longest turn of building took 1.3 to 1.6 ms of CPU. Giving way after every call made that 0.9 ms, at a like
+- **The worker gives way each millisecond,** and after each sample. Its longest turn of building took 1.3 to 1.6 ms of CPU. Giving way after every call made that 0.9 ms, at a slightly higher
   cost, but took ten times as many turns of the loop, and on a busy worker each of those waits for other work. One very long call or sample is still one turn.
 
 We expected the workers to be all of the cluster's cost, but the keepers spend nearly as much. About 20 µs of theirs is idling. By profile, the rest is spread over a

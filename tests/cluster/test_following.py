@@ -99,7 +99,7 @@ def test_a_rollouts_url_is_on_the_host_that_leads_its_shard(own_scene):
 
 
 def test_answers_that_stop_early_keep_the_feeds_order(scene, monkeypatch):
-    monkeypatch.setattr(follow, "ABREAST", 3)
+    monkeypatch.setattr(follow, "AT_ONCE", 4)
     book, read = Rollbook.from_dir(scene.cluster.dir), follow.Feed._read
     cursor = caught_up(scene, book)
     finished(scene, 20)
