@@ -56,8 +56,8 @@ class Frame(Struct, gc=False):
 
 def encode(term: int, position: int, confirmed: int, facts: list[Fact], row: bytes = b"") -> bytes:
     packed = _encode_facts(facts)
-    checked = _FIELDS.pack(FORMAT, term, position, confirmed, len(row), len(packed)) + row + packed
-    return _PREFIX.pack(MAGIC, crc32(checked)) + checked
+    fields = _FIELDS.pack(FORMAT, term, position, confirmed, len(row), len(packed))
+    return b"".join((_PREFIX.pack(MAGIC, crc32(packed, crc32(row, crc32(fields)))), fields, row, packed))
 
 
 def decode(data: memoryview, offset: int, position: int) -> Frame:
@@ -79,7 +79,7 @@ def decode(data: memoryview, offset: int, position: int) -> Frame:
     return Frame(term, start, start + end - offset, confirmed, data[packed:end], data[rows:packed])
 
 
-def reach(data: bytearray, offset: int, size: int) -> int:
+def reach(data: bytes, offset: int, size: int) -> int:
     """Where the frames that begin in `data[offset : offset + size]` end. They must be whole and sound."""
     if len(data) <= (goal := offset + size):
         return len(data)

@@ -31,6 +31,7 @@ from rollbook.core.shard.frames import BadFrame, Frame
 from rollbook.core.shard.shelf import Shelf
 from rollbook.core.shard.takeover import Terms
 from rollbook.protocol.keepers.reading import Read, confirmed_beyond, read_frames
+from rollbook.protocol.keepers.tail import Tail
 from rollbook.protocol.ports import IndexFile, LogFile
 from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.waiting import Crew, Signal
@@ -116,7 +117,7 @@ class Log:
         self.durable = 0
         """The end of what is on this disk. A leader's `confirmed` is the end of what is on a quorum."""
         self._flushed = 0
-        self._tail = bytearray()
+        self._tail = Tail()
         self._confirmed = 0
         """The most that any frame says is confirmed."""
         self._vouched = 0
@@ -234,8 +235,8 @@ class Log:
     def append_own(self, term: int, confirmed: int, inside: list[facts.Fact], rows: bytes) -> None:
         """Add an entry whose facts are in the book already."""
         frame = frames.encode(term, self.end, confirmed, inside, rows)
+        self._tail.add(self.end, frame)
         self._extend(term, self.end + len(frame), confirmed, inside)
-        self._tail += frame
 
     def append_copy(self, start: int, data: bytes, *, first: bool = False) -> None:
         """Add what is new of another copy's frames from `start`. A gap or a bad frame adds nothing.
@@ -253,7 +254,7 @@ class Log:
             return
         if empty:
             self.durable = start
-        self._tail += memoryview(data)[: self.end - start]
+        self._tail.add(start, data[: self.end - start])
 
     def flush(self) -> None:
         """Start to make all that has been added durable."""
@@ -270,10 +271,12 @@ class Log:
             at = bisect_right(self.segments, start)
             end = self.segments[at] if at < len(self.segments) else self.end
             vouched = self._confirmed if end == self.end else self._vouched
-            await self._file.write(start, self._from_tail(start, end), segment=self.segments[at - 1] == start)
+            await self._file.write(
+                start, self._tail.between(start, end), segment=self.segments[at - 1] == start
+            )
             self.durable, self._vouched = end, vouched
             kept = max([TAIL_BYTES, *(end - at for at in self.unsent() if end - at <= LONGEST_TAIL_BYTES)])
-            del self._tail[: max(0, len(self._tail) - (self.end - end) - kept)]
+            self._tail.drop_before(end - kept)
             if self.on_sync:
                 self.on_sync()
             if self._step_due and not self._settling:
@@ -325,21 +328,13 @@ class Log:
 
     # Reading
 
-    def _in_tail(self, position: int) -> bool:
-        return position >= self.end - len(self._tail)
-
-    def _from_tail(self, start: int, end: int) -> bytes:
-        first = self.end - len(self._tail)
-        return bytes(memoryview(self._tail)[start - first : end - first])
-
     async def read(self, start: int) -> bytes:
         """Some whole frames from `start`, or none at the end of the log. Raises `Unreadable`."""
         if start < self.first:
             raise Unreadable(f"The log no longer has position {start}.")
-        if not self._in_tail(start):
-            return await self.check(start)
-        first = self.end - len(self._tail)
-        return self._from_tail(start, first + frames.reach(self._tail, start - first, SENT_BYTES))
+        if start >= self.end:
+            return b""
+        return self._tail.frames_from(start, SENT_BYTES) if self._tail.has(start) else await self.check(start)
 
     async def check(self, start: int) -> bytes:
         """The same, but from the file, and only up to `durable`."""
@@ -385,7 +380,9 @@ class Log:
         truncations = self._truncations
         spans = {each: (each.entry + frames.HEADER_SIZE, each.size) for each in wanted}
         found = {
-            each: self._from_tail(at, at + size) for each, (at, size) in spans.items() if self._in_tail(at)
+            each: self._tail.between(at, at + size)
+            for each, (at, size) in spans.items()
+            if self._tail.has(at)
         }
         if stored := [each for each in spans if each not in found]:
             for each, row in zip(stored, await self._file.read_all([spans[s] for s in stored]), strict=True):
