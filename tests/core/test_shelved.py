@@ -201,3 +201,16 @@ def test_reading_a_loaded_checkpoint_does_not_hide_a_deletion_from_its_restore()
     assert calls_in(story, loaded) == 0
     story.decide(lambda decision: decision.add(facts.Restored(2, story.epoch, -1, own.epoch, own.timeline)))
     assert ask_after(story, "r", None) == "rollout_ended"
+
+
+def test_a_load_does_not_hide_from_a_save_that_a_block_lost_its_rollouts():
+    story = finished(2)
+    saved = story.checkpoint()
+    story.shelve()
+    story.ask(commands.Delete("r", story.epoch, decided=story.epoch))
+    after = story.checkpoint()
+    story.decide(lambda decision: decision.add(facts.Released(saved.timeline, saved.epoch)))
+    look_again(story, "r")
+    assert story.ask(commands.ListBlocks(after, saved.epoch)).changed == {}
+    story.decide(lambda decision: decision.add(facts.Imported(-1, [facts.SavedRollout("s", None, [])])))
+    assert story.ask(commands.ListBlocks(after, saved.epoch)).changed == {0: True}

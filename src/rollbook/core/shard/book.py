@@ -207,7 +207,10 @@ class Book(Lookup):
         self.shelf.replace(fact.card, None, position)
 
     def _block(self, number: int) -> Block:
-        return self.summary.blocks.setdefault(number // summary.BLOCK_ROLLOUTS, Block())
+        blocks, (at, earlier) = self.summary.blocks, divmod(number, summary.BLOCK_ROLLOUTS)
+        if at not in blocks:  # If it had earlier rollouts they are forgotten, but a save may still have them.
+            blocks[at] = Block(changed_in=self.summary.open_epoch if earlier else 0)
+        return blocks[at]
 
     def _touch(self, id: str, position: int) -> Rollout:
         rollout = self.rollouts.get(id)
