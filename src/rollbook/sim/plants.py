@@ -125,7 +125,9 @@ PLANTS = {
         repeats.find_repeat, "if call.listed and", "if call.listed and call.state is not OWED and"
     ),
     "restore_keeps_later_calls": Plant(
-        Branch.restored, "self.kept_in(epoch)", "[c for c in self.calls.values() if c.state is DELIVERED]"
+        Branch.restored,
+        "return Branch(copies,",
+        "return Branch({id: c for id, c in self.calls.items() if c.state is DELIVERED} | copies,",
     ),
     "parent_guessed": Plant(Decision._parent, "if len(present) > 1:", "if False:"),
     "discarded_calls_forgotten": Plant(Lookup.echoes, "return known is not None and", "return False and"),
