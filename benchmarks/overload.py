@@ -129,8 +129,8 @@ async def measure(load: Load, book: AsyncRollbook, options: argparse.Namespace) 
     await load.begin(options.kb)
     before = load.reading()
     await asyncio.gather(*(load.keep_calling(before[0] + 6) for _ in range(CALLERS)))
-    capacity, per_cpu_s = load.goodput(before)
-    print(f"Capacity  {capacity:.0f} calls/s, and {per_cpu_s:.0f} for a second of CPU", flush=True)
+    served, capacity = load.goodput(before)  # By its CPU, since these callers may not keep it busy.
+    print(f"Capacity  {capacity:.0f} calls/s on a whole core, from {served:.0f} calls/s", flush=True)
 
     began = time.time()
     async with asyncio.TaskGroup() as group:
@@ -145,11 +145,11 @@ async def measure(load: Load, book: AsyncRollbook, options: argparse.Namespace) 
         (kept, kept_per_cpu_s), eased = load.goodput(before), time.time()
         await load.offer(group, capacity * EASY, options.after)
     print(f"Overload  {load.describe(before[0], eased)}")
-    print(f"Goodput   {kept / capacity:.0%}, and {kept_per_cpu_s / per_cpu_s:.0%} for a second of CPU")
+    print(f"Goodput   {kept / capacity:.0%}, and {kept_per_cpu_s / capacity:.0%} for a second of CPU")
     refusals = sum(bool(each.error) and before[0] <= each.ended < eased for each in load.tries)
     if refusals > len(load.replies):
-        spare_s = (kept / kept_per_cpu_s - kept / per_cpu_s) * (eased - before[0])
-        print(f"Refusals  {1000 * spare_s / refusals:.2f} ms of CPU each, and a call {1000 / per_cpu_s:.2f}")
+        spare_s = (kept / kept_per_cpu_s - kept / capacity) * (eased - before[0])
+        print(f"Refusals  {1000 * spare_s / refusals:.2f} ms of CPU each, and a call {1000 / capacity:.2f}")
     last = max((each.sent for each in load.tries if each.error or each.took_s > NORMAL_S), default=0)
     print(f"Recovery  {max(0, last - eased):.1f} s, of {options.after:g} watched")
 
