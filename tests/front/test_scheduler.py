@@ -101,6 +101,17 @@ def test_a_burst_is_never_refused(arrivals):
     assert max(waits_s) > 7 and not any(refused)
 
 
+@pytest.mark.parametrize(("requests", "replies"), [(200, 400), (40, 0)])
+def test_requests_that_wait_behind_a_crowds_replies_or_other_work_are_not_refused(requests, replies):
+    backlog = Backlog()
+    for second in range(15):
+        assert backlog.admits(second, second * requests)
+        for _ in range(requests):
+            backlog.joined()
+        for _ in range(replies):
+            backlog.replied()
+
+
 def test_a_standing_queue_is_kept_short_and_leaves_no_trace():
     refused, waits_s = through_a_queue([25] * 600 + [5] * 50 + [1500] + [5] * 100)
     assert min(waits_s[:600]) > 0 and max(waits_s[250:600]) < 1
@@ -112,12 +123,12 @@ async def test_once_the_queue_stands_only_those_who_have_waited_long_keep_their_
     shared = Scheduler(lambda: moment)
     while shared.admits():
         shared.reopen([asyncio.get_running_loop().create_future()], [])  # So that none is served.
-        waiting += [asyncio.create_task(shared.for_request(retry=False)) for _ in range(20)]
+        waiting += [asyncio.create_task(shared.for_request(retry=False)) for _ in range(200)]
         await pass_turns(1)
         moment += 1
     assert moment == scheduler.GROWING_S
     ended = await asyncio.gather(*waiting, return_exceptions=True)
-    assert not any(ended[:-20]) and {each.code for each in ended[-20:]} == {"worker_busy"}
+    assert not any(ended[:-200]) and {each.code for each in ended[-200:]} == {"worker_busy"}
 
 
 @pytest.mark.parametrize("plain", [True, False])

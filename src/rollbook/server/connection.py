@@ -84,6 +84,7 @@ class Connection(asyncio.Protocol):
                 return self._hand_over().data_received(bytes(data))
             self._request, data = PlainRequest(head, self.transport), memoryview(data)[head.size :]
             if isinstance(handler, Refusal):
+                self._arrival = arrival.begin(self.transport, None)  # Or its wait would count for the next.
                 self._refuse(handler, keep_alive=head.keep_alive)
                 self._linger(self._request)
             else:
@@ -142,7 +143,7 @@ class Connection(asyncio.Protocol):
             return self.transport.close()
         if self._request:
             self._closes_at = self._loop.time() + IDLE_S
-        self._request = None
+        self._request = self._arrival = None
         if self._writable:
             self.transport.resume_reading()
             if later := self._later:

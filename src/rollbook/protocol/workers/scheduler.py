@@ -32,7 +32,9 @@ LULL_S = 0.05
 GROWING_S = 5
 """A queue stands, and is no burst, once it has grown in each of this many seconds,"""
 STANDING_S = 12.0
-"""and holds this much work. So a burst with less work than the two together is never refused."""
+"""and holds this much work,"""
+STANDING_REQUESTS = 1000
+"""and this many requests, since a worker that is busy with other work for a while seems to serve none."""
 SHORT_S = 0.5
 """A standing queue is kept to this much work,"""
 CALM_S = 2.0
@@ -50,7 +52,7 @@ class Backlog:
 
     def __init__(self) -> None:
         self._second = self._refused = -math.inf
-        self._joined = self._served = 0
+        self._joined = self._served = self._replies = 0
         self._growing = 0
         self._per_s = 0.0
 
@@ -60,18 +62,23 @@ class Backlog:
     def served(self) -> None:
         self._served += 1
 
+    def replied(self) -> None:
+        """A crowd's replies come together and go first, so they may be all the progress for seconds."""
+        self._replies += 1
+
     def stands(self, moment: float) -> bool:
         return moment < self._refused + CALM_S
 
     def admits(self, moment: float, waiting: int) -> bool:
         """Whether one more may join those `waiting`."""
         if (span_s := moment - self._second) >= 1:
-            grew = span_s < STANDING_S and self._joined > 1.1 * self._served
+            calls = max(self._served, self._replies)
+            grew = span_s < STANDING_S and self._joined > 1.1 * calls
             self._growing = self._growing + 1 if grew else 0
-            self._per_s = (self._per_s + self._served / span_s) / 2
-            self._second, self._joined, self._served = moment, 0, 0
+            self._per_s = (self._per_s + calls / span_s) / 2
+            self._second, self._joined, self._served, self._replies = moment, 0, 0, 0
         stands = self.stands(moment)
-        if not stands and self._growing < GROWING_S:
+        if not stands and (self._growing < GROWING_S or waiting < STANDING_REQUESTS):
             return True
         if waiting <= max((SHORT_S if stands else STANDING_S) * self._per_s, MOST_PER_TURN):
             return True
@@ -134,6 +141,7 @@ class Scheduler:
     async def for_reply(self) -> None:
         if self._is_full():
             await self._wait(self._replies, self._clock())
+        self._backlog.replied()
 
     def admits(self) -> bool:
         """Asked once for each request, before its body is read, since a refusal must cost little."""
