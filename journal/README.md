@@ -24,6 +24,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [410s that never expire](graves.md)
 - [What the keepers spend on a call](keeper-cost.md)
 - [Overload](overload.md)
+- [One scheduler, and a window for each shard](flow-control.md)
 - [The control store](control-store.md)
 - [Where a checkpoint's metadata goes](checkpoint-metadata.md)
 - [How long a failover takes](failover-times.md)

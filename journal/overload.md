@@ -32,7 +32,9 @@ In the first, replies stopped altogether for two spans of 4 s. In the second the
 **Workers.** An event loop runs all that is ready before it reads again, so 500 requests made one turn last for seconds. A ping's answer
 was thrown away after 1 s, so the worker was evicted, all its calls failed, and they came back as a new crowd.
 
-## What holds it now
+## What held it
+
+The workers' part has since been [rebuilt](flow-control.md).
 
 | Where | Rule |
 | --- | --- |

@@ -1,0 +1,98 @@
+# One scheduler, and a window for each shard
+
+The [first work on overload](overload.md) added a mechanism for each symptom. Three faults were left. At a reopening, new requests starved the
+calls that had queued in the pause. An overload was refused only after 12 or 20 s, so it outlasted its cause. And a worker's share of a shard was
+fixed, however few workers used that shard.
+
+**The figures are from a 32-core virtual machine that others kept at a load of 17 to 70,** with Python 3.11, or from the simulator where they say so.
+
+## The queue goes first
+
+`workers/scheduler.py` (`a629659`) parses nothing until a reopening's queue has started and its held replies are written. That lasts 1 s at most, and
+lapses while no held reply has left for 50 ms, so that one silent client does not stop a worker.
+
+Old and new ran at the same moment, three times, as `benchmarks/steps.py run DIR today --hosts 3 --workers 1 --rollouts 2000 --restores 0 --hold 8
+--play 5 --checkpoints 3 --warm 10 --processes 3`. All six runs passed the drill's checks.
+
+| ms | Before | After |
+| --- | --- | --- |
+| Stall, median of three | 1,272, 2,006, 2,316 | 891, 1,880, 1,620 |
+| Stall, worst | 2,152, 2,763, 3,267 | 1,617, 2,006, 2,332 |
+| Worst stall with the stub's backlog | 2,558, 4,298, 3,579 | 2,190, 3,680, 3,614 |
+| The last queued call leaves, from the commit's start | 850, 913, 1,237 | 456, 636, 725 |
+| The commit | 459, 433, 450 | 394, 520, 875 |
+| Calls sent just after the reopening: added p99 | 660, 664, 974 | 899, 1,266, 1,547 |
+| The same, at most | 839, 822, 1,403 | 960, 1,393, 2,319 |
+
+So the worst stall fell by over a quarter, and the wait moved to the new calls. The stall is now little more than the prepare and the commit.
+
+**Nothing more was moved into the hold.** A reopening with 300 held and 300 queued calls took 122 to 156 ms of a worker's CPU. By a profile, which
+overstates Python beside system calls, about a fifth is requests to shards, a fifth is starting the engines' requests and an eighth is writing replies.
+The writes cannot come earlier. Nor can a permission, since a held reply would then be in doubt if its worker died in the pause. Batches for each shard
+could save only part of the first fifth, at most about 25 ms, which these runs could not resolve. They were not built.
+
+## A standing queue and a burst
+
+A burst must get no 503, and may take longer to drain than anyone should wait in an overload. So the length of a wait cannot tell them apart.
+Growth can: an agent sends nothing more until it is answered, so a burst stops growing once every agent is in it. A queue stands when it has grown in
+each of five seconds, and holds 12 s of work and 1,000 requests. New calls are then refused on their head, and those that have waited long are still served.
+
+`benchmarks/overload.py` gives one worker requests of 128 KB, with two retries for each 503. Goodput is for a second of the worker's CPU, beside the same
+figure from 128 callers. Every run that ended found each reply in the ledger, and no eviction.
+
+| Code | Overload | Goodput | Refused in, at most | Back to normal |
+| --- | --- | --- | --- | --- |
+| Before | 20 s* | 65%, ran out of sockets, 47% | 20.1 s, 20.3 s | 21 s, 36 s |
+| After, beside those, standing at 8 s of work | 20 s* | 76%, 62%, 64% | 1.6 s | 2.5 s, 13.6 s, 3.4 s |
+| After (`a9b5c4c`) | 60 s* | 83% | 1.6 s | 2.0 s |
+| The same with a pause of 8 s | 50 s* | 81% | 1.6 s | 2.5 s |
+| The same with no retries | 60 s* | 96% | 1.6 s | 0.1 s |
+| The same beside a drill and the next row | 60 s | 47% | 1.6 s | 9.2 s |
+| The same with no retries | 60 s | 61% | 1.7 s | 1.4 s |
+| After (`1484a2d`) | 60 s | 65% | 1.6 s | 4.6 s |
+
+\* These took 2.5 times what the 128 callers got, which was only 1.7 to 2.4 times what a whole core serves. The others took 2.5 times the latter.
+
+A call is normal if its first try is served in 0.5 s, so one slow call sets the last column. Bursts of up to 10 s of work got no 503 in any run.
+
+**The aim of keeping 90% was missed.** In the last run there were 8.4 refusals for each reply, at 0.08 ms each beside 1.27 ms for a call, and that is the whole loss.
+For 90% a refusal would have to cost about 0.02 ms, which we estimate is what the kernel takes to receive 128 KB. Leaving requests unread costs less, but
+then they are not refused promptly.
+
+| Where a call is refused | CPU for a refusal | Goodput |
+| --- | --- | --- |
+| After aiohttp has read its body (`17d5b4f`) | Not measured | 13%, and refusals took up to 23 s |
+| In its handler, before its body is read | About 0.18 ms | 54% |
+| **On its head, with no task** (`a60258c`) | 0.11 ms | 67% |
+
+These are single runs, and only the first used aiohttp for model calls.
+
+## The window
+
+`workers/flow_control.py` (`8483e7b`) has one window for each shard. A leader lends a third of what it stored in the last 0.6 s to the workers that send it rows,
+as credit on its answers. A row beyond the credit is still called in, since with many workers one row is more than a share.
+
+A call takes a ticket before it generates. We first meant it to reserve its row's bytes. But a generation may take minutes and a row takes milliseconds, so
+a window of bytes that suits a keeper would idle the engines. Tickets therefore count calls, and are unlimited until rows wait 2 s.
+
+| In the simulator, one seed | Before | After |
+| --- | --- | --- |
+| 400 first calls to one shard, from 2 of 60 workers | 7.5 s | 1.35 s |
+| 55 calls a second for 60 s, to a shard that stores about 15: refused in, p50 | 12.3 s | 1.9 s |
+| Those that are served: p50, with generations of 0.2 and 6 s | 13.4, 14.5 s | 3.0, 3.6 s |
+| Replies a second | 15.6, 15.6 | 15.3, 15.2 |
+| Generations thrown away | 0, 3 | 0, 4 |
+
+The window was not timed on real processes. A jam's first refusals still take 12 s, since one worker sees too few of a shard's calls to judge their growth.
+
+## What stays
+
+The shares of a rollout in `server/intake.py` keep one rollout from taking a worker. `workers/slack.py` spaces a busy worker's rounds, and refuses nothing.
+The limit on calls that wait for a dead shard is now part of the window, unchanged.
+
+## Wrong guesses
+
+- That refusing after the body was read would do. Retries tripled the requests, and the worker did little but read them.
+- That a leader could lend all of its room. A prepare waits for the rows under way, and took over the 3 s that its test allows.
+- That a queue from which nothing is served stands. The replies to a crowd come together and go first, and a drill with 3,600 rollouts on three workers
+  got 354 wrong 503s. Replies now count as progress, and a short queue never stands. Two runs on four and six cores, a setting that had shown the fault, then had none.
