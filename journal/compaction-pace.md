@@ -1,28 +1,24 @@
 # Compaction gives way to calls
 
-**Decision:** after moving rows, compaction rests three times as long as the move took, unless the calls are filling the log faster than it frees it or the disk
-is crowded. A keeper writes one index at a time.
+**Decision:** a keeper writes one index at a time. After moving rows, compaction rests three times as long as the move took, unless the calls are filling the log
+faster than it frees it or the disk is crowded.
 
 ## The problem
 
-The slowest call during compaction had been published as 0.1 s at `85cd057`, and later runs gave 0.9 to 1.6 s. We took that for a regression, and looked for the commit.
+The slowest call during compaction had been 0.1 to 0.4 s at `85cd057`, and later 0.9 to 1.6 s. We ran the drill of `benchmarks/slowest.py`, and logged each keeper's CPU every half second
+and the time of each write. All figures here are from a 32-core machine that others kept at a load of 15 to 90.
 
-**We found no such commit.** All figures here are from a 32-core machine that others kept at a load of 20 to 90. In the drill of `benchmarks/slowest.py`, with two workers on
-a host, we logged each keeper's CPU every half second.
+**The cause is six indexes being written at once.** After a large deletion each copy has about 1,300 keys to write. That runs in a thread, which gives up and takes back the
+interpreter's lock for each row. Alone, it took 45 ms of CPU. With six such threads and the event loop passing the lock around, each took 210 to 360 ms of CPU and lasted 1.0 to 1.7 s.
+The keeper burned 1.5 cores, its logs' writes fell from 80 to 53 MB/s, and the slowest calls all fell in that second.
 
-| | Before the deletions | While rows moved | Slowest call |
-| --- | --- | --- | --- |
-| `85cd057` | 0.3 to 0.5 of a core | 0.8 to 0.95 | 5.6 s, at a load of about 80. Its deletions took over two minutes |
-| `0f3e9b8` | 0.3 to 0.55 | 0.8 to 0.96 | 0.27 s, at a load of about 55 |
+The index's code had not changed. But since `2c83681` a deletion frees a rollout on the shelf at once, where it used to wait for its shard's own upkeep. We infer that this
+put all the shards' compactions, snapshots and index writes in step. We did not run that commit by itself.
 
-Both take a keeper to all of the one core that its interpreter can use. A large deletion starts every shard's compaction at once, the limit of 20 MB/s was for each shard, and a keeper has
-six copies: it went from 35 to about 95 MB/s. On a slightly slower machine calls then queue for as long as the moves last. That would explain why the figure varied
-tenfold, and the slow runs' median had doubled before any deletion. It is an inference, since we could not repeat the runs of 1.4 to 1.6 s.
+There is a second load, which both versions had. The limit of 20 MB/s was for each shard and a keeper has six copies, so moving rows took it from 35 to about 95 MB/s, and from
+0.4 of a core to over 0.9. On a machine at a load of about 80, `85cd057` too had calls of 5.6 s.
 
-The second load is the index. After a deletion each copy writes about 1,400 keys in a thread, which takes the interpreter's lock for each row. One write took 45 ms of CPU, and with
-several at once each lasted up to 0.66 s.
-
-## Options
+## Options for the pace
 
 | Option | Verdict |
 | --- | --- |
@@ -44,7 +40,17 @@ Figures are a call's wait for the ledger, in ms.
 At 180 calls/s, where the keepers have time to spare, the maxima were 94, 127 and 204 without the rest and 75, 98 and 195 with it, which is within the noise.
 The first segments went as soon in all of them.
 
+In the whole drill at its defaults, at a load of 15 to 30, with added latency in ms. Only the first run of the new code went on to check its answers.
+
+| | p99 | Max | Max before the deletions |
+| --- | --- | --- | --- |
+| `85cd057` | 99 | 170 | 153 |
+| `0f3e9b8`; the last with logging | 349, 432, 256 | 817, 669, 453 | 174, 166, 196 |
+| Now, with that day's other changes too | 143, 87, 81 | 214, 120, 128 | 267, 156, 86 |
+
 ## Wrong guesses
 
+- That there was no regression. Three runs with two workers on a host, or on a crowded machine, gave only 0.19 to 0.27 s, and we built the rest first. The convoy probably needs idle cores
+  for its threads to fight on.
 - That removing files on a disk mounted with `discard` held up the other syncs. Each removal took 5 to 55 ms.
 - That collecting garbage did. We saw one pause of over 40 ms in a keeper, and it was not during compaction.

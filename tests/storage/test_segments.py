@@ -1,5 +1,6 @@
 """A log on real files. `one_file` is a shard from before logs had segments, and what its listings were."""
 
+import asyncio
 import json
 import shutil
 import threading
@@ -280,3 +281,16 @@ async def test_a_write_that_stalls_stops_the_keeper(tmp_path, monkeypatch):
             await file.write(5, b"stuck", segment=False)
     finally:
         freed.set()
+
+
+async def test_a_keeper_writes_one_index_at_a_time(tmp_path, monkeypatch):
+    indexes = [(await Directory(tmp_path).open(shard))[1] for shard in range(3)]
+    writers, freed = set(), threading.Event()
+    monkeypatch.setattr(disk.Database, "write", lambda *_: (writers.add(threading.get_ident()), freed.wait()))
+    writes = [asyncio.ensure_future(index.write({})) for index in indexes]
+    try:
+        await Directory(tmp_path).open(3)  # Other work goes on meanwhile.
+    finally:
+        freed.set()
+    await asyncio.gather(*writes)
+    assert len(writers) == 1
