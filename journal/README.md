@@ -23,6 +23,9 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [How many rounds a call needs](rounds-of-a-call.md)
 - [410s that never expire](graves.md)
 - [What the keepers spend on a call](keeper-cost.md)
+- [A keeper's tasks, timers and threads](keeper-wake-ups.md)
+- [Snapshots in slices](sliced-snapshots.md)
+- [Compaction gives way to calls](compaction-pace.md)
 - [Overload](overload.md)
 - [One scheduler, and a window for each shard](flow-control.md)
 - [Snapshots in slices](sliced-snapshots.md)
