@@ -28,9 +28,6 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [Compaction gives way to calls](compaction-pace.md)
 - [Overload](overload.md)
 - [One scheduler, and a window for each shard](flow-control.md)
-- [Snapshots in slices](sliced-snapshots.md)
-- [A keeper's tasks, timers and threads](keeper-wake-ups.md)
-- [Compaction gives way to calls](compaction-pace.md)
 - [The control store](control-store.md)
 - [Where a checkpoint's metadata goes](checkpoint-metadata.md)
 - [How long a failover takes](failover-times.md)
