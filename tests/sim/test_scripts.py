@@ -100,7 +100,7 @@ async def a_first_try_arrives_after_its_retry_was_answered(stage):
     assert stale.exchange.call == retry.exchange.call
 
 
-@script(Plant(Leader._rows, "if self.deposed:", "if False:"), "empty rows")
+@script(Plant(Leader._rows, "if self.deposed:", "if False:"), "while it was deposed")
 async def a_leader_is_deposed_and_refolds_while_it_reads_a_page(stage):
     for _ in range(40):
         await stage.call(stage.workers[0])
@@ -133,7 +133,7 @@ async def a_leader_is_deposed_and_refolds_while_it_reads_a_page(stage):
     heal()
     await stage.until(refolding.done)
     reply = await listing
-    assert isinstance(reply, NotLeader) or all(item.data for item in reply.items), "It listed empty rows."
+    assert isinstance(reply, NotLeader), "It listed rows that it read while it was deposed."
     assert all(item.data for item in await stage.requests.calls(None))
 
 
