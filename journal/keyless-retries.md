@@ -38,11 +38,16 @@ clients of the official one are common.
 ## The reply that was sent after it was called off
 
 A [run at 40,000 rollouts](separate-machines.md) had one request that was sent during a reopening, given up 30 ms later, and answered after 3.2 s.
-Its record is lost, so this cannot be proved, but the old code had two ways to do exactly that.
+Its record is lost, so this cannot be proved, but the old code had three ways to do exactly that.
 
 1. A busy worker parsed retries before first tries. The first try then looked like a new sample. At a reopening, workers are at their busiest, and
    requests waited seconds to be parsed. Staged on one worker with no fault, 20 of 20 first tries were answered.
 2. The abandoned twin above, which needs an earlier equal request that was given up and not retried.
+3. The first try waited on a busy worker while its retry arrived through another. With the count 0 and no key, it then ran beside its own open retry.
 
-The first fits the 30 ms and the 3.2 s without any further coincidence, so we take it as the explanation. Both are closed. What remains is a first try that is held up
+Running the old release at 40,000 rollouts again, as a baseline, gave the same violation once in 705,780 replies, and this time we kept the record. It was the third way. The first
+try took 3.2 s to reach the model, and its client retried after 3.0 s. Its reply was held and delivered, while that retry stayed open until a second retry replaced it.
+
+The lost case was given up after only 30 ms, at a reopening, which fits the first way or the third. So we take this kind as the explanation. All three are closed: a worker keeps a rollout's
+order, counts choose the earlier try, and a try gets `overtaken` while a higher one is open. What remains is a first try that is held up
 on *another* worker until its retry has been answered. Nothing tells that from a second sample, so its row is in the checkpoint, and its count keeps it out of samples.
