@@ -83,6 +83,9 @@ a window of bytes that suits a keeper would idle the engines. Tickets therefore 
 | Replies a second | 15.6, 15.6 | 15.3, 15.2 |
 | Generations thrown away | 0, 3 | 0, 4 |
 
+A quota outlasts its jam by 10 s, and at first it opened only by a tenth of the calls that still waited. With no ticket coming back, as in a pause, a window alone then
+refused 4 of 100 calls and 22 of 300 that came just after a stall of 2.2 s, though the shard was idle. The steps now fall no lower than half of the first, and it refuses none.
+
 The window was not timed on real processes. A jam's first refusals still take 12 s, since one worker sees too few of a shard's calls to judge their growth.
 
 ## What stays

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter, deque
+from contextlib import suppress
 from functools import partial
 
 import pytest
@@ -16,9 +17,10 @@ from rollbook.protocol.keepers import dock, log
 from rollbook.protocol.keepers.dock import Dock
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.keepers.watchdog import Watchdog
+from rollbook.protocol.waiting import now
 from rollbook.protocol.workers import flow_control
 from rollbook.protocol.workers.attempt import Attempt
-from rollbook.protocol.workers.flow_control import Window, _Quota
+from rollbook.protocol.workers.flow_control import LedgerBusy, Window, _Quota
 from rollbook.sim import world
 from rollbook.sim.connection import Connection
 from rollbook.sim.history import NEVER, Generated
@@ -171,6 +173,33 @@ def test_a_standing_jam(monkeypatch):
     )
     assert not perform(script, 1, **shape)
     assert "refused late" in str(perform(script, 1, Plant(_Quota.wait, "if standing", "if False"), **shape))
+
+
+async def a_crowd_comes_to_an_idle_shard_soon_after_a_stall(stage):
+    """No ticket comes back meanwhile, as in a pause or with long generations."""
+    window = Window(lambda: 1)
+    stalled = [window.ticket(first=False) for _ in range(2)]
+    assert [ticket.board(flow_control.SHARD_BYTES) for ticket in stalled] == [True, False]
+    waiting = stage.world.spawn(stalled[1].wait(now() + timing.IN_LINE, None))
+    await asyncio.sleep(1.1 * timing.BEHIND)
+    for ticket in (window.ticket(first=False), *stalled):
+        ticket.give_back()
+    await waiting
+
+    async def is_served():
+        with suppress(LedgerBusy):
+            if not (ticket := window.ticket(first=False)).reserved:
+                await ticket.reserve()
+        return ticket.reserved
+
+    served = [await each for each in [stage.world.spawn(is_served()) for _ in range(500)]]
+    assert all(served), "An idle shard refused calls."
+
+
+def test_a_quota_that_outlasts_its_jam_refuses_nobody():
+    script = a_crowd_comes_to_an_idle_shard_soon_after_a_stall
+    assert not perform(script, 1, **SHAPE)
+    assert "idle shard" in str(perform(script, 1, Plant(_Quota._open, "self._crowd / 2", "0"), **SHAPE))
 
 
 async def two_of_many_workers_have_all_of_a_shards_calls(stage):

@@ -87,7 +87,7 @@ BEHIND = 2.0
 QUOTA = 10.0
 """How long the quota lasts after the last call or row that had to wait."""
 TRICKLE = 0.5
-"""How often it grows by a tenth of the calls that wait, while no row does."""
+"""How often it grows by at least a tenth of the calls that wait, while no row does."""
 SHORT_DELAY = 1.5
 """How long a call waits for a ticket if another has lately been refused one."""
 DELAY = 12.0

@@ -148,6 +148,8 @@ class _Quota:
         self._delayed: OrderedDict[Ticket, asyncio.Future[None]] = OrderedDict()
         self._needed = self._refused = -math.inf
         self._opening = False
+        self._crowd = 0
+        """The most calls that have waited at once, since a row last waited or no call did."""
 
     @property
     def _jammed(self) -> bool:
@@ -199,8 +201,12 @@ class _Quota:
             asyncio.get_running_loop().call_later(timing.TRICKLE, self._open)
 
     def _open(self) -> None:
-        """Long generations may hold every ticket while the shard idles."""
-        self._opening = False
-        if not self.behind:
-            self._resize(math.ceil(len(self._delayed) / 10))
+        """Long generations, or calls that a pause keeps, may hold every ticket while the shard idles.
+
+        A tenth of what is left would not reach the end of a crowd in time, so the steps only fall to half.
+        """
+        self._opening, waiting = False, len(self._delayed)
+        self._crowd = max(self._crowd, waiting) if waiting and not self.behind else 0
+        if self._crowd:
+            self._resize(min(waiting, math.ceil(max(waiting, self._crowd / 2) / 10)))
         self._open_soon()
