@@ -37,6 +37,7 @@ class History:
     def __init__(self, record):
         self.__dict__ |= record
         self.record, self.deleted = record, functools.cache(self.deleted)
+        self.unconfirmed = functools.cache(self.unconfirmed)
         self.committed = [c for c in self.checkpoints if "rows" in c]
         self.named = {c["name"]: c for c in self.committed}
         self.closed = [t for t in self.timelines if "rows" in t]
@@ -67,9 +68,11 @@ class History:
         return {row["id"]: row for row in self.named[source]["rows"]} if source else {}
 
     def unconfirmed(self, timeline):
-        """The calls that it inherited as unconfirmed, if an agent had read them."""
+        """The calls that it inherited as unconfirmed, if an agent had read them and has now proven that."""
         source = self.timelines[timeline - 1]["from"]
-        return set(self.named[source]["unconfirmed"]) & self.read if source else set()
+        quoted = {self.requests[a["tag"]]["parent"] for a in self.attempts if a["timeline"] == timeline}
+        shown = quoted.union(self.acks, self.got[timeline])
+        return set(self.named[source]["unconfirmed"]) & self.read & shown if source else set()
 
     def quoted_before(self, name):
         """The replies quoted before that checkpoint closed. A restore keeps the quote, if not its call."""
@@ -247,7 +250,8 @@ def durable(h):
         for call, receipt in h.got[t["number"]].items():
             row, rude = rows.get(call), receipt["conduct"] == "read and reset" and call not in quoted
             fine = row and row["reply"] and row["reply"]["content"] == receipt["text"]
-            fine = fine and (row["fate"] in ("delivered", "in_doubt") or h.disowned(receipt) or rude)
+            fates = ("delivered", "in_doubt", *["abandoned"] * rude)
+            fine = fine and (row["fate"] in fates or h.disowned(receipt))
             yield fine and h.tag(row) == receipt["tag"], (receipt, brief(row))
     if "reopened" in h.record:
         rows = {row["id"]: row for row in h.reopened}

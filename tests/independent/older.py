@@ -31,7 +31,6 @@ from tests.support.ports import port_block
 
 PROGRAM = Path(sys.executable).with_name("rollbook")
 NAMES = ("first", "move", "last")
-OWED = {"rollout": "m-held", "last_call": None, "held": []}
 BULKY = {f"rollout-{number}": f"snapshot-{number:040}" for number in range(12_000)}
 
 
@@ -150,16 +149,12 @@ def narrow(have, shape):
 
 
 def same(b, found, wanted, what):
-    """Two things have changed on purpose.
-
-    A cancelled rollout's unproven reply is left out, and a rollout whose only call is owed may be listed.
-    """
+    """One thing has changed on purpose: a cancelled rollout's unproven reply is left out."""
 
     def identity(row):
         return str(row.get("id") or row.get("calls") or row.get("rollout"))
 
-    for path, lines in found.items():
-        rows = [row for row in lines if narrow(row, OWED) != OWED]
+    for path, rows in found.items():
         want = sorted(
             (row for row in wanted[path] if not (path.endswith("samples") and unproven(row))), key=identity
         )

@@ -53,6 +53,8 @@ def busy(b):
         (extra.status, extra.code, "retry-after" in extra.headers), (503, "rollout_busy", True), "the next"
     )
     retry = b.send("full", ["full0"], RETRY)
-    b.equal(calls[0].done(10).code, "call_replaced", "a call that its retry replaced")
+    b.equal(
+        (calls[0].done(10).status, calls[0].code), (503, "call_replaced"), "a call that its retry replaced"
+    )
     b.equal(b.step("full", "commit"), (200, "committed"), "commit")
     b.equal({x.done().status for x in [retry, *calls[1:]]}, {200}, "the calls that waited")

@@ -195,3 +195,18 @@ def best_of(b):
         calls = {future.result() for future in futures}
         b.equal([b.post(f"rollouts/{r}/ack", call=call).status for call in calls], [200] * 8, f"{calls}")
         b.equal(set(trained(b, r)), calls, "the samples")
+
+
+@probe("overtaking: best-of-8 gets 8 replies when the tries that were given up are retried after the rest")
+def best_of_late(b):
+    tries = [b.generating(r := b.fresh(), r, headers=marks(0))]
+    tries += [b.generating(r, r, headers=marks(0)) for _ in range(7)]
+    for exchange in tries[:3]:
+        exchange.close()
+    b.await_fates(r, *["abandoned"] * 3, *["open"] * 5)
+    b.release(r)
+    calls = {exchange.done().reply[0] for exchange in tries[3:]}
+    b.await_fates(r, *["abandoned"] * 3, *["delivered"] * 5)
+    calls |= {b.say(r, [f"{r} hold "], marks(1))[0] for _ in range(3)}
+    b.equal([b.post(f"rollouts/{r}/ack", call=call).status for call in calls], [200] * 8, f"{calls}")
+    b.equal(set(trained(b, r)), calls, "the samples")
