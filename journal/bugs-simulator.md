@@ -311,6 +311,6 @@ About 18,000 fresh seeds ran once the simulator [judged samples](judging-samples
 | 8,000 | `b4d2579` | 301006992, `refusal` | The product's. A refusal after a restore named a doubt from the timeline before. It passes there with only `db88b89` added |
 | 6,000 | `70082d7` | 302000003, `book` | The product's. A query left the leader with an empty branch for a loaded checkpoint, and so it alone forgot that a rollout had been deleted |
 | | | 302006093, `book` | The product's. Each restore stamped an unconfirmed call anew, while a copy may skip all but two restores in deriving a branch |
-| | | 302003864 and 302005370, `leak` | The simulator's. It judged a log's length while it still padded that log, and a pass over the graves holds the log's start for as long as it takes. We first let it rest for up to 3 s at a time, which was not enough. It now stops padding for the last 20 s |
+| | | 302003864 and 302005370, `leak` | The simulator's. It judged a log's length while it still padded that log, and a pass over the graves holds the log's start for as long as it takes. We first let it rest for up to 3 s at a time, which was not enough. Stopping the padding for the last 20 s passed, but a review found that too loose, since a log that shrinks only when idle would pass. The check is as it was, so such a seed can fail again |
 
 The last four pass at `70082d7` with only their fixes added.

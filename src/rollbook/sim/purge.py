@@ -71,15 +71,12 @@ class Purge:
             self._world.fail("deleted", f"{connection.exchange} was admitted after its rollout was freed.")
 
     async def _await(self, leak: Callable[[], str | None], *, busy: bool = False) -> None:
-        """With `busy`, the logs go on growing meanwhile, by entries that nothing needs.
-
-        That stops before the end, since a log cannot shrink past a pass over its graves that is under way.
-        """
+        """With `busy`, the logs go on growing meanwhile, by entries that nothing needs."""
         deadline = self._world.now + _PATIENCE_S
         while found := leak():
             if self._world.now > deadline:
                 self._world.fail("leak", f"With everything deleted, {found}.")
-            if busy and self._world.now < deadline - _PATIENCE_S / 3:
+            if busy:
                 await self._requests.pad_logs(40)
                 await self._delete(self._reborn())
             await asyncio.sleep(0.3)
