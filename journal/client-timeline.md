@@ -39,7 +39,8 @@ with no cluster before. A client whose cluster was down just then is unprotected
 shard confirm the worker's timeline.
 
 `follow` does not add the client's timeline to a cursor. Naming a later timeline is how a caller says that this cursor is the one saved with the checkpoint.
-Adding it by default would let a cursor from after the checkpoint skip endings in silence.
+Adding it by default would let a cursor from after the checkpoint skip endings in silence. With no cursor it did add it at first, which broke a program
+that restores by other means and then follows from the start. That now reads the present timeline, and the client's own stays as it was.
 
 `prepare` names no timeline, so an old trainer that wakes can still take a checkpoint of the new run. Its `prepared.timeline` shows that.
 

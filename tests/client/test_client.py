@@ -320,13 +320,14 @@ async def test_a_retry_keeps_its_timeline_though_the_client_has_moved_on(worker)
     assert set(timelines_named(only)) == {3}
 
 
-def test_following_names_the_clients_timeline_unless_a_cursor_has_its_own(worker):
-    only = worker(no_endings(3))
+def test_following_from_the_start_reads_the_present_timeline_and_leaves_the_client_in_its_own(worker):
+    only = worker(no_endings(4))
     book = Rollbook(only.url, TOKEN)
     book.enter_timeline(3)
     book.endings()
+    assert book.timeline() == 3
     book.endings("old")
-    assert [parse_qs(urlsplit(path).query).get("timeline") for path, _ in only.requests] == [["3"], None]
+    assert [parse_qs(urlsplit(path).query).get("timeline") for path, _ in only.requests] == [None, None]
 
 
 def test_checkpoints_can_be_listed_without_their_metadata(worker):

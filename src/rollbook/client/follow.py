@@ -99,14 +99,14 @@ async def ending_pages(
     transport: Transport, own: Timeline, cursor: str | None, timeline: int | None, wait_s: float = 0
 ) -> AsyncIterator[list[Ending]]:
     """With no `wait_s`, it stops when it has caught up."""
-    if timeline is None and not cursor:  # A cursor names its own, which only the caller may override.
-        timeline = own.number
+    # With neither it reads the present one, which does not show that its program has heard of a restore.
+    note = own.first_seen if timeline is None and not cursor else own.named
     while True:
         # The first answer fixes the timeline, so it must not wait: a restore meanwhile would go unseen.
         path = f"/v1/endings{query(cursor=cursor, timeline=timeline, wait_s=cursor and wait_s)}"
         endings, end = await transport.whole(path, Ending)
         cursor, timeline = end["cursor"], end["timeline"]
-        own.named(timeline)
+        note(end["timeline"])
         yield endings
         if not wait_s and not end["more"]:
             return
