@@ -186,6 +186,10 @@ def test_a_doubt_from_before_a_restore_is_not_the_reason_for_a_refusal_after_it(
     shard.change(barrier.restore(shard.run, barrier.Checkpoint("one", "committed", 1, 1)))
     refused = barrier.begin(shard.run, None, barrier.Pause(doubting, 28, "refuse")).decided
     assert (refused.reason, refused.doubted) == ("restored", ())
+    other = barrier.Pause(barrier.Checkpoint("other", "preparing", 1, 1), 28, "refuse")
+    shard.change(barrier.begin(shard.run, None, other))
+    refused = barrier.begin(shard.run, None, barrier.Pause(doubting, 28, "refuse")).decided
+    assert (refused.reason, refused.doubted) == ("busy", ())
 
 
 def test_two_equal_owed_calls_each_get_their_own_replay(shard):

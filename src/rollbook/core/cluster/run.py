@@ -230,6 +230,9 @@ def begin(run: Run, stored: Checkpoint | None, pause: Pause) -> Change | None:
         return None
     if latest and attempt.request_id and attempt.request_id == latest.request_id:
         return None  # A late copy of a request must not start a pause that nobody will end.
+    outdated = pause.checkpoint.timeline != run.timeline  # What it found was in a timeline that has ended.
+    if outdated:
+        attempt = replace(attempt, doubted=())
     if run.pause:
         other = run.pause.checkpoint
         return Change(None, attempt.refused("busy", f"Checkpoint {other.name} is {other.state}."))
@@ -237,8 +240,8 @@ def begin(run: Run, stored: Checkpoint | None, pause: Pause) -> Change | None:
         what = f"The ended rollouts of {run.origins[-1].name} are still being loaded."
         return Change(None, attempt.refused("still_loading", what))
     if attempt.state == "refused":
-        if pause.checkpoint.timeline != run.timeline:  # Its reason was found in a timeline that has ended.
-            attempt = replace(attempt, doubted=()).refused("restored", "The run was restored meanwhile.")
+        if outdated:
+            attempt = attempt.refused("restored", "The run was restored meanwhile.")
         return _end_epoch(run, attempt)
     return Change(replace(run, pause=replace(pause, checkpoint=attempt)))
 
