@@ -191,3 +191,14 @@ async def test_the_load_on_a_server_does_not_grow_with_the_workers(workers):
     assert await cluster.after(seconds) == ["ok", "ok"]
     assert busy.asked.total() <= 2
     assert quiet.asked["ping"] <= seconds and quiet.asked["progress"] <= seconds / 2
+
+
+@in_virtual_time
+async def test_every_worker_reports_a_verdict_as_soon_as_one_does():
+    cluster = Cluster()
+    await cluster.after(30)
+    cluster.servers[0].state, seen = "frozen", set()
+    for _ in range(100):
+        await asyncio.sleep(0.1)
+        seen.add(tuple([(await each.latest())[0].state for each in cluster.lookouts.values()]))
+    assert seen == {("ok",) * 3, ("hung",) * 3}

@@ -44,7 +44,7 @@ async def health_problem(worker: Worker) -> str | None:
 
 async def cluster_status(worker: Worker, workers_per_host: int, history_s: int = 0) -> dict[str, Any]:
     process = worker.process
-    control, problem = await _control(process.view)
+    (control, problem), servers = await asyncio.gather(_control(process.view), engines(worker))
     run, network = process.view.run, process.network
     look = Look(max(history_s, RATE_WINDOW_S))
     replies = await every(
@@ -92,7 +92,7 @@ async def cluster_status(worker: Worker, workers_per_host: int, history_s: int =
             for host, reply in zip(run.hosts, replies, strict=False)
             if isinstance(reply, KeeperState) and reply.room
         },
-        "engines": engines(worker),
+        "engines": servers,
         "workers": [_worker(name, workers.get(name)) for name in dict.fromkeys([*expected, *workers])],
         "shards": [
             _shard(shard, placement, copies, min(COPIES, len(run.hosts)))
@@ -114,10 +114,10 @@ async def _control(view: View) -> tuple[str, str | None]:
     return "ok", None
 
 
-def engines(worker: Worker) -> list[dict[str, Any]]:
+async def engines(worker: Worker) -> list[dict[str, Any]]:
     return [
         {"url": each.url, "state": each.state, "detail": each.detail, "for_s": each.for_s}
-        for each in (worker.lookout.health if worker.lookout else ())
+        for each in (await worker.lookout.latest() if worker.lookout else ())
     ]
 
 

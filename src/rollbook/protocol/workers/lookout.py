@@ -86,17 +86,24 @@ class Lookout:
         await asyncio.sleep(self._period_s * process.random.random())
         while True:
             if watcher := process.view.run.first_worker:
-                sighted = Sighted(self._servers.sightings())
-                if watcher == process.name:
-                    answer = self.hear(sighted)
-                else:
-                    answer = await ask(process.network, watcher, sighted, timing.PEER)
+                answer = await self._tell(watcher, self._servers.sightings(), timing.PEER)
                 if isinstance(answer, Verdicts):
                     told = now()
                     self._adopt(answer.health)
             if now() - told > STALE_S:
                 self._forget()
             await asyncio.sleep(self._period_s * process.random.uniform(0.8, 1))
+
+    async def latest(self) -> list[Health]:
+        """The watcher's own verdicts if it answers, so that it does not matter which worker is asked."""
+        watcher = self._process.view.run.first_worker
+        answer = watcher and await self._tell(watcher, [], timing.PING_REPLY)
+        return self._for_each_server(answer.health) if isinstance(answer, Verdicts) else self.health
+
+    async def _tell(self, watcher: str, sightings: list[Sighting], within_s: float) -> object:
+        if watcher == self._process.name:
+            return self.hear(Sighted(sightings))
+        return await ask(self._process.network, watcher, Sighted(sightings), within_s)
 
     @property
     def _period_s(self) -> float:
@@ -106,9 +113,12 @@ class Lookout:
         self._adopt([])
 
     def _adopt(self, verdicts: list[Health]) -> None:
-        known = {health.url: health for health in verdicts}
-        self.health = [known.get(url) or Health(url) for url in self._servers.probes()]
+        self.health = self._for_each_server(verdicts)
         self._servers.obey(self.health)
+
+    def _for_each_server(self, verdicts: list[Health]) -> list[Health]:
+        known = {health.url: health for health in verdicts}
+        return [known.get(url) or Health(url) for url in self._servers.probes()]
 
     # The watcher
 

@@ -39,7 +39,7 @@ async def status(request: Request) -> dict[str, Any]:
 
 
 async def engines(request: Request) -> dict[str, Any]:
-    health = reports.engines(request.worker)
+    health = await reports.engines(request.worker)
     return {"upstreams": [each["url"] for each in health], "health": health}
 
 
