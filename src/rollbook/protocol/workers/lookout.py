@@ -96,9 +96,11 @@ class Lookout:
 
     async def latest(self) -> list[Health]:
         """The watcher's own verdicts if it answers, so that it does not matter which worker is asked."""
-        watcher = self._process.view.run.first_worker
-        answer = watcher and await self._tell(watcher, [], timing.PING_REPLY)
-        return self._for_each_server(answer.health) if isinstance(answer, Verdicts) else self.health
+        if watcher := self._process.view.run.first_worker:
+            answer = await self._tell(watcher, [], timing.PING_REPLY)
+            if isinstance(answer, Verdicts):
+                self._adopt(answer.health)  # A worker acts on what it reports.
+        return self.health
 
     async def _tell(self, watcher: str, sightings: list[Sighting], within_s: float) -> object:
         if watcher == self._process.name:
@@ -113,12 +115,9 @@ class Lookout:
         self._adopt([])
 
     def _adopt(self, verdicts: list[Health]) -> None:
-        self.health = self._for_each_server(verdicts)
-        self._servers.obey(self.health)
-
-    def _for_each_server(self, verdicts: list[Health]) -> list[Health]:
         known = {health.url: health for health in verdicts}
-        return [known.get(url) or Health(url) for url in self._servers.probes()]
+        self.health = [known.get(url) or Health(url) for url in self._servers.probes()]
+        self._servers.obey(self.health)
 
     # The watcher
 
