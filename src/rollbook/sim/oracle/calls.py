@@ -105,10 +105,25 @@ def _check_owed(evidence: Evidence, timeline: int, row: Row) -> None:
         for each in _equals(evidence, timeline, owed)
         if each.replay or each.prompt.parent == owed.prompt.parent or each.prompt.quote == owed.prompt.quote
     ]
+    spent = _spent_keys(evidence, timeline, row)
+    repeats = [each for each in repeats if each.replay or not each.call or each.prompt.key not in spent]
     if not repeats or not (first := repeats[0]).call or first.replay:
         return
     if all(other.sent_at > first.admitted_at for other in repeats[1:]):
         raise Violation("owed", f"{first} was generated afresh, though {row.id} was owed to it.")
+
+
+def _spent_keys(evidence: Evidence, timeline: int, owed: Row) -> set[bytes]:
+    """Each names an equal call that has a child in the checkpoint, so a retry with it is a new call."""
+    calls, rows = evidence.history.calls, evidence.inherited(timeline) or {}
+    parents = {row.parent.id for row in rows.values() if row.rollout == owed.rollout}
+    digest = calls[owed.id].exchange.prompt.digest
+
+    def keys(call: str) -> set[bytes]:
+        return {key for each in evidence.sends[call] if each.timeline < timeline and (key := each.prompt.key)}
+
+    equal = (call for call in rows if call in parents and calls[call].exchange.prompt.digest == digest)
+    return {key for call in equal for key in keys(call)} - keys(owed.id)
 
 
 def check_evictions(evidence: Evidence) -> None:

@@ -129,10 +129,12 @@ class Testimony:
             or call in replays
             or self.request(call) in unserved
         ]
+        # A checkpoint waits for a send that is under way. A reading of the live run does not.
+        began_at, live = self._moment.began_at, self._moment.prepared_at == self._moment.ended_at
         taken = {
             each.call
             for each in self._sure
-            if each.replay and self._delivered_by(each) < self._moment.began_at
+            if each.replay and self._delivered_by(each) < began_at and (not live or each.taken_at < began_at)
         }
         quoted = {self._parents[call] for call in self._parents if call not in self._restored}
         return self._with_lost_ancestors(may), self.with_ancestors(self._must_quote | taken | quoted)
