@@ -397,3 +397,9 @@ counts too, so 25 stories went wrong in one run and another run crashed. And the
 That fits a retry that came after a twin was answered, which the manual allows. It now holds the generations until all eight are open.
 
 Not checked from outside in this round: network cuts, real engines, proxies, what a span says of its sampling, and the cost of many large checkpoints.
+
+### Two workers, two answers
+
+At `2691248`, 12 of the 13 parts passed. In the other, `GET /v1/engines` called a model server hung, and `rollbook status` then exited with 0. Each worker answered from
+what the watcher had last told it, up to a second before, and the two requests had met different workers. Both now ask the watcher. Our first fix only reported its verdict, and a
+cluster test caught a worker that called a server well and still avoided it. So the worker also adopts what it reports.

@@ -203,7 +203,7 @@ Python 3.13, etcd, TLS and TCP cubic, and each host ran its stub at `nice` 10. E
 - **At 16,000** they took 243 and 322 ms, with the busiest machine half busy. **At 40,000** it was 88% busy, and they took 2.0 and 4.4 s.
 - **At 100,000** they took 3.1 and 3.9 s, but the stall was 7.9 and 9.3 s. We did not find which calls came so late.
 - **The start is the worst part.** While first calls arrived, p99 was 13 to 14 s at 40,000 and 20 s at 100,000.
-- **The unexplained reply after a retry did not come again** in 20 holds of 20 s at 40,000, with 25,822 calls kept out by a retry. It stays unexplained.
+- **The unexplained reply after a retry did not come again** in 20 holds of 20 s at 40,000, with 25,822 calls kept out by a retry. It was [reproduced later](keyless-retries.md#the-reply-that-was-sent-after-it-was-called-off).
 - **Saturation.** Four clusters of 4 made 13,591 calls/s, two of 8 made 12,748, and one of 16 made 12,507, on the same machines. That is 94% and **92%** of linear,
   and 12,507 is 98% of four times the slowest cluster of 4.
 - **The barrier alone,** with 64 workers on each of 16 hosts, took 191 ms at the median of 20 and 761 at worst, and a restore 119 ms. The cluster was up in 14 s.
