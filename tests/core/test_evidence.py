@@ -177,6 +177,16 @@ def test_a_lost_workers_doubt_refuses_the_seal_unless_it_is_kept(run):
     assert run.ask(commands.Seal(2)).calls == {"x": "r"}
 
 
+def test_a_cancel_in_the_pause_does_not_settle_a_lost_workers_doubt_for_that_checkpoint(run):
+    run.arrive("x")
+    run.record("x", Stamp(1))
+    run.change(barrier.evict(run.run, A, "died"))
+    run.declare(epoch=2, ending="cancelled")
+    assert run.ask(commands.Seal(1)).calls == {"x": "r"}
+    run.declare(epoch=2, abandon=True)
+    assert run.unconfirmed(run.seal()) == []
+
+
 # Calls that are left out
 
 

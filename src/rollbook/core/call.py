@@ -112,7 +112,7 @@ class Stamp(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Sighting(Struct, frozen=True, array_like=True, gc=False):
-    """What one worker saw of a call. It is kept for people, and nothing is decided by it."""
+    """What one worker saw of a call. No call's fate is decided by it."""
 
     event: Event | None
     """None for the claim of a replay."""
@@ -218,6 +218,12 @@ class Call(Struct, array_like=True, gc=False):
     def lost_with_worker(self) -> bool:
         """Unlike a client's silence, such a doubt refuses a checkpoint."""
         return self.state is IN_DOUBT and self.cause == WORKER_LOST
+
+    @property
+    def given_up_when_lost(self) -> bool:
+        """The trainer's word ended a doubt that a lost worker had left."""
+        doubts = [sighting.cause for sighting in self.trail if sighting.event is UNKNOWN]
+        return self.state is CUT_OFF and doubts[-1:] == [WORKER_LOST]
 
     @property
     def quoted_history(self) -> str | bytes | None:

@@ -54,11 +54,23 @@ def in_doubt(book: Book) -> dict[str, tuple[str, bool]]:
 
 def undecided(book: Book, seal: commands.Seal) -> dict[str, str]:
     """The calls that may or may not belong in the checkpoint, and whose workers have not said."""
-    return {
+    return ({} if seal.keep_doubts else _ended_in_doubt(book, seal.epoch)) | {
         call.id: call.rollout
         for call in book.unsettled.values()
         if (call.lost_with_worker and call.stamp.epoch <= seal.epoch and not seal.keep_doubts)
         or (call.state is not DELIVERED and call.sending and call.sending.epoch <= seal.epoch)
+    }
+
+
+def _ended_in_doubt(book: Book, epoch: int) -> dict[str, str]:
+    """Lost workers' doubts that only an ending in the pause has settled, which a restore would undo."""
+    changes = book.present.unconfirmed.items()
+    return {
+        call.id: rollout
+        for number in sorted({number for (number, since), change in changes if since > epoch and change < 0})
+        for _, rollout in book.with_numbers([number], PAGE_CALLS).rollouts
+        for call in book.branch(rollout).calls.values()
+        if call.given_up_when_lost and call.unconfirmed_in(epoch)
     }
 
 
