@@ -322,8 +322,8 @@ Then 40,000 fresh seeds ran at `0bab5f3`, and six failed.
 | 912400821, 912801970 and 913004712, `refusal` | The product's. `db88b89` had cleared an ended timeline's doubts on one path only, and a `busy` refusal still named them |
 | 912404750, `owed` | The oracle's. The restored agent sent the key of a call that had a child, which is a new call by the rules. The replies that were owed had other keys. The check now passes over just such a request, and judges the next |
 | 912700028, `left_out` | The oracle's. It took a replay for used once it was written. That suits a checkpoint, which waits for sends, but the client's kernel took this one after the live samples had been asked for |
-| 912700261, `guessed` | **The product's, and not fixed.** A lost worker left a call in doubt, and the trainer cancelled its rollout while the checkpoint was preparing. That settled the doubt, but a restore undoes an ending in a pause. The checkpoint lists the call as unconfirmed, so no row is wrong, yet `on_doubt=refuse` should have refused it |
+| 912700261, `guessed` | The product's. A lost worker left a call in doubt, and the trainer cancelled its rollout while the checkpoint was preparing. That settled the doubt, but a restore undoes an ending in a pause. The checkpoint listed the call as unconfirmed, so no row was wrong, yet `on_doubt=refuse` should have refused it |
 
-We saw two fixes for the last, and built neither. The seal could look for calls that are unconfirmed in its epoch and were given up later, but the call no longer says whether a lost worker or a
-silent client was the cause, nor whether an earlier checkpoint had kept it. Or the ending could leave the call in doubt until the pause is over, which needs a step that settles it then.
-The check is as strict as it was, so that seed still fails.
+At first we only wrote the last one down as a limit. It came again, as 913333821, the one failure of the next 40,000 seeds. Now the seal also looks at the few rollouts whose count of
+unconfirmed calls falls after its epoch, and refuses for a call whose last doubt was a lost worker's. That refusal comes at the commit, since `prepare`'s question names no epoch.
+We did not build the other way, in which the ending leaves the call in doubt until the pause is over. It needs a further step to settle the call then.
