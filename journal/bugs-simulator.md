@@ -327,3 +327,8 @@ Then 40,000 fresh seeds ran at `0bab5f3`, and six failed.
 At first we only wrote the last one down as a limit. It came again, as 913333821, the one failure of the next 40,000 seeds. Now the seal also looks at the few rollouts whose count of
 unconfirmed calls falls after its epoch, and refuses for a call whose last doubt was a lost worker's. That refusal comes at the commit, since `prepare`'s question names no epoch.
 We did not build the other way, in which the ending leaves the call in doubt until the pause is over. It needs a further step to settle the call then.
+
+With that fix, one of 40,000 more seeds failed, at `e78eb13`.
+**914344460, `fate`, still fails.** A worker had not yet heard that a pause was over, and sent a reply as held. The agent read it, but its acknowledgement was lost, so the ledger has it as abandoned
+and unconfirmed, as for any silence at a reopening. The oracle allows that only for a reply that was ready before the pause ended, and this one was recorded 7 ms after.
+We think that the oracle's window is too short, and have not changed it.

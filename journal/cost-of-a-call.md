@@ -182,3 +182,9 @@ What is left, and why we left it:
 | zstd level -1 | 15 µs of 37 in a tight loop | Rows 12% larger, on three disks |
 | Bookmarks before translation, for Responses and Messages | Up to 0.7 ms of theirs | A worker would have to keep each rollout's translated text |
 | Compiling the path of a call | Not measured. Only this could take much from the interpreter's half | Installs must work without a compiler |
+
+## With the native scanner and the lean server
+
+At `e78eb13`, in three alternating rounds on a quiet machine, a 128 KB call took 2.24, 2.20 and 1.95 ms, and Agent Lightning's best 14.93, 14.00 and 11.15. That is 6.7, 6.4 and 5.7 times,
+against 4.9 before and an aim of 8. The benchmark prints 7.0, since it picks the peer's number of callers by the median and not in each round. We publish the lower figure. Workers take
+1.5 to 1.65 ms of it. At 4 KB the ratio is still 2.1, so what was gained is in the bytes, and the cost of each call's steps is what remains.

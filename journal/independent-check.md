@@ -403,3 +403,4 @@ Not checked from outside in this round: network cuts, real engines, proxies, wha
 At `2691248`, 12 of the 13 parts passed. In the other, `GET /v1/engines` called a model server hung, and `rollbook status` then exited with 0. Each worker answered from
 what the watcher had last told it, up to a second before, and the two requests had met different workers. Both now ask the watcher. Our first fix only reported its verdict, and a
 cluster test caught a worker that called a server well and still avoided it. So the worker also adopts what it reports.
+All 13 parts then passed at `0a1fbc8`, and again at `e78eb13`, after the round's last fix.

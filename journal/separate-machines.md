@@ -242,3 +242,15 @@ followed the fixes that the simulator's long sweep led to.
 | Calls in doubt | 19, for 3.6 s at most | 29, for 2.6 s |
 | Longest wait, on a worker that was cut off | 62 s | 55 s |
 | Promises | All five held | All five held |
+
+With the sixth promise, and agents that vanish or leave replies unread, two shorter runs followed. All six promises held in both.
+
+| | `70082d7` | `e78eb13` |
+| --- | --- | --- |
+| Faults | Two one-way partitions, two hosts killed, and a freeze | Three power cuts, two of them on etcd members and two with the directory erased, and a one-way partition |
+| Replies | 84,190 | 51,352 |
+| Checkpoints committed and refused, and restores | 6, 4, 1 | 4, 1, none |
+| Calls in doubt | 33, for 3.6 s at most | 30, for 2.6 s |
+
+The first run was meant to have power cuts and an erased disk too. Its hosts' data seems to have been on another disk than the one that lost its unsynced writes and was erased, as it was in
+[the timed runs](timed-runs.md#against-0f3e9b8-on-separate-machines) of that day, so we count those faults as kills. The second run checked that each erasure removed a ledger.

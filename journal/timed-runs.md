@@ -208,3 +208,29 @@ machine, did not settle it: the maximum was 360 ms at `2c83681`, 342 at `c21d4d6
 
 A fourth run, with a hold, is left out. Its own records and old test directories filled the disk, which also ended a soak after 23 minutes.
 Both clusters warned, and then refused calls with `disk_full`.
+
+## Against `0f3e9b8`, on separate machines
+
+Sixteen hosts of 4 workers, each an 8-core VM with its own stub, ran Python 3.11, etcd and TLS. Every call went to a random worker, and nothing followed the run.
+The rows are in the order in which they ran, with times in ms. Checkpoints give the median and worst of six with a 20 s hold, and added latency p50 and p99.
+
+    rollbook drill scale today --processes 3 --hold 20 --checkpoints 6 --warm 20 --play 7 --seed 7 --no-follow
+    rollbook drill scale tenfold --warm 70 --restores 0 --hold 20 --play 12 --checkpoints 6 --seed 7 --no-follow
+
+| Code | Rollouts | Calls/s | Stall | Added, steady | CPU a call: workers, keepers, stub | Busiest machine | Promises |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `0f3e9b8` | 4,000 | 531 | 272, 287 | 33, 65 | 12.2, 11.4, 8.6 | 30% | Held |
+| `0f3e9b8` | 40,000 | 4,899 | 2,923, 4,935 | 220, 2,346 | 7.3, 2.6, 6.2 | | **[Exact broke once](keyless-retries.md#the-reply-that-was-sent-after-it-was-called-off)** |
+| `0bab5f3`, on the ledger of the two above | 40,000 | 4,888 | 2,844, 2,962 | 267, 1,349 | 6.8, 2.6, 6.4 | 90% | Held |
+| `0a1fbc8`, on a loop device | 4,000 | 530 | 638, 891 | 52, 177 | 12.5, 10.2, 8.3 | 69% | Held |
+| `0a1fbc8` | 4,000 | 530 | 359, 468 | 42, 199 | 12.6, 10.7, 8.4 | 71% | Held |
+| `0f3e9b8`, straight after it | 4,000 | 530 | 354, 375 | 44, 94 | 13.6, 11.4, 8.3 | 39% | Held |
+
+- **At 40,000 the worst stall fell, and the median did not.** That fits [spreading the snapshots](sliced-snapshots.md), which removes the waves and nothing else. 1,340 requests got
+  `ledger_busy`, against 1,720, and the start is still the worst part, with a p99 of 14 s against 18.
+- **At 4,000 nothing is faster.** Workers and keepers take 6 to 7% less CPU in the last pair, and the median stall is the same. The worst stall and the p99 are worse, and we do not know
+  whether that is the code. The VMs lost up to 23% of their time to their neighbours, which counts as busy, and the old code's own stall rose by a third in 40 minutes.
+  But both runs of the new code had a machine that was 70% busy, and neither of the old. A look at every host under a like load showed no process to account for it.
+  These are single runs, where three pairs are needed.
+- **Our script for emptying the hosts did not work at first.** It removed a directory that the configuration did not name. So the third row began with over 700,000 calls that the old release had
+  written, which made it an upgrade at scale and an unfair pair. We noticed when a run of 4,000 rollouts committed 1.5 million rows, and then overran its audit. That run has no figures.
