@@ -225,9 +225,10 @@ The rows are in the order in which they ran, with times in ms. Checkpoints give 
 | `0a1fbc8`, on a loop device | 4,000 | 530 | 638, 891 | 52, 177 | 12.5, 10.2, 8.3 | 69% | Held |
 | `0a1fbc8` | 4,000 | 530 | 359, 468 | 42, 199 | 12.6, 10.7, 8.4 | 71% | Held |
 | `0f3e9b8`, straight after it | 4,000 | 530 | 354, 375 | 44, 94 | 13.6, 11.4, 8.3 | 39% | Held |
+| `e78eb13` | 40,000 | 4,890 | 2,650, 3,151 | 241, 1,720 | 6.7, 2.7, 6.4 | 88% | Held |
 
-- **At 40,000 the worst stall fell, and the median did not.** That fits [spreading the snapshots](sliced-snapshots.md), which removes the waves and nothing else. 1,340 requests got
-  `ledger_busy`, against 1,720, and the start is still the worst part, with a p99 of 14 s against 18.
+- **At 40,000 the worst stall fell, and the median hardly did.** That fits [spreading the snapshots](sliced-snapshots.md), which removes the waves and nothing else. 1,340 and 3,210 requests got
+  `ledger_busy`, against 1,720. The last run's slowest steady call took 16 s. The start is still the worst part, with a p99 of 14 s against 18.
 - **At 4,000 nothing is faster.** Workers and keepers take 6 to 7% less CPU in the last pair, and the median stall is the same. The worst stall and the p99 are worse, and we do not know
   whether that is the code. The VMs lost up to 23% of their time to their neighbours, which counts as busy, and the old code's own stall rose by a third in 40 minutes.
   But both runs of the new code had a machine that was 70% busy, and neither of the old. A look at every host under a like load showed no process to account for it.
