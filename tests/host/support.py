@@ -23,10 +23,10 @@ def is_listening(port):
 
 
 def make_config(directory, port, hosts, **settings):
+    settings.setdefault("upstreams", [f"http://{LOOPBACK}:{port + 999}/v1"])
     return Config(
         token="a-token-for-tests",
         hosts=[Host(f"h{i}", LOOPBACK, port + 20 * i, str(directory / f"h{i}")) for i in range(hosts)],
-        upstreams=[f"http://{LOOPBACK}:{port + 999}/v1"],
         workers=2,
         listen=LOOPBACK,
         **settings,

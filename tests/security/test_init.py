@@ -85,13 +85,14 @@ def test_hosts_run_from_copies_of_the_files_and_outlast_the_loss_of_one(tmp_path
         assert "No shard needs" in rollbook("recover", "--config", made / "rollbook.toml").stdout
 
 
-def test_a_host_can_use_other_certificates_for_its_clients_and_for_someone_elses_etcd(tmp_path):
+def test_a_host_can_use_other_certificates_for_its_clients_and_for_someone_elses_etcd(tmp_path, upstream):
     (tmp_path / "etcd").mkdir()
     with etcd_cluster(tmp_path / "etcd") as etcd, port_block() as port, closing(Groups()) as groups:
         config = make_config(
             tmp_path,
             port,
             1,
+            upstreams=[upstream.url],
             certificates=new_certificates(tmp_path / "ours"),
             https=True,
             https_certificates=new_certificates(tmp_path / "public"),
@@ -101,8 +102,10 @@ def test_a_host_can_use_other_certificates_for_its_clients_and_for_someone_elses
         (tmp_path / "c.toml").write_bytes(msgspec.toml.encode(config))
         groups.start(ROLLBOOK, "node", "--config", tmp_path / "c.toml", "--host", "h0")
         book = Rollbook.from_config(tmp_path / "c.toml")
+        TRUSTED.load_verify_locations(book.ca)
         assert book.ca == str(tmp_path / "public" / "ca.pem")
         until(lambda: not book.status().problems(), "a whole cluster")
+        assert fetch("POST", f"{book.base_url('task')}/chat/completions", BODY, bearer(config.token)).id
 
 
 def test_real_addresses_are_refused_until_the_command_in_the_message_has_run(path):
