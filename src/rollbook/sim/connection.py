@@ -50,6 +50,8 @@ class Connection:
         self._life: Life | None = None
         self._handler: asyncio.Task[None] | None = None
         self._waiting_since: float | None = None
+        self._reopened: Callable[[], bool] = bool
+        """Whether the worker's gate has, since the reply was ready."""
         self._closed = False
         self._gone = False
         """The worker's kernel knows that the client has closed."""
@@ -213,6 +215,9 @@ class Connection:
             self._step("released")
         elif not silent or (session and session.gate.closed):
             exchange.ready_at, exchange.sender = world.now, session.incarnation if session else None
+            if session:
+                epoch = session.gate.epoch
+                self._reopened = lambda: session.gate.epoch > epoch
             self._step("ready")
         return Presence.SILENT if silent else Presence.THERE
 
@@ -222,7 +227,7 @@ class Connection:
             return False
         self._note("is written")
         live.check_write(world, self.exchange, self._cluster.drives.values())
-        self.exchange.written_at = world.now
+        self.exchange.written_at, self.exchange.released = world.now, self._reopened()
         if self.stalls_s or world.tends("slow_reader", 0.05):
             self._room = 1
         self.resume(lease_s)

@@ -46,6 +46,8 @@ class Exchange:
     """When the worker had the reply, and went on to hold or send it."""
     sender: Incarnation | None = None
     written_at: float = NEVER
+    released: bool = False
+    """Its worker reopened between those two times. It hears of a pause's end later than the control store."""
     taken_at: float = NEVER
     """When the client's end of the connection had the whole reply."""
     read: bool = False

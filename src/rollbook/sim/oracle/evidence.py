@@ -203,12 +203,8 @@ class Evidence:
 
     def delivered(self, exchange: Exchange, by: float) -> bool:
         """The client's end took the reply, and the ledger has no excuse to think otherwise."""
-        out = exchange.seen == "cut" or (not exchange.seen and self._may_be_released(exchange))
-        return exchange.taken_at < by and not out and not self.denied(exchange, by)
-
-    def _may_be_released(self, exchange: Exchange) -> bool:
-        """A send at a reopening that its worker does not see taken is simply out."""
-        pauses = self.history.pauses.values() if exchange.settled_at < NEVER else ()
-        return any(
-            each.began_at < exchange.written_at and exchange.ready_at < each.ended_at for each in pauses
+        # A send at a reopening that its worker does not see taken is simply out.
+        out = exchange.seen == "cut" or (
+            exchange.released and not exchange.seen and exchange.settled_at < NEVER
         )
+        return exchange.taken_at < by and not out and not self.denied(exchange, by)
