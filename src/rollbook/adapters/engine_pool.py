@@ -18,7 +18,7 @@ from rollbook.config import Engine, public_url
 from rollbook.core.errors import ApiError
 from rollbook.core.worker.engines import AILING, Health, Sighting
 from rollbook.protocol.waiting import now
-from rollbook.protocol.workers.lookout import Probe
+from rollbook.protocol.workers.lookout import Probe, Sign
 from rollbook.wire.setbacks import Hung
 
 log = logging.getLogger(__name__)
@@ -34,6 +34,10 @@ MOVE_AGAIN_S = 60.0
 """A call that has been moved stays put for this long, and twice as long each time, so that it does end."""
 RETRY_ELSEWHERE = 2
 """From this retry on, the SDKs' last, a call avoids its rollout's server, whatever that says of itself."""
+REMOVED_CHECK_S = 15.0
+"""A removed server that still has generations is examined when it has finished none for this long."""
+_FORGET_S = 120.0
+"""A call may have questions for a server after its generation there, so a removed one is kept for a while."""
 _RANKINGS = 4096
 
 
@@ -97,6 +101,14 @@ class Member:
         self.longest_s = 0.0
         self.tries: set[_Try] = set()
         self.pinging: asyncio.Task[None] | None = None
+        self.draining: asyncio.Task[None] | None = None
+        """It has one once it has been removed from the list."""
+
+    def close(self) -> None:
+        self.server.close()
+        for task in self.pinging, self.draining:
+            if task:
+                task.cancel()
 
     @property
     def shunned(self) -> bool:
@@ -115,6 +127,24 @@ class Member:
         if await self.probe.ping() is True:
             self.heard = now()
 
+    async def drain(self) -> None:
+        """Waits for its generations, or gives them up if it stops working. No lookout watches it now."""
+        failed = False
+        while self.tries:
+            await asyncio.sleep(REMOVED_CHECK_S)
+            stuck = bool(self.tries) and now() - self.replied > REMOVED_CHECK_S and await self._stuck()
+            if stuck and failed:
+                log.warning(
+                    "Model server %r, which was removed, generates nothing. Its calls move.", self.url
+                )
+                for this in self.tries:
+                    this.limit.hasten()
+            failed = stuck
+
+    async def _stuck(self) -> bool:
+        answer = await self.probe.ping()  # One that refuses connections may be finishing its generations.
+        return answer is False or (answer is True and await self.probe.progress() is not Sign.PROGRESS)
+
     def sighting(self) -> Sighting:
         moment, longest_s, self.longest_s = now(), self.longest_s, 0.0
         waiting = any(each.generates for each in self.tries)
@@ -125,18 +155,42 @@ class Pool:
     """Its last three methods are those of `lookout.Servers`."""
 
     def __init__(self, urls: Sequence[str], settings: Engine) -> None:
-        self.members = {url: Member(url, settings) for url in dict.fromkeys(url.rstrip("/") for url in urls)}
+        self._settings = settings
+        self.members: dict[str, Member] = {}
+        """Those that are listed, and those that were of late."""
+        self.listed: dict[str, Member] = {}
         self.ranking = lru_cache(_RANKINGS)(self._ranking)
+        self.use(urls)
+
+    def use(self, urls: Sequence[str]) -> None:
+        """From now on, nothing is sent to any other server. What has been sent is left to finish."""
+        wanted = dict.fromkeys(url.rstrip("/") for url in urls)
+        self.listed = {url: self.members.get(url) or Member(url, self._settings) for url in wanted}
+        self.members |= self.listed
+        self.ranking.cache_clear()
+        for url, member in self.members.items():
+            if url in wanted and member.draining:
+                member.draining.cancel()
+                member.draining = None
+            elif url not in wanted and not member.draining:
+                member.draining = asyncio.create_task(self._forget(url, member))
+                for this in member.tries:
+                    if not this.sent:
+                        this.limit.hasten()
+
+    async def _forget(self, url: str, member: Member) -> None:
+        await member.drain()
+        await asyncio.sleep(_FORGET_S)
+        del self.members[url]
+        member.server.close()
 
     def close(self) -> None:
         for member in self.members.values():
-            member.server.close()
-            if member.pinging:
-                member.pinging.cancel()
+            member.close()
 
     def _ranking(self, rollout: str) -> list[str]:
         """Rendezvous hashing: the same in every process, and a lost server moves only its own rollouts."""
-        return sorted(self.members, key=lambda url: sha256(f"{rollout} {url}".encode()).digest())
+        return sorted(self.listed, key=lambda url: sha256(f"{rollout} {url}".encode()).digest())
 
     def choose(self, rollout: str, tries: dict[str, int]) -> str:
         """The rollout's best server among the sound ones that this call has tried least."""
@@ -150,7 +204,9 @@ class Pool:
 
     async def exchange(self, url: str, path: bytes, body: bytes | None) -> Answer:
         """Like `Server.exchange`. Raises `Hung` if it was given up for another server."""
-        member, timers = self.members[url], []
+        if not (member := self.listed.get(url)):
+            raise Unreached("it was removed")
+        timers = []
         this = _Try(_journey.get(), TimeLimit(), body is not None, now())
         try:
             with this.limit:
@@ -179,7 +235,7 @@ class Pool:
     def _guard(self, member: Member, this: _Try) -> list[asyncio.TimerHandle]:
         """A connection proves nothing: it may be old, and a frozen process's kernel still makes new ones."""
         journey = this.journey
-        if not journey or journey.reached or journey.hurried or len(self.members) == 1:
+        if not journey or journey.reached or journey.hurried or len(self.listed) == 1:
             return []
         patience_s = journey.deadline - SECOND_TRY_S - this.began
         if not LEAST_PATIENCE_S < patience_s < LATE_S:
@@ -198,19 +254,19 @@ class Pool:
         ]
 
     def _has_other(self, member: Member) -> bool:
-        return any(other is not member and not other.shunned for other in self.members.values())
+        return any(other is not member and not other.shunned for other in self.listed.values())
 
     def probes(self) -> dict[str, Probe]:
-        return {member.url: member.probe for member in self.members.values()}
+        return {member.url: member.probe for member in self.listed.values()}
 
     def sightings(self) -> list[Sighting]:
-        return [member.sighting() for member in self.members.values()]
+        return [member.sighting() for member in self.listed.values()]
 
     def obey(self, verdicts: list[Health]) -> None:
         ailing = {health.url: health for health in verdicts if health.state in AILING}
-        for member in self.members.values():
+        for member in self.listed.values():
             member.ailing = member.url in ailing
-        for member in self.members.values():
+        for member in self.listed.values():
             if member.ailing and ailing[member.url].move and self._has_other(member):
                 for this in member.tries:
                     _move(this)

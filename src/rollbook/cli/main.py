@@ -14,6 +14,7 @@ from rollbook.cli import (
     demo,
     doctor,
     drill,
+    engine,
     explain,
     export,
     host,
@@ -93,6 +94,7 @@ app.add_typer(rollout.app, name="rollout")
 rollout.app.command("delete")(delete.rollouts)
 rollout.app.command()(explain.show)
 app.add_typer(host.app, name="host")
+app.add_typer(engine.app, name="engine")
 app.add_typer(archive.app, name="archive")
 app.add_typer(drill.app, name="drill")
 drill.app.command()(matrix.matrix)

@@ -21,6 +21,7 @@ from rollbook.client.records import (
     Checkpoint,
     CheckpointRollout,
     Deletion,
+    Engines,
     Restored,
     Rollout,
     RolloutState,
@@ -233,6 +234,18 @@ class AsyncRollbook(ClientBase):
         body = {"version": version, "request_id": request_id or uuid.uuid4().hex}
         _, answer = await self._transport.request("POST", "/v1/weights", body)
         return parse(WeightVersion, answer).version
+
+    async def engines(self) -> Engines:
+        """The model servers, and the health of each."""
+        _, answer = await self._transport.request("GET", "/v1/engines")
+        return parse(Engines, answer)
+
+    async def set_engines(self, upstreams: str | Iterable[str], *, request_id: str | None = None) -> Engines:
+        """Send new calls to exactly these model servers. Generations under way on the others finish."""
+        urls = [upstreams] if isinstance(upstreams, str) else list(upstreams)
+        body = {"upstreams": urls, "request_id": request_id or uuid.uuid4().hex}
+        _, answer = await self._transport.request("PUT", "/v1/engines", body)
+        return parse(Engines, answer)
 
     async def abandon(
         self, rollout: str, *, request_id: str | None = None, timeline: int | None = None

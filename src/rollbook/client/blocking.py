@@ -90,6 +90,8 @@ class Rollbook(ClientBase):
     all_samples = _iterating(AsyncRollbook.all_samples)
     follow = _iterating(AsyncRollbook.follow)
     set_weights = _blocking(AsyncRollbook.set_weights)
+    engines = _blocking(AsyncRollbook.engines)
+    set_engines = _blocking(AsyncRollbook.set_engines)
     abandon = _blocking(AsyncRollbook.abandon)
     cancel = _blocking(AsyncRollbook.cancel)
     finish = _blocking(AsyncRollbook.finish)

@@ -21,6 +21,7 @@ from rollbook.core import limits
 from rollbook.core.cluster.placement import worker_name
 from rollbook.protocol.control.metadata import Metadata
 from rollbook.protocol.control.status import health_problem
+from rollbook.protocol.workers import engine_list
 from rollbook.protocol.workers.lookout import Lookout
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server import intake, meters, model_api, page_api, probes
@@ -66,6 +67,7 @@ async def serve(config: Config, host: str, index: int) -> None:
         model_api.add_routes(app, worker, upstreams, config.token, room=room)
         control_api.add_routes(app, worker, config)
         page_api.add_routes(app, worker, config)
+        engine_list.follow(process, config.upstreams, upstreams.pool.use)
         worker.lookout = Lookout(process, upstreams.pool, config.engine.update_patience_s)
         worker.lookout.start()
         worker.run_errand = Errands(worker).run

@@ -24,7 +24,7 @@ Site = tuple[str, int]
 
 MAX_PAUSE_S = 28.0
 _ORIGINS_KEPT = 16
-_REQUESTS_KEPT = 16
+REQUESTS_KEPT = 16
 
 _ADVICE: dict[Reason, str] = {
     "worker_unreachable": "Prepare again: a lost worker stops counting within seconds.",
@@ -143,6 +143,15 @@ class Origin(Struct, frozen=True):
     """As in `facts.Restored`."""
 
 
+class EngineList(Struct, frozen=True):
+    """The model servers that a request has put in place of the file's. See `engines.py`."""
+
+    urls: tuple[str, ...]
+    configured: bytes
+    """A digest of the file's list at the time."""
+    serial: int
+
+
 class Run(Struct, frozen=True):
     cluster: str
     hosts: tuple[str, ...]
@@ -157,6 +166,9 @@ class Run(Struct, frozen=True):
     weight_version: str | None = None
     weight_requests: tuple[str, ...] = ()
     """The ids of the latest requests that set it, so that a late repeat does not undo a newer one."""
+    engines: EngineList | None = None
+    engine_requests: tuple[str, ...] = ()
+    """As `weight_requests`."""
     autosaved: int = 0
     """The epoch of the last checkpoint that the `archive` setting has dealt with."""
     unsaved: tuple[str, ...] = ()
@@ -335,7 +347,7 @@ def restore(run: Run, checkpoint: Checkpoint) -> Change:
 def set_weights(run: Run, version: str, request_id: str | None) -> Change | None:
     if request_id in run.weight_requests or (not request_id and run.weight_version == version):
         return None
-    requests = (*run.weight_requests, request_id)[-_REQUESTS_KEPT:] if request_id else run.weight_requests
+    requests = (*run.weight_requests, request_id)[-REQUESTS_KEPT:] if request_id else run.weight_requests
     return Change(replace(run, weight_version=version, weight_requests=requests))
 
 

@@ -100,7 +100,7 @@ class Lookout:
             answer = await self._tell(watcher, [], timing.PING_REPLY)
             if isinstance(answer, Verdicts):
                 self._adopt(answer.health)  # A worker acts on what it reports.
-        return self.health
+        return self._for_each_server(self.health)
 
     async def _tell(self, watcher: str, sightings: list[Sighting], within_s: float) -> object:
         if watcher == self._process.name:
@@ -115,9 +115,12 @@ class Lookout:
         self._adopt([])
 
     def _adopt(self, verdicts: list[Health]) -> None:
-        known = {health.url: health for health in verdicts}
-        self.health = [known.get(url) or Health(url) for url in self._servers.probes()]
+        self.health = self._for_each_server(verdicts)
         self._servers.obey(self.health)
+
+    def _for_each_server(self, verdicts: list[Health]) -> list[Health]:
+        known = {health.url: health for health in verdicts}
+        return [known.get(url) or Health(url) for url in self._servers.probes()]
 
     # The watcher
 
@@ -147,6 +150,8 @@ class Lookout:
     def _tend(self) -> None:
         probes, moment = self._servers.probes(), now()
         self._cases = {url: self._cases.get(url) or self._inherit(url) for url in probes}
+        for removed in [key for key in self._asking if key[1] not in probes]:
+            self._asking.pop(removed).cancel()
         cases = self._cases.values()
         quiet_s = QUIET_S if len(cases) > 1 else QUIET_ALONE_S
         refuge_needed = any(case.doubted(moment) and moment - case.wanted < STEADY_S for case in cases)

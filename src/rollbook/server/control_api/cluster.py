@@ -38,11 +38,6 @@ async def status(request: Request) -> dict[str, Any]:
     return await reports.cluster_status(request.worker, request.config.workers)
 
 
-async def engines(request: Request) -> dict[str, Any]:
-    health = await reports.engines(request.worker)
-    return {"upstreams": [each["url"] for each in health], "health": health}
-
-
 async def verify(request: Request) -> web.StreamResponse:
     rate = (await request.body_alone(forms.Verify)).mib_s * MIB
     await request.worker.enrolled()

@@ -121,6 +121,10 @@ class Weights(Body, kw_only=True):
     """A step number is kept as its text, which is how engines report one."""
 
 
+class Engines(Body, kw_only=True):
+    upstreams: Annotated[list[Annotated[str, Meta(max_length=512)]], Meta(min_length=1, max_length=1024)]
+
+
 class CheckpointQuery(Struct):
     metadata: Annotated[bool, Meta(description="With `false` it is not read, and is given as null.")] = True
 

@@ -146,6 +146,7 @@ OPERATIONS = {
     "POST /v1/verify": Operation(
         "verify", "Check and repair every copy", list[verification.Verification], forms.Verify),
     "GET /v1/engines": Operation("listEngines", "The model servers, and their health", records.Engines),
+    "PUT /v1/engines": Operation("setEngines", "Change the model servers", records.Engines, forms.Engines),
     "GET /v1/status": Operation("status", "The state of the whole cluster", records.Status),
     "GET /metrics": Operation("metrics", "This worker's Prometheus metrics", "text/plain"),
     "GET /v1/openapi.json": Operation("openapi", "This document", dict[str, Any]),

@@ -17,7 +17,16 @@ from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server import audit, metrics
 from rollbook.server.auth import require_token
-from rollbook.server.control_api import checkpoints, cluster, deletions, forms, hosts, listings, rollouts
+from rollbook.server.control_api import (
+    checkpoints,
+    cluster,
+    deletions,
+    engines,
+    forms,
+    hosts,
+    listings,
+    rollouts,
+)
 from rollbook.server.control_api.request import Request
 
 logger = logging.getLogger(__name__)
@@ -63,7 +72,8 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
         ("POST", "/v1/weights", cluster.set_weights),
         ("GET", "/v1/weights", cluster.weights),
         ("GET", "/v1/timeline", cluster.timeline),
-        ("GET", "/v1/engines", cluster.engines),
+        ("GET", "/v1/engines", engines.describe),
+        ("PUT", "/v1/engines", engines.change),
         ("POST", "/v1/verify", cluster.verify),
         ("GET", "/v1/status", cluster.status),
         ("GET", "/metrics", lambda _: exporter.response()),
@@ -120,7 +130,7 @@ def guarded(route: Callable[[web.Request], Awaitable[Any]], config: Config) -> H
             logger.error("%s failed after its client had left.", task.get_name(), exc_info=error)
 
     async def handle(http: web.Request) -> web.StreamResponse:
-        if http.method not in ("POST", "DELETE"):
+        if http.method not in ("POST", "PUT", "DELETE"):
             return await respond(http)
         # A change runs to its end even if the trainer hangs up, so that no commit is left half done.
         task = asyncio.create_task(respond(http), name=f"{http.method} {http.path}")

@@ -1,0 +1,52 @@
+"""The requests that list and change the model servers. Each answers with the list."""
+
+from typing import Any
+
+from yarl import URL
+
+from rollbook.config import is_http, public_url
+from rollbook.core.cluster import engines
+from rollbook.core.cluster.run import Change, Run
+from rollbook.core.errors import ApiError
+from rollbook.protocol.control import announcements
+from rollbook.protocol.control import status as reports
+from rollbook.server.control_api import forms
+from rollbook.server.control_api.request import Request
+
+
+async def describe(request: Request) -> dict[str, Any]:
+    health = await reports.engines(request.worker)
+    return {"upstreams": [each["url"] for each in health], "health": health}
+
+
+async def change(request: Request) -> dict[str, Any]:
+    body, config = await request.body_alone(forms.Engines), request.config
+    given = {public_url(url): url for url in map(_checked, body.upstreams)}
+    if config.engine.api_key and any(public != url for public, url in given.items()):
+        raise ApiError(400, "invalid_request", "The cluster has an API key, so its URLs take no password.")
+    configured = engines.digest(config.upstreams)
+
+    def decide(run: Run, _: object) -> Change | None:
+        # Listings hide passwords, so a list that was read and edited must not lose them.
+        before = (*config.upstreams, *(run.engines.urls if run.engines else ()))
+        logins = {public_url(url).rstrip("/"): url.rstrip("/") for url in before}
+        urls = [logins.get(url, url) for url in given.values()]
+        return engines.set_engines(run, urls, configured, body.request_id)
+
+    await request.worker.enrolled()
+    await request.view.update(decide)
+    await announcements.tell_everyone(request.worker.process, "The model servers are set")
+    return await describe(request)
+
+
+def _checked(url: str) -> str:
+    try:
+        plain = url.isprintable() and not {" ", "?", "#"} & set(url)
+        if plain and is_http(url) and (URL(url).raw_host or "").encode("idna"):
+            return url.rstrip("/")
+    except ValueError:
+        pass
+    example = "such as http://gpu0:8000/v1"
+    raise ApiError(
+        400, "invalid_request", f"{public_url(url)!r} is not a model server's base URL, {example}."
+    )
