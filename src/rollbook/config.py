@@ -2,6 +2,7 @@
 
 import os
 import re
+from collections.abc import Iterable
 from difflib import get_close_matches
 from ipaddress import ip_address
 from os.path import expanduser
@@ -19,6 +20,8 @@ S3_URL = re.compile(r"s3://([A-Za-z0-9._-]+)(?:/([^?#\x00-\x1f]*))?")
 Port = Annotated[int, Meta(ge=1, le=65535)]
 HOST_NAME = r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z"
 HOST_NAME_RULE = "A host is named by 1 to 63 letters, digits and '._-', starting with a letter or digit."
+_SEPARATOR = re.compile(r"[,;\s]+(?![^/]*@)")
+"""Between two URLs, and not inside a password."""
 Site = tuple[str, int]
 """A host's address and first port. The control store's outranks the file's."""
 
@@ -35,6 +38,23 @@ class Host(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     dir: str | None = None
 
 
+class Sampling(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """What every call is sampled with, in place of the agent's own settings."""
+
+    temperature: Annotated[float, Meta(ge=0, le=100)] | None = None
+    top_p: Annotated[float, Meta(gt=0, le=1)] | None = None
+    top_k: Annotated[int, Meta(ge=-1)] | None = None
+    min_p: Annotated[float, Meta(ge=0, le=1)] | None = None
+    repetition_penalty: Annotated[float, Meta(gt=0, le=100)] | None = None
+    presence_penalty: Annotated[float, Meta(ge=-2, le=2)] | None = None
+    frequency_penalty: Annotated[float, Meta(ge=-2, le=2)] | None = None
+    max_tokens: Annotated[int, Meta(ge=1)] | None = None
+    """A request's own limit counts if it is lower."""
+
+    def given(self) -> dict[str, float]:
+        return dict(msgspec.to_builtins(self))
+
+
 class Engine(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """How the workers use the model servers."""
 
@@ -46,6 +66,9 @@ class Engine(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
     """A Hugging Face model's name, or a folder. It turns token-in mode on."""
     renderer: str | None = None
     """A model family that `renderers` knows, or "template". The default goes by the tokenizer's name."""
+    model: Annotated[str, Meta(min_length=1)] | None = None
+    """The name that every call asks the servers for, in place of the agent's."""
+    sampling: Sampling = Sampling()
 
     def __repr__(self) -> str:
         return f"<Engine with tokenizer {self.tokenizer!r}>"  # Never the key.
@@ -121,6 +144,7 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
             raise ValueError('`control = "sqlite"` and `sqlite = "FILE"` go together')
         if self.etcd and self.control != "etcd":
             raise ValueError('`etcd = [...]` needs `control = "etcd"`')
+        self.upstreams[:] = model_servers(self.upstreams)
         for key in ("upstreams", "etcd"):
             for url in getattr(self, key):
                 if not is_http(url):
@@ -224,6 +248,19 @@ def is_http(url: str) -> bool:
         return False
 
 
+def model_servers(typed: Iterable[str]) -> list[str]:
+    """The base URLs that these stand for. Each may be a list, lack its `/v1`, or be an endpoint's URL."""
+    return [_base_url(url) for listed in typed for url in _SEPARATOR.split(listed.strip().rstrip(","))]
+
+
+def _base_url(url: str) -> str:
+    if not is_http(url) or "?" in url or "#" in url:
+        return url
+    root, path = re.split(r"(?<![:/])(?=/)|\Z", url, maxsplit=1)
+    path = re.sub(r"(?i)/v1(/(chat/)?completions|/models|/responses|/messages)?\Z", "/v1", path.rstrip("/"))
+    return root + (path or "/v1")
+
+
 def http_url(endpoint: tuple[str, int], *, tls: bool = False) -> str:
     address, port = endpoint
     scheme = "https" if tls else "http"
@@ -250,6 +287,15 @@ def is_loopback(address: str) -> bool:
         return address == "localhost"
 
 
+def in_words(error: Exception) -> str:
+    """msgspec's message, with a sentence in place of any regular expression."""
+    if "matching regex" not in str(error):
+        return str(error)
+    if "api_key" in str(error):
+        return "The model servers' `api_key` may have only visible ASCII characters, and no spaces"
+    return f"{HOST_NAME_RULE[:-1]} -{str(error).rpartition(' -')[2]}"
+
+
 def _hint(error: Exception, text: str) -> str:
     """The key on the line that TOML complains of, or the key that was meant. No value: it may be a secret."""
     if at := re.search(r"at line (\d+)|at end of document", str(error)):
@@ -259,6 +305,7 @@ def _hint(error: Exception, text: str) -> str:
     if unknown := re.search(r"unknown field `(.*?)`", str(error)):
         known = dict.fromkeys(Host.__struct_fields__, " in one of the `hosts`")
         known |= dict.fromkeys(Engine.__struct_fields__, " under [engine]")
+        known |= dict.fromkeys(Sampling.__struct_fields__, " under [engine.sampling]")
         known |= dict.fromkeys(Disk.__struct_fields__, " under [disk]")
         known |= dict.fromkeys(Config.__struct_fields__, " before the first [table]")
         for key in get_close_matches(unknown[1].lower(), known, n=1):
@@ -274,7 +321,7 @@ def load(path: Path) -> Config:
     except (OSError, UnicodeError) as error:
         raise ConfigError(f"{path}: {error}") from error
     except msgspec.MsgspecError as error:
-        raise ConfigError(f"{path}: {error}{_hint(error, text)}") from error
+        raise ConfigError(f"{path}: {in_words(error)}{_hint(error, text)}") from error
 
     def anchored(name: str) -> str:
         return str(path.absolute().parent / expanduser(name))

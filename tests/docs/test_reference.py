@@ -6,7 +6,7 @@ import re
 import pytest
 
 from rollbook import AsyncRollbook
-from rollbook.config import Config, Disk, Engine
+from rollbook.config import Config, Disk, Engine, Sampling
 from tests.docs.pages import MANUAL, ROOT, inline
 from tests.operations.test_commands import COMMANDS, options
 
@@ -41,6 +41,7 @@ def test_every_command_is_listed():
 
 def test_every_setting_is_listed():
     keys = {*Config.__struct_fields__, *Engine.__struct_fields__, *Disk.__struct_fields__}
+    keys |= {*Sampling.__struct_fields__}
     flags = options("up") - {"--json"}
     assert (keys | flags) - {text.strip("[]") for text in quoted("docs/reference/configuration.md")} == set()
 

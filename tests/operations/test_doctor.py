@@ -179,7 +179,7 @@ def test_an_engine_that_is_down_or_misnamed(upstream):
     with port_block() as port:
         found = said(doctor("--upstream", f"http://me:hunter2@127.0.0.1:{port}/v1", exits=1), "engine")
     assert "Start it" in found
-    assert "ends in /v1" in said(doctor("--upstream", upstream.url.removesuffix("/v1"), exits=1), "engine")
+    assert "ends in /v1" in said(doctor("--upstream", upstream.url.replace("/v1", "/v2"), exits=1), "engine")
 
 
 def test_an_engine_that_refuses_the_key_and_quotes_it():

@@ -83,13 +83,13 @@ class TokenIn(Upstreams):
         self._thread.shutdown(wait=False, cancel_futures=True)
         await super().__aexit__()
 
-    async def generate(
+    async def _chat(
         self, rollout: str, body: bytes, call: str = "", basis: bytes | None = None
     ) -> Generation:
         with _rendering():
             conversation = Conversation(body)  # Decoding holds the GIL, so a thread would not free the loop.
         if conversation.needs_engine:
-            return await super().generate(rollout, body)
+            return await super()._chat(rollout, body)
         parent = await self._parent(rollout, call, basis) if basis else None
         prompt, inherited = await self._prompt(rollout, conversation, parent)
         added = await self._defaults.sampling(rollout, conversation) | conversation.stopping(

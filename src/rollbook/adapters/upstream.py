@@ -6,17 +6,19 @@ import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import AbstractContextManager
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import Self, TypeVar
 
 from rollbook.adapters.engine_http import Unfinished, Unreached
 from rollbook.adapters.engine_pool import Pool
 from rollbook.adapters.hidden_endings import HiddenEndings
+from rollbook.adapters.template_limits import TemplateLimits
 from rollbook.adapters.tries import Tally, Tries
 from rollbook.config import Engine, public_url
 from rollbook.core.errors import ApiError
 from rollbook.protocol.workers.scheduler import Scheduler
 from rollbook.wire.engine import Generation, asking_for_experts, read_generation
+from rollbook.wire.pins import Pins, noting
 from rollbook.wire.setbacks import Dropped, Setback, failure
 
 T = TypeVar("T")
@@ -58,6 +60,8 @@ class Upstreams:
         self.scheduler = Scheduler(time.monotonic)
         self.tally = Tally()
         self._endings = HiddenEndings()
+        self._pins = Pins(settings.model, settings.sampling.given())
+        self._template = TemplateLimits()
 
     async def __aenter__(self) -> Self:
         return self
@@ -75,6 +79,15 @@ class Upstreams:
 
         Raises `Rejected`, a 502 or a 503. Cancelling closes the connection, which stops the engine.
         """
+        body, pinned = self._pins.on_completion(body)
+        chat = partial(self._chat, rollout)
+        return noting(
+            await self._template.generate(body, partial(chat, call=call, basis=basis), chat), pinned
+        )
+
+    async def _chat(
+        self, rollout: str, body: bytes, call: str = "", basis: bytes | None = None
+    ) -> Generation:
         return await self._generate(rollout, body, chat=True)
 
     async def _generate(self, rollout: str, body: bytes, *, chat: bool, skip_experts: int = 0) -> Generation:

@@ -112,7 +112,7 @@ class Target:
 
 
 def path_in(variable: str) -> Path | None:
-    return Path(value) if (value := os.environ.get(variable)) else None
+    return Path(os.path.expanduser(value)) if (value := os.environ.get(variable)) else None
 
 
 def with_target(timeout_s: float = DEFAULT_TIMEOUT_S) -> Callable[[Command], Command]:

@@ -45,6 +45,7 @@ def doctor(
     """
     import asyncio
 
+    from rollbook.config import model_servers
     from rollbook.doctor.rounds import Patient, examine
     from rollbook.host.local_config import CONFIG_NAME
 
@@ -55,7 +56,7 @@ def doctor(
     patient = Patient(
         directory / CONFIG_NAME if directory else config,
         host,
-        [_url(each, "--upstream") for each in upstream or ()],
+        model_servers(_url(each, "--upstream") for each in model_servers(upstream or ())),
         os.environ.get("ROLLBOOK_UPSTREAM_KEY") or None,
         model,
         [_url(each, "--proxy").removesuffix("/v1") for each in proxy or ()],

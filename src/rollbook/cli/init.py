@@ -1,13 +1,16 @@
 """`rollbook init`."""
 
 import os
+import re
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
+from rollbook.cli import pins
 from rollbook.cli.connect import Exit, Json, fail
 from rollbook.cli.output import print_json
+from rollbook.cli.typed import entries
 
 
 def init(
@@ -16,7 +19,9 @@ def init(
     ),
     host: Annotated[
         list[str] | None,
-        typer.Option(metavar="NAME[=ADDRESS]", help="A host. Repeat it, or separate hosts with commas."),
+        typer.Option(
+            metavar="NAME[=ADDRESS][:PORT]", help="A host. Repeat it, or separate hosts with commas."
+        ),
     ] = None,
     upstream: Annotated[
         list[str] | None,
@@ -29,6 +34,8 @@ def init(
     workers: Annotated[int | None, typer.Option(help="Workers on each host.", show_default="4")] = None,
     port: Annotated[int | None, typer.Option(help="Each host's first port.", show_default="8400")] = None,
     https: Annotated[bool, typer.Option("--https", help="Serve agents and the trainer over TLS.")] = False,
+    model: pins.Model = None,
+    sampling: pins.Sampling = None,
     as_json: Json = False,
 ) -> None:
     """Write what every host of a cluster needs: its TOML file, a token, a CA and a certificate.
@@ -45,9 +52,9 @@ def init(
     from rollbook.config import ConfigError, load
     from rollbook.host.init import initialize
 
-    entries = [entry.strip().partition("=") for listed in host or () for entry in listed.split(",")]
-    hosts = [{"name": name, "address": address.strip("[]")} for name, _, address in entries if name]
+    hosts = [_host(entry) for listed in host or () for entry in entries(listed)]
     key = os.environ.get("ROLLBOOK_UPSTREAM_KEY")
+    engine = ({"api_key": key} if key and upstream else {}) | pins.settings(model, sampling)
     given = {
         "hosts": hosts or None,
         "upstreams": upstream or None,
@@ -55,7 +62,7 @@ def init(
         "workers": workers,
         "port": port,
         "https": https or None,
-        "engine": {"api_key": key} if key and upstream else None,
+        "engine": {name: value for name, value in engine.items() if value} or None,
     }
     try:
         said = initialize(config, {name: value for name, value in given.items() if value is not None})
@@ -65,3 +72,14 @@ def init(
         print_json({"config": str(config.absolute()), "certificates": load(config).certificates})
     else:
         typer.echo(said)
+
+
+def _host(entry: str) -> dict[str, Any]:
+    from rollbook.config import HOST_NAME, HOST_NAME_RULE
+
+    port = re.fullmatch(r"([^:]*|[^:]*\[.*\]):([0-9]{1,5})", entry)  # A bare IPv6 address has no port.
+    name, _, address = (port[1] if port else entry).partition("=")
+    if not re.fullmatch(HOST_NAME, name):
+        how = "Write NAME, NAME=ADDRESS or NAME=ADDRESS:PORT."
+        fail(f"rollbook init: {name!r} cannot be a host's name. {HOST_NAME_RULE} {how}", Exit.FAILED)
+    return {"name": name, "address": address.strip("[]"), "port": int(port[2]) if port else None}

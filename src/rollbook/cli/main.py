@@ -32,6 +32,7 @@ from rollbook.cli import (
     verify,
 )
 from rollbook.cli.output import plain
+from rollbook.cli.typed import at_home
 
 app = typer.Typer(
     name="rollbook",
@@ -107,6 +108,6 @@ def main() -> None:
     gc.set_threshold(10_000)
     atexit.register(gc.freeze)
     try:
-        app(prog_name="rollbook")
+        app([*map(at_home, sys.argv[1:])], prog_name="rollbook")
     except OSError as error:
         sys.exit(f"rollbook: {plain(str(error))}")

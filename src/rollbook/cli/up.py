@@ -9,6 +9,7 @@ from typing import Annotated, Literal
 import typer
 
 from rollbook import paths
+from rollbook.cli import pins
 from rollbook.cli.connect import Exit, fail
 from rollbook.cli.output import print_json
 
@@ -86,6 +87,8 @@ def up(
             show_default="by the tokenizer's name",
         ),
     ] = None,
+    model: pins.Model = None,
+    sampling: pins.Sampling = None,
     routed_experts: Annotated[
         bool | None, typer.Option(help="Record the experts that each token went to.", show_default="no")
     ] = None,
@@ -130,7 +133,9 @@ def up(
         "routed_experts": routed_experts,
         "update_patience_s": update_patience,
     }
-    engine = {key: value for key, value in given.items() if value is not None}
+    engine = {key: value for key, value in given.items() if value is not None} | pins.settings(
+        model, sampling
+    )
     wishes = Wishes(
         hosts,
         workers,

@@ -31,7 +31,8 @@ _ADVICE = {
 
 async def tokens(url: str, settings: Engine, model: str | None) -> Finding:
     check = Check("engine", public_url(url))
-    settings = replace(settings, update_patience_s=0.5)
+    model = model or settings.model
+    settings = replace(settings, update_patience_s=0.5, model=model)
     try:
         async with _client(url, settings) as engine, asyncio.timeout(PATIENCE_S):
             if not (model := model or first_model(await engine.models(_ROLLOUT))):
@@ -107,7 +108,7 @@ async def _compare(
     """A worker makes the same comparison through `/tokenize`, which a gateway may lack."""
     request = {"model": model, "messages": [question], "max_tokens": 1, **ASK_FOR}
     with suppress(Rejected):  # A server with no template of its own has no chat mode to differ from.
-        if (await Upstreams.generate(engine, _ROLLOUT, dumps(request))).prompt != ours.prompt:
+        if (await Upstreams._chat(engine, _ROLLOUT, dumps(request))).prompt != ours.prompt:
             return check.fail(
                 f"{found} But its chat endpoint renders another prompt than token-in mode does.",
                 "Give `tokenizer` the server's template and defaults, or let `/tokenize` through to it.",

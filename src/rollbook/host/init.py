@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from rollbook import paths
-from rollbook.config import Config, ConfigError, load
+from rollbook.config import Config, ConfigError, in_words, load
 from rollbook.durable import write_private
 from rollbook.host import certificates
 
@@ -46,7 +46,7 @@ def _new_config(settings: dict[str, Any]) -> Config:
     try:
         config = msgspec.convert({"token": secrets.token_hex(24)} | settings, Config)
     except msgspec.ValidationError as error:
-        raise ConfigError(f"{error}.") from error
+        raise ConfigError(f"{in_words(error)}.") from error
     for address in config.addresses():  # Before anything is written.
         certificates.name_for(address)
     return config

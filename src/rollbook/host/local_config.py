@@ -10,7 +10,17 @@ import msgspec
 from msgspec.structs import replace
 
 from rollbook import paths
-from rollbook.config import HOST_NAME, HOST_NAME_RULE, Config, ConfigError, Engine, Host, http_url, load
+from rollbook.config import (
+    HOST_NAME,
+    HOST_NAME_RULE,
+    Config,
+    ConfigError,
+    Engine,
+    Host,
+    http_url,
+    in_words,
+    load,
+)
 from rollbook.durable import write_private
 
 LOOPBACK = "127.0.0.1"
@@ -118,7 +128,7 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
         changes["engine"] = {key: value for key, value in engine.items() if value != ""}
         config = msgspec.convert(msgspec.to_builtins(config) | msgspec.to_builtins(changes), Config)
     except (ValueError, msgspec.ValidationError) as error:
-        raise ConfigError(f"{error}.") from error
+        raise ConfigError(f"{in_words(error)}.") from error
     return Plan(config, None if upstreams else port + STUB_OFFSET)
 
 

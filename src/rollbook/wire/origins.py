@@ -20,8 +20,8 @@ _NOT_SAMPLING = {
 
 
 def origin(request: bytes, reply: bytes, added: bytes, restarts: int | None) -> Origin:
-    """`added` is the JSON of the settings that the worker gave the engine besides the request's, or empty."""
-    asked, answered = loads(request), loads(reply)
+    """`added` is the JSON of the settings that the worker added or replaced, or empty. A null drops one."""
+    asked, answered = loads(request) | loads(added or b"{}"), loads(reply)
     match answered:
         case {"choices": [{"finish_reason": finish_reason}]}:
             pass
@@ -31,7 +31,7 @@ def origin(request: bytes, reply: bytes, added: bytes, restarts: int | None) -> 
     return Origin(
         _name(finish_reason),
         _name(asked.get("model")) or _name(answered.get("model")),
-        dumps_for_tokenizer(sampling | loads(added or b"{}"))[1],
+        dumps_for_tokenizer(sampling)[1],
         any(has_media(message) for message in asked.get("messages", ())),
         restarts,
     )

@@ -1,0 +1,58 @@
+"""The options of `up` and `init` that pin the model and its sampling."""
+
+from typing import Annotated, Any
+
+from typer import BadParameter, Option
+
+from rollbook.cli.typed import entries
+
+Model = Annotated[
+    str | None,
+    Option(
+        metavar="NAME",
+        help="Ask the servers for this model, whichever the agent names. '' turns that off again.",
+        show_default=False,
+    ),
+]
+Sampling = Annotated[
+    list[str] | None,
+    Option(
+        metavar="KEY=VALUE,...",
+        help="Sample with these, whatever the agent sends: temperature=1,top_p=1. '' turns that off again.",
+        show_default=False,
+    ),
+]
+
+
+def settings(model: str | None, sampling: list[str] | None) -> dict[str, Any]:
+    """The fields of `Engine` that these options set."""
+    given = {"model": model and model.strip(), "sampling": _sampling(sampling) if sampling else None}
+    return {key: value for key, value in given.items() if value is not None}
+
+
+def _sampling(typed: list[str]) -> dict[str, float]:
+    import msgspec
+
+    from rollbook import config
+
+    try:
+        fields: dict[str, Any] = {}
+        for listed in typed:
+            if listed.lstrip().startswith("{"):
+                fields |= msgspec.json.decode(listed)
+                continue
+            for key, _, value in (entry.partition("=") for entry in entries(listed)):
+                fields[key.lower().replace("-", "_")] = _number(key, value)
+        return msgspec.convert(fields, config.Sampling, strict=False).given()
+    except ValueError as error:
+        known = ", ".join(config.Sampling.__struct_fields__)
+        raise BadParameter(
+            f"{error}. Write KEY=NUMBER for any of {known}.", param_hint="--sampling"
+        ) from None
+
+
+def _number(key: str, text: str) -> float:
+    try:
+        return float(text)
+    except ValueError:
+        raise ValueError(f"{key!r} has no number") from None

@@ -1,0 +1,63 @@
+"""The model and the sampling settings that the cluster sends to the engine, whatever an agent asked for.
+
+They are put in on the way to the engine. A request's fingerprint and row stay the agent's own, so a repeat is
+still recognised after the settings have changed.
+"""
+
+import msgspec
+
+from rollbook.wire.engine import Generation, token_limit
+from rollbook.wire.fields import Json
+from rollbook.wire.jsontext import dumps, loads
+
+_DISTRIBUTION = (
+    *("temperature", "top_p", "top_k", "min_p", "repetition_penalty", "presence_penalty"),
+    *("frequency_penalty", "logit_bias", "use_beam_search"),
+)
+"""Pinning one of these drops the agent's others, or its `top_p` would still truncate a pinned temperature."""
+_LIMITS = ("max_tokens", "max_completion_tokens")
+_READ = (*_LIMITS, *_DISTRIBUTION)
+_decode_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
+
+
+class Pins:
+    def __init__(self, model: str | None, sampling: Json) -> None:
+        self._model = {"model": model} if model else {}
+        self._limit: int | None = sampling.get("max_tokens")
+        self._distribution = {key: value for key, value in sampling.items() if key != "max_tokens"}
+
+    def on_completion(self, body: bytes) -> tuple[bytes, Json]:
+        """A chat or text completion's body to send, and the changes for `noting`. None drops a setting."""
+        if not (self._model or self._distribution or self._limit):
+            return body, {}
+        fields = _fields(body)
+        changes = self._model | self._sampling(fields)
+        return dumps(_changed(fields, changes)), changes
+
+    def _sampling(self, asked: Json) -> Json:
+        """A pinned limit is a ceiling, since a lower one may be all that is left of the context."""
+        dropped = (*(_DISTRIBUTION if self._distribution else ()), *(_LIMITS if self._limit else ()))
+        changes: Json = {key: None for key in dropped if key in asked} | self._distribution
+        if self._limit:
+            limit = token_limit(asked)
+            changes["max_tokens"] = min(limit, self._limit) if type(limit) in (int, float) else self._limit
+        return changes
+
+
+def noting(made: Generation, changes: Json) -> Generation:
+    """So that the call's span shows what the engine got."""
+    return made._replace(added=dumps(changes | loads(made.added or b"{}"))) if changes else made
+
+
+def _fields(body: bytes) -> Json:
+    """The messages, the tools and the prompt stay as they were written."""
+    try:
+        fields: Json = _decode_fields(body)
+    except ValueError:  # It has an infinity.
+        return dict(loads(body))
+    return fields | {key: loads(bytes(memoryview(fields[key]))) for key in _READ if key in fields}
+
+
+def _changed(fields: Json, changes: Json) -> Json:
+    kept = {key: value for key, value in fields.items() if key not in changes}
+    return kept | {key: value for key, value in changes.items() if value is not None}

@@ -1,0 +1,69 @@
+"""Codex opens with two system messages, and Claude Code sends more later. Many templates take only one."""
+
+from itertools import pairwise
+
+import pytest
+
+from rollbook.wire.system_messages import Shape, without
+from tests.engines.support import samples
+from tests.habits.parrot import assistant, call, system, user
+
+
+def strict(roles):
+    return "developer" in roles or "system" in roles[1:] or any(a == b for a, b in pairwise(roles))
+
+
+@pytest.fixture
+def picky(scene_with):
+    return scene_with(refuses=strict)
+
+
+def sent(agent):
+    return [body["messages"] for body in agent.upstream.requests[agent.rollout]]
+
+
+def test_instructions_and_a_developer_message_become_one(picky):
+    agent, rule = picky.agent(), {"role": "developer", "content": "No network."}
+    first = call(agent, "responses", instructions="Fix it.", input=[rule, user("Go.")]).ok()
+    call(agent, "responses", instructions="Fix it.", previous_response_id=first["id"], input="More.").ok()
+    assert sent(agent)[0] == [system("Fix it.\n\nNo network."), user("Go.")]
+    assert [len(sample.calls) for sample in samples(agent)] == [2]
+
+
+def test_a_later_one_stays_in_its_place_and_the_rollout_stays_one_sample(picky):
+    agent = picky.agent()
+    agent.messages = [{"role": "developer", "content": "Be kind."}, user("Go.")]
+    for turn in range(4):
+        agent.messages.append(system(f"It is turn {turn}."))
+        agent.turn()
+    assert sent(agent)[1] == [
+        system("Be kind."),
+        user("Go.\n\nIt is turn 0."),
+        assistant("Fine."),
+        user("Go on.\n\nIt is turn 1."),
+    ]
+    assert [len(sample.calls) for sample in samples(agent)] == [4]
+
+
+def test_a_template_that_takes_them_gets_them_even_after_another_refusal(scene):
+    agent = scene.agent()
+    agent.messages = asked = [system("One."), system("Two."), user("Go."), system("Three.")]
+    worker = scene.cluster.next_worker()
+    refusal = agent.ask(at=worker, complain="Too long.")
+    assert (refusal.status, refusal.json["error"]["message"]) == (400, "Too long.")
+    agent.turn(at=worker)
+    assert sent(agent) == [asked]
+
+
+def test_a_refusal_for_another_reason_too_gives_that_reason(picky):
+    agent = picky.agent()
+    agent.messages = [system("One."), system("Two."), user("Go.")]
+    assert agent.ask(complain="Too long.").json["error"]["message"] == "Too long."
+
+
+def test_only_what_is_refused_is_rewritten_and_no_part_is_lost():
+    image, result = {"type": "image_url", "image_url": {"url": "a"}}, {"role": "tool", "content": "done"}
+    asked = [system("One."), system("Two."), user([image]), system("Three."), result, system("Four.")]
+    joined = user([image, {"type": "text", "text": "Three."}])
+    assert without({Shape.LATER}, asked) == [*asked[:2], joined, result, user("Four.")]
+    assert without({Shape.SEVERAL_FIRST}, asked) == [system("One.\n\nTwo."), *asked[2:]]
