@@ -193,6 +193,8 @@ class Call(Struct, array_like=True, gc=False):
     """The highest retry count of the requests that took its reply."""
     inherited: bool = False
     """It came from a checkpoint, and nothing at or under it has been quoted or replayed since."""
+    read_in: int = 0
+    """The epoch in which its agent sent a receipt for it, unless that came with a quote."""
 
     def note(self, sighting: Sighting) -> None:
         self.trail = (*self.trail[:_TRAIL_ENDS], *(*self.trail[_TRAIL_ENDS:], sighting)[-_TRAIL_ENDS:])

@@ -21,6 +21,13 @@ def checked_name(kind: str, name: str) -> str:
     return name
 
 
+class Receipt(Struct, frozen=True, array_like=True, gc=False):
+    """An agent's word that it has read a call's reply, which was sent to it in that timeline."""
+
+    timeline: int
+    call: str
+
+
 class CallRequest(Struct, frozen=True, array_like=True, gc=False):
     rollout: str
     fingerprint: Fingerprint
@@ -31,3 +38,4 @@ class CallRequest(Struct, frozen=True, array_like=True, gc=False):
     timeline: int | None = None
     """The timeline named in the URL."""
     id_prefix: str = "chatcmpl-"
+    receipts: tuple[Receipt, ...] = ()

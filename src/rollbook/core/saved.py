@@ -44,6 +44,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
     """If it is set, the call is not one of the checkpoint's rows."""
     left_behind: Flag = ()
     tries: Counts = ()
+    read_in: int = 0
 
     @staticmethod
     def of(call: Call, epoch: int) -> "SavedCall":
@@ -69,6 +70,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             unconfirmed=unconfirmed,
             left_behind=flag_as_of(call.left_behind, epoch),
             tries=counts_as_of(call.tries, epoch),
+            read_in=call.read_in if call.read_in <= epoch else 0,
         )
 
     def revived(self, rollout: str, entry: int) -> Call:
@@ -94,6 +96,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             unconfirmed=self.unconfirmed,
             left_behind=self.left_behind,
             tries=self.tries,
+            read_in=self.read_in,
         )
 
 

@@ -112,13 +112,17 @@ def judge(calls: Sequence[Call], ended: facts.Ended | None, epoch: int | None) -
     """
     delivered = [call for call in calls if call.state is DELIVERED]
     proofs = _proofs(delivered, epoch)
+    # A receipt speaks for its own reply alone, and not for those that were delivered before it.
+    last_proven = max((call.delivery for call in delivered if proofs[call.id] != "socket"), default=-1)
+    for call in delivered:
+        if proofs[call.id] == "socket" and _by_then(call.read_in, epoch):
+            proofs[call.id] = "acked"
     behind = _left_behind(delivered, proofs, epoch)
     best: dict[bytes, tuple[tuple[bool, int, int], str]] = {}
     for call in delivered:
         rank = proofs[call.id] != "socket", count_in(call.tries, epoch), call.delivery
         if call.id not in behind and (call.request not in best or rank > best[call.request][0]):
             best[call.request] = rank, call.id
-    last_proven = max((call.delivery for call in delivered if proofs[call.id] != "socket"), default=-1)
     # Otherwise the trainer has not said where the agent stopped, and a last reply is never quoted.
     tail_is_suspect = ended and (ended.ending == "cancelled" or ended.named_last_call)
 
@@ -134,17 +138,18 @@ def judge(calls: Sequence[Call], ended: facts.Ended | None, epoch: int | None) -
     return {call.id: verdict(call, proofs[call.id]) for call in delivered}
 
 
+def _by_then(since: int, epoch: int | None) -> bool:
+    return 0 < since <= (epoch or since)
+
+
 def _proofs(delivered: list[Call], epoch: int | None) -> dict[str, Proof]:
     """A child is itself a quote. Stored checkpoints have some whose quote is dated an epoch after them."""
     parents = {call.parent.id for call in delivered}
 
-    def by_then(since: int) -> bool:
-        return 0 < since <= (epoch or since)
-
     def proof(call: Call) -> Proof:
-        if by_then(call.acked_in):
+        if _by_then(call.acked_in, epoch):
             return "acked"
-        return "quoted" if by_then(call.quoted_in) or call.id in parents else "socket"
+        return "quoted" if _by_then(call.quoted_in, epoch) or call.id in parents else "socket"
 
     return {call.id: proof(call) for call in delivered}
 

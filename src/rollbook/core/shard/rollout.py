@@ -137,6 +137,8 @@ class Branch:
                 has_child=call.id in parents,
                 acked_in=call.acked_in if call.acked_in <= epoch else 0,
                 quoted_in=call.quoted_in if call.quoted_in <= epoch else 0,
+                # An agent that is restored from a disk snapshot may have lost what it had read.
+                read_in=call.read_in if own and call.read_in <= epoch else 0,
                 restored_leaf=call.id not in parents,
                 trail=tuple(sighting for sighting in call.trail if sighting.epoch <= epoch),
                 unconfirmed=call.unconfirmed and flag_as_of(call.unconfirmed, epoch),

@@ -4,7 +4,7 @@ from typing import Any
 
 from yarl import URL
 
-from rollbook.config import is_http, public_url
+from rollbook.config import is_http, model_servers, public_url
 from rollbook.core.cluster import engines
 from rollbook.core.cluster.run import Change, Run
 from rollbook.core.errors import ApiError
@@ -21,7 +21,7 @@ async def describe(request: Request) -> dict[str, Any]:
 
 async def change(request: Request) -> dict[str, Any]:
     body, config = await request.body_alone(forms.Engines), request.config
-    given = {public_url(url): url for url in map(_checked, body.upstreams)}
+    given = {public_url(url): url for url in map(_checked, model_servers(body.upstreams))}
     if config.engine.api_key and any(public != url for public, url in given.items()):
         raise ApiError(400, "invalid_request", "The cluster has an API key, so its URLs take no password.")
     configured = engines.digest(config.upstreams)
