@@ -2,8 +2,9 @@
 
 import json
 
-from rollbook.core.worker.samples import Origin
+from rollbook.core.worker.samples import Medium, Origin
 from rollbook.wire import rows
+from rollbook.wire.jsontext import dumps
 from tests.wire.samples import generation, user
 from tests.wire.test_rows import record
 
@@ -28,7 +29,7 @@ def test_sampling_has_every_setting_that_the_engine_got_and_no_bookkeeping():
     made = generation()._replace(added=b'{"max_tokens":9}', restarts=2)
     found = origin(made, **settings, top_p=None, user="me", logprobs=True, stream=True, model="lora")
     assert json.loads(found.sampling) == settings | {"stop": ["\ufffd"], "max_tokens": 9}
-    assert found == Origin("stop", "lora", found.sampling, media=False, restarts=2)
+    assert found == Origin("stop", "lora", found.sampling, media=(), restarts=2, turns=1)
 
 
 def test_a_request_that_names_no_model_has_the_one_that_answered():
@@ -37,10 +38,11 @@ def test_a_request_that_names_no_model_has_the_one_that_answered():
 
 def test_only_parts_that_are_not_text_are_media():
     text = {"type": "text", "text": json.dumps(IMAGE)}
-    assert [origin(messages=[user(parts)]).media for parts in ([text], [text, IMAGE])] == [False, True]
+    assert origin(messages=[user([text, {"type": "thinking", "thinking": "Hm."}])]).media == ()
+    assert origin(messages=[user([text, IMAGE])]).media == (Medium(0, dumps(IMAGE)),)
 
 
 def test_a_row_of_the_first_format_has_all_but_its_restarts():
     delta = rows.delta_of(FORMAT_1)
-    assert delta.origin == Origin("length", "m", b'{"temperature":0.5}', media=True, restarts=None)
+    assert delta.origin == Origin("length", "m", b'{"temperature":0.5}', (Medium(0, dumps(IMAGE)),), None, 1)
     assert rows.tokens_of(FORMAT_1, None) == ([1, 2, 3], [4, 5], [-0.25, -0.25])

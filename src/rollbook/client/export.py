@@ -27,6 +27,8 @@ GROUP_TOKENS = 2**20
 GROUP_ROWS = 4096
 """A row group is written once it has this many tokens or rows. That is all that is ever in memory."""
 
+_TOKEN_BYTES = 16
+"""About what a token takes in memory, with its mask and logprob."""
 _TEXT, _INT, _IDS, _LOGPROBS = pa.string(), pa.int64(), pa.list_(pa.int64()), pa.list_(pa.float64())
 
 
@@ -41,7 +43,7 @@ _SPAN = pa.struct(
 SAMPLES = pa.schema(
     _fields(rollout=_TEXT, state=_TEXT, metadata=_TEXT, calls=pa.list_(_TEXT))
     + _fields(token_ids=_IDS, loss_mask=pa.list_(pa.uint8()), logprobs=_LOGPROBS, spans=pa.list_(_SPAN))
-    + _fields(weight_versions=_TEXT, split=_TEXT, left_out=_TEXT)
+    + _fields(weight_versions=_TEXT, split=_TEXT, left_out=_TEXT, media=_TEXT)
 )
 CALLS = pa.schema(
     _fields(id=_TEXT, rollout=_TEXT, epoch=_INT, worker=_TEXT, fate=_TEXT, kind=_TEXT, weight_version=_TEXT)
@@ -52,7 +54,7 @@ CALLS = pa.schema(
 
 def sample_row(sample: Sample) -> Row:
     row = {name: getattr(sample, name) for name in SAMPLES.names}
-    for name in "metadata", "weight_versions", "split", "left_out":
+    for name in "metadata", "weight_versions", "split", "left_out", "media":
         row[name] = json.dumps(msgspec.to_builtins(row[name]))
     return row | {"spans": [_span_row(span) for span in sample.spans]}
 
@@ -91,6 +93,7 @@ def write_parquet(file: BinaryIO, rows: Iterable[Row], schema: pa.Schema) -> Non
         for row in rows:
             group.append(row)
             tokens += len(row["token_ids"]) + len(row.get("prompt_token_ids", ()))
+            tokens += len(row.get("media", "")) // _TOKEN_BYTES
             if tokens >= GROUP_TOKENS or len(group) >= GROUP_ROWS:
                 writer.write_table(pa.Table.from_pylist(group, schema))
                 group, tokens = [], 0

@@ -30,7 +30,7 @@ class Span(Struct):
     sampling: dict[str, Any] = {}
     """The settings that the engine got. It used its own default for any that is not here."""
     media: bool = False
-    """The prompt had an image or the like, which token ids do not hold."""
+    """The prompt had an image or the like, which the sample has in its `media`."""
     restarts: int | None = None
     """How many generations were begun and lost before this one. None if an earlier release recorded it."""
 
@@ -79,6 +79,14 @@ class Sample:
     left_out: list[LeftOut]
     routed_experts: "NDArray[np.integer[Any]] | None" = None
     """If they were asked for and recorded: a row for each token but the last."""
+    media: list[dict[str, Any]] = field(default_factory=list, repr=False)
+    """The prompt's images and the like, in order, as parts of Chat Completions messages."""
+
+    @property
+    def images(self) -> list[str]:
+        """The URL of each image, in order. That of an image which was sent inline is a `data:` URL."""
+        images = (part["image_url"] for part in self.media if part.get("image_url"))
+        return [image.get("url", "") if isinstance(image, dict) else image for image in images]
 
     @classmethod
     def from_json(cls, value: Any) -> Self:
@@ -121,9 +129,15 @@ class Sample:
 
     @property
     def nbytes(self) -> int:
-        """The size of its arrays."""
+        """The size of its arrays and media."""
         arrays = self.token_ids, self.loss_mask, self.logprobs, self.routed_experts
-        return sum(each.nbytes for each in arrays if each is not None)
+        return sum(each.nbytes for each in arrays if each is not None) + _characters(self.media)
+
+
+def _characters(value: Any) -> int:
+    if isinstance(value, dict | list):
+        return sum(map(_characters, value.values() if isinstance(value, dict) else value))
+    return len(value) if isinstance(value, str) else 0
 
 
 class _Layout(Struct):
@@ -151,6 +165,7 @@ class SampleLine(_Described):
     loss_mask: list[int]
     logprobs: list[float]
     routed_experts: RoutedExperts | None = None
+    media: list[dict[str, Any]] = []
 
 
 class _SampleFrame(_Described):
@@ -158,6 +173,7 @@ class _SampleFrame(_Described):
     float_bytes: list[Literal[4, 8]]
     arrays: Any
     routed_experts: _Layout | None = None
+    media: list[dict[str, Any]] = []
 
 
 class Ending(Rollout):

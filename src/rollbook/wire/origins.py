@@ -5,16 +5,18 @@ It is worked out when samples are read, so a call pays nothing for it and the ol
 
 from typing import Any
 
-from rollbook.core.worker.samples import Origin
+from rollbook.core.worker.samples import Medium, Origin
 from rollbook.wire.engine import ASK_FOR
 from rollbook.wire.jsontext import dumps_for_tokenizer, loads
 
 INSTRUCTED = "rollbook_instructions"
-"""A key of the stored request only."""
+AFTER_TURN = "rollbook_after_turn"
+"""These two are keys of the stored request only. For this one, see `Origin.after`."""
 _NOT_SAMPLING = {
     *("model", "messages", "tools", "functions", "documents", "chat_template", "input_ids", "prediction"),
     *("n", "top_logprobs", "metadata", "store", "user", "safety_identifier", "service_tier", "priority"),
-    *("request_id", "rid", "cache_salt", "prompt_cache_key", "prompt_cache_retention", INSTRUCTED, *ASK_FOR),
+    *("request_id", "rid", "cache_salt", "prompt_cache_key", "prompt_cache_retention", *ASK_FOR),
+    *(INSTRUCTED, AFTER_TURN),
 }
 """Every other field is shown, since each release of an engine brings new ways to sample."""
 
@@ -28,13 +30,28 @@ def origin(request: bytes, reply: bytes, added: bytes, restarts: int | None) -> 
         case _:
             finish_reason = None
     sampling = {key: value for key, value in asked.items() if key not in _NOT_SAMPLING and value is not None}
+    media, turns = _media(asked.get("messages", []))
     return Origin(
         _name(finish_reason),
         _name(asked.get("model")) or _name(answered.get("model")),
         dumps_for_tokenizer(sampling)[1],
-        any(has_media(message) for message in asked.get("messages", ())),
+        media,
         restarts,
+        turns,
+        asked.get(AFTER_TURN),
     )
+
+
+def _media(messages: list[dict[str, Any]]) -> tuple[tuple[Medium, ...], int]:
+    """Those of a row's messages, and how many assistant turns begin in them or with the reply."""
+    media, turns, replying = [], 0, False
+    for message in messages:
+        turns += replying and message["role"] != "assistant"
+        replying = message["role"] == "assistant"
+        if isinstance(content := message.get("content"), list):
+            parts = (part for part in content if text_of(part) is None and part.get("type") != "thinking")
+            media += [Medium(turns, dumps_for_tokenizer(part)[1]) for part in parts]
+    return tuple(media), turns + bool(messages)
 
 
 def has_media(message: dict[str, Any]) -> bool:

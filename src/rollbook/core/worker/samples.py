@@ -23,6 +23,15 @@ _REPLY_START = range(-16, 4)
 """Where reasoning opens, from a reply's first token: some templates put `<think>` in the prompt."""
 
 
+class Medium(NamedTuple):
+    """A part of a prompt that token ids do not hold, such as an image."""
+
+    turns: int
+    """How many assistant turns come before it."""
+    part: bytes
+    """JSON, as Chat Completions has it."""
+
+
 class Origin(NamedTuple):
     """How a reply came about. None is for what its row does not say."""
 
@@ -30,9 +39,21 @@ class Origin(NamedTuple):
     model: str | None = None
     sampling: bytes = b"{}"
     """JSON of the settings that the engine got."""
-    media: bool = False
-    """A row has only the messages that its parent lacks, so `Builder` adds the parent's."""
+    media: tuple[Medium, ...] = ()
     restarts: int | None = None
+    turns: int = 0
+    """How many assistant turns there are, the reply's included."""
+    after: int | None = None
+    """The row's messages follow this many of its parent's assistant turns. None is all of them."""
+
+    def following(self, parent: "Origin") -> "Origin":
+        """A row has only the messages that its parent lacks, so this adds the parent's turns and media."""
+        before = parent.turns if self.after is None else self.after
+        media = parent.media
+        if self.media or before < parent.turns:
+            own = (Medium(before + turns, part) for turns, part in self.media)
+            media = (*(each for each in media if each.turns < before), *own)
+        return self._replace(media=media, turns=before + self.turns)
 
 
 class Delta(NamedTuple):
@@ -84,6 +105,11 @@ class Sample(NamedTuple):
     token_ids: bytes
     spans: list[Span]
     split: Split
+
+    @property
+    def media(self) -> list[bytes]:
+        """Those of its last prompt, in order."""
+        return [each.part for each in self.spans[-1].delta.origin.media]
 
 
 def sift(steps: Sequence[Step]) -> tuple[list[Step], list[LeftOut]]:
@@ -149,8 +175,8 @@ class Builder:
         parent = self._parents.get(step.parent.id or "")
         ensure(parent or not step.parent.id, "A delivered call's parent is in no sample")
         ensure(delta.shared <= (parent.end if parent else 0), "A row shares more tokens than its parent has")
-        if parent and parent.delta.origin.media:
-            delta = delta._replace(origin=delta.origin._replace(media=True))
+        if parent:
+            delta = delta._replace(origin=delta.origin.following(parent.delta.origin))
         node = _Node(step, delta, parent if delta.shared else None)
         complete = []
         if not parent:

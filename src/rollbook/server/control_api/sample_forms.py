@@ -25,7 +25,8 @@ from rollbook.wire.jsontext import dumps
 MAX_WAIT_S = 25
 MOST_CHOSEN = 100
 CHOSEN_TOKENS = 2**20
-"""An answer about chosen rollouts ends with the one that takes it to this many tokens."""
+"""An answer about chosen rollouts ends with the one that takes it to this many tokens. Media count
+as the tokens that would take as many bytes."""
 SLICE_S = 0.001
 """Building samples gives way to the worker's calls after this long."""
 Lines = AsyncIterator[list[dict[str, Any]]]
@@ -91,7 +92,7 @@ async def sample_lines(
                 end |= about
             async for sample, experts in _build(included, stored, slices, with_experts=with_experts):
                 splits[sample.split.reason] += 1
-                tokens += len(sample.token_ids) // TOKEN_BYTES
+                tokens += (len(sample.token_ids) + sum(map(len, sample.media))) // TOKEN_BYTES
                 yield [about | _sample_json(sample) | arrays(sample, experts, with_experts)]
             if "rollouts" in end:
                 end["rollouts"].append(about)
@@ -140,6 +141,7 @@ def _sample_json(sample: Sample) -> dict[str, Any]:
     return {
         "calls": [span.call for span in sample.spans],
         "split": sample.split,
+        "media": [*map(Raw, sample.media)],
         "spans": [_span_json(span) for span in sample.spans],
         "weight_versions": [
             {"version": version, "start": span.start + start, "end": span.start + end}
@@ -151,7 +153,7 @@ def _sample_json(sample: Sample) -> dict[str, Any]:
 
 def _span_json(span: Span) -> dict[str, Any]:
     call, start, end, trained, proof, delta = span
-    finish_reason, model, sampling, media, restarts = delta.origin
+    finish_reason, model, sampling, media, restarts, *_ = delta.origin
     return {
         "call": call,
         "start": start,
@@ -162,7 +164,7 @@ def _span_json(span: Span) -> dict[str, Any]:
         "finish_reason": finish_reason,
         "model": model,
         "sampling": Raw(sampling),
-        "media": media,
+        "media": bool(media),
         "restarts": restarts,
     }
 
