@@ -84,9 +84,13 @@ def commit(
             metavar="ID", help="A rollout that has no snapshot. Repeat it, or give - to read ids from stdin."
         ),
     ] = None,
+    on_doubt: Annotated[
+        Literal["refuse", "cancel", "keep"] | None,
+        Option(help="For a rolling checkpoint, as prepare takes it for a pause.", show_default="refuse"),
+    ] = None,
     as_json: Json = False,
 ) -> None:
-    """Reopen, and make a prepared checkpoint durable.
+    """Reopen, and make a prepared or rolling checkpoint durable.
 
     A rollout named with --without goes on, and is cancelled if this checkpoint is restored.
 
@@ -95,9 +99,11 @@ def commit(
       rollbook checkpoint commit step-120 --dir run --metadata '{"snapshots": "s3://runs/120"}'
       rollbook checkpoint commit step-120 --dir run --without task-7 --without task-9
     """
-    value = metadata_in(metadata)
+    value, names = metadata_in(metadata), with_stdin(without)
     with target.connect(as_json) as book:
-        print_checkpoint(book.commit(name, epoch=epoch, metadata=value, without=with_stdin(without)), as_json)
+        print_checkpoint(
+            book.commit(name, epoch=epoch, metadata=value, without=names, on_doubt=on_doubt), as_json
+        )
 
 
 @app.command()
@@ -157,7 +163,7 @@ def list_checkpoints(target: Target, as_json: Json = False) -> None:
         found = list(book.checkpoints(metadata=False))
     if found:
         print_table(
-            ["NAME", "STATE", "TIMELINE", "EPOCH", "DELIVERED", "HELD", "REASON"],
+            ["NAME", "STATE", "TIMELINE", "EPOCH", "DELIVERED", "HELD", "REASON", "KIND"],
             (
                 [
                     one.name,
@@ -167,6 +173,7 @@ def list_checkpoints(target: Target, as_json: Json = False) -> None:
                     one.counts.delivered,
                     one.counts.held,
                     one.reason,
+                    "rolling" if one.rolling else "pause",
                 ]
                 for one in found
             ),
@@ -208,12 +215,17 @@ def calls(
             if as_json or reply or tokens:
                 print_json(call.as_json())
             else:
-                _print_fields([call.rollout, call.id, call.kind, call.parent.link, call.parent.id])
+                print_fields([call.rollout, call.id, call.kind, call.parent.link, call.parent.id])
 
 
 @app.command()
 @with_target(STEP_TIMEOUT_S)
-def rollouts(target: Target, name: Name, as_json: Json = False) -> None:
+def rollouts(
+    target: Target,
+    name: Name,
+    snapshots: Annotated[bool, Option("--snapshots", help="Add the snapshot ids that a roll kept.")] = False,
+    as_json: Json = False,
+) -> None:
     """Stream a checkpoint's unended rollouts: id, last call and held calls, separated by tabs.
 
     A rollout whose first call is not in the checkpoint has - for its last call.
@@ -223,11 +235,13 @@ def rollouts(target: Target, name: Name, as_json: Json = False) -> None:
       rollbook checkpoint rollouts step-120 --dir run | cut -f1
     """
     with target.connect(as_json) as book:
+        ids = book.get_checkpoint(name).snapshots if snapshots else {}
         for rollout in book.checkpoint_rollouts(name):
+            more = {"snapshot": ids.get(rollout.rollout)} if snapshots else {}
             if as_json:
-                print_json(rollout.as_json())
+                print_json(rollout.as_json() | more)
             else:
-                _print_fields([rollout.rollout, rollout.last_call, ",".join(rollout.held)])
+                print_fields([rollout.rollout, rollout.last_call, ",".join(rollout.held), *more.values()])
 
 
 @app.command()
@@ -244,14 +258,14 @@ def unconfirmed(target: Target, name: Name, as_json: Json = False) -> None:
             if as_json:
                 print_json(call.as_json())
             else:
-                _print_fields([call.rollout, call.id])
+                print_fields([call.rollout, call.id])
 
 
-def metadata_in(text: str) -> object:
+def metadata_in(text: str, option: str = "--metadata") -> object:
     try:
         return json.loads(text)
     except ValueError as error:
-        raise typer.BadParameter(f"it is not JSON: {error}", param_hint="--metadata") from error
+        raise typer.BadParameter(f"it is not JSON: {error}", param_hint=option) from error
 
 
 def with_stdin(names: list[str] | None) -> list[str]:
@@ -259,8 +273,8 @@ def with_stdin(names: list[str] | None) -> list[str]:
     return [each for name in names or () for each in (sys.stdin.read().split() if name == "-" else [name])]
 
 
-def _print_fields(fields: Iterable[str | None]) -> None:
-    print("\t".join(field or "-" for field in fields))
+def print_fields(fields: Iterable[str | None]) -> None:
+    print("\t".join(plain(field or "-") for field in fields))
 
 
 def print_checkpoint(checkpoint: "Checkpoint", as_json: bool) -> None:
@@ -270,7 +284,12 @@ def print_checkpoint(checkpoint: "Checkpoint", as_json: bool) -> None:
     counts, rest = checkpoint.counts, checkpoint.loading
     where = f"timeline {checkpoint.timeline}, epoch {checkpoint.epoch}"
     print(f"{plain(checkpoint.name)}: {checkpoint.state} ({where})")
+    oldest, newest = checkpoint.weight_version, checkpoint.newest_weight_version
     facts = {
+        "rollouts": checkpoint.progress and str(checkpoint.progress),
+        "weights": checkpoint.rolling
+        and newest not in (None, oldest)
+        and f"{oldest} at first, then up to {newest}",
         "calls": f"{counts.delivered:,} delivered, {counts.held:,} held",
         "left out": f"{counts.abandoned:,} abandoned, {counts.carried:,} carried",
         "apart": counts.unconfirmed and f"{counts.unconfirmed:,} unconfirmed",

@@ -22,6 +22,7 @@ from rollbook.cli import (
     matrix,
     node,
     recover,
+    rolling,
     rollout,
     scale,
     simulate,
@@ -88,6 +89,11 @@ app.command()(recover.recover)
 app.command()(stub.stub)
 app.command()(simulate.simulate)
 app.add_typer(checkpoint.app, name="checkpoint")
+checkpoint.app.command()(rolling.roll)
+checkpoint.app.command("open")(rolling.open_roll)
+checkpoint.app.command()(rolling.uncut)
+checkpoint.app.command()(rolling.hold)
+checkpoint.app.command()(rolling.release)
 checkpoint.app.command()(archive.save)
 checkpoint.app.command()(archive.load)
 checkpoint.app.command("delete")(delete.checkpoints)

@@ -96,6 +96,9 @@ def _print_summary(found: "Status") -> None:
     sound, calls = sum(not shard.problem for shard in shards), sum(shard.calls or 0 for shard in shards)
     print(f"cluster  {found.cluster}, timeline {found.timeline}, epoch {found.epoch}")
     print(f"gate     {gate}")
+    if roll := found.roll:
+        left = "" if roll.ends_in_s is None else f", refused in {roll.ends_in_s:.0f} s unless committed"
+        print(f"rolling  {plain(roll.name)}: {roll.progress or 'a shard does not answer'}{left}")
     print(f"workers  {sum(worker.state != 'missing' for worker in workers)} of {len(workers)} reporting")
     states = Counter(engine.state for engine in found.engines)
     others = "".join(f", {count} {state}" for state, count in states.items() if state != "ok")

@@ -1,7 +1,8 @@
 """The trainer's client: `Rollbook`, or `AsyncRollbook` under asyncio."""
 
-from rollbook.client.asynchronous import AsyncRollbook, Attempt
-from rollbook.client.blocking import Rollbook
+from rollbook.client.asynchronous import AsyncRollbook
+from rollbook.client.attempt import Attempt
+from rollbook.client.blocking import BlockingRoll, Rollbook
 from rollbook.client.errors import (
     CheckpointRefused,
     IncompleteListing,
@@ -18,17 +19,21 @@ from rollbook.client.records import (
     CheckpointRollout,
     Deletion,
     Engines,
+    Hold,
     Rollout,
     Saved,
     Status,
     UnconfirmedCall,
+    UncutRollout,
 )
+from rollbook.client.rolling import Roll
 from rollbook.client.samples import EndedRollout, Sample
 from rollbook.client.verification import Verification
 
 __all__ = [
     "AsyncRollbook",
     "Attempt",
+    "BlockingRoll",
     "Call",
     "Checkpoint",
     "CheckpointRefused",
@@ -37,9 +42,11 @@ __all__ = [
     "EndedRollout",
     "Engines",
     "Explanation",
+    "Hold",
     "Hosts",
     "IncompleteListing",
     "RequestRejected",
+    "Roll",
     "Rollbook",
     "RollbookError",
     "Rollout",
@@ -50,5 +57,6 @@ __all__ = [
     "Tree",
     "Unavailable",
     "UnconfirmedCall",
+    "UncutRollout",
     "Verification",
 ]

@@ -1,18 +1,19 @@
 """The trainer's client. All of its logic is here; the blocking client runs this one."""
 
+import asyncio
+import itertools
 import os
 import uuid
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping
 from contextlib import aclosing, asynccontextmanager
 from functools import cached_property
-from types import TracebackType
-from typing import Any, Literal, Self
+from typing import Any, Literal
 from urllib.parse import quote
 
-import msgspec
-
+from rollbook.client import snapshot_ids
+from rollbook.client.attempt import Attempt
 from rollbook.client.base import ClientBase
-from rollbook.client.errors import CheckpointRefused, RequestRejected, RollbookError, Unavailable
+from rollbook.client.errors import CheckpointRefused, RequestRejected, Unavailable
 from rollbook.client.follow import Feed, ending_pages, query, samples_query
 from rollbook.client.hosts import Hosts
 from rollbook.client.inquiries import Explanation, Tree
@@ -22,14 +23,18 @@ from rollbook.client.records import (
     CheckpointRollout,
     Deletion,
     Engines,
+    Hold,
+    Holds,
     Restored,
     Rollout,
     RolloutState,
     Saved,
     Status,
     UnconfirmedCall,
+    UncutRollout,
     WeightVersion,
 )
+from rollbook.client.rolling import ROLL_LIMIT_S, Roll
 from rollbook.client.samples import Ending, Sample
 from rollbook.client.transport import Listing, Rows, Transport, parse
 from rollbook.client.verification import Verification
@@ -40,6 +45,8 @@ Location = str | os.PathLike[str]
 MAX_PAUSE_S = 28.0
 TRANSFER_TIMEOUT_S = 3600.0
 DELETIONS_AT_ONCE = 500
+HOLDS_AT_ONCE = 1000
+_turns = itertools.count()
 
 
 class AsyncRollbook(ClientBase):
@@ -48,6 +55,11 @@ class AsyncRollbook(ClientBase):
     @cached_property
     def _transport(self) -> Transport:
         return Transport(self._cluster, self._timeout_s)
+
+    @cached_property
+    def _every_worker(self) -> list[Transport]:
+        """A roll makes two requests for every rollout, which no one worker should have to serve."""
+        return self._transport.abreast(len(self._cluster.urls))
 
     def checkpoint(
         self,
@@ -72,9 +84,67 @@ class AsyncRollbook(ClientBase):
     ) -> Checkpoint:
         """Close admission and hold replies, until `commit`, `abort` or the pause limit."""
         body = {"drain_s": drain_s, "pause_limit_s": pause_limit_s, "on_doubt": on_doubt}
+        return await self._begin(name, "prepare", body)
+
+    def rolling(
+        self, name: str, *, metadata: Any = None, limit_s: float = ROLL_LIMIT_S, on_doubt: OnDoubt = "refuse"
+    ) -> Roll:
+        """A block in which rollouts are snapshotted one by one, while the others run.
+
+        Save the trainer's own state first, and then call `each`. It commits or aborts as `checkpoint` does.
+        """
+        return Roll(self, name, metadata=metadata, limit_s=limit_s, on_doubt=on_doubt)
+
+    async def join(self, name: str, *, on_doubt: OnDoubt = "refuse") -> Roll:
+        """Take snapshots for another process's roll. Hand that one its `snapshots` and `without`."""
+        found = await self.get_checkpoint(name)
+        if found.state != "rolling":
+            raise CheckpointRefused(found, "join")
+        return Roll(self, name, on_doubt=on_doubt, opened=found)
+
+    async def open(self, name: str, *, limit_s: float = ROLL_LIMIT_S) -> Checkpoint:
+        """Begin a rolling checkpoint. A rollout that starts later is outside it."""
+        return await self._begin(name, "open", {"limit_s": limit_s})
+
+    async def hold(
+        self, name: str, rollouts: Iterable[str], *, epoch: int | None = None, on_doubt: OnDoubt = "refuse"
+    ) -> list[Hold]:
+        """From its answer, no reply reaches those that are `held`. It waits for the slowest of them."""
+        body = await self._attempt(name, epoch) | {"on_doubt": on_doubt}
+        return await self._roll(name, "hold", body, _distinct(rollouts))
+
+    async def release(
+        self, name: str, holds: Iterable[Hold], *, epoch: int | None = None, ok: bool = True
+    ) -> list[Hold]:
+        """Let those of `holds` that are `held` go on. A snapshot counts only if its rollout answers `cut`."""
+        rollouts = [
+            {"rollout": each.rollout, "token": each.token, "ok": ok} for each in holds if each.state == "held"
+        ]
+        return await self._roll(name, "release", await self._attempt(name, epoch), rollouts)
+
+    async def uncut(self, name: str, *, epoch: int | None = None) -> list[UncutRollout]:
+        """The live rollouts for which a rolling checkpoint still waits."""
+        rollouts, _ = await self._transport.whole(
+            f"{_checkpoint(name)}/uncut{query(epoch=epoch)}", UncutRollout
+        )
+        return rollouts
+
+    async def _roll(self, name: str, action: str, body: dict[str, Any], rollouts: list[Any]) -> list[Hold]:
+        async def ask(batch: list[Any]) -> list[Hold]:
+            path = f"{_checkpoint(name)}/{action}"
+            transport = self._every_worker[next(_turns) % len(self._every_worker)]
+            status, answer = await transport.request("POST", path, body | {"rollouts": batch})
+            if status != 200:
+                raise CheckpointRefused(parse(Checkpoint, answer), action, body["epoch"])
+            return parse(Holds, answer).rollouts
+
+        answers = await asyncio.gather(*map(ask, _batches(rollouts, HOLDS_AT_ONCE)))
+        return [hold for answer in answers for hold in answer]
+
+    async def _begin(self, name: str, action: str, body: dict[str, Any]) -> Checkpoint:
         request_id = self._unanswered.pop(name, None) or uuid.uuid4().hex
         try:
-            prepared = await self._step(name, "prepare", body | {"request_id": request_id})
+            prepared = await self._step(name, action, body | {"request_id": request_id})
         except Unavailable:
             self._unanswered[name] = request_id  # Or the next try would find its own pause in the way.
             raise
@@ -82,13 +152,24 @@ class AsyncRollbook(ClientBase):
         return prepared
 
     async def commit(
-        self, name: str, *, epoch: int | None = None, metadata: Any = None, without: Iterable[str] = ()
+        self,
+        name: str,
+        *,
+        epoch: int | None = None,
+        metadata: Any = None,
+        without: Iterable[str] = (),
+        snapshots: Mapping[str, str | None] | None = None,
+        on_doubt: OnDoubt | None = None,
     ) -> Checkpoint:
         """Reopen, and make the checkpoint durable. `epoch` is `prepare`'s; by default, the latest.
 
         `without` names the rollouts that have no snapshot. They go on, and a restore cancels them.
+        `snapshots` has the others' ids. `on_doubt` is for a roll, since a pause has it from `prepare`.
         """
-        body = _given(metadata=metadata, without=_distinct(without) or None)
+        metadata = (
+            snapshot_ids.pack({} if metadata is None else metadata, snapshots) if snapshots else metadata
+        )
+        body = _given(metadata=metadata, without=_distinct(without) or None, on_doubt=on_doubt)
         try:
             return await self._step(name, "commit", await self._attempt(name, epoch) | body)
         except Unavailable as error:
@@ -284,7 +365,7 @@ class AsyncRollbook(ClientBase):
         self, rollouts: Iterable[str], *, timeline: int | None = None, dry_run: bool = False
     ) -> list[Deletion]:
         """Any that has not ended is `kept`."""
-        batches = _batches(rollouts)
+        batches = _batches(_distinct(rollouts), DELETIONS_AT_ONCE)
         async with self._in(timeline) as timeline:
             options = {"timeline": timeline, "dry_run": dry_run}
             return await self._delete("rollouts", [options | {"rollouts": batch} for batch in batches])
@@ -303,7 +384,7 @@ class AsyncRollbook(ClientBase):
         self, names: Iterable[str], *, force: bool = False, dry_run: bool = False
     ) -> list[Deletion]:
         """Any that is being prepared, or that the cluster's `archive` has not got yet, is `kept`."""
-        batches = _batches(names)
+        batches = _batches(_distinct(names), DELETIONS_AT_ONCE)
         epochs = {each.name: each.epoch async for each in self.checkpoints(metadata=False)}
         options = {"force": force, "dry_run": dry_run}
         bodies = [
@@ -413,55 +494,6 @@ class _Batched(Rows[Call]):
         return self._batches()
 
 
-class Attempt:
-    """One try at a checkpoint, as a `with` block sees it."""
-
-    prepared: Checkpoint
-    """What `prepare` answered."""
-    committed: Checkpoint
-    """What `commit` answered. It is set once the block has ended well."""
-
-    def __init__(self, book: AsyncRollbook, name: str, metadata: Any, options: dict[str, Any]) -> None:
-        self.name = name
-        self.metadata = metadata
-        """Any JSON, such as snapshot ids. Its value at the end of the block is stored with the checkpoint."""
-        self.without: list[str] = []
-        """The rollouts that have no snapshot, as of the end of the block. A restore cancels them."""
-        self._book = book
-        self._options = options
-
-    async def __aenter__(self) -> Self:
-        self.prepared = await self._book.prepare(self.name, **self._options)
-        return self
-
-    async def __aexit__(
-        self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
-    ) -> None:
-        if error is not None:
-            await self._abort_for(error)
-            return
-        try:
-            metadata = msgspec.Raw(msgspec.json.encode(self.metadata))
-        except Exception as unencodable:
-            unencodable.add_note("A checkpoint's metadata must be JSON.")
-            await self._abort_for(unencodable)
-            raise
-        try:
-            self.committed = await self._book.commit(
-                self.name, epoch=self.prepared.epoch, metadata=metadata, without=self.without
-            )
-        except (TypeError, RequestRejected) as rejection:  # Or the run would stay paused until the limit.
-            await self._abort_for(rejection)
-            raise
-
-    async def _abort_for(self, error: BaseException) -> None:
-        """The trainer's own error is the one to raise, so trouble with the abort becomes a note on it."""
-        try:
-            await self._book.abort(self.name, epoch=self.prepared.epoch)
-        except RollbookError as failure:
-            error.add_note(f"Aborting failed too, but no pause outlasts its limit. {failure}")
-
-
 def _checkpoint(name: str) -> str:
     return f"/v1/checkpoints/{_segment(name, 'checkpoint name')}"
 
@@ -472,9 +504,8 @@ def _distinct(names: Iterable[str]) -> list[str]:
     return list(dict.fromkeys(names))
 
 
-def _batches(names: Iterable[str]) -> list[list[str]]:
-    every = _distinct(names)
-    return [every[start : start + DELETIONS_AT_ONCE] for start in range(0, len(every), DELETIONS_AT_ONCE)]
+def _batches(items: list[Any], size: int) -> list[list[Any]]:
+    return [items[start : start + size] for start in range(0, len(items), size)]
 
 
 def _rollout(rollout: str) -> str:

@@ -6,13 +6,17 @@ from collections.abc import Callable, Coroutine, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
-from rollbook.client.asynchronous import AsyncRollbook, Attempt
+from rollbook.client.asynchronous import AsyncRollbook, OnDoubt
+from rollbook.client.attempt import Attempt
 from rollbook.client.base import ClientBase
+from rollbook.client.records import Checkpoint
+from rollbook.client.rolling import Roll
 from rollbook.client.threads import private_loop, run_apart
 from rollbook.client.transport import Rows
 
 P = ParamSpec("P")
 T = TypeVar("T")
+A = TypeVar("A", bound=Attempt)
 
 
 def _blocking(
@@ -46,21 +50,63 @@ def _iterating(
     return rows
 
 
+@contextmanager
+def _entered(attempt: Attempt, seen_as: T) -> Iterator[T]:
+    run_apart(attempt.__aenter__())
+    try:
+        yield seen_as
+    except BaseException as error:
+        run_apart(attempt.__aexit__(type(error), error, error.__traceback__))
+        raise
+    run_apart(attempt.__aexit__(None, None, None))
+
+
 def _block(
-    method: Callable[Concatenate[AsyncRollbook, P], Attempt],
-) -> Callable[Concatenate["Rollbook", P], AbstractContextManager[Attempt]]:
-    @contextmanager
+    method: Callable[Concatenate[AsyncRollbook, P], A], view: Callable[[A], T]
+) -> Callable[Concatenate["Rollbook", P], AbstractContextManager[T]]:
     @functools.wraps(method)
-    def block(self: "Rollbook", /, *args: P.args, **kwargs: P.kwargs) -> Iterator[Attempt]:
-        attempt = run_apart(method(self._async, *args, **kwargs).__aenter__())
-        try:
-            yield attempt
-        except BaseException as error:
-            run_apart(attempt.__aexit__(type(error), error, error.__traceback__))
-            raise
-        run_apart(attempt.__aexit__(None, None, None))
+    def block(self: "Rollbook", /, *args: P.args, **kwargs: P.kwargs) -> AbstractContextManager[T]:
+        attempt = method(self._async, *args, **kwargs)
+        return _entered(attempt, view(attempt))
 
     return block
+
+
+def _in_roll(
+    method: Callable[Concatenate[Roll, P], Coroutine[Any, Any, T]],
+) -> Callable[Concatenate["BlockingRoll", P], T]:
+    @functools.wraps(method)
+    def call(self: "BlockingRoll", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return run_apart(method(self._roll, *args, **kwargs))
+
+    return call
+
+
+class BlockingRoll:
+    """A `Roll` whose methods block. Its attributes are that one's."""
+
+    _roll: Roll
+    name: str
+    metadata: Any
+    without: list[str]
+    failures: dict[str, str]
+    snapshots: dict[str, str | None]
+    opened: Checkpoint
+    committed: Checkpoint
+
+    def __init__(self, roll: Roll) -> None:
+        vars(self)["_roll"] = roll
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(vars(self).get("_roll"), name)
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        setattr(self._roll, name, value)
+
+    each = _in_roll(Roll.each)
+    uncut = _in_roll(Roll.uncut)
+    hold = _in_roll(Roll.hold)
+    release = _in_roll(Roll.release)
 
 
 class Rollbook(ClientBase):
@@ -72,7 +118,16 @@ class Rollbook(ClientBase):
         twin._unanswered, twin._timeline = self._unanswered, self._timeline
         return twin
 
-    checkpoint = _block(AsyncRollbook.checkpoint)
+    def join(self, name: str, *, on_doubt: OnDoubt = "refuse") -> BlockingRoll:
+        """Take snapshots for another process's roll. Hand that one its `snapshots` and `without`."""
+        return BlockingRoll(run_apart(self._async.join(name, on_doubt=on_doubt)))
+
+    checkpoint = _block(AsyncRollbook.checkpoint, lambda attempt: attempt)
+    rolling = _block(AsyncRollbook.rolling, BlockingRoll)
+    open = _blocking(AsyncRollbook.open)
+    hold = _blocking(AsyncRollbook.hold)
+    release = _blocking(AsyncRollbook.release)
+    uncut = _blocking(AsyncRollbook.uncut)
     prepare = _blocking(AsyncRollbook.prepare)
     commit = _blocking(AsyncRollbook.commit)
     abort = _blocking(AsyncRollbook.abort)

@@ -2,6 +2,12 @@
 
 from rollbook.client.records import Checkpoint
 
+_DOING = {
+    "hold": "hold rollouts for",
+    "release": "release rollouts from",
+    "list": "list the uncut rollouts of",
+}
+
 
 class RollbookError(Exception):
     """The base of every error that the client raises about a cluster."""
@@ -33,7 +39,7 @@ class IncompleteListing(RollbookError):
 
 
 class CheckpointRefused(RollbookError):
-    """A prepare, commit or abort did not reach its state. `checkpoint` is where that name stands now."""
+    """A step of a checkpoint did not reach its state. `checkpoint` is where that name stands now."""
 
     def __init__(self, checkpoint: Checkpoint, action: str, epoch: int | None = None) -> None:
         super().__init__(checkpoint, action, epoch)
@@ -47,7 +53,7 @@ class CheckpointRefused(RollbookError):
 
     def __str__(self) -> str:
         found = self.checkpoint
-        cannot = f"Cannot {self.action} checkpoint {found.name!r}"
+        cannot = f"Cannot {_DOING.get(self.action, self.action)} checkpoint {found.name!r}"
         if self.epoch not in (None, found.epoch):
             return (
                 f"{cannot} of epoch {self.epoch}: the name belongs to the attempt of epoch {found.epoch}, "
@@ -55,7 +61,9 @@ class CheckpointRefused(RollbookError):
             )
         if found.state == "committed":
             return f"{cannot}: it is already committed.\nIt stays as it is. Give the next one a new name."
-        if found.state in ("preparing", "prepared"):
+        if found.reason == "uncut":
+            return f"{cannot}: {found.detail}"
+        if found.state in ("preparing", "prepared", "rolling"):
             return f"{cannot}: it is still {found.state}.\nNothing is decided yet. Ask again, or abort it."
 
         lines = [f"{cannot}: it was {found.state}" + (f" ({found.reason})." if found.reason else ".")]

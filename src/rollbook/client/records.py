@@ -5,7 +5,9 @@ from typing import Any, Literal, Self
 import msgspec
 from msgspec import Struct, field
 
-CheckpointState = Literal["preparing", "prepared", "committed", "refused", "aborted"]
+from rollbook.client import snapshot_ids
+
+CheckpointState = Literal["preparing", "prepared", "rolling", "committed", "refused", "aborted"]
 RolloutState = Literal["live", "cancelled", "finished"]
 Fate = Literal["open", "delivered", "abandoned", "in_doubt", "owed"]
 
@@ -47,6 +49,23 @@ class Loading(Struct):
     problem: str | None = None
 
 
+class Progress(Struct):
+    """How far a rolling checkpoint has got, in rollouts."""
+
+    uncut: int = 0
+    """Those that are held too."""
+    held: int = 0
+    cut: int = 0
+    ended: int = 0
+    """Before their cut, so that they need no snapshot."""
+    lapses: int = 0
+    """Holds that ended with no cut."""
+
+    def __str__(self) -> str:
+        lapses = f", after {self.lapses:,} holds with no cut" if self.lapses else ""
+        return f"{self.cut:,} cut, {self.ended:,} ended, {self.uncut:,} uncut ({self.held:,} held){lapses}"
+
+
 class Checkpoint(Record):
     name: str
     state: CheckpointState
@@ -59,8 +78,43 @@ class Checkpoint(Record):
     """Rollouts that had a call in doubt."""
     metadata: Any = None
     weight_version: str | None = None
+    """The run's at the close, or when a rolling checkpoint opened."""
+    newest_weight_version: str | None = None
+    """The run's at the commit."""
     stall: Stall = field(default_factory=Stall)
     loading: Loading | None = None
+    rolling: bool = False
+    progress: Progress | None = None
+
+    @classmethod
+    def from_json(cls, value: Any) -> Self:
+        found = super().from_json(value)
+        found.metadata, found.__dict__["snapshots"] = snapshot_ids.unpack(found.metadata)
+        return found
+
+    @property
+    def snapshots(self) -> dict[str, str]:
+        """The id of each rollout's snapshot, as `commit` was given them. They come with the metadata."""
+        ids: dict[str, str] = self.__dict__.get("snapshots", {})
+        return ids
+
+
+class Hold(Record):
+    """What `hold` or `release` says of one rollout."""
+
+    rollout: str
+    state: Literal["held", "sending", "in_doubt", "outside", "ended", "cut", "lapsed"]
+    token: int | None = None
+    """It names this hold, so that a release cannot count for a later one."""
+
+
+class Holds(Record):
+    rollouts: list[Hold]
+
+
+class UncutRollout(Record):
+    rollout: str
+    held: bool = False
 
 
 class Saved(Checkpoint, kw_only=True):
@@ -154,6 +208,15 @@ class Pause(Struct):
     state: str
 
 
+class OpenRoll(Struct):
+    name: str
+    epoch: int
+    limit_s: float
+    ends_in_s: float | None = None
+    progress: Progress | None = None
+    """None while a shard does not answer."""
+
+
 class WorkerStatus(Struct):
     name: str
     state: str
@@ -241,6 +304,7 @@ class Status(Record):
     disks: dict[str, Disk] = {}
     """For each host that answers, its file system or its quota, whichever has less room."""
     pause: Pause | None = None
+    roll: OpenRoll | None = None
     gate: Gate = field(default_factory=Gate)
     traffic: Traffic = field(default_factory=Traffic)
     unresolved: list[Unresolved] = []

@@ -20,12 +20,14 @@ from yarl import URL
 
 from rollbook.client.cluster import Cluster
 from rollbook.client.errors import (
+    CheckpointRefused,
     IncompleteListing,
     RequestRejected,
     RollbookError,
     TimelineEnded,
     Unavailable,
 )
+from rollbook.client.records import Checkpoint
 
 
 class Parsed(Protocol):
@@ -236,6 +238,8 @@ async def _read_answer(response: aiohttp.ClientResponse) -> Any:
     except (msgspec.DecodeError, UnicodeError):
         answer = None
     match answer:
+        case {"state": str(), "epoch": int()} if response.status == 409:  # A refusal, whatever else it says.
+            return answer
         case {"error": {"code": code, "message": message}}:
             pass
         case dict() if response.status in (200, 409):
@@ -254,7 +258,10 @@ async def _read_listing(
     """The last line's fields go in `end`."""
     async with response:
         if response.status != 200:
-            raise RequestRejected(response.status, _UNEXPECTED, str(await _read_answer(response)))
+            answer = await _read_answer(response)
+            if "state" in answer:
+                raise CheckpointRefused(parse(Checkpoint, answer), "list")
+            raise RequestRejected(response.status, _UNEXPECTED, str(answer))
         count = 0
         async for items in (_frames if response.content_type == PACKED else _lines)(response, decode):
             rows: list[Any] = []

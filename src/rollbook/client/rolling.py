@@ -1,0 +1,174 @@
+"""A rolling checkpoint's `with` block. Each rollout is held, snapshotted and released by itself."""
+
+import asyncio
+import inspect
+import logging
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import asynccontextmanager
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+
+from rollbook.client.attempt import Attempt
+from rollbook.client.records import Checkpoint, Hold
+
+if TYPE_CHECKING:
+    from rollbook.client.asynchronous import AsyncRollbook, OnDoubt
+
+logger = logging.getLogger("rollbook")
+
+ROLL_LIMIT_S = 600.0
+TRIES = 3
+"""Of one rollout's snapshot. A try fails if the snapshot raises, or if its hold lapses."""
+UNSETTLED_S = 30.0
+"""How long a rollout may go on answering `sending` or `in_doubt`. Its agent's next request settles either."""
+RETRY_S = 0.5
+Snapshot = Callable[[str], Any]
+"""Takes a rollout's id and returns its snapshot's, or None. It raises if the snapshot failed."""
+
+
+class Roll(Attempt):
+    """It commits if the block ends well, and aborts if it raises."""
+
+    def __init__(
+        self,
+        book: "AsyncRollbook",
+        name: str,
+        *,
+        metadata: Any = None,
+        limit_s: float = ROLL_LIMIT_S,
+        on_doubt: "OnDoubt" = "refuse",
+        opened: Checkpoint | None = None,
+    ) -> None:
+        super().__init__(book, name, {} if metadata is None else metadata, {"limit_s": limit_s})
+        self._on_doubt: OnDoubt = on_doubt
+        self.snapshots: dict[str, str | None] = {}
+        """Each rollout that `each` has cut, with the id of the snapshot that counts. They are committed."""
+        self.failures: dict[str, str] = {}
+        """Why `each` put a rollout in `without`."""
+        if opened:
+            self.prepared = opened
+
+    @property
+    def opened(self) -> Checkpoint:
+        """What `open` answered."""
+        return self.prepared
+
+    async def _begin(self) -> Checkpoint:
+        return await self._book.open(self.name, **self._options)
+
+    async def _commit(self, metadata: msgspec.Raw) -> Checkpoint:
+        without = set(self.without)
+        return await self._book.commit(
+            self.name,
+            epoch=self.opened.epoch,
+            metadata=msgspec.json.decode(metadata) if self.snapshots else metadata,
+            without=self.without,
+            snapshots={rollout: each for rollout, each in self.snapshots.items() if rollout not in without},
+            on_doubt=self._on_doubt,
+        )
+
+    async def each(
+        self,
+        snapshot: Snapshot,
+        *,
+        at_once: int = 64,
+        over_s: float = 0,
+        only: Callable[[str], bool] | None = None,
+    ) -> None:
+        """Hold, snapshot and release every uncut rollout that is not in `without`, or `only` some of them.
+
+        A plain function runs in a thread. It must leave the sandbox running, even if it raises. `over_s`
+        spreads the snapshots over that long, where they would otherwise begin as soon as there is room.
+        """
+        if not callable(snapshot):
+            raise TypeError(f"Give a function that takes a rollout's id, not {snapshot!r}.")
+        if at_once < 1 or not over_s >= 0:
+            raise ValueError(f"at_once must be 1 or more and over_s 0 or more, not {at_once} and {over_s}.")
+        given_up, room = set(self.without), asyncio.Semaphore(at_once)
+        rollouts = [each for each in await self.uncut() if each not in given_up and (not only or only(each))]
+        began = time.monotonic()
+        try:
+            async with _awaitable(snapshot, at_once) as take, asyncio.TaskGroup() as tasks:
+                for number, rollout in enumerate(rollouts):
+                    await asyncio.sleep(began + over_s * number / len(rollouts) - time.monotonic())
+                    await room.acquire()
+                    tasks.create_task(self._cut(rollout, take, room))
+        except BaseExceptionGroup as errors:  # When the roll ends early, every request fails alike.
+            raise errors.exceptions[0] from errors.exceptions[0].__cause__
+
+    async def uncut(self) -> list[str]:
+        """The live rollouts that still need a snapshot."""
+        return [each.rollout for each in await self._book.uncut(self.name, epoch=self.opened.epoch)]
+
+    async def hold(self, rollouts: Iterable[str]) -> list[Hold]:
+        """Keep replies from these rollouts. Snapshot those that are `held`, and release them."""
+        return await self._book.hold(self.name, rollouts, epoch=self.opened.epoch, on_doubt=self._on_doubt)
+
+    async def release(self, holds: Iterable[Hold], *, ok: bool = True) -> list[Hold]:
+        """Send their held replies. Without `ok` the snapshots failed, and the rollouts stay uncut."""
+        return await self._book.release(self.name, holds, epoch=self.opened.epoch, ok=ok)
+
+    async def _cut(
+        self, rollout: str, take: Callable[[str], Awaitable[Any]], room: asyncio.Semaphore
+    ) -> None:
+        """It has a request to itself, since in a batch it would stay held while the slowest one settled."""
+        try:
+            failure = await self._try_thrice(rollout, take)
+        finally:
+            room.release()
+        if failure:
+            self.without.append(rollout)
+            self.failures[rollout] = failure
+            logger.warning("Checkpoint %r goes without rollout %r: %s", self.name, rollout, failure)
+
+    async def _try_thrice(self, rollout: str, take: Callable[[str], Awaitable[Any]]) -> str | None:
+        """Returns why it has no snapshot, if it needs one."""
+        tries, unsettled_since = 0, None
+        while True:
+            (hold,) = await self.hold([rollout])
+            if hold.state in ("sending", "in_doubt"):
+                unsettled_since = unsettled_since or time.monotonic()
+                if time.monotonic() - unsettled_since > UNSETTLED_S:
+                    return f"it could not be held for {UNSETTLED_S:g} s ({hold.state})"
+            elif hold.state != "held" or not (failure := await self._snapshot(hold, take)):
+                return None
+            elif (tries := tries + 1) == TRIES:
+                return f"{TRIES} snapshots failed, and the last {failure}"
+            else:
+                unsettled_since = None
+            await asyncio.sleep(RETRY_S)
+
+    async def _snapshot(self, hold: Hold, take: Callable[[str], Awaitable[Any]]) -> str | None:
+        """Returns how the try failed, if it did."""
+        try:
+            taken = await take(hold.rollout)
+        except Exception as error:
+            (released,) = await self.release([hold], ok=False)
+            return None if released.state == "ended" else f"raised {error!r}"
+        (released,) = await self.release([hold])
+        if released.state == "cut":
+            self.snapshots[hold.rollout] = taken if isinstance(taken, str) else None
+        return "took so long that its hold lapsed" if released.state == "lapsed" else None
+
+
+@asynccontextmanager
+async def _awaitable(snapshot: Snapshot, threads: int) -> AsyncIterator[Callable[[str], Awaitable[Any]]]:
+    """Leaving waits for the threads. A snapshot that ran on could thaw a sandbox during the next roll's."""
+    if inspect.iscoroutinefunction(snapshot):
+        yield snapshot
+        return
+
+    async def take(rollout: str) -> Any:
+        taken = await asyncio.get_running_loop().run_in_executor(pool, snapshot, rollout)
+        return (
+            await taken if inspect.isawaitable(taken) else taken
+        )  # A lambda may only have made a coroutine.
+
+    pool = ThreadPoolExecutor(threads, "rollbook-snapshot")
+    try:
+        yield take
+    finally:
+        await asyncio.to_thread(pool.shutdown)
