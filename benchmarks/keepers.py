@@ -23,8 +23,8 @@ from rollbook.core.lineage import Fingerprint, Mark, step
 from rollbook.core.request import CallRequest
 from rollbook.drill import processes
 from rollbook.drill.cluster import LocalCluster
-from rollbook.drill.figures import Spread
 from rollbook.drill.settings import Settings
+from rollbook.drill.spread import Spread
 from rollbook.host.local_config import CONFIG_NAME
 from rollbook.protocol.process import Process
 from rollbook.protocol.workers.ledger import Ledger

@@ -22,8 +22,8 @@ from rollbook import AsyncRollbook
 from rollbook.drill import processes
 from rollbook.drill.cluster import LocalCluster
 from rollbook.drill.errors import DrillError
-from rollbook.drill.figures import Spread
 from rollbook.drill.settings import Settings
+from rollbook.drill.spread import Spread
 from rollbook.drill.traffic.connection import Pool, post
 
 ROLLOUTS = 200

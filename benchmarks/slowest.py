@@ -21,13 +21,13 @@ from rollbook.drill.checks import History
 from rollbook.drill.deleting import delete_ended
 from rollbook.drill.errors import DrillError
 from rollbook.drill.faults import kill_host
-from rollbook.drill.figures import Spread
 from rollbook.drill.matrix import probes
 from rollbook.drill.report import Report
 from rollbook.drill.scale.figures import SETTLING_S, added_s
 from rollbook.drill.scale.plan import PLANS
 from rollbook.drill.scenarios import Scenario
 from rollbook.drill.settings import Settings
+from rollbook.drill.spread import Spread
 
 TODAY = PLANS["today"].settings
 WARM_S = 10

@@ -14,7 +14,7 @@ import uvloop
 from keepers import Load, keeper_pids, loaded_cluster
 
 from rollbook.core import commands
-from rollbook.drill.figures import Spread
+from rollbook.drill.spread import Spread
 
 RESIDENT_TURNS = 16
 """Half of a rollout's, as in a steady run."""

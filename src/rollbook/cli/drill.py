@@ -15,7 +15,7 @@ from rollbook.cli.output import plain, print_json, print_table, working
 if TYPE_CHECKING:
     from rollbook.client.cluster import Cluster
     from rollbook.drill.report import Report
-    from rollbook.drill.settings import Phase
+    from rollbook.drill.settings import Phase, Rolling
 
 app = typer.Typer(
     help="Play agents and trainer against a cluster, and check the six promises.",
@@ -40,6 +40,15 @@ Phases = Annotated[
     Option(
         "--phase", metavar="PHASE", help="When a fault of the matrix strikes; repeatable.", show_default="all"
     ),
+]
+RollFor = Annotated[
+    float | None,
+    Option("--rolling", min=1, metavar="SECONDS", help="Take rolling checkpoints, each over this long."),
+]
+Failing = Annotated[float | None, Option(min=0, max=1, help="The share of a roll's snapshots that fail.")]
+Slow = Annotated[float | None, Option(min=0, max=1, help="The share of a roll's snapshots that take 40 s.")]
+Dropping = Annotated[
+    float | None, Option(min=0, max=1, help="The share of a roll's snapshots that drop connections.")
 ]
 Json = Annotated[bool, Option("--json", help="Print the results as one JSON object.")]
 
@@ -66,6 +75,10 @@ def run(
     play: Annotated[float | None, Option(min=0, help="Seconds of calls between steps.")] = None,
     drain: Annotated[float | None, Option(min=0, max=28, help="`drain_s` of each prepare.")] = None,
     hold: Annotated[float | None, Option(min=0, max=28, help="Seconds that each snapshot takes.")] = None,
+    roll_for: RollFor = None,
+    failing: Failing = None,
+    slow: Slow = None,
+    dropping: Dropping = None,
     phase: Phases = None,
     directory: Driven = None,
     config: Config = None,
@@ -102,6 +115,8 @@ def run(
     scenario, target = SCENARIOS[name], target_of(directory, config, urls)
     if target and (hosts or workers or control):
         fail("--hosts, --workers and --control are for a cluster that the drill starts.", Exit.USAGE)
+    if roll_for and not scenario.settings.rolling:
+        fail("--rolling is for the scenarios whose names begin with `rolling`.", Exit.USAGE)
     shape = given(rollouts=rollouts, first_kb=first_kb, last_kb=last_kb, latency_s=latency, think_s=think)
     settings = changed(
         scenario.settings,
@@ -109,6 +124,9 @@ def run(
         outside_faults=outside_faults,
         all_samples=all_samples,
         phases=checked_phases(phase),
+        rolling=rolling_of(
+            scenario.settings.rolling, over_s=roll_for, failing=failing, slow=slow, dropping=dropping
+        ),
         **given(hosts=hosts, workers=workers, control=control, seed=seed, stub_seed=stub_seed),
         **given(processes=processes, checkpoints=checkpoints, restores=restores),
         **given(play_s=play, drain_s=drain, hold_s=hold),
@@ -192,6 +210,14 @@ def bench(
         print_json(results)
     else:
         print("\n".join(f"{name} {value}" for name, value in results.items()))
+
+
+def rolling_of(usual: "Rolling | None", **options: float | None) -> "Rolling | None":
+    from msgspec.structs import replace
+
+    if given(**options) and not usual:
+        fail("--failing, --slow and --dropping are for rolling checkpoints.", Exit.USAGE)
+    return usual and replace(usual, **given(**options))
 
 
 @contextmanager

@@ -11,16 +11,21 @@ from rollbook.cli.connect import Config, Exit, Urls, fail
 from rollbook.cli.drill import (
     Control,
     Driven,
+    Dropping,
+    Failing,
     FirstKb,
     Hosts,
     Json,
     LastKb,
     Latency,
+    RollFor,
     Seed,
+    Slow,
     Think,
     Workers,
     drill_errors,
     given,
+    rolling_of,
     target_of,
 )
 from rollbook.cli.output import plain, print_json
@@ -57,6 +62,10 @@ def scale(
     ] = None,
     checkpoints: Annotated[int | None, Option(min=1, help="Checkpoints to time.")] = None,
     hold: Annotated[float | None, Option(min=0, max=25, help="Seconds that each snapshot takes.")] = None,
+    roll_for: RollFor = None,
+    failing: Failing = None,
+    slow: Slow = None,
+    dropping: Dropping = None,
     play: Annotated[float | None, Option(min=1, help="Seconds of calls after each.")] = None,
     restores: Annotated[int | None, Option(min=0, max=1, help="Restores before them.")] = None,
     warm: Annotated[float | None, Option(min=1, help="Seconds of calls before the first pause.")] = None,
@@ -80,17 +89,22 @@ def scale(
     \b
     Examples:
       rollbook drill scale today --hosts 3 --workers 2 --rollouts 800 --checkpoints 3
+      rollbook drill scale today --hosts 3 --workers 2 --rollouts 800 --checkpoints 1 --rolling 60
       rollbook drill scale tenfold --hold 20 --config rollbook.toml --machines t,a,b --me a --start 1800000000
     """
     from msgspec import to_builtins
     from msgspec.structs import replace
 
     from rollbook.drill.report import verdict_lines
-    from rollbook.drill.scale.plan import PLANS
+    from rollbook.drill.scale.plan import PLANS, rolled
     from rollbook.drill.scale.session import perform
     from rollbook.drill.session import claim_directory
 
     plan, target = PLANS[name], target_of(directory, config, urls)
+    plan = rolled(plan) if roll_for else plan
+    rolling = rolling_of(
+        plan.settings.rolling, over_s=roll_for, failing=failing, slow=slow, dropping=dropping
+    )
     if target and (hosts or control):
         fail("--hosts and --control are for a cluster that the drill starts.", Exit.USAGE)
     if machines or me or start:
@@ -103,7 +117,7 @@ def scale(
     settings = replace(
         plan.settings,
         **given(hosts=hosts, workers=workers, control=control, seed=seed, processes=processes),
-        **given(checkpoints=checkpoints, hold_s=hold, play_s=play, restores=restores),
+        **given(checkpoints=checkpoints, hold_s=hold, play_s=play, restores=restores, rolling=rolling),
     )
     if name == "saturated":
         all_workers = len(target.urls) if target else settings.hosts * settings.workers

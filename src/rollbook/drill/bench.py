@@ -10,10 +10,10 @@ from msgspec.structs import replace
 from rollbook.drill import processes
 from rollbook.drill.cluster import LocalCluster
 from rollbook.drill.errors import DrillError
-from rollbook.drill.figures import Spread
 from rollbook.drill.report import Report
 from rollbook.drill.scenarios import Scenario
 from rollbook.drill.settings import Settings
+from rollbook.drill.spread import Spread
 from rollbook.drill.traffic.fleet import Fleet
 from rollbook.drill.traffic.profile import Profile
 from rollbook.drill.trainer import Trainer

@@ -3,25 +3,12 @@
 from collections import Counter
 from dataclasses import dataclass
 
+from rollbook.drill import roll_figures
 from rollbook.drill.checks import History
 from rollbook.drill.checks.refused import reopening_s
 from rollbook.drill.record import Attempt, Pause
 from rollbook.drill.recovery import Recovery
-
-
-@dataclass
-class Spread:
-    count: int
-    p50: float
-    p99: float
-    p999: float
-    max: float
-
-    @classmethod
-    def of(cls, values: list[float]) -> "Spread":
-        ordered = sorted(values) or [0.0]
-        p50, p99, p999 = (ordered[int(share * len(ordered))] for share in (0.5, 0.99, 0.999))
-        return cls(len(values), p50, p99, p999, ordered[-1])
+from rollbook.drill.spread import Spread
 
 
 @dataclass
@@ -60,6 +47,7 @@ class Figures:
     in_doubt_s: Spread
     doubts_settled_by: dict[str, int]
     recoveries: list[Recovery]
+    rolls: dict[str, float]
 
 
 def measure(history: History) -> Figures:
@@ -87,6 +75,7 @@ def measure(history: History) -> Figures:
         in_doubt_s=Spread.of([doubt.gone - doubt.seen for doubt in record.doubts]),
         doubts_settled_by=dict(Counter(str(doubt.settled_by) for doubt in record.doubts)),
         recoveries=[Recovery.of(history, strike) for strike in record.strikes],
+        rolls=dict(roll_figures.measure(history)),
     )
 
 
@@ -106,7 +95,7 @@ def stall_s(history: History, pause: Pause) -> float | None:
 
     A client cannot see its call reach the model, so this counts until its reply, less the generation.
     """
-    if pause.state != "committed" or pause.prepared is None or pause.released is None:
+    if pause.rolling or pause.state != "committed" or pause.prepared is None or pause.released is None:
         return None
     last = pause.ended
     for attempt in history.attempts[pause.timeline]:
@@ -139,7 +128,7 @@ def _measure_pause(history: History, pause: Pause) -> PauseFigures:
 
 def _steady_rate(history: History, taken: list[Attempt]) -> float:
     per_second = Counter(int(attempt.arrived) for attempt in taken)
-    for pause in history.record.pauses:
+    for pause in history.pauses:
         for second in range(int(pause.began), int(pause.ended) + 1):
             del per_second[second]
     whole = [

@@ -63,7 +63,7 @@ class Readings:
 
     async def register(self, name: str) -> Register:
         async def ask() -> Register:
-            register = Register(name, {}, {})
+            register = Register(name, {}, {}, snapshots=(await self._book.get_checkpoint(name)).snapshots)
             async for each in self._book.checkpoint_rollouts(name):
                 if each.rollout.startswith(self._prefix):
                     register.rollouts[each.rollout] = each.last_call

@@ -15,8 +15,8 @@ from msgspec import Struct
 
 from rollbook.drill.errors import DrillError
 
-FORMAT = 2
-"""Format 2 only adds to format 1, whose records say nothing of promise 6."""
+FORMAT = 3
+"""Each only adds to the last. Format 1 says nothing of promise 6, and 2 has no rolling checkpoints."""
 TRAINER_FILE = "trainer.jsonl"
 
 Way = Literal["close", "reset", "timeout", "retry", "cancel", "deaf", "silent", "halt"]
@@ -150,7 +150,7 @@ class Start(Struct, tag=True):
 
 
 class Pause(Struct, tag=True):
-    """One try at a checkpoint. The close lies between `began` and `prepared`."""
+    """One try at a checkpoint. The close lies between `began` and `prepared`, or in a roll the opening."""
 
     name: str
     timeline: int
@@ -170,6 +170,29 @@ class Pause(Struct, tag=True):
     without: list[str] = []
     """The rollouts whose snapshots failed."""
     doubted: list[str] = []
+    rolling: bool = False
+
+
+class Hold(Struct, tag=True, omit_defaults=True):
+    """One try at one rollout's snapshot, in a roll. What never happened has the time 0."""
+
+    checkpoint: str
+    rollout: str
+    began: float
+    answered: float = 0.0
+    state: str = ""
+    """What `hold` answered."""
+    released: float = 0.0
+    """Just before `release` was sent."""
+    ok: bool = True
+    snapshot: str | None = None
+    ended: float = 0.0
+    outcome: str = ""
+    """What `release` answered."""
+    has_agent: bool = False
+    """It is false for a rollout whose agent has died or gone on to another."""
+    dropped: bool = False
+    """The snapshot dropped the agent's connections."""
 
 
 class Register(Struct, tag=True):
@@ -182,6 +205,8 @@ class Register(Struct, tag=True):
     """The rollout of each such call."""
     foreign: int = 0
     """Unconfirmed calls of rollouts that are not this drill's, which are left out."""
+    snapshots: dict[str, str] = {}
+    """By rollout, in a rolling checkpoint."""
 
 
 class Endings(Struct, tag=True):
@@ -347,6 +372,7 @@ Event = (
     | Resumed
     | Start
     | Pause
+    | Hold
     | Register
     | Endings
     | Restore
@@ -399,6 +425,7 @@ class Record:
     attempts: list[Attempt] = field(default_factory=list)
     """In the order sent."""
     pauses: list[Pause] = field(default_factory=list)
+    holds: list[Hold] = field(default_factory=list)
     words: list[Word] = field(default_factory=list)
     resumed: list[Resumed] = field(default_factory=list)
     registers: list[Register] = field(default_factory=list)
@@ -429,6 +456,7 @@ def load(directory: Path) -> Record:
     lists: dict[type, list[Any]] = {
         Attempt: record.attempts,
         Pause: record.pauses,
+        Hold: record.holds,
         Word: record.words,
         Resumed: record.resumed,
         Register: record.registers,
@@ -458,6 +486,7 @@ def load(directory: Path) -> Record:
             listing.rows += [row for row in before.rows if row.id not in gone]
     record.attempts.sort(key=lambda attempt: attempt.sent)
     record.pauses.sort(key=lambda pause: pause.began)
+    record.holds.sort(key=lambda hold: hold.began)
     return record
 
 

@@ -60,6 +60,8 @@ class Report:
         )
         for pause in figures.pauses:
             yield f"checkpoint     {_describe(pause)}"
+        for name, value in figures.rolls.items():
+            yield f"rolling        {name} {round(value, 3):g}"
         for seconds in figures.restore_s:
             yield f"restore        {_ms(seconds)}"
         for recovery in figures.recoveries:

@@ -16,6 +16,22 @@ class Proxy(Struct, frozen=True):
     """It keeps its connection to the worker when the client has gone."""
 
 
+class Rolling(Struct, frozen=True):
+    """Checkpoints roll through the fleet. Each snapshot takes `Settings.hold_s`, give or take a quarter."""
+
+    over_s: float = 180
+    """The snapshots begin evenly over this long."""
+    failing: float = 0
+    """The share of snapshots that fail."""
+    slow: float = 0
+    """The share that take `slow_s`."""
+    slow_s: float = 40
+    running: float = 0
+    """The share that leave their agent running, as a copy-on-write one does. The others freeze it."""
+    dropping: float = 0
+    """The share of those that freeze it which also drop its connections."""
+
+
 class Settings(Struct, frozen=True):
     profile: Profile = Profile()
     seed: int = 0
@@ -47,6 +63,7 @@ class Settings(Struct, frozen=True):
     drain_s: float = 0
     hold_s: float = 2
     """How long the trainer takes over its snapshots."""
+    rolling: Rolling | None = None
     leave: float = 0.2
     """The share of the clients waiting at a close that give up during the pause."""
     on_doubt: Literal["refuse", "keep"] = "refuse"

@@ -1,13 +1,14 @@
 """The steps that scenarios are made of. Each writes what it did and saw to the record."""
 
 import asyncio
+import contextlib
 import random
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Literal
 
-import msgspec
+from msgspec.structs import asdict
 
 from rollbook.client import AsyncRollbook, Checkpoint, CheckpointRefused
 from rollbook.client.cluster import Cluster
@@ -18,10 +19,14 @@ from rollbook.drill.readings import PATIENCE_S, Readings, insist
 from rollbook.drill.record import Pause, Restore, Writer
 from rollbook.drill.samples import SampleReader
 from rollbook.drill.settings import Settings
+from rollbook.drill.snapshots import RecordedRoll, Taken
 from rollbook.drill.traffic.fleet import Fleet
 
 Action = Callable[["Trainer"], Awaitable[object]]
 """A step that runs beside another, such as a fault."""
+Expected = Literal["committed", "refused", "aborted", "any"]
+ROLL_SPARE_S = 200
+"""A roll's limit leaves this long for slow snapshots and retries."""
 
 
 async def _nothing(trainer: "Trainer") -> None:
@@ -74,7 +79,7 @@ class Trainer:
     async def try_checkpoint(
         self,
         *,
-        expect: Literal["committed", "refused", "aborted", "any"] = "committed",
+        expect: Expected = "committed",
         drain_s: float | None = None,
         hold_s: float | None = None,
         limit_s: float = 28,
@@ -90,11 +95,12 @@ class Trainer:
         `prepare(name)` and `decide(name, epoch)` take the place of those requests, so that they can be raced.
         """
         settings, profile = self.settings, self.settings.profile
+        if settings.rolling:
+            return await self.try_roll(expect=expect, rolling=prepared)
         drain_s = settings.drain_s if drain_s is None else drain_s
         hold_s = settings.hold_s if hold_s is None else hold_s
         ways = [way for way in profile.ways if way != "deaf"]
-        self._tries += 1
-        name = f"{self.run}-step-{self._tries}"
+        name = self._next_name()
         self.say(f"Preparing checkpoint {name}")
         if profile.frozen:
             await self.fleet.freeze(profile.frozen)
@@ -121,9 +127,64 @@ class Trainer:
             pause.ended = time.time()
             if profile.frozen:
                 await self.fleet.thaw()
+        return self._conclude(pause, found)
 
+    async def try_roll(
+        self,
+        *,
+        expect: Expected = "committed",
+        limit_s: float | None = None,
+        rolling: Action = _nothing,
+        lost_after_s: float | None = None,
+    ) -> Pause:
+        """Open a rolling checkpoint, snapshot each rollout beside `rolling`, and commit.
+
+        With `lost_after_s` the trainer walks away after that long, and leaves its holds to lapse.
+        """
+        settings, name = self.settings, self._next_name()
+        assert settings.rolling
+        limit_s = limit_s or settings.rolling.over_s + ROLL_SPARE_S
+        self.say(f"Rolling checkpoint {name}")
+        roll = Pause(
+            name, self.timeline, expect, limit_s, time.time(), on_doubt=settings.on_doubt, rolling=True
+        )
+        found = await outcome(lambda: self.book.open(name, limit_s=limit_s))
+        async with asyncio.TaskGroup() as beside:
+            if found.state == "rolling":
+                roll.prepared, epoch, taken = time.time(), found.epoch, Taken()
+                beside.create_task(self._run(rolling))
+                with contextlib.suppress(CheckpointRefused, TimeoutError):  # The commit will say so again.
+                    async with asyncio.timeout(lost_after_s):
+                        taken = await self._take_snapshots(found)
+                        strangers = await self.book.uncut(name, epoch=epoch)
+                        taken.without += (s.rollout for s in strangers if not self._is_ours(s.rollout))
+                if lost_after_s:
+                    await asyncio.sleep(roll.prepared + limit_s + 1 - time.time())
+                roll.released, roll.without = time.time(), taken.without
+                commit = partial(self.book.commit, without=taken.without, snapshots=taken.snapshots)
+                found = await outcome(lambda: commit(name, epoch=epoch, on_doubt=settings.on_doubt))
+                if found.state == "rolling":
+                    refusal, found = found, await outcome(lambda: self.book.abort(name, epoch=epoch))
+                    found.reason, found.detail = refusal.reason, refusal.detail
+            roll.ended = time.time()
+        return self._conclude(roll, found)
+
+    async def _take_snapshots(self, opened: Checkpoint) -> Taken:
+        roll = RecordedRoll(self.book, opened, self.settings, self.fleet, self.writer)
+        await roll.take_snapshots(opened.name, self._is_ours)
+        return roll.taken
+
+    def _is_ours(self, rollout: str) -> bool:
+        return rollout.startswith(f"{self.run}-")
+
+    def _next_name(self) -> str:
+        self._tries += 1
+        return checkpoint_name(self.run, self._tries)
+
+    def _conclude(self, pause: Pause, found: Checkpoint) -> Pause:
+        name = pause.name
         pause.state, pause.reason, pause.detail = found.state, found.reason, found.detail
-        pause.counts, pause.doubted = msgspec.structs.asdict(found.counts), found.doubted
+        pause.counts, pause.doubted = asdict(found.counts), found.doubted
         self.writer.write(pause)
         if pause.state == "committed":
             self.committed.append(pause)
@@ -198,6 +259,10 @@ class Trainer:
     async def _read_soon(self, pause: Pause) -> None:
         await asyncio.sleep(2)  # So that listing the rows is no part of the stall that is measured.
         await self.readings.checkpoint(pause.name, pause.timeline)
+
+
+def checkpoint_name(run: str, number: int) -> str:
+    return f"{run}-step-{number}"
 
 
 async def outcome(ask: Callable[[], Awaitable[Checkpoint]]) -> Checkpoint:

@@ -2,12 +2,14 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Callable
+from functools import partial
 
 from rollbook.drill.checks import resumable, unconfirmed
 from rollbook.drill.checks.history import History
 from rollbook.drill.checks.moment import Moment
 from rollbook.drill.checks.verdict import Verdict
-from rollbook.drill.record import DISPLACED, Attempt, Restore
+from rollbook.drill.record import DISPLACED, Attempt, Pause, Restore
 
 _GONE = ("call_abandoned", "rollout_ended", "timeline_ended", "discarded_history")
 
@@ -15,10 +17,10 @@ _GONE = ("call_abandoned", "rollout_ended", "timeline_ended", "discarded_history
 def check(history: History) -> Verdict:
     verdict = Verdict("Continuous", needs="first continuations linked")
     for pause in history.committed:
-        _check_first_continuations(history, pause.timeline, pause.prepared or pause.ended, verdict)
+        _check_first_continuations(history, pause.timeline, partial(_closed, history, pause), verdict)
     for restore in history.record.restores:
         verdict.count("restores")
-        _check_first_continuations(history, restore.timeline, restore.began, verdict)
+        _check_first_continuations(history, restore.timeline, lambda _: -math.inf, verdict)
         _check_starts_as_the_checkpoint(history, restore, verdict)
         _check_replays(history, restore, verdict)
         _check_nothing_returns(history, restore, verdict)
@@ -69,14 +71,23 @@ def _check_displaced(history: History, attempt: Attempt, verdict: Verdict) -> No
             verdict.violate("wrongly turned away", history.describe(attempt))
 
 
-def _check_first_continuations(history: History, timeline: int, since: float, verdict: Verdict) -> None:
+def _closed(history: History, pause: Pause, rollout: str) -> float:
+    pause = history.as_seen_by(rollout, pause)
+    return pause.prepared or pause.ended
+
+
+def _check_first_continuations(
+    history: History, timeline: int, since: Callable[[str], float], verdict: Verdict
+) -> None:
     rows, base = history.audit(timeline) or {}, history.base(timeline)
     firsts: dict[str, Attempt] = {}
     for attempt in history.attempts[timeline]:
         if attempt.role == "stale":
             continue  # It continues a discarded call, to which it must not be linked.
-        if attempt.sent > since and attempt.parent and attempt.call in rows and attempt.call not in base:
-            firsts.setdefault(attempt.rollout, attempt)
+        if attempt.rollout in firsts or attempt.sent <= since(attempt.rollout):
+            continue
+        if attempt.parent and attempt.call in rows and attempt.call not in base:
+            firsts[attempt.rollout] = attempt
     for attempt in firsts.values():
         link = rows[attempt.call or ""].parent
         if link.link == "verified" and link.id == attempt.parent:

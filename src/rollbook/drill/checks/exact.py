@@ -1,12 +1,13 @@
 """Promise 1. A checkpoint holds what was delivered before the close, plus held calls whose clients stayed.
 
 A client cannot see the close, only that it lies between `began` and `prepared`. But no reply flows from
-`prepared` to `released`, so a reply's arrival time shows on which side of the pause it was sent.
+`prepared` to `released`, so a reply's arrival time shows on which side of the pause it was sent. In a
+rolling checkpoint each rollout has those times of its own.
 """
 
 import math
 
-from rollbook.drill.checks import deleted, unconfirmed
+from rollbook.drill.checks import deleted, rolls, unconfirmed
 from rollbook.drill.checks.history import History
 from rollbook.drill.checks.moment import Moment
 from rollbook.drill.checks.proxied import Proxied
@@ -16,6 +17,7 @@ from rollbook.drill.record import DISPLACED, Attempt, Pause, Row
 _ON_THE_EDGE = "left out on the edge of the pause, not judged"
 _NEAR_A_FAULT = "left out near a fault, not judged"
 
+_QUICKEST_RETURN_S = 0.1
 _LONGEST_CANCEL_S = 15
 """With no fault, a cancel that takes longer is no excuse."""
 
@@ -23,7 +25,7 @@ _LONGEST_CANCEL_S = 15
 def check(history: History) -> Verdict:
     verdict = Verdict("Exact", needs="held rows")
     for pause in history.record.pauses:
-        _check_silence(history, pause, verdict)
+        (rolls.check_silence if pause.rolling else _check_silence)(history, pause, verdict)
     for pause in history.committed:
         if pause.name not in history.checkpoints:
             verdict.violate("unreadable", f"checkpoint {pause.name} committed, but its rows were never read")
@@ -40,8 +42,8 @@ def check(history: History) -> Verdict:
 
 class _Cut:
     def __init__(self, history: History, pause: Pause, verdict: Verdict) -> None:
-        self._history, self._pause, self._verdict = history, pause, verdict
-        self._prepared, self._released = pause.prepared or pause.ended, pause.released or pause.ended
+        self._history, self._checkpoint, self._verdict = history, pause, verdict
+        self._look_from(pause)
         self._rows = history.checkpoints[pause.name]
         self._base = history.base(pause.timeline)
         self._receipts = history.receipts[pause.timeline]
@@ -53,9 +55,21 @@ class _Cut:
         self._verdict.count("checkpoints")
         for row in self._rows.values():
             self._verdict.count(f"{row.kind} rows")
+            self._turn_to(row.rollout)
             self._check_belongs(row)
         self._check_none_delivered_is_missing()
-        self._check_held_against_left_out()
+        if self._checkpoint.rolling:
+            self._check_each_release()
+        else:
+            self._check_held_against_left_out()
+
+    def _look_from(self, pause: Pause) -> None:
+        self._pause = pause
+        self._prepared, self._released = pause.prepared or pause.ended, pause.released or pause.ended
+
+    def _turn_to(self, rollout: str) -> None:
+        if self._checkpoint.rolling:
+            self._look_from(self._history.as_seen_by(rollout, self._checkpoint))
 
     def _violate(self, kind: str, attempt: Attempt, why: str) -> None:
         since, pause = self._history.record.start.at, self._pause
@@ -70,7 +84,7 @@ class _Cut:
         if row.id in self._confirmable and row.kind == "delivered":
             self._verdict.count("rows confirmed after a restore")
             return
-        due = self._prepared if row.kind == "delivered" else self._pause.ended
+        due = self._prepared if row.kind == "delivered" else self._checkpoint.ended
         timely = any(
             got.sent < self._prepared and got.arrived < due for got in self._receipts.get(row.id, ())
         )
@@ -85,14 +99,20 @@ class _Cut:
         if not any(receipt.taken for receipt in receipts):
             # Its client's kernel had every byte before the client left. No server can tell that from reading.
             self._verdict.count("rows acknowledged but left unread")
-        if first.arrived > self._pause.ended:
+        if first.arrived > self._checkpoint.ended:
             self._violate("late", first, "has a reply that arrived after the commit")
+        elif self._checkpoint.rolling and self._was_made_after(first, self._pause.ended):
+            self._violate("late", first, "has a reply that the model finished after the release")
         elif row.kind == "delivered" and first.arrived > self._prepared:
             self._violate("late", first, "lists as delivered a reply that arrived after the close")
         elif row.kind == "held" and first.arrived < self._released and first.taken:
             self._violate("wrong kind", first, "lists as held a reply that was taken before the reopening")
         elif first.sent > self._prepared and not self._replays_a_release(first):
             self._violate("late", first, "has a call made after the close")
+
+    def _was_made_after(self, attempt: Attempt, at: float) -> bool:
+        """The stub's clock is known only to within its quickest reply's way back."""
+        return (self._history.generated(attempt) or 0) > at + _QUICKEST_RETURN_S
 
     def _replays_a_release(self, receipt: Attempt) -> bool:
         """A held reply may be cut off as it is released, and be replayed to a retry before the seal."""
@@ -104,13 +124,16 @@ class _Cut:
         return replayed
 
     def _check_none_delivered_is_missing(self) -> None:
-        gone = deleted.omitted(self._history, self._pause, self._verdict)
+        gone = deleted.omitted(self._history, self._checkpoint, self._verdict)
         for call, row in self._base.items():
             if row.kind == "delivered" and call not in self._rows and row.rollout not in gone:
                 self._verdict.violate("missing", f"{self._pause.name} lacks {call}, which was restored")
         for call, receipts in self._receipts.items():
             taken = next((receipt for receipt in receipts if receipt.taken), None)
-            if not taken or taken.arrived >= self._released or call in self._rows or taken.rollout in gone:
+            if not taken or call in self._rows or taken.rollout in gone:
+                continue
+            self._turn_to(taken.rollout)
+            if taken.arrived >= self._released:
                 continue
             if call in self._history.unconfirmed(self._pause):
                 self._verdict.count("unconfirmed calls that their agents had read")
@@ -119,6 +142,24 @@ class _Cut:
         for row in self._rows.values():
             if row.parent.id and row.parent.id not in self._rows:
                 self._verdict.violate("missing", f"{self._pause.name} lacks the parent of {row}")
+
+    def _check_each_release(self) -> None:
+        """A call that reached the model before its rollout's hold is held, if it was ready at the release."""
+        history = self._history
+        for rollout in history.cuts(self._checkpoint).cut:
+            self._turn_to(rollout)
+            for attempt in history.of_rollout.get(rollout, ()):
+                stayed = attempt.taken and not attempt.reset and not history.may_be_replay(attempt)
+                across = attempt.sent < self._released < attempt.arrived
+                if not (stayed and across) or attempt.call in self._rows:
+                    continue
+                made = history.generated(attempt)
+                if made is None or not history.surely_arrived(attempt, self._pause.began):
+                    self._verdict.count("calls that may have come after their hold")
+                elif made < self._released:
+                    self._check_finished_in_time(attempt, made, [])
+                else:
+                    self._verdict.count("still in the model at the reopening")
 
     def _check_held_against_left_out(self) -> None:
         """Judge the calls that clients waited on across the reopening: each was held, carried or queued."""
@@ -168,6 +209,8 @@ class _Cut:
     def _may_not_have_heard(self, attempt: Attempt, due: float, held: list[Attempt]) -> bool:
         """Whether a fault may have kept the stub's answer from this worker until the reopening."""
         history = self._history
+        if self._checkpoint.rolling:  # A reply is ready only once its shard has the row.
+            return history.slack_s(attempt.sent, self._released) is None
         if not history.record.start.outside_faults:
             return any(
                 attempt.worker in fault.frozen and fault.began < due and self._released - 1 < fault.ended
@@ -203,7 +246,7 @@ class _Cut:
 
     def _latest_start(self, attempt: Attempt) -> float:
         """When it was sent, or when an earlier pause that may have queued it ended."""
-        earlier = (pause.ended for pause in self._history.record.pauses if pause.began < self._pause.began)
+        earlier = (pause.ended for pause in self._history.pauses if pause.began < self._pause.began)
         return max([attempt.sent, *earlier])
 
 
@@ -347,7 +390,7 @@ def _long_after(history: History, attempt: Attempt, slack_s: float) -> bool:
     if attempt.left == "cancel":
         # A cancel may have to wait for a busy ledger, but never for the trainer to end a hold.
         due = attempt.gave_up + slack_s
-        if any(due < (pause.released or 0) < attempt.arrived for pause in history.record.pauses):
+        if any(due < (pause.released or 0) < attempt.arrived for pause in history.pauses_of(attempt.rollout)):
             return True
         return attempt.arrived > due + min(_cancel_s(history, attempt), _LONGEST_CANCEL_S)
     tries = history.tries[attempt.timeline, attempt.request]

@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from functools import cached_property
 
+from rollbook.drill.checks.cuts import Cuts, as_pause, by_checkpoint
 from rollbook.drill.record import Attempt, Listing, Pause, Record, Register, Row, Word
 
 LONGEST_WAIT_S = 30.0
@@ -17,6 +18,13 @@ class History:
     def __init__(self, record: Record) -> None:
         self.record = record
         self.committed = [pause for pause in record.pauses if pause.state == "committed"]
+        self.pauses = [pause for pause in record.pauses if not pause.rolling]
+        """Those of the whole run."""
+        self._holds, self._cuts = by_checkpoint(record.holds), dict[str, Cuts]()
+        self._held: dict[str, list[Pause]] = defaultdict(list)
+        for roll in record.pauses:
+            for hold in self._holds.get(roll.name, ()):
+                self._held[hold.rollout].append(as_pause(roll, hold))
         self.attempts: dict[int, list[Attempt]] = defaultdict(list)
         """By timeline, in the order sent."""
         self.of_rollout: dict[str, list[Attempt]] = defaultdict(list)
@@ -89,6 +97,32 @@ class History:
     def unconfirmed(self, pause: Pause | None) -> dict[str, str]:
         """That checkpoint's unconfirmed calls, each with its rollout."""
         return self.registers[pause.name].unconfirmed if pause and pause.name in self.registers else {}
+
+    def listed(self, pause: Pause | None) -> dict[str, str | None]:
+        """That checkpoint's rollouts to resume, if they were read."""
+        return self.registers[pause.name].rollouts if pause and pause.name in self.registers else {}
+
+    def cuts(self, roll: Pause) -> Cuts:
+        if roll.name not in self._cuts:
+            self._cuts[roll.name] = Cuts(self, roll, self._holds.get(roll.name, []))
+        return self._cuts[roll.name]
+
+    def as_seen_by(self, rollout: str, pause: Pause) -> Pause:
+        """The checkpoint, with the times of this rollout's own close and reopening."""
+        return self.cuts(pause).of(rollout) if pause.rolling else pause
+
+    def pauses_of(self, rollout: str) -> list[Pause]:
+        """Whatever may have kept a reply from it: the run's pauses, and its own holds."""
+        return self.pauses + self._held[rollout] if rollout in self._held else self.pauses
+
+    def surely_arrived(self, attempt: Attempt, before: float) -> bool:
+        """Whether this request must have reached the ledger by then."""
+        if attempt.sent > before or attempt.role == "stale" or not attempt.call:
+            return False
+        return (self.generated(attempt) or attempt.arrived) - attempt.latency_s < before
+
+    def follows_a_fault(self, at: float) -> bool:
+        return self.record.start.outside_faults or any(each.began < at for each in self.record.faults)
 
     def ancestry(self, call: str | None) -> Iterator[str]:
         """That call, and each that its agent had continued from, back to the first."""
@@ -176,9 +210,9 @@ class History:
     def _lag_s(self, attempt: Attempt) -> float:
         """How much later its reply came than its generation and the pauses account for."""
         start = ready = attempt.sent
-        for pause in self.record.pauses:
+        for pause in self.pauses_of(attempt.rollout):
             reopened = pause.released or pause.ended
-            start = reopened if pause.began < start < reopened else start
+            start = reopened if pause.began < start < reopened and not pause.rolling else start
             ready = max(ready, start + attempt.latency_s)
             ready = reopened if pause.began < ready < reopened else ready
         return attempt.arrived - max(ready, start + attempt.latency_s)
@@ -195,7 +229,7 @@ class History:
         """At least as long as the call waited to reach the model.
 
         A client sees only its total time. Take off the generation, and any pause that began well after the
-        request and so could only hold its reply.
+        request and so could only hold its reply. That is all that a roll ever does.
         """
         # A client that left in the middle of a stream has a status, and was still waiting.
         answered = attempt.status and (not attempt.left or attempt.call or attempt.status != 200)
@@ -204,16 +238,16 @@ class History:
             end = attempt.gave_up  # Its socket lingers, but can see no answer.
         ready = attempt.sent + attempt.latency_s
         held_s = sum(
-            max(0.0, min(end, pause.ended, pause.began + LONGEST_WAIT_S) - max(ready, pause.began))
-            for pause in self.record.pauses
-            if pause.began > attempt.sent + 0.5
+            max(0.0, min(end, pause.ended, _held_until(pause, ready)) - max(ready, pause.began))
+            for pause in self.pauses_of(attempt.rollout)
+            if pause.rolling or pause.began > attempt.sent + 0.5
         )
         return end - ready - held_s
 
     def meets_pause(self, attempt: Attempt, besides: Pause | None = None) -> bool:
         return any(
             pause is not besides and pause.began < attempt.ended and attempt.sent < pause.ended
-            for pause in self.record.pauses
+            for pause in self.pauses_of(attempt.rollout)
         )
 
     def describe(self, attempt: Attempt) -> str:
@@ -228,6 +262,11 @@ class History:
                 else ""
             )
         )
+
+
+def _held_until(pause: Pause, ready: float) -> float:
+    """At the latest. A pause's time runs from its close, and a hold's from when it has a reply to keep."""
+    return (max(pause.began, ready) if pause.rolling else pause.began) + LONGEST_WAIT_S
 
 
 def _margin_s(worst_by_second: dict[int, float], start: float, end: float) -> float:

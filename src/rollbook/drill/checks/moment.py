@@ -22,28 +22,37 @@ class Moment:
 
     def __init__(self, history: History, timeline: int, surely: float, possibly: float) -> None:
         self.history, self.timeline = history, timeline
-        self.timelines = {timeline: _Until(surely, possibly)}
+        self.timelines: dict[int, _Until | Pause] = {timeline: _Until(surely, possibly)}
         self._without: set[str] = set()
         while origin := history.origins.get(timeline):
             timeline = origin.timeline
-            self.timelines[timeline] = _Until(origin.began, origin.prepared or origin.ended)
+            self.timelines[timeline] = origin
             self._without.update(origin.without)
 
     @classmethod
     def of_close(cls, history: History, pause: Pause) -> "Moment":
-        return cls(history, pause.timeline, pause.began, pause.prepared or pause.ended)
+        moment = cls(history, pause.timeline, pause.began, pause.ended)
+        moment.timelines[pause.timeline] = pause
+        return moment
+
+    def _until(self, rollout: str) -> dict[int, _Until]:
+        return {
+            timeline: end if isinstance(end, _Until) else _close(self.history.as_seen_by(rollout, end))
+            for timeline, end in self.timelines.items()
+        }
 
     def attempts(self, rollout: str) -> list[Attempt]:
         """Those that may have arrived."""
+        until = self._until(rollout)
         return [
             attempt
             for attempt in self.history.of_rollout.get(rollout, ())
-            if attempt.timeline in self.timelines and attempt.sent < self.timelines[attempt.timeline].possibly
+            if attempt.timeline in until and attempt.sent < until[attempt.timeline].possibly
         ]
 
     def words(self, rollout: str, *, surely: bool) -> Iterator[Word]:
         for word in self.history.words.get(rollout, ()):
-            if not (until := self.timelines.get(word.timeline)):
+            if not (until := self._until(rollout).get(word.timeline)):
                 continue
             if (word.status == 200 and word.ended < until.surely) if surely else word.began < until.possibly:
                 yield word
@@ -71,4 +80,10 @@ class Moment:
                 return calls.union(*map(history.ancestry, remembered))
             if not (origin := history.origins.get(timeline)):
                 return calls
+            origin = history.as_seen_by(rollout, origin)
             timeline, until = origin.timeline, origin.released or origin.ended
+
+
+def _close(pause: Pause) -> _Until:
+    """What a held rollout's agent or trainer says until its release still counts as evidence."""
+    return _Until(pause.began, pause.ended if pause.rolling else pause.prepared or pause.ended)

@@ -5,6 +5,7 @@ from itertools import pairwise
 
 from msgspec.structs import replace
 
+from rollbook.drill.checks import rolls
 from rollbook.drill.checks.history import LONGEST_WAIT_S, History
 from rollbook.drill.checks.verdict import Verdict
 from rollbook.drill.record import Attempt, Pause
@@ -20,6 +21,8 @@ def check(history: History) -> Verdict:
     for pause in history.record.pauses:
         verdict.count(f"checkpoints {pause.state}")
         _check_outcome(history, pause, verdict)
+        if pause.rolling:
+            rolls.check_holds(history, pause, verdict)
         if (delay_s := reopening_s(history, pause)) is not None:
             verdict.count("reopened unasked")
             if delay_s > REOPENING_S:
@@ -27,7 +30,7 @@ def check(history: History) -> Verdict:
                     "slow to reopen", f"{pause.name} stayed closed {delay_s:.1f} s longer than it had to"
                 )
     _check_catalogues(history, verdict)
-    for first, second in pairwise(pause for pause in history.record.pauses if pause.prepared):
+    for first, second in pairwise(pause for pause in history.pauses if pause.prepared):
         _check_admitted_between(history, first, second, verdict)
     for attempt in history.record.attempts:
         if history.wait_s(attempt) <= LONGEST_WAIT_S:
@@ -45,9 +48,8 @@ def _doomed_at(history: History, pause: Pause) -> float | None:
     """The first moment between prepare's answer and the commit after which it must not commit."""
     if pause.prepared is None:
         return None
-    moments = [
-        fault.ended for fault in history.record.faults if fault.killed and fault.began > pause.prepared
-    ]
+    faults = [] if pause.rolling else history.record.faults  # The shards know what a roll holds.
+    moments = [fault.ended for fault in faults if fault.killed and fault.began > pause.prepared]
     first = min([pause.prepared + pause.limit_s, *moments])
     return first if first < (pause.released or pause.ended) else None
 
@@ -62,23 +64,19 @@ def _check_outcome(history: History, pause: Pause, verdict: Verdict) -> None:
         verdict.violate("unexpected outcome", f"{story}, and should be {pause.expect}")
     elif pause.state == "refused" and not pause.reason:
         verdict.violate("no reason given", story)
-    elif pause.reason == "in_doubt" and (pause.on_doubt == "keep" or not _follows_a_fault(history, pause)):
+    elif pause.reason == "in_doubt" and (
+        pause.on_doubt == "keep" or not history.follows_a_fault(pause.ended)
+    ):
         verdict.violate(
             "refused for a doubt", f"{story}, though only a lost worker's doubts refuse, and not if kept"
         )
-
-
-def _follows_a_fault(history: History, pause: Pause) -> bool:
-    return history.record.start.outside_faults or any(
-        each.began < pause.ended for each in history.record.faults
-    )
 
 
 def reopening_s(history: History, pause: Pause) -> float | None:
     """From a killed worker or the time limit to the next reply, if a client was waiting for one by then."""
     kills = [fault.ended for fault in history.record.faults if fault.killed and pause.began < fault.began]
     due = min([pause.began + pause.limit_s, *kills])
-    if pause.state != "refused" or due > (pause.released or pause.ended):
+    if pause.rolling or pause.state != "refused" or due > (pause.released or pause.ended):
         return None
     arrivals = (
         attempt.arrived
@@ -152,7 +150,8 @@ def _served_throughout(history: History, attempt: Attempt) -> bool:
     end = attempt.gave_up if attempt.left == "silent" else attempt.ended
     arrivals = history.arrivals[attempt.worker]
     alive = [(at, at) for at in arrivals[bisect(arrivals, attempt.sent) : bisect(arrivals, end)]]
-    alive += [(pause.began, pause.ended) for pause in history.committed if attempt.sent < pause.began < end]
+    voted = (pause for pause in history.committed if not pause.rolling)
+    alive += [(pause.began, pause.ended) for pause in voted if attempt.sent < pause.began < end]
     seen = attempt.sent
     for since, until in sorted([*alive, (end, end)]):
         if since - seen > OUTAGE_S:

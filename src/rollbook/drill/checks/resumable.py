@@ -2,16 +2,19 @@
 
 from collections import defaultdict
 
+from rollbook.drill.checks import rolls
 from rollbook.drill.checks.history import History
 from rollbook.drill.checks.moment import Moment
 from rollbook.drill.checks.verdict import Verdict
-from rollbook.drill.record import Attempt, Pause
+from rollbook.drill.record import Pause
 
 
 def check(history: History, verdict: Verdict) -> None:
     for pause in history.committed:
         if pause.name in history.registers:
             _check_listing(history, pause, verdict)
+            if pause.rolling:
+                rolls.check_listed(history, pause, verdict)
     for endings in history.record.endings:
         origin = history.origins.get(endings.timeline)
         if not origin:
@@ -34,13 +37,11 @@ def _check_listing(history: History, pause: Pause, verdict: Verdict) -> None:
     calls: dict[str, list[str | None]] = defaultdict(list)
     for row in history.checkpoints.get(pause.name, {}).values():
         calls[row.rollout].append(row.id)
-    origin = history.origins.get(pause.timeline)
     begun = {
         *calls,
-        *(each.rollout for each in history.attempts[pause.timeline] if _arrived(history, each, pause)),
+        *(a.rollout for a in history.attempts[pause.timeline] if history.surely_arrived(a, pause.began)),
+        *history.listed(history.origins.get(pause.timeline)),
     }
-    if origin and origin.name in history.registers:
-        begun.update(history.registers[origin.name].rollouts)
     for rollout in begun - listed.keys() - set(pause.without):
         if not moment.ended(rollout, surely=False):
             verdict.violate(
@@ -55,10 +56,3 @@ def _check_listing(history: History, pause: Pause, verdict: Verdict) -> None:
             )
         else:
             verdict.count("rollouts listed to resume" if last_call else "rollouts listed with no call")
-
-
-def _arrived(history: History, attempt: Attempt, pause: Pause) -> bool:
-    """Whether this request must have reached the ledger before the close."""
-    if attempt.sent > pause.began or attempt.role == "stale" or not attempt.call:
-        return False
-    return (history.generated(attempt) or attempt.arrived) - attempt.latency_s < pause.began

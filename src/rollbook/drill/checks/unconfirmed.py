@@ -52,6 +52,7 @@ def _heard_from(history: History, rollout: str, pause: Pause) -> bool:
 
 def _is_unknowable(history: History, pause: Pause, call: str, rollout: str) -> bool:
     """A client that never got the whole reply did not learn its id, so any such may be the one."""
+    pause = history.as_seen_by(rollout, pause)
     made, close = history.first_receipt.get(call), pause.prepared or pause.ended
     for attempt in history.of_rollout.get(rollout, ()):
         if attempt.timeline != pause.timeline or attempt.sent > close or attempt.call not in (None, call):

@@ -5,9 +5,11 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from statistics import fmean
 
+from rollbook.drill import roll_figures
 from rollbook.drill.checks import History
-from rollbook.drill.figures import Spread, stall_s
+from rollbook.drill.figures import stall_s
 from rollbook.drill.record import Attempt, Pause, Record, Usage
+from rollbook.drill.spread import Spread
 
 SETTLING_S = 5.0
 """Calls sent this soon after a reopening or a restore meet the crowd that was waiting for it."""
@@ -31,7 +33,7 @@ def measure(history: History) -> Figures:
         return
     yield "request_kb", fmean(attempt.size for attempt in attempts) / 1000
     yield from _rate_and_cost(history)
-    yield from _checkpoints(history)
+    yield from roll_figures.measure(history) if settings.get("rolling") else _checkpoints(history)
     yield from _restore(history)
     yield from _learning(record)
     yield from _latencies(history)
@@ -134,7 +136,7 @@ def _latencies(history: History) -> Figures:
     """Of calls that met no pause, less the time that the stub owns up to."""
     record = history.record
     crowds = [each[0].sent for each in history.attempts.values() if each]
-    crowds = sorted(crowds + [pause.ended for pause in record.pauses])
+    crowds = sorted(crowds + [pause.ended for pause in history.pauses])
     warm, _ = _warmed_up(record)
     phases: dict[str, list[Attempt]] = {"steady": [], "crowded": [], "starting": []}
     for attempt in record.attempts:
@@ -154,7 +156,7 @@ def _latencies(history: History) -> Figures:
 def _just_after_reopenings(history: History) -> Iterator[Attempt]:
     """The calls that a reopening's own work can keep waiting. The stall does not count them."""
     for pause in history.committed:
-        for attempt in history.attempts[pause.timeline]:
+        for attempt in [] if pause.rolling else history.attempts[pause.timeline]:
             sent_then = (pause.released or 0) < attempt.sent < pause.ended + 1
             if not sent_then or not attempt.taken or history.may_be_replay(attempt):
                 continue

@@ -7,6 +7,7 @@ import os
 import socket
 import sys
 import time
+from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack
 from functools import partial
@@ -16,7 +17,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from rollbook.client import RollbookError
+from rollbook.client import Checkpoint, RollbookError
 from rollbook.client.cluster import Cluster
 from rollbook.drill import record, runner
 from rollbook.drill.cluster import free_ports
@@ -28,8 +29,9 @@ from rollbook.drill.scale.clock import Teller
 from rollbook.drill.scale.learner import learning
 from rollbook.drill.scale.plan import SNAPSHOT_AFTER_S, SNAPSHOT_HOLD_S, Plan
 from rollbook.drill.scale.readings import BulkReadings
+from rollbook.drill.snapshots import Taken
 from rollbook.drill.traffic.fleet import Fleet
-from rollbook.drill.trainer import Trainer
+from rollbook.drill.trainer import ROLL_SPARE_S, Trainer
 from rollbook.host.process import child
 
 LOCAL_START_S = 10.0
@@ -42,6 +44,13 @@ MARGIN_S = 0.5
 
 
 class _Trainer(Trainer):
+    inbox: "_Inbox"
+
+    async def _take_snapshots(self, opened: Checkpoint) -> Taken:
+        """The agents' machines take them."""
+        assert self.settings.rolling
+        return await self.inbox.taken(opened.name, self.settings.rolling.over_s + ROLL_SPARE_S)
+
     async def _read_soon(self, pause: Pause) -> None:
         """Checkpoints are read once the agents have stopped, so that reading delays no call."""
 
@@ -85,6 +94,7 @@ async def lead(plan: Plan, target: Cluster | None, directory: Path, say: Callabl
                 tasks=tasks,
                 say=say,
             )
+            trainer.inbox = inbox
             try:
                 await _Run(plan, trainer, BulkReadings(plan.run, target, writer), inbox).perform()
             except* (DrillError, RollbookError) as errors:
@@ -95,17 +105,19 @@ async def lead(plan: Plan, target: Cluster | None, directory: Path, say: Callabl
 
 
 class _Inbox:
-    """The trainer's port. It tells the time over UDP, and takes each machine's record over HTTP."""
+    """The trainer's port. It tells the time over UDP, and takes what each machine reports over HTTP."""
 
     def __init__(self, plan: Plan, target: Cluster, directory: Path) -> None:
         self._plan, self._key, self._directory = plan, target.key(plan.run), directory
         self.clock = Teller(plan.run)
         self.received: set[str] = set()
+        self._taken: dict[str, dict[str, Taken]] = defaultdict(dict)
 
     @contextlib.asynccontextmanager
     async def open(self, address: str) -> AsyncIterator[None]:
         app, port = web.Application(), self._plan.port
-        app.router.add_put(f"/{self._plan.run}", self._receive)
+        app.router.add_put(f"/{self._plan.run}/record", self._receive)
+        app.router.add_put(f"/{self._plan.run}/snapshots", self._receive_snapshots)
         server, loop = web.AppRunner(app, access_log=None, shutdown_timeout=1), asyncio.get_running_loop()
         async with AsyncExitStack() as stack:
             await server.setup()
@@ -120,10 +132,32 @@ class _Inbox:
             stack.callback(self.clock.transport.close)
             yield
 
-    async def _receive(self, request: web.Request) -> web.Response:
+    async def taken(self, checkpoint: str, within_s: float) -> Taken:
+        """Once every machine of agents has done its part in that roll."""
+        reports, deadline = self._taken[checkpoint], time.monotonic() + within_s
+        while silent := set(self._plan.machines[1:]) - reports.keys():
+            if time.monotonic() > deadline:
+                raise DrillError(f"{', '.join(sorted(silent))} never finished the snapshots of {checkpoint}.")
+            await asyncio.sleep(0.05)
+        return Taken(
+            {rollout: each for report in reports.values() for rollout, each in report.snapshots.items()},
+            [rollout for report in reports.values() for rollout in report.without],
+        )
+
+    def _sender(self, request: web.Request) -> str:
         machine, key = request.query.get("machine", ""), request.headers.get("Authorization", "")
         if not key.isascii() or not hmac.compare_digest(key, self._key) or machine not in self.clock.machines:
             raise web.HTTPForbidden
+        return machine
+
+    async def _receive_snapshots(self, request: web.Request) -> web.Response:
+        machine = self._sender(request)
+        report = msgspec.json.decode(await request.content.read(), type=Taken)
+        self._taken[request.query["checkpoint"]][machine] = report
+        return web.Response()
+
+    async def _receive(self, request: web.Request) -> web.Response:
+        machine = self._sender(request)
         unfinished = self._directory / f"clients-{record.digest(machine)}.part"
         with unfinished.open("wb") as file:
             async for chunk in request.content.iter_any():
@@ -148,7 +182,10 @@ class _Run:
         async with self._learning(plan.save_to):
             for due in plan.pauses:
                 await asyncio.sleep(due - time.time())
-                if time.time() + plan.settings.hold_s < plan.end:
+                if plan.settings.rolling:
+                    await trainer.try_roll()
+                    await asyncio.sleep(plan.settings.play_s)
+                elif time.time() + plan.settings.hold_s < plan.end:
                     await trainer.try_checkpoint()
             await asyncio.sleep(plan.end - time.time())
         await self._collect()
@@ -168,7 +205,12 @@ class _Run:
         pause = await trainer.try_checkpoint(hold_s=SNAPSHOT_HOLD_S)
         if pause.state != "committed":
             raise DrillError(f"The checkpoint to restore was {pause.state}: {pause.reason}: {pause.detail}")
-        if (pause.prepared or pause.ended) > plan.snapshot_pause + SNAPSHOT_AFTER_S - MARGIN_S:
+        if pause.rolling and pause.ended > plan.first_stop:
+            raise DrillError("The roll to restore ended after the agents had stopped.")
+        if (
+            not pause.rolling
+            and (pause.prepared or pause.ended) > plan.snapshot_pause + SNAPSHOT_AFTER_S - MARGIN_S
+        ):
             raise DrillError("The prepare answered too late for the agents' snapshots.")
         return pause
 
@@ -203,6 +245,8 @@ class _Run:
         trainer, timeline, began = self._trainer, self._trainer.timeline, time.monotonic()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._readings.checkpoints(trainer.committed))
+            for roll in trainer.committed if trainer.settings.rolling else ():
+                tasks.create_task(trainer.readings.register(roll.name))
             rows = (await self._readings.audit(timeline)).rows
             trainer.say(f"Read the ledger's {len(rows):,} rows in {time.monotonic() - began:.1f} s")
         trainer.say(f"Read {len(trainer.committed)} checkpoints")

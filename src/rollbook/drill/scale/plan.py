@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from rollbook.drill.bench import SATURATING
 from rollbook.drill.record import digest
-from rollbook.drill.settings import Settings
+from rollbook.drill.settings import Rolling, Settings
 from rollbook.drill.traffic.profile import Profile
 
 SNAPSHOT_HOLD_S = 6.0
@@ -15,13 +15,16 @@ RESTORE_LIMIT_S = 3.0
 """They go on this long after the restore is due."""
 REWARM_S = 30.0
 """Restored rollouts are in the ledger already, so their first calls store little."""
+ROLL_SPARE_S = 12.0
+"""For the last snapshots of a roll that is to be restored, and their retries. None of them is slow."""
 LEAVING_PER_S = 0.01
 """The share of waiting clients that give up in each second of a pause."""
 
 
 class Plan(Struct, frozen=True):
     """Calls flow for `warm_s`. With a restore there follow a checkpoint, a stop of `audit_s` in which the
-    ledger is read, the restore, and up to 30 s more. Then come the checkpoints that are timed."""
+    ledger is read, the restore, and up to 30 s more. Then come the checkpoints that are timed. A roll that
+    waits for a slow snapshot puts off the rest."""
 
     name: str
     settings: Settings
@@ -51,7 +54,8 @@ class Plan(Struct, frozen=True):
 
     @property
     def first_stop(self) -> float:
-        return self.snapshot_pause + SNAPSHOT_HOLD_S + self.settings.play_s
+        taking_s = self._roll_s + ROLL_SPARE_S if self.settings.rolling else SNAPSHOT_HOLD_S
+        return self.snapshot_pause + taking_s + self.settings.play_s
 
     @property
     def restore(self) -> float:
@@ -73,7 +77,17 @@ class Plan(Struct, frozen=True):
 
     @property
     def _period_s(self) -> float:
-        return self.settings.hold_s + self.settings.play_s
+        return self._roll_s + self.settings.hold_s + self.settings.play_s
+
+    @property
+    def _roll_s(self) -> float:
+        return self.settings.rolling.over_s if self.settings.rolling else 0
+
+
+def rolled(plan: Plan) -> Plan:
+    """The same load, with rolling checkpoints whose snapshots freeze each agent for 2 s."""
+    leave = 2 * LEAVING_PER_S
+    return replace(plan, settings=replace(plan.settings, rolling=Rolling(), hold_s=2.0, leave=leave))
 
 
 def _agents(name: str, rollouts: int) -> Plan:

@@ -33,6 +33,7 @@ class Agent:
         self._awake = asyncio.Event()
         self._awake.set()
         self._overdue: list[Callable[[], None]] = []
+        self._postponed_s = 0.0
         self.waiting: list[Exchange] = []
         self.begin(0)
 
@@ -70,6 +71,12 @@ class Agent:
     def freeze(self) -> None:
         """Its kernel still takes replies, but it reads none and sends nothing."""
         self._awake.clear()
+
+    def suspend(self, seconds: float) -> None:
+        """Freeze it for that long, and with it any tool that it is running."""
+        self.freeze()
+        self._postponed_s += seconds
+        asyncio.get_running_loop().call_later(seconds, self.thaw)
 
     def thaw(self) -> None:
         self._awake.set()
@@ -198,8 +205,10 @@ class Agent:
         return None
 
     async def _rest(self, exchange: Exchange) -> None:
-        if rest_s := self._rest_after(exchange):
+        rest_s, self._postponed_s = self._rest_after(exchange), 0.0
+        while rest_s:
             await asyncio.sleep(rest_s)
+            rest_s, self._postponed_s = self._postponed_s, 0.0
 
     def _rest_after(self, exchange: Exchange) -> float:
         attempt, rng = exchange.attempt, self._rng

@@ -89,6 +89,10 @@ class Request:
         return [*self.body, b',"stream":true}' if stream else b"}"]
 
 
+def agent_of(rollout: str) -> int:
+    return int(rollout.split("-")[-2])
+
+
 class Script:
     """Writes the conversations of one run."""
 

@@ -12,15 +12,17 @@ import msgspec
 from rollbook.drill.errors import DrillError
 from rollbook.drill.record import Way
 from rollbook.drill.traffic import generator
+from rollbook.drill.traffic.episode import agent_of
 from rollbook.drill.traffic.generator import Setup
 
 
 class Fleet:
-    """Every method gives an order to all the processes. `generator.Generator` says what each does."""
+    """Every method gives an order to the processes. `generator.Generator` says what each does."""
 
-    def __init__(self, processes: list[Process], timeline: int) -> None:
-        self._processes, self.timeline = processes, timeline
-        self._turn = asyncio.Lock()
+    def __init__(self, processes: list[Process], timeline: int, first: int = 0, in_all: int = 1) -> None:
+        """These are the processes from number `first` on, among `in_all` on all machines."""
+        self._processes, self.timeline, self.first, self._in_all = processes, timeline, first, in_all
+        self._turns = {process: asyncio.Lock() for process in processes}
         self.playing = False
 
     async def start(self, within_s: float | None = None) -> None:
@@ -43,8 +45,20 @@ class Fleet:
     async def snapshot(self, name: str, failing: float = 0) -> list[str]:
         return await self._gather("snapshot", name=name, failing=failing)
 
+    def plays(self, rollout: str) -> bool:
+        return 0 <= self._place_of(rollout) < len(self._processes)
+
+    async def snapshot_one(
+        self, name: str, rollout: str, seconds: float, *, freezes: bool, drops: bool, way: Way | None
+    ) -> bool:
+        how = {"name": name, "rollout": rollout, "seconds": seconds, "freezes": freezes, "drops": drops}
+        return bool(await self._ask(self._processes[self._place_of(rollout)], "snapshot_one", way=way, **how))
+
+    def _place_of(self, rollout: str) -> int:
+        return agent_of(rollout) % self._in_all - self.first
+
     async def restore(
-        self, name: str, timeline: int, listed: Sequence[str] | None = None, ended: Sequence[str] = ()
+        self, name: str, timeline: int, listed: Sequence[str] | None = None, ended: Sequence[str] | None = ()
     ) -> None:
         self.timeline = timeline
         await self._order("restore", name=name, timeline=timeline, listed=listed, ended=ended)
@@ -71,17 +85,18 @@ class Fleet:
         return [rollout for rollouts in await self._order(name, **arguments) for rollout in rollouts]
 
     async def _order(self, name: str, /, **arguments: Any) -> list[Any]:
-        # Shielded: an answer left unread by a cancelled caller would be taken for the next order's.
-        lines = await asyncio.shield(self._exchange((name, arguments)))
-        if not all(lines):
-            raise DrillError("A process of the load generator died. Its error is printed above.")
-        return [msgspec.json.decode(line) for line in lines]
+        return await asyncio.gather(*(self._ask(process, name, **arguments) for process in self._processes))
 
-    async def _exchange(self, order: object) -> list[bytes]:
-        async with self._turn:
-            for process in self._processes:
-                _write(process, order)
-            return [await process.stdout.readline() for process in self._processes if process.stdout]
+    async def _ask(self, process: Process, name: str, /, **arguments: Any) -> Any:
+        # Shielded: an answer left unread by a cancelled caller would be taken for the next order's.
+        if not (line := await asyncio.shield(self._exchange(process, (name, arguments)))):
+            raise DrillError("A process of the load generator died. Its error is printed above.")
+        return msgspec.json.decode(line)
+
+    async def _exchange(self, process: Process, order: object) -> bytes:
+        async with self._turns[process]:
+            _write(process, order)
+            return await process.stdout.readline() if process.stdout else b""
 
 
 def _write(process: Process, value: object) -> None:
@@ -105,7 +120,7 @@ async def open_fleet(setup: Setup, indexes: range | None = None) -> AsyncIterato
             )
             processes.append(process)
             _write(process, msgspec.structs.replace(setup, index=index))
-        fleet = Fleet(processes, setup.timeline)
+        fleet = Fleet(processes, setup.timeline, indexes.start if indexes else 0, setup.processes)
         await fleet.replies()  # Answered once every process is ready.
         yield fleet
     finally:

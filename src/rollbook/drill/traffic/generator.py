@@ -17,7 +17,7 @@ from rollbook.client.cluster import Homes
 from rollbook.drill.record import Lag, Resumed, Way, Writer
 from rollbook.drill.traffic.agent import Agent
 from rollbook.drill.traffic.connection import Pool
-from rollbook.drill.traffic.episode import Episode, Script
+from rollbook.drill.traffic.episode import Episode, Script, agent_of
 from rollbook.drill.traffic.exchange import Harness
 from rollbook.drill.traffic.profile import Profile
 
@@ -58,6 +58,7 @@ class Generator:
         )
         indexes = range(setup.index, setup.profile.rollouts, setup.processes)
         self._agents = [Agent(self._harness, index, setup.seed) for index in indexes]
+        self._processes = setup.processes
         self._rng = random.Random(f"{setup.seed}/generator/{setup.index}")
         self._tasks = tasks
         self._playing: list[asyncio.Task[None]] = []
@@ -111,19 +112,45 @@ class Generator:
         self._failed[name] = {agent.episode.rollout for agent in chosen}
         return sorted(self._failed[name])
 
-    async def restore(self, name: str, timeline: int, listed: list[str] | None, ended: list[str]) -> None:
+    async def snapshot_one(
+        self, name: str, rollout: str, seconds: float, freezes: bool, drops: bool, way: Way | None
+    ) -> bool:
+        """Add a held rollout to that `snapshot`. Its clients give up meanwhile, if there is a `way`.
+
+        Returns whether it still has an agent.
+        """
+        saved, place = self._snapshots[name], agent_of(rollout) // self._processes
+        agent = self._agents[place]
+        if agent.episode.rollout != rollout:
+            if saved[place].rollout == rollout:
+                saved[place] = self._harness.script.begin(agent_of(rollout), saved[place].number + 1)
+            return False
+        saved[place] = agent.episode
+        for exchange in agent.waiting:
+            if drops:
+                agent.leave(exchange, "timeout")
+            elif way:
+                after_s = self._rng.uniform(0, 1.05 * seconds)  # The last of them race the release.
+                asyncio.get_running_loop().call_later(after_s, agent.leave, exchange, way)
+        if freezes:
+            agent.suspend(seconds)
+        return True
+
+    async def restore(
+        self, name: str, timeline: int, listed: list[str] | None, ended: list[str] | None
+    ) -> None:
         """Put stopped agents back, going by what the cluster lists as `listed` to resume (None is all) and as
-        `ended`. First, a few try to go on as if there had been no restore."""
+        `ended` (None is the rest). First, a few try to go on as if there had been no restore."""
         before, self._harness.timeline = self._harness.timeline, timeline
         self._harness.taken.clear()
         self._harness.token_samples.clear()
-        stale, over = [], self._failed[name].union(ended)
+        stale, over = [], self._failed[name].union(ended or ())
         resumable = None if listed is None else set(listed)
         for agent, saved in zip(self._agents, self._snapshots[name], strict=True):
             # The checkpoint may have the turn that the agent was waiting on, and none after that.
             if agent.episode.rollout == saved.rollout and agent.episode.turn > saved.turn + 1:
                 stale.append((agent, agent.episode))
-            if saved.rollout in over:
+            if saved.rollout in over or (ended is None and saved.rollout not in (resumable or ())):
                 agent.begin(saved.number + 1)
             elif resumable is None or saved.rollout in resumable or saved.ending:
                 self._resume(agent, saved)
