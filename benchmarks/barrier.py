@@ -26,8 +26,10 @@ import msgspec
 import uvloop
 
 from rollbook.adapters.control import joining_marker, open_control
+from rollbook.adapters.keeper_port import bind
 from rollbook.client import AsyncRollbook
 from rollbook.config import Config, Host, load
+from rollbook.core.cluster.placement import Share
 from rollbook.drill import processes
 from rollbook.host import certificates, machine
 from rollbook.host.etcd_member import Member
@@ -81,7 +83,7 @@ def play(stagger_s, role, path, *hosts):
 
     async def serve():
         if role == "keepers":
-            await asyncio.gather(*(keeper.serve(config, host) for host in hosts))
+            await asyncio.gather(*(keeper.serve(config, host, Share(), bind(config, host)) for host in hosts))
         else:
             workers = enumerate(product(hosts, range(config.workers)))
             await asyncio.gather(*(start_worker(turn, *each) for turn, each in workers))

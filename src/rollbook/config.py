@@ -102,6 +102,8 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
     dir: str = "/var/lib/rollbook"
     port: Port = 8400
     workers: Annotated[int, Meta(ge=1, le=256)] = 4
+    keepers: Annotated[int, Meta(ge=1, le=32)] | None = None
+    """How many processes divide a host's part of the ledger. By default it follows from `workers`."""
     listen: str = "0.0.0.0"
     control: Literal["etcd", "sqlite"] = "etcd"
     sqlite: str | None = None
@@ -219,9 +221,9 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
         return [http_url(self._endpoint(host, index, site), tls=self.https) for index in range(self.workers)]
 
     def peer_endpoint(self, process: str, site: Site | None = None) -> tuple[str, int]:
-        """Where a worker (`h0/w1`) or a keeper (`h0/k`) takes requests from the others."""
+        """Where a worker (`h0/w1`) or the keepers (`h0/k`, `h0/k1`) take requests from the others."""
         host, role = process.split("/")
-        return self._endpoint(host, self.workers + (self.workers if role == "k" else int(role[1:])), site)
+        return self._endpoint(host, self.workers + (self.workers if role[0] == "k" else int(role[1:])), site)
 
     def etcd_urls(self, host: str, site: Site | None = None) -> tuple[str, str]:
         """The client URL and peer URL that an etcd member on that host has."""

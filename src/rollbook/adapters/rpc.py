@@ -21,9 +21,10 @@ from msgspec import DecodeError, Struct, msgpack
 
 from rollbook import tls
 from rollbook.adapters.client_socket import keep_alive
+from rollbook.adapters.keeper_port import Acceptor, preamble
 from rollbook.adapters.knock import FILLER, Knocker
 from rollbook.config import Config, ConfigError, Site
-from rollbook.core.cluster.placement import host_of
+from rollbook.core.cluster.placement import Share, host_of, keeper_name
 from rollbook.protocol.messages import CallBack, KeeperRequest, Reply, WorkerRequest
 from rollbook.protocol.ports import Obstacle, Unreachable
 from rollbook.protocol.waiting import Crew, fail
@@ -179,17 +180,18 @@ class TcpNetwork:
         self._site_of = site_of
         self._crew = crew
         self._tls = tls.connecting(config.peer_folder) if config.peer_folder else None
-        self._connections: dict[tuple[str, bool], _Outgoing] = {}
+        self._connections: dict[tuple[str, int | None, bool], _Outgoing] = {}
         self._knocker = Knocker()
         self._distrusted: set[str] = set()
 
     def call(self, peer: str, request: object) -> asyncio.Future[Any]:
         # One large packet that is dropped holds up all behind it, and these must get through to say so.
-        lane = peer, type(request) is CallBack
+        shard = getattr(request, "shard", None)
+        lane = peer, shard, type(request) is CallBack
         connection = self._connections.get(lane)
         if not connection or connection.lost:
             connection = self._connections[lane] = _Outgoing(partial(_proof, self._config.token, peer))
-            self._crew.spawn(self._connect(peer, connection))
+            self._crew.spawn(self._connect(peer, shard, connection))
         return connection.call(request)
 
     async def knock(self, peer: str) -> Obstacle | None:
@@ -201,22 +203,26 @@ class TcpNetwork:
     def _endpoint(self, peer: str) -> tuple[str, int]:
         return self._config.peer_endpoint(peer, self._site_of(host_of(peer)))
 
-    async def _connect(self, peer: str, connection: _Outgoing) -> None:
+    async def _connect(self, peer: str, shard: int | None, connection: _Outgoing) -> None:
         """The deadline is for the peer's kernel. A busy process gets as long to shake hands as to answer."""
         loop = asyncio.get_running_loop()
         try:
             address, port = self._endpoint(peer)
             async with asyncio.timeout(_CONNECT_S):
-                protocol = asyncio.Protocol if self._tls else lambda: connection
-                tcp, _ = await loop.create_connection(protocol, address, port)
+                tcp, _ = await loop.create_connection(asyncio.Protocol, address, port)
             if tcp.is_closing():
                 raise ConnectionResetError("closed")
             _tune(tcp)
+            if shard is not None:
+                tcp.write(preamble(shard))
             if self._tls:
                 secured = await loop.start_tls(tcp, connection, self._tls, server_hostname=address)
                 if not secured:
                     raise ConnectionResetError("closed")
                 connection.connection_made(secured)
+            else:
+                tcp.set_protocol(connection)
+                connection.connection_made(tcp)
         except (OSError, ConfigError) as error:  # A host that was removed has no address.
             if isinstance(error, ssl.SSLCertVerificationError) and peer not in self._distrusted:
                 self._distrusted.add(peer)
@@ -245,12 +251,34 @@ class _Incoming(_Framed):
         self._respond(self, number, body)
 
 
-async def serve_peers(
-    config: Config, process: str, crew: Crew, handle: Callable[[Any], Reply | Awaitable[Reply]]
-) -> asyncio.Server:
-    """Whatever `handle` raises stops the process. If it returns a future, that must not fail."""
+_Handle = Callable[[Any], Reply | Awaitable[Reply]]
+"""Whatever it raises stops the process. If it returns a future, that must not fail."""
+
+
+def _accepting(config: Config) -> ssl.SSLContext | None:
+    return tls.accepting(config.peer_folder, mutual=True) if config.peer_folder else None
+
+
+async def serve_peers(config: Config, worker: str, crew: Crew, handle: _Handle) -> asyncio.Server:
+    port, protocol = config.peer_endpoint(worker)[1], _listener(config, worker, crew, handle)
+    loop = asyncio.get_running_loop()
+    return await loop.create_server(protocol, config.listen, port, backlog=4096, ssl=_accepting(config))
+
+
+def serve_share(
+    config: Config, host: str, port: socket.socket, share: Share, crew: Crew, handle: _Handle
+) -> None:
+    """A keeper takes its own connections from the port of its host's keepers, for as long as `crew` lasts."""
+    protocol, context = _listener(config, keeper_name(host), crew, handle), _accepting(config)
+
+    async def serve(sock: socket.socket) -> None:
+        await asyncio.get_running_loop().connect_accepted_socket(protocol, sock, ssl=context)
+
+    Acceptor(port, share, crew, serve).start()
+
+
+def _listener(config: Config, process: str, crew: Crew, handle: _Handle) -> Callable[[], _Incoming]:
     prove = partial(_proof, config.token, process)
-    context = tls.accepting(config.peer_folder, mutual=True) if config.peer_folder else None
     decode = msgpack.Decoder(KeeperRequest if process.endswith("/k") else WorkerRequest).decode
 
     async def answer(connection: _Incoming, number: int, reply: Awaitable[Reply]) -> None:
@@ -270,8 +298,4 @@ async def serve_peers(
         else:
             crew.spawn(answer(connection, number, reply))
 
-    port = config.peer_endpoint(process)[1]
-    loop = asyncio.get_running_loop()
-    return await loop.create_server(
-        lambda: _Incoming(prove, respond), config.listen, port, backlog=4096, ssl=context
-    )
+    return lambda: _Incoming(prove, respond)

@@ -22,6 +22,9 @@ def up(
     workers: Annotated[
         int | None, typer.Option(min=1, help="Workers on each host.", show_default="2")
     ] = None,
+    keepers: Annotated[
+        int | None, typer.Option(min=1, help="Keepers on each host.", show_default="by the workers")
+    ] = None,
     port: Annotated[
         int | None, typer.Option(min=1, help="The first of 1,000 loopback ports.", show_default="8400")
     ] = None,
@@ -148,6 +151,7 @@ def up(
         archive and archive_location(archive),
         move_mib_s=move_mib_s,
         quota_mib=disk_quota,
+        keepers=keepers,
     )
     try:
         run_cluster(directory, wishes, stub_arguments, _say_json if as_json else _say)

@@ -49,6 +49,7 @@ class Wishes:
     quota_mib: int | None = None
     """0 takes a stored one away."""
     move_mib_s: float | None = None
+    keepers: int | None = None
 
 
 @dataclass(frozen=True)
@@ -112,6 +113,7 @@ def plan(directory: Path, wishes: Wishes) -> Plan:
             "hosts": [
                 Host(name, LOOPBACK, port + offset, str(directory / name)) for name, offset in offsets.items()
             ],
+            "keepers": wishes.keepers or (stored or config).keepers,
             "control": control,
             "sqlite": str(directory / "control.db") if control == "sqlite" else None,
             "rebuild_after_s": (stored or config).rebuild_after_s,

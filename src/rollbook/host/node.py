@@ -1,4 +1,4 @@
-"""One host: its keeper, its workers and perhaps an etcd member, all in this process's group."""
+"""One host: its keepers, its workers and perhaps an etcd member, all in this process's group."""
 
 import asyncio
 import logging
@@ -13,7 +13,9 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 from rollbook import logs
+from rollbook.adapters.keeper_port import SharedPort
 from rollbook.config import Config, ConfigError, load
+from rollbook.core.cluster.placement import Share, usual_keepers
 from rollbook.host import machine
 from rollbook.host.doors import require_closed
 from rollbook.host.process import child, keep_running, run_until_signalled, send
@@ -46,15 +48,18 @@ def run_node(config_path: Path, host: str, log_path: Path | None = None) -> None
         except OSError as error:
             raise ConfigError(f"Cannot start host {host}: {error}") from error
         logs.start(host, config)
-        log.info(
-            "starting %d workers, with data in %s and %d open files", config.workers, directory, open_files
-        )
+        processes = f"{config.workers} workers and {_keepers(config)} keepers"
+        log.info("starting %s, with data in %s and %d open files", processes, directory, open_files)
         if len(config.hosts) == 1:
             log.warning(ONE_COPY)
         workers: dict[str, asyncio.subprocess.Process] = {}
         supervision = _supervise(config, config_path.absolute(), host, etcd, lock, workers)
         run_until_signalled(supervision, partial(_hurry, workers))
         log.info("stopped")
+
+
+def _keepers(config: Config) -> int:
+    return config.keepers or usual_keepers(config.workers, len(config.hosts))
 
 
 def _etcd_program(config: Config, host: str) -> str | None:
@@ -92,34 +97,44 @@ async def _supervise(
 ) -> None:
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR2, _hurry, workers)
 
-    def server(name: str, module: str, *arguments: str) -> Job:
-        command = [sys.executable, "-P", "-m", module, "--config", str(config_path), "--host", host]
-        drains = name != "keeper"
+    port = SharedPort(config, host)
 
-        async def run() -> int:
-            # Each child shares the lock, so that no new node starts beside a keeper that is still dying.
-            async with child(
-                [*command, *arguments],
-                grace_s=longest_drain_s(config) if drains else STOP_GRACE_S,
-                stop_with=signal.SIGUSR1 if drains else signal.SIGTERM,
-                pass_fds=[lock],
-            ) as process:
-                if drains:
-                    workers[name] = process
-                log.info("%s has pid %d", name, process.pid)
-                return await process.wait()
+    def command(module: str, **numbers: int) -> list[str]:
+        options = [word for name, number in numbers.items() for word in (f"--{name}", str(number))]
+        return [sys.executable, "-P", "-m", module, "--config", str(config_path), "--host", host, *options]
 
-        return keep_running(name, run)
+    # Each child shares the lock, so that no new node starts beside a keeper that is still dying. A keeper is
+    # told its share, since the file may have changed by the time that one of them restarts.
+    async def keeper(name: str, index: int) -> int:
+        share = Share(index, _keepers(config), len(config.hosts))
+        with port.held() as descriptor:
+            words = command("rollbook.server.keeper", socket=descriptor, **share._asdict())
+            async with child(words, grace_s=STOP_GRACE_S, pass_fds=[lock, descriptor]) as process:
+                return await _ended(name, process)
+
+    async def worker(name: str, index: int) -> int:
+        words, grace_s = command("rollbook.server.worker", index=index), longest_drain_s(config)
+        async with child(words, grace_s=grace_s, stop_with=signal.SIGUSR1, pass_fds=[lock]) as process:
+            workers[name] = process
+            return await _ended(name, process)
 
     tiers = [
-        [server("keeper", "rollbook.server.keeper")],
-        [server(f"worker {i}", "rollbook.server.worker", "--index", str(i)) for i in range(config.workers)],
+        [keep_running(f"{kind} {i}", partial(run, f"{kind} {i}", i)) for i in range(count)]
+        for kind, run, count in (
+            ("keeper", keeper, _keepers(config)),
+            ("worker", worker, config.workers),
+        )
     ]
     if etcd:
         from rollbook.host.etcd_member import Member  # Slow to import.
 
         tiers.insert(0, [keep_running("etcd", Member(config, host, etcd, lock).run)])
     await _run_tiers(tiers)
+
+
+async def _ended(name: str, process: asyncio.subprocess.Process) -> int:
+    log.info("%s has pid %d", name, process.pid)
+    return await process.wait()
 
 
 async def _run_tiers(tiers: Sequence[Sequence[Job]]) -> None:

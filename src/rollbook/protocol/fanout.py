@@ -6,9 +6,9 @@ A host's keeper is already connected to the asker and to its own workers, so nob
 import asyncio
 from collections.abc import Iterable
 
-from rollbook.core.cluster.placement import host_of, keeper_name
+from rollbook.core.cluster.placement import Share, host_of, keeper_name
 from rollbook.protocol import timing
-from rollbook.protocol.messages import Broadcast, Gather, Gathered, Ping, Reply, Unanswered
+from rollbook.protocol.messages import Broadcast, Gather, Gathered, Learn, Ping, Reply, Unanswered
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import ask, every
 
@@ -22,10 +22,10 @@ class Fanout:
         for worker in workers:
             by_host.setdefault(host_of(worker), []).append(worker)
         # A keeper that leads no shard may be dead or frozen, and nothing else would wait for it.
-        leaders = {placement.leader for placement in process.view.placements}
+        self._leads = {placement.leader: shard for shard, placement in enumerate(process.view.placements)}
         self._first: dict[str, asyncio.Task[dict[str, Reply]]] = {}
         for host, members in by_host.items():
-            if host in leaders:
+            if host in self._leads:
                 self._first |= dict.fromkeys(members, process.crew.spawn(self._gather(host, members)))
 
     async def ask(self, worker: str) -> Reply | None:
@@ -35,15 +35,18 @@ class Fanout:
         return await self._routes.ask(worker, self._request, self._seconds)
 
     async def _gather(self, host: str, workers: list[str]) -> dict[str, Reply]:
-        request = Gather(workers, self._request, self._seconds)
+        request = Gather(self._leads[host], workers, self._request, self._seconds)
         reply = await self._routes.ask(keeper_name(host), request, self._seconds + timing.PING)
         return dict(zip(workers, reply.replies, strict=True)) if isinstance(reply, Gathered) else {}
 
 
-async def gather(process: Process, request: Gather) -> Gathered:
+async def gather(process: Process, request: Gather, share: Share) -> Gathered:
     network = process.network
     if not isinstance(request.request, Ping):
-        process.view.learn(request.request.run)  # The asker's next question is for the shards here.
+        process.view.learn(run := request.request.run)  # The asker's next question is for the shards here.
+        for shard, placement in enumerate(process.view.placements):
+            if placement.leader == process.host and not share.has(shard):
+                process.crew.spawn(ask(network, keeper_name(process.host), Learn(shard, run), timing.PEER))
     replies = await every(
         ask(network, worker, request.request, request.seconds) for worker in request.workers
     )

@@ -57,7 +57,16 @@ class Offer(Message):
 
 
 class Inspect(Message):
-    """Answered by `KeeperState`."""
+    """Answered by `KeeperState`, which has the copy of `shard` if the host should have one."""
+
+    shard: int | None = None
+
+
+class Learn(Message):
+    """From another keeper of the same host. Answered by `Done`."""
+
+    shard: int
+    run: Run
 
 
 class CopyState(Message):
@@ -70,7 +79,7 @@ class CopyState(Message):
 
 class KeeperState(Message):
     serial: int
-    copies: list[CopyState]
+    copy: CopyState | None
     room: Room | None = None
     cut_off: dict[str, str] = field(default_factory=dict)
 
@@ -360,6 +369,8 @@ Broadcast = Ping | Observe | Poll
 class Gather(Message):
     """Ask these workers of your host for me. Answered by `Gathered`."""
 
+    shard: int
+    """One that the host leads, so that the asker is connected to its keeper already."""
     workers: list[str]
     request: Broadcast
     seconds: float
@@ -386,7 +397,9 @@ class Gathered(Message):
 
 Verifying = Measure | Examine | Remake
 Replication = Survey | Fetch | Peek | Follow | Append
-KeeperRequest = Ask | Offer | Inspect | CallBack | Listen | Enrol | Gather | Relay | Replication | Verifying
+KeeperRequest = (
+    Ask | Offer | Inspect | Learn | CallBack | Listen | Enrol | Gather | Relay | Replication | Verifying
+)
 WorkerRequest = Ping | Evict | Observe | Look | Sighted | Poll | Errand
 Request = KeeperRequest | WorkerRequest
 Reply = (

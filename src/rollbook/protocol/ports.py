@@ -34,6 +34,7 @@ class Network(Protocol):
     def call(self, peer: str, request: Any) -> asyncio.Future[Any]:
         """Send a request to a process, such as `h0/k` or `h0/w1`. It may be lost, delayed or duplicated.
 
+        A request with a `shard` goes to whichever of that host's keepers has the shard.
         The future gives the answer, fails with `Unreachable`, or never completes. The caller may cancel it.
         """
 

@@ -133,9 +133,9 @@ class View:
                 trouble.failed(error)
                 await asyncio.sleep(0.1 + 0.1 * self._random.random())
 
-    async def note_boot(self, host: str, boot: int) -> None:
+    async def note_boot(self, keeper: str, boot: int) -> None:
         """Learn every term that was won before now. A write cannot be served from a stale member."""
-        revision = await self._store.swap({}, {f"boot/{host}": msgpack.encode(boot)})
+        revision = await self._store.swap({}, {f"boot/{keeper}": msgpack.encode(boot)})
         if revision is None or await self.refresh() < revision:
             raise ControlUnavailable("The control store served a stale read.")
 

@@ -2,14 +2,15 @@
 
 import asyncio
 import gc
+import socket
 from pathlib import Path
 
 from rollbook.adapters.control import narrow_marker
 from rollbook.adapters.disk import Directory
-from rollbook.adapters.rpc import serve_peers
+from rollbook.adapters.rpc import serve_share
 from rollbook.adapters.space import LedgerSpace
-from rollbook.config import Config, Disk
-from rollbook.core.cluster.placement import keeper_name
+from rollbook.config import Config, Disk, load
+from rollbook.core.cluster.placement import Share, keeper_name
 from rollbook.core.cluster.space import Marks
 from rollbook.core.limits import MIB
 from rollbook.protocol import timing
@@ -17,7 +18,7 @@ from rollbook.protocol.control.hosts import register
 from rollbook.protocol.keepers.keeper import Keeper
 from rollbook.protocol.keepers.space import watch_space
 from rollbook.protocol.process import Process
-from rollbook.server.launch import arguments, launch, open_process, run_until_stopped
+from rollbook.server.launch import command_line, launch, open_process, run_until_stopped
 
 
 def _watch_space(process: Process, ledger: Path, disk: Disk) -> None:
@@ -44,20 +45,23 @@ async def _register(process: Process, keeper: Keeper, config: Config) -> None:
     await register(process, config.site(process.host), tuple(config.etcd_members()))
 
 
-async def serve(config: Config, host: str) -> None:
+async def serve(config: Config, host: str, share: Share, port: socket.socket) -> None:
     # Most of what it allocates lives on, so a large young generation only makes each pause longer.
     gc.set_threshold(2000, 5, 100)
-    async with open_process(config, keeper_name(host)) as process:
-        hosts = tuple(each.name for each in config.hosts)
-        keeper = Keeper(process, Directory(config.host_dir(host) / "ledger"), hosts, config.rebuild_after_s)
-        _watch_space(process, config.host_dir(host) / "ledger", config.disk)
-        _warn_of_narrow_path(process, narrow_marker(config, host))
-        process.crew.spawn(_register(process, keeper, config))
-        async with await serve_peers(config, process.name, process.crew, keeper.begin):
-            # Workers that are stopping at the same time have their last outcomes to record.
-            await run_until_stopped(process, keeper.run(), lambda: asyncio.sleep(timing.STOP / 2))
+    async with open_process(config, keeper_name(host, share.keeper)) as process:
+        hosts, ledger = tuple(each.name for each in config.hosts), config.host_dir(host) / "ledger"
+        keeper = Keeper(process, Directory(ledger), share, hosts, config.rebuild_after_s)
+        if not share.keeper:
+            _watch_space(process, ledger, config.disk)
+            _warn_of_narrow_path(process, narrow_marker(config, host))
+            process.crew.spawn(_register(process, keeper, config))
+        serve_share(config, host, port, share, process.crew, keeper.begin)
+        # Workers that are stopping at the same time have their last outcomes to record.
+        await run_until_stopped(process, keeper.run(), lambda: asyncio.sleep(timing.STOP / 2))
 
 
 if __name__ == "__main__":
-    config, host, _ = arguments()
-    launch(keeper_name(host), config, serve(config, host))
+    given = command_line("socket", *Share._fields)
+    config, share = load(given.config), Share(given.keeper, given.keepers, given.hosts)
+    main = serve(config, given.host, share, socket.socket(fileno=given.socket))
+    launch(keeper_name(given.host, share.keeper), config, main)

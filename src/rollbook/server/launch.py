@@ -39,12 +39,17 @@ _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _Ending = Callable[[], Awaitable[None]]
 
 
-def arguments() -> tuple[Config, str, int]:
+def command_line(*numbers: str) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description="One process of a host. `rollbook node` starts it.")
     parser.add_argument("--config", type=Path, required=True)
     parser.add_argument("--host", required=True)
-    parser.add_argument("--index", type=int, default=0)
-    given = parser.parse_args()
+    for name in numbers:
+        parser.add_argument(f"--{name}", type=int, required=True)
+    return parser.parse_args()
+
+
+def arguments() -> tuple[Config, str, int]:
+    given = command_line("index")
     return load(given.config), given.host, given.index
 
 

@@ -91,11 +91,9 @@ def _contents(book: Book) -> dict[str, object]:
 
 def copies(cluster: Cluster) -> Iterator[tuple[str, int, Log]]:
     for host in cluster.hosts:
-        if keeper := cluster.keeper(host):
-            for shard, replica in keeper.replicas.items():
-                placement = cluster.store.placements.get(shard)
-                if placement and host in placement.members:
-                    yield host, shard, replica.log
+        for shard, placement in sorted(cluster.store.placements.items()):
+            if host in placement.members and (replica := cluster.replica(host, shard)):
+                yield host, shard, replica.log
 
 
 def whole_log(cluster: Cluster, host: str, shard: int) -> bytes:

@@ -8,8 +8,9 @@ from typing import Any
 
 from rollbook.archive.errands import Errands
 from rollbook.archive.loader import Loader
-from rollbook.core.cluster.placement import COPIES, host_of, keeper_name, worker_name
+from rollbook.core.cluster.placement import COPIES, Share, host_of, keeper_name, worker_name
 from rollbook.protocol.keepers.keeper import Keeper
+from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.pace import Pace
 from rollbook.protocol.process import Process
 from rollbook.protocol.view import View
@@ -43,8 +44,8 @@ class Cluster:
         self.hosts = tuple(f"h{index}" for index in range(shape.hosts))
         self._founders = self.hosts[: shape.hosts - shape.spares]
         self.workers = [worker_name(host, index) for host in self.hosts for index in range(shape.workers)]
-        self.processes = [*map(keeper_name, self.hosts), *self.workers]
         self.network = Network(world)
+        self.processes = [*(name for host in self.hosts for name in self.keepers_on(host)), *self.workers]
         self.store = Store(world)
         self.confirmed: dict[int, bytearray] = {}
         """The longest prefix of each shard's log that any copy has called confirmed."""
@@ -59,6 +60,19 @@ class Cluster:
 
     def on(self, host: str) -> list[str]:
         return [name for name in self.processes if host_of(name) == host]
+
+    def keepers_on(self, host: str) -> list[str]:
+        return self.network.sharing_port(keeper_name(host))
+
+    def _share(self, name: str) -> Share:
+        """Whenever none of a host's keepers runs, its shards may be divided otherwise."""
+        names, shares = self.keepers_on(host_of(name)), self.network.shares
+        if len(names) == 1:
+            return Share()
+        if not any(each in self.lives for each in names):
+            random = self._world.random
+            shares[names[0]] = Share(0, random.choice((1, 2, len(names), len(names))), random.randint(1, 5))
+        return shares[names[0]]._replace(keeper=names.index(name))
 
     def start(self, name: str) -> None:
         world, host = self._world, host_of(name)
@@ -78,7 +92,9 @@ class Cluster:
                 loop.call_soon(lambda: process.crew.spawn(Loader(worker).finish_loads()))
         else:
             mount, shape = Mount(self.drives[host], loop), world.shape
-            keeper = Keeper(process, mount, self._founders, shape.rebuild_after_s, shape.shards)
+            keeper = Keeper(
+                process, mount, self._share(name), self._founders, shape.rebuild_after_s, shape.shards
+            )
             life = Life(endpoint, keeper, {mount: mount.crash})
         endpoint.handle = life.program.handle
         self.lives[name], self.network.listening[name] = life, endpoint
@@ -104,16 +120,20 @@ class Cluster:
             for tell in list(life.on_death.values()):
                 tell()
 
-    def keeper(self, host: str) -> Keeper | None:
-        life = self.lives.get(keeper_name(host))
+    def keeper(self, host: str, shard: int = 0) -> Keeper | None:
+        life = self.lives.get(self.network.keeper_of(keeper_name(host), shard))
         return life.program if life and isinstance(life.program, Keeper) and life.program.booted else None
+
+    def replica(self, host: str, shard: int) -> Replica | None:
+        keeper = self.keeper(host, shard)
+        return keeper.replicas.get(shard) if keeper else None
 
     def caught_up(self, host: str) -> bool:
         """Whether this host's disk again holds all that is expected of it."""
-        keeper = self.keeper(host)
-        if not keeper or len(self.store.placements) < self._world.shape.shards:
+        shards = range(self._world.shape.shards)
+        if not all(self.keeper(host, shard) for shard in shards) or len(self.store.placements) < len(shards):
             return False
-        replicas = [keeper.replicas.get(s) for s, p in self.store.placements.items() if host in p.members]
+        replicas = [self.replica(host, s) for s, p in self.store.placements.items() if host in p.members]
         return all(each and each.current and each.log.durable == each.log.end for each in replicas)
 
     def problem(self) -> str | None:
@@ -140,14 +160,13 @@ class Cluster:
         return bool(session and self.store.run.enrols(session.incarnation))
 
     def _copy_problem(self, host: str, shard: int) -> str | None:
-        keeper = self.keeper(host)
-        if not keeper or shard not in keeper.replicas:
+        if not (replica := self.replica(host, shard)):
             return "it is not open"
         outer = asyncio.get_running_loop()
-        loop: Any = self.lives[keeper_name(host)].loop
+        loop: Any = self.lives[self.network.keeper_of(keeper_name(host), shard)].loop
         asyncio._set_running_loop(loop)  # It measures silences by its own clock.
         try:
-            return keeper.replicas[shard].problem
+            return replica.problem
         finally:
             asyncio._set_running_loop(outer)
 

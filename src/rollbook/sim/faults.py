@@ -9,7 +9,7 @@ from itertools import product
 
 from rollbook.core.call import Incarnation
 from rollbook.core.cluster import run as barrier
-from rollbook.core.cluster.placement import host_of, keeper_name
+from rollbook.core.cluster.placement import host_of
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.workers.worker import Worker
 from rollbook.sim.cluster import Cluster
@@ -233,9 +233,10 @@ class Faults:
         return self._perhaps_with_control(inside, self._firewall(self._outward(inside)))
 
     def blocked_port(self, name: str) -> Undo:
-        """The other hosts cannot dial this one process, and sometimes nor can its own."""
-        local = product(self._cluster.on(host_of(name)) if self._world.chance(0.3) else (), [name])
-        return self._firewall(self._inward([name]).union(local))
+        """The other hosts cannot dial this one port, and sometimes nor can its own."""
+        behind = self._network.sharing_port(name)
+        local = product(self._cluster.on(host_of(name)) if self._world.chance(0.3) else (), behind)
+        return self._firewall(self._inward(behind).union(local))
 
     def large_in(self, name: str) -> Undo:
         inside = self._cluster.on(host_of(name))
@@ -298,7 +299,9 @@ class Faults:
         if not restart:
             spoil(host)
             return lambda: None
-        undo = self.power_cut(name) if self._world.chance(0.2) else self.crash(keeper_name(host))
+        undo = (
+            self.power_cut(name) if self._world.chance(0.2) else self.crash(*self._cluster.keepers_on(host))
+        )
         spoil(host)
         return undo
 
@@ -315,7 +318,7 @@ class Faults:
         return self._damage(name, self.vandal.lose_segment)
 
     def lost_index(self, name: str, *, old: bool = False) -> Undo:
-        undo = self.crash(keeper_name(host_of(name)))
+        undo = self.crash(*self._cluster.keepers_on(host_of(name)))
         self.vandal.replace_index(host_of(name), old=old)
         return undo
 
@@ -324,7 +327,7 @@ class Faults:
 
     def disaster(self, _: str) -> Undo | None:
         hosts = self.vandal.disaster_victims()
-        undo = self.crash(*map(keeper_name, hosts))
+        undo = self.crash(*(name for host in hosts for name in self._cluster.keepers_on(host)))
         for host in hosts:
             self.vandal.wreck(host)
         return undo if hosts else None

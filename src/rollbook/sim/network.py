@@ -12,7 +12,7 @@ from typing import Any, Literal, NamedTuple
 
 from msgspec import msgpack
 
-from rollbook.core.cluster.placement import host_of
+from rollbook.core.cluster.placement import Share, host_of, keeper_name
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Append, Ask, CallBack, Errand, Listen, Ping, Reply, Request
 from rollbook.protocol.ports import Obstacle, Unreachable
@@ -80,6 +80,8 @@ class Network:
         self._world = world
         self._scheduler = world.scheduler
         self.listening: dict[str, Endpoint] = {}
+        self.shares: dict[str, Share] = {}
+        """How each host's keepers divide its shards, by the name that they are all reached at."""
         self.dark: set[str] = set()
         """Hosts with no power, which do not even refuse a connection."""
         self.cuts: Counter[tuple[str, str]] = Counter()
@@ -97,6 +99,8 @@ class Network:
 
     def send(self, source: Endpoint, peer: str, request: Any) -> asyncio.Future[Any]:
         answer, data = source.loop.create_future(), _encode(request)
+        if (shard := getattr(request, "shard", None)) is not None:
+            peer = self.keeper_of(peer, shard)
         via = self._connect(source, peer, type(request) is CallBack, answer)
         if via and self._carries(via, (source.name, peer), data):
             for _ in range(2 if self.delays and self._world.chance(self.delays / 2) else 1):
@@ -113,11 +117,18 @@ class Network:
         seconds = (self._delay(source, peer) or timing.KNOCK) + (self._delay(peer, source) or timing.KNOCK)
         if seconds > timing.KNOCK or host_of(peer) in self.dark:
             return "silent", timing.KNOCK
-        if peer not in self.listening:
+        if not any(name in self.listening for name in self.sharing_port(peer)):
             return "refused", seconds
         if any((source, peer) in each.links for each in self.bottlenecks):
             return "large", seconds + timing.KNOCK
         return None, seconds
+
+    def keeper_of(self, peer: str, shard: int) -> str:
+        return keeper_name(host_of(peer), self.shares[peer].keeper_of(shard)) if peer in self.shares else peer
+
+    def sharing_port(self, name: str) -> list[str]:
+        keepers = [keeper_name(host_of(name), index) for index in range(self._world.shape.keepers)]
+        return keepers if name in keepers else [name]
 
     def _firewall(self, link: Link, *, new: bool) -> Firewall | None:
         return next((f for f in self.firewalls if link in f.links and (new or f.stops == "all")), None)

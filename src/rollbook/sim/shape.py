@@ -61,6 +61,8 @@ class Shape:
     """The slower timeouts are a quarter as long, so that more happens in a short run."""
     loses_host: bool
     """After healing, one host is lost for good, and the rest must carry on."""
+    keepers: int = 1
+    """On each host."""
     changes_hosts: bool = False
     """An operator adds, drains and removes hosts."""
     spares: int = 0
@@ -110,7 +112,9 @@ class Shape:
             loses_host=weather == "faulty" and hosts >= 3 and random.random() < 0.06,
             purges=random.random() < 0.4,
         )
-        return shape._with_changing_hosts(Random(duration_s))._with_upkeep(Random(duration_s + 1))
+        shape = shape._with_changing_hosts(Random(duration_s))._with_upkeep(Random(duration_s + 1))
+        several = shape.shards > 1 and Random(duration_s + 0.5).random() < 0.3
+        return replace(shape, keepers=3) if several else shape
 
     def _with_upkeep(self, random: Random) -> "Shape":
         if not self.churns or self.weather == "disaster":

@@ -1,7 +1,7 @@
 """Which shard has a rollout, which hosts have a shard, and what the processes are called."""
 
 from hashlib import blake2b
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
@@ -11,8 +11,9 @@ COPIES = 3
 SHARDS_PER_HOST = 2
 
 
-def keeper_name(host: str) -> str:
-    return f"{host}/k"
+def keeper_name(host: str, index: int = 0) -> str:
+    """Requests are addressed to the first. One with a `shard` is delivered to the keeper of that shard."""
+    return f"{host}/k{index or ''}"
 
 
 def worker_name(host: str, index: int) -> str:
@@ -33,6 +34,31 @@ def shard_of(rollout: str, shards: int) -> int:
 
 def shard_with(digest: bytes, shards: int) -> int:
     return int.from_bytes(digest) % shards
+
+
+class Share(NamedTuple):
+    """Which of its host's copies a keeper has. Nothing stored and no other host depends on it.
+
+    A host's keepers must agree on the last two fields, so those change only while none of them runs.
+    """
+
+    keeper: int = 0
+    keepers: int = 1
+    hosts: int = 1
+
+    def keeper_of(self, shard: int) -> int:
+        """Under `first_placement`, 2, 3 or 6 keepers get about equal shares, and none both leads."""
+        lap, home = divmod(shard, self.hosts)
+        return (SHARDS_PER_HOST * home + lap) % self.keepers
+
+    def has(self, shard: int) -> bool:
+        return self.keeper_of(shard) == self.keeper
+
+
+def usual_keepers(workers: int, hosts: int) -> int:
+    """Up to three for every four workers, and a number among which a host's copies divide evenly."""
+    copies = SHARDS_PER_HOST * min(COPIES, hosts)
+    return max((count for count in (2, 3, 6) if not copies % count and 4 * count <= 3 * workers), default=1)
 
 
 class Placement(Struct, frozen=True):

@@ -8,7 +8,8 @@ from rollbook.core.cluster.placement import COPIES, Placement, keeper_name, work
 from rollbook.core.worker.gate import Phase
 from rollbook.core.worker.pulse import combined
 from rollbook.protocol import timing
-from rollbook.protocol.messages import CopyState, Inspect, KeeperState, Look, Vitals
+from rollbook.protocol.control.inspection import inspect
+from rollbook.protocol.messages import CopyState, Look, Vitals
 from rollbook.protocol.ports import ControlFull, ControlUnavailable
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import ask, every
@@ -29,11 +30,11 @@ async def health_problem(worker: Worker) -> str | None:
         return "Its host is being drained. It still serves calls."
     if not worker.session:
         return process.view.problem or "It has not joined the cluster."
-    state = await ask(process.network, keeper_name(process.host), Inspect(), timing.PING_REPLY)
-    if not isinstance(state, KeeperState):
+    if not (state := await inspect(process, process.host, timing.PING_REPLY)):
         return "This host's keeper is not running."
-    if problem := state.cut_off.get(keeper_name(process.host)):
-        return f"This host's keeper is cut off: {problem}."
+    for name, problem in state.cut_off.items():
+        if name.startswith(keeper_name(process.host)):
+            return f"This host's keeper is cut off: {problem}."
     for copy in state.copies:
         if copy.problem:
             return f"This host's copy of shard {copy.shard} is not ready: {copy.problem}."
@@ -47,25 +48,19 @@ async def cluster_status(worker: Worker, workers_per_host: int, history_s: int =
     (control, problem), servers = await asyncio.gather(_control(process.view), engines(worker))
     run, network = process.view.run, process.network
     look = Look(max(history_s, RATE_WINDOW_S))
-    replies = await every(
-        [
-            *(ask(network, keeper_name(host), Inspect(), timing.PING_REPLY) for host in run.hosts),
-            *(ask(network, worker, look, timing.PING_REPLY) for worker in run.roster),
-        ]
+    states, replies = await asyncio.gather(
+        every(inspect(process, host, timing.PING_REPLY) for host in run.hosts),
+        every(ask(network, worker, look, timing.PING_REPLY) for worker in run.roster),
     )
-    copies = {
-        (copy.shard, host): copy
-        for host, reply in zip(run.hosts, replies, strict=False)
-        if isinstance(reply, KeeperState)
-        for copy in reply.copies
-    }
-    workers = dict(zip(run.roster, replies[len(run.hosts) :], strict=True))
+    hosts = {host: state for host, state in zip(run.hosts, states, strict=True) if state}
+    copies = {(copy.shard, host): copy for host, state in hosts.items() for copy in state.copies}
+    workers = dict(zip(run.roster, replies, strict=True))
     expected = [worker_name(host, index) for host in run.hosts for index in range(workers_per_host)]
     doubts = {call: doubt for copy in copies.values() for call, doubt in copy.in_doubt.items()}
     vitals = [reply for reply in workers.values() if isinstance(reply, Vitals)]
     cut_off = process.reach.cut_off()
-    for reply in replies:
-        cut_off |= reply.cut_off if isinstance(reply, KeeperState) else {}
+    for state in hosts.values():
+        cut_off |= state.cut_off
     pause = run.pause and run.pause.checkpoint
     return {
         "cluster": run.cluster,
@@ -82,15 +77,13 @@ async def cluster_status(worker: Worker, workers_per_host: int, history_s: int =
         "control": control,
         "control_problem": problem,
         "crowded": {host: level for host, level in run.crowded.items() if host in run.hosts},
-        "silent_hosts": [
-            h for h, r in zip(run.hosts, replies, strict=False) if not isinstance(r, KeeperState)
-        ],
+        "silent_hosts": [host for host in run.hosts if host not in hosts],
         "cut_off": dict(sorted(cut_off.items())),
         "draining": run.draining,
         "disks": {
-            host: {"free_bytes": reply.room.free, "size_bytes": reply.room.size}
-            for host, reply in zip(run.hosts, replies, strict=False)
-            if isinstance(reply, KeeperState) and reply.room
+            host: {"free_bytes": state.room.free, "size_bytes": state.room.size}
+            for host, state in hosts.items()
+            if state.room
         },
         "engines": servers,
         "workers": [_worker(name, workers.get(name)) for name in dict.fromkeys([*expected, *workers])],

@@ -13,12 +13,11 @@ from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.shard.census import Finding, Outcome, Sealed
 from rollbook.protocol import timing
+from rollbook.protocol.control.inspection import inspect
 from rollbook.protocol.messages import (
     Examine,
     Examined,
     Extent,
-    Inspect,
-    KeeperState,
     Measure,
     Plan,
     Remake,
@@ -201,8 +200,9 @@ class Verification:
         placements = self._process.view.placements
         shared = {shard for shard, placement in enumerate(placements) if host in placement.voters}
         others = sorted({other for shard in shared for other in placements[shard].needed} - {host})
-        for other, state in zip(others, await every(self._ask(h, Inspect()) for h in others), strict=True):
-            if not isinstance(state, KeeperState):
+        states = await every(inspect(self._process, other, timing.PEER) for other in others)
+        for other, state in zip(others, states, strict=True):
+            if not state:
                 return f"{other} does not answer"
             for copy in state.copies:
                 if copy.shard in shared and copy.problem:

@@ -1,4 +1,7 @@
-"""A keeper: the copies of shards that one host stores."""
+"""A keeper: its share of the copies of shards that one host stores.
+
+A host's keepers fail and restart apart. The first also watches the workers.
+"""
 
 import asyncio
 import itertools
@@ -8,8 +11,9 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from rollbook.core.cluster.placement import COPIES, SHARDS_PER_HOST, keeper_name
+from rollbook.core.cluster.placement import COPIES, SHARDS_PER_HOST, Share, keeper_name
 from rollbook.core.cluster.run import Run
+from rollbook.core.commands import Done
 from rollbook.core.shard.queries import in_doubt
 from rollbook.core.shard.takeover import Standing
 from rollbook.protocol import timing
@@ -35,6 +39,7 @@ from rollbook.protocol.messages import (
     Inspect,
     KeeperRequest,
     KeeperState,
+    Learn,
     Listen,
     Measure,
     NotLeader,
@@ -62,9 +67,16 @@ class WrongCluster(Exception):
 
 class Keeper:
     def __init__(
-        self, process: Process, disk: Disk, hosts: tuple[str, ...], rebuild_after_s: float, shards: int = 0
+        self,
+        process: Process,
+        disk: Disk,
+        share: Share,
+        hosts: tuple[str, ...],
+        rebuild_after_s: float,
+        shards: int = 0,
     ) -> None:
         self._process = process
+        self._share = share
         self._disk = disk
         self._hosts = hosts
         self._rebuild_after_s = rebuild_after_s
@@ -83,8 +95,9 @@ class Keeper:
 
     async def _boot(self) -> None:
         view = self._process.view
-        logs = {shard: await self._open(shard) for shard in sorted(self._disk.shards())}
-        await self._meet_control(logs)
+        stored = sorted(self._disk.shards())
+        logs = {shard: await self._open(shard) for shard in stored if self._share.has(shard)}
+        await self._meet_control(logs, others=len(logs) < len(stored))
         for shard, log in logs.items():
             self._adopt(shard, log)
         await self._match_placements()
@@ -122,13 +135,16 @@ class Keeper:
         members = self._process.view.placements[shard].members
         return [partial(peek, host) for host in members if host != self._process.host]
 
-    async def _meet_control(self, logs: dict[int, Log]) -> None:
+    async def _meet_control(self, logs: dict[int, Log], *, others: bool) -> None:
+        """With `others`, another keeper of this host has copies, whose cluster a new one must not replace."""
         process, view = self._process, self._process.view
         view.problem = "The control store has not answered yet."
         while True:
             try:
-                await view.note_boot(process.host, process.random.getrandbits(63))
+                await view.note_boot(process.name, process.random.getrandbits(63))
                 if not view.run.serial and not any(log.end for log in logs.values()):
+                    if others:
+                        raise ControlWentBack("it has no cluster, and this host has copies of shards")
                     await view.found(Run(f"{process.random.getrandbits(64):016x}", self._hosts, self._shards))
                 break
             except ControlUnavailable as error:
@@ -154,7 +170,7 @@ class Keeper:
     async def _match_placements(self) -> None:
         """Make a copy of each shard that was placed here, and remove those that are whole elsewhere."""
         placements, host = self._process.view.placements, self._process.host
-        for shard in range(len(placements)):
+        for shard in filter(self._share.has, range(len(placements))):
             wanted = host in placements[shard].members
             if wanted and shard not in self.replicas:
                 self._adopt(shard, await self._open(shard))
@@ -174,7 +190,8 @@ class Keeper:
             replica.fence(self._process.view.placements[shard].term)
             if replica.leader:
                 replica.leader.observe()
-        self._watchdog.observe()
+        if not self._share.keeper:
+            self._watchdog.observe()
 
     async def handle(self, request: KeeperRequest) -> Reply:
         return await promised(self.begin(request))
@@ -199,13 +216,17 @@ class Keeper:
             view = self._process.view
             return tell_of_wait(view) if isinstance(request, Listen) and view.problem else Declined()
         if isinstance(request, Gather):
-            return await gather(self._process, request)
+            return await gather(self._process, request, self._share)
+        if isinstance(request, Learn):
+            self._process.view.learn(request.run)
+            return Done()
         if isinstance(request, Listen):
             return await tell(self._process.view, request)
         if isinstance(request, Enrol):
             return await self._registrar.enrol(request)
         if isinstance(request, Inspect):
-            return self._state()
+            process, copy = self._process, None if request.shard is None else self._copy(request.shard)
+            return KeeperState(process.view.run.serial, copy, process.room, process.reach.cut_off())
         if isinstance(request, Ask):
             return NotLeader()
         replica = self.replicas.get(request.shard)
@@ -243,16 +264,12 @@ class Keeper:
             await replica.log.drop_index()
         raise Damaged(f"`rollbook verify` found shard {replica.shard} damaged, and it will be made again.")
 
-    def _state(self) -> KeeperState:
-        view = self._process.view
-        copies = []
-        for shard, placement in enumerate(view.placements):
-            if self._process.host not in placement.needed:
-                continue
-            if replica := self.replicas.get(shard):
-                book, leading = replica.log.book, bool(replica.leading)
-                doubts = in_doubt(book) if leading else {}
-                copies.append(CopyState(shard, leading, replica.problem, book.summary.arrivals, doubts))
-            else:
-                copies.append(CopyState(shard, False, "it is being created", 0, {}))
-        return KeeperState(view.run.serial, copies, self._process.room, self._process.reach.cut_off())
+    def _copy(self, shard: int) -> CopyState | None:
+        placements = self._process.view.placements
+        if shard >= len(placements) or self._process.host not in placements[shard].needed:
+            return None
+        if not (replica := self.replicas.get(shard)):
+            return CopyState(shard, False, "it is being created", 0, {})
+        book, leading = replica.log.book, bool(replica.leading)
+        doubts = in_doubt(book) if leading else {}
+        return CopyState(shard, leading, replica.problem, book.summary.arrivals, doubts)

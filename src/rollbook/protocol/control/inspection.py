@@ -1,0 +1,30 @@
+"""Asking a host's keepers how they and their copies are."""
+
+from typing import NamedTuple
+
+from rollbook.core.cluster.placement import keeper_name
+from rollbook.core.cluster.space import Room
+from rollbook.protocol.messages import CopyState, Inspect, KeeperState
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import ask, every
+
+
+class HostState(NamedTuple):
+    copies: list[CopyState]
+    room: Room | None
+    cut_off: dict[str, str]
+
+
+async def inspect(process: Process, host: str, seconds: float) -> HostState | None:
+    """None if no keeper answers. Each copy is asked for itself, since only the host knows who has it."""
+    shards = [shard for shard, placement in enumerate(process.view.placements) if host in placement.needed]
+    asked = [Inspect(), *map(Inspect, shards)]
+    replies = await every(ask(process.network, keeper_name(host), each, seconds) for each in asked)
+    if not (states := [reply for reply in replies if isinstance(reply, KeeperState)]):
+        return None
+    copies = [
+        reply.copy if isinstance(reply, KeeperState) else CopyState(shard, False, "no answer", 0, {})
+        for shard, reply in zip(shards, replies[1:], strict=True)
+    ]
+    cut_off = {name: why for state in states for name, why in state.cut_off.items()}
+    return HostState([copy for copy in copies if copy], states[0].room, cut_off)

@@ -1,0 +1,48 @@
+"""Several keepers on each host."""
+
+import os
+import signal
+
+from rollbook.core.cluster.placement import shard_of
+from tests.cluster.test_faults import persistent_turn, take_when_possible
+from tests.host.support import group_members
+from tests.support.cluster import running_cluster
+from tests.support.scene import Scene
+from tests.support.waiting import until
+
+
+def keepers_of(host):
+    commands = {pid: words for pid, words in group_members(host.pid).items() if "server.keeper" in words}
+    return sorted(commands, key=lambda pid: commands[pid].partition("--keeper ")[2])
+
+
+def ailing(cluster):
+    return {(shard["shard"], host) for shard in cluster.status()["shards"] for host in shard["ailing"]}
+
+
+def test_their_number_changes_at_a_restart_and_each_fails_alone(upstream, tmp_path):
+    with running_cluster(tmp_path / "run", workers=1, upstreams=[upstream.url]) as cluster:
+        scene, agents = Scene(cluster, upstream), {}
+        while len(agents) < 6:
+            [agent] = scene.agents(1)
+            agents[shard_of(agent.rollout, 6)] = agent
+        calls = {agent: [agent.turn()] for agent in agents.values()}
+        assert len(keepers_of(cluster.hosts[0])) == 1
+
+        cluster.stop()
+        cluster._command += ["--keepers", "3"]
+        cluster.start()
+        first, _, third = keepers_of(cluster.hosts[0])
+        for victim, shards in ((first, (0, 4)), (third, (1, 5))):
+            until(lambda: not ailing(cluster), lambda: ailing(cluster))
+            os.kill(victim, signal.SIGSTOP)
+            for agent in agents.values():
+                calls[agent].append(persistent_turn(agent).id)
+            lost = {(shard, "h0") for shard in shards}
+            until(lambda lost=lost: ailing(cluster) == lost, lambda: ailing(cluster))
+            take_when_possible(scene.checkpoint())
+            os.kill(victim, signal.SIGKILL)
+        cluster.wait_until_healthy()
+        for agent, made in calls.items():
+            assert set(made) <= set(agent.rows())
+        scene.hang_up()

@@ -1,0 +1,100 @@
+"""A host's keepers share one port, and each gets the connections for its own shards."""
+
+import asyncio
+import socket
+from collections import Counter
+from contextlib import suppress
+
+import pytest
+
+from rollbook.adapters.keeper_port import SharedPort, bind, preamble
+from rollbook.adapters.rpc import TcpNetwork, serve_share
+from rollbook.core.cluster.placement import Share, first_placement, usual_keepers
+from rollbook.core.cluster.run import Run
+from rollbook.protocol.messages import Declined, Inspect
+from rollbook.protocol.ports import Unreachable
+from rollbook.protocol.waiting import Crew
+from tests.host.support import is_listening, make_config
+from tests.security.support import new_certificates
+
+SHARE = Share(keepers=3, hosts=3)
+
+
+@pytest.fixture(params=["plain", "tls"])
+def config(request, tmp_path, port):
+    folder = new_certificates(tmp_path / "ours") if request.param == "tls" else None
+    return make_config(tmp_path, port, 1, certificates=folder)
+
+
+@pytest.fixture
+async def start(config):
+    """Each keeper answers with its own number."""
+    crew = Crew()
+    watching = asyncio.create_task(crew.watch())
+    with bind(config, "h0") as port:
+        yield lambda keeper: serve_share(
+            config, "h0", port.dup(), SHARE._replace(keeper=keeper), crew, lambda _: Declined(keeper)
+        )
+        watching.cancel()
+        with suppress(asyncio.CancelledError):
+            await watching
+
+
+async def who_has(config, shard):
+    return (await asyncio.wait_for(TcpNetwork(config, Crew()).call("h0/k", Inspect(shard)), 60)).term
+
+
+async def test_a_request_reaches_the_keeper_of_its_shard_and_any_other_the_first(config, start):
+    for keeper in range(3):
+        start(keeper)
+    assert await asyncio.gather(*(who_has(config, shard) for shard in (*range(6), None))) == [
+        *(0, 2, 1, 1, 0, 2),
+        0,
+    ]
+
+
+async def test_the_others_can_be_dialled_while_the_first_is_dead_and_it_fails_at_once(config, start):
+    start(2)
+    assert await who_has(config, 1) == 2
+    assert await TcpNetwork(config, Crew()).knock("h0/k2") is None
+    for shard in (0, None):
+        with pytest.raises(Unreachable):
+            await who_has(config, shard)
+    start(0)
+    assert await who_has(config, 0) == 0
+
+
+async def test_callers_that_stop_short_hold_up_nobody(config, start):
+    start(0)
+    streams = [await asyncio.open_connection(*config.peer_endpoint("h0/k")) for _ in range(3)]
+    for (_, writer), sent in zip(streams, (b"", preamble(0)[:2], preamble(0)[:2]), strict=True):
+        writer.write(sent)
+    streams[2][1].write_eof()
+    with suppress(ConnectionResetError):
+        assert await asyncio.wait_for(streams[2][0].read(), 60) == b""
+    assert await who_has(config, 0) == 0
+    for _, writer in streams:
+        writer.close()
+
+
+def test_the_port_refuses_until_a_keeper_listens_and_once_the_last_has_gone(tmp_path, port):
+    config = make_config(tmp_path, port, 1)
+    shared, number = SharedPort(config, "h0"), config.peer_endpoint("h0/k")[1]
+    with shared.held():
+        assert not is_listening(number)
+        with shared.held() as other, socket.fromfd(other, socket.AF_INET, socket.SOCK_STREAM) as keeper:
+            keeper.listen()
+        assert is_listening(number)
+    assert not is_listening(number)
+
+
+@pytest.mark.parametrize("hosts", [1, 2, 3, 6, 9, 12])
+@pytest.mark.parametrize("workers", [3, 4, 8])
+def test_a_hosts_copies_are_divided_evenly_and_its_leads_are_apart(hosts, workers):
+    run = Run("c", tuple(f"h{index}" for index in range(hosts)), 2 * hosts)
+    share = Share(keepers=usual_keepers(workers, hosts), hosts=hosts)
+    placements = {shard: first_placement(run, shard) for shard in range(run.shards)}
+    for host in run.hosts:
+        copies = Counter(share.keeper_of(shard) for shard, at in placements.items() if host in at.voters)
+        assert len(copies) == share.keepers > 1 and len(set(copies.values())) == 1
+        assert len({share.keeper_of(shard) for shard, at in placements.items() if at.home == host}) == 2

@@ -1,0 +1,37 @@
+"""Several keepers on each host. Random seeds run them too."""
+
+import asyncio
+
+from rollbook.core.cluster.placement import Share
+from rollbook.protocol.keepers.keeper import Keeper
+from rollbook.protocol.ports import Snapshot
+from rollbook.protocol.process import Process
+from rollbook.protocol.view import View
+from rollbook.sim.disk import Mount
+from tests.sim.stage import perform
+
+
+class BlankStore:
+    def __init__(self):
+        self.written = []
+
+    async def read(self, *prefixes):
+        return Snapshot(len(self.written), {})
+
+    async def swap(self, expect, put):
+        self.written += put
+        return len(self.written)
+
+
+def test_a_keeper_with_no_copy_founds_no_cluster_beside_anothers_copies():
+    async def script(stage):
+        await stage.call(stage.workers[0])
+        store, random = BlankStore(), stage.world.random
+        process = Process("h0/k1", None, View(store, random), random)
+        disk = Mount(stage.cluster.drives["h0"], stage.world.loop)
+        running = asyncio.create_task(Keeper(process, disk, Share(1, 2, 3), ("h0",), 5).run())
+        await stage.until(lambda: len(store.written) > 2 or "live/run" in store.written)
+        running.cancel()
+        assert "live/run" not in store.written and "older than this cluster" in process.view.problem
+
+    assert perform(script, 1) is None
