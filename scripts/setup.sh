@@ -11,8 +11,7 @@ fail() {
 
 works() { "$@" >/dev/null 2>&1; }
 
-# Gets uv, then the locked packages. Arguments go to `uv sync`.
-set_up_python() {
+set_up_uv() {
     if ! works uv --version; then
         echo "Getting uv into .tools/" >&2
         mkdir -p "$tools/bin"
@@ -23,6 +22,11 @@ set_up_python() {
         fi || fail "Could not get uv with pip. Install it (https://docs.astral.sh/uv/) and run this again."
         ln -sf ../uv/bin/uv "$tools/bin/uv"
     fi
+}
+
+# Gets uv, then the locked packages. Arguments go to `uv sync`.
+set_up_python() {
+    set_up_uv
     UV_PROJECT_ENVIRONMENT=.venv uv sync --quiet --locked "$@"
     export PATH=$PWD/.venv/bin:$PATH
 }
@@ -49,13 +53,13 @@ from_apt() (
     chmod +x "$tools/bin/$1"
 )
 
-# Arguments: a package, and those of its programs that go on PATH.
+# Arguments: a package, which may end in =VERSION, and those of its programs that go on PATH.
 from_conda_forge() {
-    local conda program
+    local conda program home=${1/=/-}
     conda=$(command -v micromamba || command -v mamba || command -v conda) &&
-        "$conda" create --quiet --yes --prefix "$tools/$1" --override-channels --channel conda-forge "$1" || return
+        "$conda" create --quiet --yes --prefix "$tools/$home" --override-channels --channel conda-forge "$1" || return
     mkdir -p "$tools/bin"
-    for program in "${@:2}"; do ln -sf "../$1/bin/$program" "$tools/bin/$program"; done
+    for program in "${@:2}"; do ln -sf "../$home/bin/$program" "$tools/bin/$program"; done
 }
 
 # set_up_program PROGRAM DEBIAN_PACKAGE
@@ -67,7 +71,18 @@ set_up_program() {
         fail "Could not get $1. Put it on PATH and run this again."
 }
 
-have_node() { works npm --version || from_conda_forge nodejs node npm; }
+# Prints what to give uv for this version of Python. Without conda, uv downloads it.
+python_of() {
+    uv python find --system "$1" 2>/dev/null && return
+    from_conda_forge "python=$1" "python$1" >&2 && echo "$tools/bin/python$1" || echo "$1"
+}
+
+# The newest `openai` package asks for Node.js 22, so an older one is used only if conda has none.
+have_node() {
+    works npm --version && works node -e 'process.exit(+(parseInt(process.versions.node) < 22))' && return
+    from_conda_forge nodejs=24 node npm && hash -r
+    works npm --version
+}
 
 # The locked packages of this directory, unless they are there already.
 set_up_npm_packages() {
