@@ -12,7 +12,7 @@ import pytest
 from aiohttp import web
 
 from rollbook import Rollbook
-from rollbook.client.export import GROUP_TOKENS
+from rollbook.client.export import GROUP_TOKENS, SAMPLES, read
 from tests.support.cluster import ROLLBOOK, running_cluster
 from tests.support.scene import Scene
 from tests.support.threaded import serving
@@ -144,6 +144,20 @@ def test_datasets_loads_calls_of_every_fate(run, load, tmp_path, suffix):
             assert row[column] == getattr(call, column)
     export(file, "--dir", directory, "--calls", "--checkpoint", name, "--force")
     assert [row["kind"] for row in load(file)] == ["delivered"] * 6
+
+
+@FORMATS
+@pytest.mark.parametrize("count", [0, 2])
+def test_read_keeps_a_text_that_looks_like_a_date_and_takes_no_rows(tmp_path, suffix, count):
+    dated = SAMPLE | {
+        "rollout": "2026-10-01",
+        "spans": [SAMPLE["spans"][0] | {"weight_version": "2026-10-02"}],
+    }
+    with listing([dated] * count) as url:
+        export(file := tmp_path / f"out.{suffix}", "--url", url)
+    table = read(file)
+    found = [(row["rollout"], row["spans"][0]["weight_version"]) for row in table.to_pylist()]
+    assert (table.column_names, found) == (SAMPLES.names, [("2026-10-01", "2026-10-02")] * count)
 
 
 @FORMATS

@@ -1,4 +1,4 @@
-"""Writing samples or calls to a file, a few at a time.
+"""Writing samples or calls to a file, a few at a time, and reading them back.
 
 Both formats have the same columns, and each column has one type. Readers of JSON Lines guess the types from
 the first lines, so a missing text is "" and a missing count is -1 rather than null, and free-form values are
@@ -99,6 +99,18 @@ def write_parquet(file: BinaryIO, rows: Iterable[Row], schema: pa.Schema) -> Non
                 group, tokens = [], 0
         if group:
             writer.write_table(pa.Table.from_pylist(group, schema))
+
+
+def read(path: str | os.PathLike[str]) -> pa.Table:
+    """An export in either format, with each column's own type. Nothing is guessed, and it may be empty."""
+    if Path(path).suffix.lower() == ".parquet":
+        return pq.read_table(Path(path))
+    schema, groups = SAMPLES, []
+    with open(path, "rb") as file:
+        while rows := [msgspec.json.decode(line) for line in file.readlines(GROUP_TOKENS * _TOKEN_BYTES)]:
+            schema = CALLS if "fate" in rows[0] else SAMPLES
+            groups.append(pa.RecordBatch.from_pylist(rows, schema))
+    return pa.Table.from_batches(groups, schema)
 
 
 @contextmanager
