@@ -87,6 +87,12 @@ def test_a_tilde_that_no_shell_expanded_is_the_home_directory(tmp_path):
     assert os.listdir(tmp_path) == ["home"]
 
 
+def test_so_is_one_in_the_environment(scene):
+    home = {"HOME": str(scene.cluster.dir.parent), "ROLLBOOK_DIR": f"~/{scene.cluster.dir.name}"}
+    shown = subprocess.run([ROLLBOOK, "status", "-v"], env=os.environ | home, capture_output=True, text=True)
+    assert "h0" in shown.stdout, shown.stderr
+
+
 def test_a_key_with_a_space_is_refused_in_words_and_not_shown(init, monkeypatch):
     monkeypatch.setenv("ROLLBOOK_UPSTREAM_KEY", "Bearer hunter2")
     assert "no spaces" in (said := init()) and "hunter2" not in said
