@@ -177,7 +177,7 @@ def test_a_secret_that_every_user_can_read_is_refused(path, monkeypatch):
         ([], "at least one --host"),
         (["--host", "a", "--upstream", "gpu:8000"], "not an http"),
         (["--host", "a,a", "--upstream", "http://gpu/v1"], "same name"),
-        (["--host", "a=10.0.0.1:8400", "--upstream", "http://gpu/v1"], "not an IP address or a name"),
+        (["--host", "a=10.0.0.1/24", "--upstream", "http://gpu/v1"], "not an IP address or a name"),
     ],
 )
 def test_a_mistake_is_named_and_writes_nothing(tmp_path, options, complaint):
