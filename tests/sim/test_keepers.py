@@ -1,8 +1,10 @@
 """Several keepers on each host. Random seeds run them too."""
 
 import asyncio
+from unittest.mock import patch
 
 from rollbook.core.cluster.placement import Share
+from rollbook.protocol.keepers import log
 from rollbook.protocol.keepers.keeper import Keeper
 from rollbook.protocol.ports import Snapshot
 from rollbook.protocol.process import Process
@@ -33,5 +35,22 @@ def test_a_keeper_with_no_copy_founds_no_cluster_beside_anothers_copies():
         await stage.until(lambda: len(store.written) > 2 or "live/run" in store.written)
         running.cancel()
         assert "live/run" not in store.written and "older than this cluster" in process.view.problem
+
+    assert perform(script, 1) is None
+
+
+def test_followers_leave_little_in_the_kernels_cache_and_the_leader_all():
+    async def script(stage):
+        dropped = []
+        for host in stage.cluster.hosts:
+
+            async def uncache(position, host=host):
+                dropped.append(host)
+
+            stage.cluster.replica(host, 0).log.uncache = uncache
+        with patch.object(log, "CACHED_BYTES", 1000):
+            for _ in range(10):
+                await stage.call(stage.workers[0])
+        assert set(dropped) == set(stage.cluster.hosts) - {stage.leader}
 
     assert perform(script, 1) is None

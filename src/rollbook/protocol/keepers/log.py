@@ -45,6 +45,9 @@ LONGEST_TAIL_BYTES = 2**24
 SENT_BYTES = 2**21
 """About the most in one message. Heartbeats wait behind it, and its receiver hears nothing until its end."""
 MAX_UNSYNCED_BYTES = 2**27
+CACHED_BYTES = 2**22
+"""About the most that a follower leaves in the kernel's cache. Only a leader's copy is read, and pages that
+are used again cost less than fresh ones."""
 _MARK = b"@"
 """In the index: the position and term of the snapshot that it goes with."""
 
@@ -97,6 +100,8 @@ class Log:
         self.mended = 0
         self._unmendable = Trouble(logger, "Mending a log")
         self._has_junk = False
+        self._cached = 0
+        """The bytes that it has copied since it last had the kernel forget them."""
         self._writing = False
         self._settling = False
         self._housekeeping = asyncio.Lock()
@@ -255,6 +260,7 @@ class Log:
         if empty:
             self.durable = start
         self._tail.add(start, data[: self.end - start])
+        self._cached += self.end - start
 
     def flush(self) -> None:
         """Start to make all that has been added durable."""
@@ -282,6 +288,9 @@ class Log:
             if self._step_due and not self._settling:
                 self._settling = True
                 self._crew.spawn(self._settle())
+            if self._cached > CACHED_BYTES:
+                self._cached = 0
+                self._crew.spawn(self.uncache(start))
             self.synced.fire()
         self._writing = False
 
