@@ -2,17 +2,20 @@
 
 import asyncio
 import json
+import os
+import signal
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AsyncExitStack, closing
+from contextlib import AsyncExitStack, closing, contextmanager, suppress
 from http.client import HTTPConnection
 
 import pytest
 
 from rollbook.drill.races.proxies import running_proxy
 from rollbook.drill.settings import Proxy
+from tests.support.cluster import health, running_cluster
 from tests.support.http import bearer
-from tests.support.scene import RETRY
-from tests.support.waiting import PATIENCE_S
+from tests.support.scene import RETRY, Scene
+from tests.support.waiting import PATIENCE_S, until
 
 pytestmark = pytest.mark.parametrize("program", ["nginx", "haproxy"])
 
@@ -22,13 +25,19 @@ def hides():
     return False
 
 
-@pytest.fixture
-def proxy(scene, program, hides, tmp_path):
-    running = running_proxy(Proxy(program, hides), tmp_path / "proxy", scene.cluster.workers)
+@contextmanager
+def in_front(proxy, tmp_path, cluster):
+    running = running_proxy(proxy, tmp_path / "proxy", cluster.workers)
     with asyncio.Runner() as loop:
         stack = AsyncExitStack()
         yield loop.run(stack.enter_async_context(running))
         loop.run(stack.aclose())
+
+
+@pytest.fixture
+def proxy(scene, program, hides, tmp_path):
+    with in_front(Proxy(program, hides), tmp_path, scene.cluster) as url:
+        yield url
 
 
 def hold(scene, proxy, agent):
@@ -110,3 +119,46 @@ def test_with_no_word_the_proxy_takes_the_reply_and_a_late_retry_gets_that_one(s
     checkpoint.commit().ok()
     assert checkpoint.kinds() == {agent.ask(RETRY, at=proxy).id: "held"}
     assert agent.generated == 1
+
+
+@pytest.fixture
+def front(program, upstream, tmp_path):
+    """Two workers of one host that the test may harm, and the proxy before them."""
+    with (
+        running_cluster(tmp_path / "run", hosts=1, upstreams=[upstream.url]) as cluster,
+        in_front(Proxy(program, False), tmp_path, cluster) as url,
+    ):
+        yield Scene(cluster, upstream), url
+
+
+def test_calls_leave_a_frozen_worker_and_finish_on_a_draining_one(front, program):
+    scene, proxy = front
+    first, second = (until(lambda each=each: health(each), "health")["pid"] for each in scene.cluster.workers)
+    agents, open_calls = [], []
+    while not all(worker.get("generating") for worker in scene.cluster.status()["workers"]):
+        agents.append(scene.agent())
+        open_calls.append(agents[-1].generating(at=proxy))
+    os.kill(second, signal.SIGUSR1)
+    until(lambda: not health(scene.cluster.workers[1]), "it to drain")
+    until(
+        lambda: all(agent.ask(at=proxy).status == 200 for agent in scene.agents(4)), "the proxy to see that"
+    )
+    for agent in agents:
+        agent.let_generate()
+    assert [call.answer().status for call in open_calls] == [200] * len(agents)
+
+    until(lambda: (health(scene.cluster.workers[1]) or {"pid": second})["pid"] != second, "its restart")
+    until(lambda: scene.cluster.status()["workers"][1]["state"] != "missing", "it to join")
+    os.kill(first, signal.SIGSTOP)
+    try:
+        for agent in scene.agents(4):
+            until(lambda agent=agent: is_served(agent, proxy), "a reply")
+    finally:
+        os.kill(first, signal.SIGCONT)
+
+
+def is_served(agent, proxy):
+    """A connection that the proxy closes is worth another try. One that it leaves open raises."""
+    with suppress(ConnectionError):
+        return agent.ask(RETRY, at=proxy).status == 200
+    return False

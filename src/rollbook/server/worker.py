@@ -47,16 +47,18 @@ async def serve(config: Config, host: str, index: int) -> None:
         _upstreams(config, worker := Worker(process)) as upstreams,
     ):
 
-        async def health(_: web.Request) -> web.Response:
+        async def health(http: web.Request) -> web.Response:
             problem = await health_problem(worker)
             if not problem and not control_copy_ready(config, host):
                 problem = "This host's etcd member is catching up."
             body = {"worker": process.name, "pid": os.getpid()}
             if level := process.view.run.crowded.get(host):
                 body["disk"] = level  # Still a 200: the requests that free space must get through.
-            return web.json_response(
-                body | {"problem": problem} if problem else body, status=503 if problem else 200
-            )
+            if not problem:
+                return web.json_response(body)
+            # To HAProxy, a 404 means that a server gets no new requests, and finishes those that it has.
+            status = 404 if http.query.get("unready") == "404" else 503
+            return web.json_response(body | {"problem": problem}, status=status)
 
         app = web.Application(client_max_size=limits.BODY_BYTES, handler_args=intake.HANDLER_ARGS)
         app.router.add_get("/healthz", health)
