@@ -113,7 +113,10 @@ def test_slow_syncs_bring_a_warning(times, level):
         "3.4.42": "ok",
         "3.5.16": "warn",
         "3.5.28": "ok",
-        "3.6.9": "warn",
+        "3.6.8": "warn",
+        "3.6.9": "ok",
+        "3.7.1": "ok",
+        "3.8.0": "warn",
     }.items(),
 )
 def test_versions_of_etcd(version, level):

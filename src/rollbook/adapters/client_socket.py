@@ -10,7 +10,6 @@ set time, or as soon as the process dies.
 
 import asyncio
 import ctypes
-import errno
 import fcntl
 import logging
 import math
@@ -59,8 +58,6 @@ def listen(address: str, port: int) -> socket.socket:
         keep_alive(sock, every_s=1, count=_PROBES)
         sock.bind(where)
         sock.listen(_BACKLOG)
-        if len(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)) < _TCP_INFO.size:
-            raise OSError(errno.ENOSYS, "workers need Linux 5.4 or later, to ask how much room a client has")
     except OSError as error:
         sock.close()
         raise OSError(error.errno, f"Cannot listen on {address}:{port}: {error.strerror}") from None
@@ -114,7 +111,11 @@ def _tcp_info(descriptor: int) -> _TcpInfo:
     return _TcpInfo(*_TCP_INFO.unpack(_info))
 
 
-def _unacknowledged(sock: socket.SocketType) -> int:
+def has_every_figure(sock: socket.socket) -> bool:
+    return len(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)) == _TCP_INFO.size
+
+
+def unacknowledged(sock: socket.SocketType) -> int:
     return int.from_bytes(fcntl.ioctl(sock, termios.TIOCOUTQ, b"\0\0\0\0"), sys.byteorder)
 
 
@@ -167,7 +168,7 @@ class _Connection:
         if self._final or (info.state == _ESTABLISHED and not info.in_flight and not info.waiting):
             return info, info.acknowledged
         while True:  # Until no acknowledgement lands between the two readings.
-            before, queued = info.acknowledged, _unacknowledged(self.sock)
+            before, queued = info.acknowledged, unacknowledged(self.sock)
             info = _tcp_info(self.sock.fileno())
             if not queued or before == info.acknowledged:
                 return info, info.acknowledged + queued
@@ -210,7 +211,7 @@ class _Connection:
 
     def is_drained(self) -> bool:
         """The client is connected and has acknowledged all that it was sent."""
-        return self.info().state != _CLOSE and not _unacknowledged(self.sock)
+        return self.info().state != _CLOSE and not unacknowledged(self.sock)
 
     def reset(self) -> None:
         """Connecting to AF_UNSPEC empties the send queue and sends RST now, whoever has the socket open.

@@ -1,6 +1,5 @@
 """The version of etcd."""
 
-import re
 import subprocess
 
 import aiohttp
@@ -8,21 +7,22 @@ import aiohttp
 from rollbook import tls
 from rollbook.config import Config, ConfigError, public_url
 from rollbook.doctor.finding import Check, Finding
+from rollbook.host.etcd_command import version_in
 from rollbook.host.machine import find_etcd
 
 PATIENCE_S = 5
-_STALE_READS_FIXED = {(3, 4): 42, (3, 5): 28}
-_UPGRADE = "Install etcd 3.5.28 or a later 3.5."
+_STALE_READS_FIXED = {(3, 4): 42, (3, 5): 28, (3, 6): 9, (3, 7): 0}
+_UPGRADE = "Install etcd 3.5.28, 3.6.9, or a later release up to 3.7."
 
 
 def judge(check: Check, said: str) -> Finding:
-    if not (match := re.search(r'(?:etcd Version: |"etcdserver": ?")((\d+)\.(\d+)\.(\d+))', said)):
+    if not (found := version_in(said)):
         return check.fail(f"It gave no version, but {said[:200]!r}.", f"Check that this is etcd. {_UPGRADE}")
-    version, series, patch = match[1], (int(match[2]), int(match[3])), int(match[4])
+    version, series, patch = ".".join(map(str, found)), found[:2], found[2]
     if series < (3, 4):
         return check.fail(f"Version {version} has no learners, and rollbook needs 3.4 or later.", _UPGRADE)
     if series not in _STALE_READS_FIXED:
-        return check.warn(f"Version {version} is newer than any that rollbook is tested with.", _UPGRADE)
+        return check.warn(f"Version {version} is newer than any that rollbook knows.", _UPGRADE)
     if patch < _STALE_READS_FIXED[series]:
         return check.warn(
             f"Version {version} can serve a stale read after a pause of its process.",

@@ -1,4 +1,4 @@
-"""This machine, as a host: its open files and its disk."""
+"""This machine, as a host: its kernel, its open files and its disk."""
 
 import os
 import resource
@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 from rollbook import paths
+from rollbook.adapters import kernel
 from rollbook.config import Config
 from rollbook.core.cluster.space import Marks, Room
 from rollbook.core.limits import MIB
@@ -19,6 +20,13 @@ STALLED_SYNC_S = 0.25
 """The worst. It is close to etcd's election timeout."""
 _SYNCS, _SYNCING_S, _ROW_BYTES = 200, 3.0, 6144
 _VOLATILE, _REMOTE = {"tmpfs", "ramfs"}, {"nfs", "nfs4", "lustre", "gpfs", "cifs", "ceph", "beegfs"}
+
+
+def sockets() -> Finding:
+    check = Check("kernel", "this machine")
+    if problem := kernel.problem():
+        return check.fail(problem, kernel.ADVICE)
+    return check.ok("It tells a worker how much of a reply a client has acknowledged.")
 
 
 def open_files(config: Config, rollouts: int) -> Finding:

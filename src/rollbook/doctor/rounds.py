@@ -62,6 +62,7 @@ def _hosts_here(config: Config, named: str | None) -> list[str]:
 
 async def _hosts(config: Config, here: list[str], rollouts: int) -> AsyncIterator[Finding]:
     if here:
+        yield await asyncio.to_thread(machine.sockets)
         yield machine.open_files(config, rollouts)
     else:
         yield Check("host", socket.gethostname()).skip(

@@ -1,6 +1,8 @@
 """The command line and environment of an etcd member."""
 
 import platform
+import re
+import subprocess
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -25,12 +27,30 @@ TUNING = [
 ]
 
 
+Version = tuple[int, int, int]
+
+
+def version_in(said: str) -> Version | None:
+    """From the output of `etcd --version`, or a server's answer to `/version`."""
+    found = re.search(r'(?:etcd Version: |"etcdserver": ?")(\d+)\.(\d+)\.(\d+)', said)
+    return (int(found[1]), int(found[2]), int(found[3])) if found else None
+
+
+def version_of(program: str) -> Version:
+    """Ask before each start, since the program may be upgraded under a running host."""
+    done = subprocess.run([program, "--version"], capture_output=True, env=environment())
+    said = (done.stdout + done.stderr).decode(errors="replace")
+    if not (version := version_in(said)):
+        raise OSError(f"{program} gave no version, but {said[:200]!r}")
+    return version
+
+
 def bootstrap_flags(state: str, cluster: dict[str, str]) -> list[str]:
     members = ",".join(f"{name}={url}" for name, url in cluster.items())
     return [f"--initial-cluster-state={state}", f"--initial-cluster={members}"]
 
 
-def standing_flags(config: Config, host: str, data: Path) -> list[str]:
+def standing_flags(config: Config, host: str, data: Path, version: Version) -> list[str]:
     def listen(url: str) -> str:
         return http_url((config.listen, urlsplit(url).port or 0), tls=bool(config.certificates))
 
@@ -42,12 +62,12 @@ def standing_flags(config: Config, host: str, data: Path) -> list[str]:
         f"--advertise-client-urls={client_url}",
         f"--listen-peer-urls={listen(peer_url)}",
         f"--initial-advertise-peer-urls={peer_url}",
-        *(_mutual_tls(Path(config.certificates)) if config.certificates else ()),
+        *(_mutual_tls(Path(config.certificates), version) if config.certificates else ()),
         *TUNING,
     ]
 
 
-def _mutual_tls(folder: Path) -> list[str]:
+def _mutual_tls(folder: Path, version: Version) -> list[str]:
     flags = [
         f"cert-file={folder / tls.CERTIFICATE}",
         f"key-file={folder / tls.KEY}",
@@ -57,7 +77,7 @@ def _mutual_tls(folder: Path) -> list[str]:
     return [
         *(f"--{port}{flag}" for port in ("", "peer-") for flag in flags),
         # A host with several addresses may connect from one that its certificate does not name.
-        "--experimental-peer-skip-client-san-verification=true",
+        f"--{'experimental-' if version < (3, 6) else ''}peer-skip-client-san-verification=true",
     ]
 
 

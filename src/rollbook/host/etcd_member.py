@@ -35,7 +35,7 @@ from rollbook.adapters.etcd_gateway import Json
 from rollbook.adapters.etcd_peers import DISK_METHOD, Peer, Peers
 from rollbook.config import Config
 from rollbook.durable import sync_directory
-from rollbook.host.etcd_command import bootstrap_flags, environment, standing_flags
+from rollbook.host.etcd_command import bootstrap_flags, environment, standing_flags, version_of
 from rollbook.host.etcd_seats import LOOK_S, Seats
 from rollbook.host.etcd_space import Space
 from rollbook.host.process import child, send
@@ -96,7 +96,8 @@ class Member:
                     await self._seats.wait_for_one(peers)
                 self._joining.touch()
                 flags = await self._choose_start(peers)
-            command = [self._program, *standing_flags(self._config, self._host, self._data), *flags]
+            version = await asyncio.to_thread(version_of, self._program)
+            command = [self._program, *standing_flags(self._config, self._host, self._data, version), *flags]
             async with child(command, grace_s=STOP_GRACE_S, pass_fds=[self._lock], env=environment()) as etcd:
                 log.info("etcd has pid %d", etcd.pid)
                 if not await self._become_voter(peers, etcd):

@@ -45,6 +45,7 @@ class _Part:
 def run_cluster(directory: Path, wishes: Wishes, stub_args: Sequence[str], say: Callable[..., None]) -> None:
     """Runs until signalled. Raises `ConfigError` if the cluster cannot start."""
     directory = directory.resolve()
+    machine.require_kernel()
     machine.raise_open_file_limit()
     with machine.claim_dir(directory, "rollbook up"):
         planned = plan(directory, wishes)

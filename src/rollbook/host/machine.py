@@ -1,4 +1,4 @@
-"""What a start needs of the machine: a private directory, free ports, open files and etcd."""
+"""What a start needs of the machine: a private directory, free ports, open files, a kernel and etcd."""
 
 import fcntl
 import os
@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from rollbook.adapters import kernel
 from rollbook.config import Config, ConfigError
 from rollbook.durable import make_directory
 
@@ -92,6 +93,11 @@ def raise_open_file_limit() -> int:
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
     return hard
+
+
+def require_kernel() -> None:
+    if problem := kernel.problem():
+        raise ConfigError(f"{problem} {kernel.ADVICE}")
 
 
 def find_etcd() -> str:

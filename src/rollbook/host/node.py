@@ -35,6 +35,7 @@ def run_node(config_path: Path, host: str, log_path: Path | None = None) -> None
     directory = config.host_dir(host)
     etcd = _etcd_program(config, host)
     require_closed(config, config_path)
+    machine.require_kernel()
     os.umask(0o077)
     open_files = machine.raise_open_file_limit()
     with machine.claim_dir(directory, "rollbook node") as lock:
