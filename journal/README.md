@@ -50,6 +50,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [Reading as fast as the run makes, and a rollout's worker](reading-the-run.md)
 - [Which timeline a client speaks for](client-timeline.md)
 - [Token-in mode](token-in.md)
+- [The parent of a prompt of token ids](token-ids.md)
 - [How a generation ended, and when to try again](endings.md)
 - [Weight versions, updates and routed experts](weight-versions.md)
 

@@ -135,7 +135,9 @@ def outcome(kind, text, place):
     basis, row = chat.row(b"{}", made, None)
     stored = [row, chat.row(b"{}", made, basis)[1]] if chat.fingerprint.quote else [row]
     texts = [chat.for_engine, *map(rows.request_of, stored)]
-    hashes = msgspec.msgpack.encode([chat.fingerprint, chat.mark(made), basis]).hex()
+    request, quote, steps, follows, *_ = msgspec.structs.astuple(chat.fingerprint)
+    quote, mark = (each and [each.chain, each.ids, each.reasoning] for each in (quote, chat.mark(made)))
+    hashes = msgspec.msgpack.encode([[request, quote, steps, follows], mark, basis]).hex()
     return hashes, [json.dumps(json.loads(each), sort_keys=True) for each in texts]
 
 

@@ -257,6 +257,27 @@ class ReadAncestry(Message):
     """Leave out the call itself, which may then still be generating."""
 
 
+class ListReplies(Message):
+    """The calls that a prompt of token ids may extend. Answered by `Replies`."""
+
+    rollout: str
+
+
+class SentReply(Struct, frozen=True, array_like=True, gc=False):
+    id: str
+    mark: Mark
+    basis: bytes
+    root: bool
+    discarded: bool
+
+
+class Replies(Message):
+    calls: list[SentReply]
+    echoes: bytes = b""
+    """As in a grave."""
+    too_many: bool = False
+
+
 class ListRollouts(Message):
     """A checkpoint's rollouts to resume. Answered by `RolloutPage`."""
 
@@ -446,7 +467,17 @@ class RolloutTrace(Message):
 
 Inquiry = TraceCall | TraceRollout
 PagedQuery = ListCalls | ListRollouts | ListOutlines
-Query = ListDoubts | FindCut | ReadAncestry | PagedQuery | ReadCalls | ListEndings | ListBlocks | ReadBlock
+Query = (
+    ListDoubts
+    | FindCut
+    | ReadAncestry
+    | ListReplies
+    | PagedQuery
+    | ReadCalls
+    | ListEndings
+    | ListBlocks
+    | ReadBlock
+)
 Page = CallPage | RolloutPage | OutlinePage
 Change = Arrive | Record | Settle | Declare | Delete | Exclude | Seal | Import | Expect | Freeze
 Command = Change | Query | Inquiry | Attach | ReadPiece
@@ -462,6 +493,7 @@ Answer = (
     | PieceData
     | Page
     | EndingPage
+    | Replies
     | Blocks
     | BlockPage
     | CallTrace

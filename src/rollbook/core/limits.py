@@ -50,6 +50,10 @@ CAP_SHARE = 8
 # The work of one arrival. Past these, nothing is refused.
 EQUAL_CALLS = 2 * ROLLOUT_OPEN_CALLS
 """The most calls with an equal request or reply that are compared."""
+CANDIDATES_SHOWN = 8
+"""Of an ambiguous link."""
+TOKEN_PARENTS = 4096
+"""The most calls that a rollout may have for a prompt of token ids to be compared with them."""
 REMEMBERED_REQUESTS = 2 * ROLLOUT_OPEN_CALLS
 """How many of a rollout's replays and refusals, and of the trainer's `request_id`s for it, are remembered."""
 EXPLAINED_STEPS = 20_000

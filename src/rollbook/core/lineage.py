@@ -32,22 +32,8 @@ class Mark(Struct, frozen=True, array_like=True, gc=False):
     """Digest of every tool-call id so far. Harnesses may rewrite ids, so this only breaks ties."""
     reasoning: bytes
     """Digest of the last turn's reasoning, or empty if it has none. Harnesses may drop it."""
-
-
-class Fingerprint(Struct, frozen=True, array_like=True, gc=False):
-    request: bytes
-    """Digest of the whole request in canonical form, `stream` aside. Equal for repeats."""
-    quote: Mark | None
-    """The history up to and including the last assistant turn, if there is one."""
-    steps: bytes = b""
-    """A `step` for the tools and one for each turn. They only say where a history differs from another."""
-    follows: str | None = None
-    """The call that the client named as the one that it quotes."""
-
-    @property
-    def quoted_size(self) -> int:
-        """How much of `steps` the quote covers."""
-        return _quoted_size(self.steps)
+    size: int = 0
+    """A call of token ids has only a `chain`, which is their digest, and this length of what was hashed."""
 
 
 class Link(Struct, frozen=True, gc=False):
@@ -62,6 +48,24 @@ class Link(Struct, frozen=True, gc=False):
     after: str | UnsetType | None = UNSET
     """The last call whose request and reply are intact before that turn, if it is known."""
     candidates: tuple[str, ...] | UnsetType = UNSET
+
+
+class Fingerprint(Struct, frozen=True, array_like=True, gc=False):
+    request: bytes
+    """Digest of the whole request in canonical form, `stream` aside. Equal for repeats."""
+    quote: Mark | None
+    """The history up to and including the last assistant turn, if there is one."""
+    steps: bytes = b""
+    """A `step` for the tools and one for each turn. They only say where a history differs from another."""
+    follows: str | None = None
+    """The call that the client named as the one that it quotes."""
+    unresolved: Link | None = None
+    """The link of a prompt of token ids that has no `quote` and is no root."""
+
+    @property
+    def quoted_size(self) -> int:
+        """How much of `steps` the quote covers."""
+        return _quoted_size(self.steps)
 
 
 class Marked(Protocol):

@@ -20,9 +20,9 @@ from rollbook.protocol.waiting import now
 from rollbook.server import meters
 from rollbook.server.plain import PlainRequest
 from rollbook.wire import rows
-from rollbook.wire.chat import ChatRequest
-from rollbook.wire.dialect import Dialect
+from rollbook.wire.dialect import Dialect, ModelRequest
 from rollbook.wire.jsontext import dumps, loads
+from rollbook.wire.token_request import TokenRequest
 
 _JSON = b"Content-Type: application/json\r\n"
 _EVENTS = b"Content-Type: text/event-stream; charset=utf-8\r\nCache-Control: no-cache\r\n"
@@ -44,7 +44,7 @@ class HttpCaller:
         http: web.Request | PlainRequest,
         request: CallRequest,
         dialect: Dialect,
-        chat: ChatRequest,
+        chat: ModelRequest,
         upstreams: Upstreams,
         holding: Callable[[int], None],
         reached: float,
@@ -78,7 +78,10 @@ class HttpCaller:
         self._call = call
         self._lap(meters.ADMISSION_WAIT)
         with reaching_by(self._deadline, self._retry):
-            generation = await self._upstreams.generate(self._rollout, self._chat.for_engine, call, basis)
+            if isinstance(self._chat, TokenRequest):
+                generation = await self._upstreams._generate(self._rollout, self._chat.for_engine, chat=False)
+            else:
+                generation = await self._upstreams.generate(self._rollout, self._chat.for_engine, call, basis)
         self._lap(meters.GENERATION)
         mark = self._chat.mark(generation)
         reply = dumps(self._chat.reply(call, generation))

@@ -12,6 +12,7 @@ from aiohttp.typedefs import Handler
 from rollbook.adapters.time_limit import TimeLimit
 from rollbook.adapters.upstream import Rejected, Upstreams
 from rollbook.core import limits
+from rollbook.core.commands import Replies
 from rollbook.core.errors import ApiError, NotAdmitted, WorkerBehind, ensure
 from rollbook.core.request import CallRequest, checked_name
 from rollbook.protocol import timing
@@ -24,23 +25,31 @@ from rollbook.server.intake import Intake, Seat
 from rollbook.server.order import Order
 from rollbook.server.plain import Head, PlainRequest, Refusal
 from rollbook.text import utf8
-from rollbook.wire.chat import ChatRequest
 from rollbook.wire.chat_dialect import Chat
-from rollbook.wire.dialect import Dialect, engine_error
+from rollbook.wire.completions import Completions
+from rollbook.wire.dialect import Dialect, ModelRequest, engine_error
 from rollbook.wire.fields import bad_input
+from rollbook.wire.generate import Generate
 from rollbook.wire.jsontext import dumps
 from rollbook.wire.messages import Messages
 from rollbook.wire.responses import Responses
+from rollbook.wire.token_request import TokenRequest
 from rollbook.wire.transcript import Bookmarks, Place
 
 KEEP_ALIVE_S = 30.0
 """No pause and no wait for admission lasts this long, so neither costs a call its HTTP status."""
 
-_DIALECTS: dict[str, type[Dialect]] = {"chat/completions": Chat, "responses": Responses, "messages": Messages}
+_DIALECTS: dict[str, type[Dialect]] = {
+    "v1/chat/completions": Chat,
+    "v1/responses": Responses,
+    "v1/messages": Messages,
+    "v1/completions": Completions,
+    "generate": Generate,
+}
 _CLIENT_GONE = 499
 _NUMBER = re.compile(r"0*(0|[1-9][0-9]{0,17})")
 _PLAIN_TARGET = re.compile(
-    rf"(?:/t/([0-9]+))?/r/(\w[\w.:-]*)/v1/({'|'.join(_DIALECTS)})(?:\?[\w=&.-]*)?", re.ASCII
+    rf"(?:/t/([0-9]+))?/r/(\w[\w.:-]*)/({'|'.join(_DIALECTS)})(?:\?[\w=&.-]*)?", re.ASCII
 )
 """The targets of model calls that need no unquoting."""
 
@@ -53,6 +62,8 @@ class Worker(Protocol):
         """Returns once `caller.write()` has succeeded. Cancelling it says that the client left."""
 
     async def ancestry(self, rollout: str, call: str) -> list[bytes]: ...
+
+    async def replies(self, rollout: str) -> Replies: ...
 
 
 class _Finished(web.StreamResponse):
@@ -89,7 +100,7 @@ def add_routes(
 
     async def take_in(
         kind: type[Dialect], http: _Http, rollout: str, seat: Seat
-    ) -> tuple[Dialect, ChatRequest]:
+    ) -> tuple[Dialect, ModelRequest]:
         came = arrival.current()
         with order.place(rollout, came) as place:
             text = await (
@@ -107,13 +118,15 @@ def add_routes(
 
     async def understand(
         kind: type[Dialect], text: bytes, rollout: str, seat: Seat
-    ) -> tuple[Dialect, ChatRequest]:
+    ) -> tuple[Dialect, ModelRequest]:
         earlier: list[bytes] = []
         while True:  # Twice for a request that names its parent: a parsed body is too large to wait.
             async with seat.turn():
                 dialect, chat = _parse(kind, text, earlier, Place(bookmarks, rollout))
             if chat:
                 seat.grow(len(chat.for_engine))
+                if isinstance(chat, TokenRequest):
+                    chat.link(await worker.replies(rollout))
                 return dialect, chat
             earlier = await worker.ancestry(rollout, dialect.follows or "")
             ensure(earlier, "A call that a client may have received has no row")
@@ -190,14 +203,15 @@ def add_routes(
         raise ApiError(
             404,
             "unknown_url",
-            "A rollout serves POST /v1/chat/completions, /v1/responses and /v1/messages, and GET /v1/models. "
+            "A rollout serves POST /v1/chat/completions, /v1/responses, /v1/messages, /v1/completions and "
+            "/generate, and GET /v1/models. "
             "The base URL ends in /r/ROLLOUT/v1 for OpenAI's clients, and in /r/ROLLOUT for Anthropic's.",
         )
 
     app[connection.ROUTE] = route_plainly
     for base in ("/r/{rollout:[^/]+}", "/t/{timeline}/r/{rollout:[^/]+}"):
         for path, kind in _DIALECTS.items():
-            app.router.add_post(f"{base}/v1/{path}", _handler(partial(routed_call, kind), token, kind))
+            app.router.add_post(f"{base}/{path}", _handler(partial(routed_call, kind), token, kind))
         app.router.add_post(f"{base}/v1/messages/count_tokens", _handler(count_tokens, token, Messages))
         app.router.add_get(f"{base}/v1/models", _handler(models, token))
         app.router.add_route("*", base + "/{rest:.*}", _handler(unknown, token))
@@ -205,7 +219,7 @@ def add_routes(
 
 def _parse(
     kind: type[Dialect], text: bytes, earlier: list[bytes], place: Place | None, **overrides: object
-) -> tuple[Dialect, ChatRequest | None]:
+) -> tuple[Dialect, ModelRequest | None]:
     """There is no request yet if it needs the `earlier` rows and lacks them."""
     with bad_input():
         body = kind.read(text, place) | overrides

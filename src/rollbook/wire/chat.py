@@ -55,7 +55,7 @@ class ChatRequest:
         self._instructed = instructed and read.has_first
 
         settings = {key: value for key, value in body.items() if key not in _IN_HISTORY}
-        self.fingerprint = self._history.fingerprint(_settings_spelling(settings), follows)
+        self.fingerprint = self._history.fingerprint(settings_spelling(settings), follows)
         rest, rest_for_engine = dumps_for_tokenizer(body | ASK_FOR)
         self._whole = self.for_engine = _with_messages(rest_for_engine, read.for_engine)
         if rest is not rest_for_engine or read.text is not read.for_engine:
@@ -101,7 +101,8 @@ def history_in(line: Sequence[bytes]) -> list[Json]:
         text = rows.request_of(row)
         if (size := size + len(text)) > limits.BODY_BYTES:
             raise too_large("The history behind `previous_response_id`", limits.BODY_BYTES)
-        request = loads(text)
+        if "messages" not in (request := loads(text)):
+            raise invalid("`previous_response_id` names a call of token ids, which has no messages.")
         reply = loads(rows.completion_of(row))["choices"][0]["message"]
         messages += *request["messages"], {"content": ""} | without_blanks(reply)
     return messages[1:] if request.get(INSTRUCTED) else messages
@@ -132,7 +133,7 @@ def _written_tools(text: bytes) -> Tools:
     return _tools({"tools": loads(text)})
 
 
-def _settings_spelling(settings: Json) -> bytes:
+def settings_spelling(settings: Json) -> bytes:
     """Only known fields have a blank that means nothing: an empty JSON schema, say, is a constraint."""
     kept = {key: value for key, value in settings.items() if value not in (None, _SAME_AS_ABSENT.get(key))}
     if isinstance(stop := kept.get("stop"), str):

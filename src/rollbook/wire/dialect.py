@@ -1,7 +1,8 @@
 """What a dialect is: a way to spell a Chat Completions request, and a way to spell its reply.
 
 The engine, the canonical form and the stored row know only Chat Completions, so a history may go on in
-another dialect, and a replay is rendered from the row in whichever dialect asks for it.
+another dialect, and a replay is rendered from the row in whichever dialect asks for it. The same holds among
+the dialects of token ids, which spell a text completion.
 """
 
 from abc import ABC, abstractmethod
@@ -13,7 +14,10 @@ from rollbook.wire.chat import ChatRequest
 from rollbook.wire.fields import Json, flag
 from rollbook.wire.jsontext import dumps
 from rollbook.wire.setbacks import error_in
+from rollbook.wire.token_request import TokenRequest
 from rollbook.wire.transcript import Place
+
+ModelRequest = ChatRequest | TokenRequest
 
 
 class Dialect(ABC):
@@ -33,7 +37,7 @@ class Dialect(ABC):
         self.model = body.get("model")
 
     @abstractmethod
-    def request(self, body: Json, earlier: Sequence[bytes] = (), place: Place | None = None) -> ChatRequest:
+    def request(self, body: Json, earlier: Sequence[bytes] = (), place: Place | None = None) -> ModelRequest:
         """`earlier` is the rows of `follows` and its ancestors, oldest first."""
 
     @abstractmethod

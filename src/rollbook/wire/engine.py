@@ -90,6 +90,11 @@ def asking_for_experts(body: bytes, skip: int = 0) -> bytes:
     return b"%b,%b}" % (body[:-1], fields % (skip, skip))
 
 
+def with_prompt(settings: bytes, prompt: bytes) -> bytes:
+    """A text completion's body. `settings` is the JSON of its other fields."""
+    return b"".join((settings[:-1], b',"prompt":[', memoryview(prompt)[:-1], b"]}"))
+
+
 def read_generation(text: bytes, *, chat: bool = True, experts_from: int | None = None) -> Generation:
     """Raises a `Setback`, or a 502 if the answer cannot be recorded.
 

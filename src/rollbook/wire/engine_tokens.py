@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 from rollbook.core.errors import ApiError
 from rollbook.text import utf8
-from rollbook.wire.engine import Generation, token_limit
+from rollbook.wire.engine import Generation, token_limit, with_prompt
 from rollbook.wire.fields import mapping
 from rollbook.wire.jsontext import dumps, loads
 from rollbook.wire.origins import has_media, text_of
@@ -124,7 +124,7 @@ class Conversation:
         body = {key: value for key, value in self._body.items() if key not in dropped and value is not None}
         body["max_tokens"] = self.max_tokens
         body["logprobs"] = self._body.get("top_logprobs") or 0
-        return b"".join((dumps(body | added)[:-1], b',"prompt":[', memoryview(prompt)[:-1], b"]}"))
+        return with_prompt(dumps(body | added), prompt)
 
     def as_chat(self, generation: Generation, parsed: Parsed, call: str) -> Generation:
         choice = dict(generation.completion["choices"][0])

@@ -167,8 +167,9 @@ def completion_of(row: bytes) -> bytes:
 
 
 def reply_of(row: bytes) -> bytes:
-    """JSON of the assistant message."""
-    return dumps(loads(completion_of(row))["choices"][0]["message"])
+    """JSON of the assistant message, or of a text completion's text as one."""
+    choice = loads(completion_of(row))["choices"][0]
+    return dumps(choice.get("message") or {"role": "assistant", "content": choice["text"]})
 
 
 def request_of(row: bytes) -> bytes:
@@ -235,6 +236,28 @@ def tokens_digest(generation: Generation) -> bytes:
 def tokens_digest_of(basis: bytes) -> bytes:
     """The same, for a recorded call."""
     return _open_basis(basis).prefixes[-1].digest
+
+
+def extents_in(prompt: bytes, bases: list[bytes]) -> list[tuple[int, int]]:
+    """For each of these calls, where its own prompt ends in the text `prompt`, and where its reply does.
+
+    Either is 0 unless `prompt` starts with all of the call's tokens up to there.
+    """
+    calls = [(basis[:1], _open_basis(basis).prefixes[-2:]) for basis in bases]
+    digests = {
+        version: prefix_digests(prompt, [p.size for v, two in calls if v == version for p in two], version)
+        for version in {version for version, _ in calls}
+    }
+
+    def end(version: bytes, prefix: _Prefix) -> int:
+        return prefix.size if digests[version].get(prefix.size) == prefix.digest else 0
+
+    return [(end(version, asked), end(version, whole)) for version, (asked, whole) in calls]
+
+
+def prefix_digests(prompt: bytes, sizes: list[int], version: bytes = _BASIS_VERSION) -> dict[int, bytes]:
+    """The `tokens_digest` of the start of `prompt`, for each of these sizes that it reaches."""
+    return _digests(version, prompt, [size for size in sizes if size <= len(prompt)])[1]
 
 
 def has_experts(basis: bytes) -> bool:

@@ -28,6 +28,11 @@ def echoes_in(packed: bytes) -> set[bytes]:
     return {packed[at : at + _ECHO_BYTES] for at in range(0, len(packed), _ECHO_BYTES)}
 
 
+def sizes_in(echoes: set[bytes]) -> list[int]:
+    """Among these is the `Mark.size` of each reply to token ids. A prompt does not show where one ends."""
+    return [int.from_bytes(each) for each in echoes]
+
+
 def grave_of(rollout: Rollout, dormant: set[int]) -> Grave:
     """Nobody has had a reply from the `dormant` timelines."""
     deletions, echoes = [], echoes_in(rollout.echoes)
@@ -37,6 +42,8 @@ def grave_of(rollout: Rollout, dormant: set[int]) -> Grave:
         for call in () if timeline in dormant else branch.calls.values():
             if call.mark and call.maybe_received:
                 echoes |= {echo(call.mark.chain), echo(call.id.encode())}
+                if call.mark.size:
+                    echoes.add(call.mark.size.to_bytes(_ECHO_BYTES))
     return Grave(rollout.id, tuple(deletions), b"".join(sorted(echoes)))
 
 

@@ -4,7 +4,7 @@ from rollbook.core import commands, limits
 from rollbook.core.call import DELIVERED, IN_DOUBT, Call
 from rollbook.core.commands import Answer, Row, Scope
 from rollbook.core.facts import Ended
-from rollbook.core.shard import evidence, transfer
+from rollbook.core.shard import evidence, replies, transfer
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.lookup import Page
 from rollbook.core.shard.summary import LOADING, NEVER
@@ -25,6 +25,8 @@ def answer(book: Book, query: commands.Query) -> Answer:
         return _endings(book, query)
     if isinstance(query, commands.ReadAncestry):
         return _ancestry(book, query)
+    if isinstance(query, commands.ListReplies):
+        return replies.sent(book, query.rollout)
     refusal = missing_seal(book, query.scope) if query.scope else None
     if refusal and not (refusal is commands.LOADING and isinstance(query, commands.ListRollouts)):
         return refusal

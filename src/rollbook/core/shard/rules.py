@@ -35,7 +35,6 @@ from rollbook.core.shard.repeats import Action, Repeat, find_repeat
 from rollbook.core.shard.rollout import DISPLACED, Branch
 from rollbook.core.tally import Tally
 
-_CANDIDATES_SHOWN = 8
 # Worth retrying, because a loop around the SDK starts counting afresh and its client may well be waiting.
 _OVERTAKEN = Refused(503, "overtaken", "A later retry of this request came first.")
 _LOST = Refused(503, "ledger_lost", "The ledger lost this call when hosts failed. Try again.", made_call=True)
@@ -169,7 +168,7 @@ class Decision(Entry):
 
     def _parent(self, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
         if not fingerprint.quote:
-            return Link("root")
+            return fingerprint.unresolved or Link("root")
         branch, chain = self.book.branch(rollout), fingerprint.quote.chain
         calls = branch.calls
         if fingerprint.follows:
@@ -187,7 +186,9 @@ class Decision(Entry):
             return DISCARDED_HISTORY if self.book.echoes(rollout, chain) else explain(fingerprint, branch)
         present = [call.id for call in matches if calls.get(call.id) is call]
         if len(present) > 1:
-            return Link("unresolved", reason="ambiguous", candidates=tuple(present[-_CANDIDATES_SHOWN:]))
+            return Link(
+                "unresolved", reason="ambiguous", candidates=tuple(present[-limits.CANDIDATES_SHOWN :])
+            )
         return Link("verified", present[0]) if present else DISCARDED_HISTORY
 
     def _claimed(self, rollout: str, attempt: str) -> Call | None:

@@ -112,9 +112,7 @@ def summary(call: Seen) -> str:
 
 def lineage(parent: Link) -> str:
     if parent.link != "unresolved":
-        return (
-            f"It continues {parent.id}." if parent.id else "It is a root: its request has no assistant turn."
-        )
+        return f"It continues {parent.id}." if parent.id else "It is a root: its request quotes no reply."
     if parent.reason == "ambiguous":
         return "Its parent is unresolved: several calls have the history that it quotes."
     where = (

@@ -6,7 +6,7 @@ import math
 from collections.abc import Awaitable, Callable
 
 from rollbook.core.cluster import run as barrier
-from rollbook.core.commands import CallPage, ReadAncestry
+from rollbook.core.commands import Answer, CallPage, ListReplies, ReadAncestry, Replies
 from rollbook.core.errors import ApiError
 from rollbook.core.request import CallRequest
 from rollbook.protocol import timing
@@ -133,15 +133,22 @@ class Worker:
 
     async def ancestry(self, rollout: str, call: str, *, from_parent: bool = False) -> list[bytes]:
         """The rows that hold a call's history, oldest first. Raises unless a client may go on from it."""
+        page = await self._read(ReadAncestry(rollout, call, from_parent))
+        assert isinstance(page, CallPage)
+        return [row.data for row in page.items if row.data]
+
+    async def replies(self, rollout: str) -> Replies:
+        found = await self._read(ListReplies(rollout))
+        assert isinstance(found, Replies)
+        return found
+
+    async def _read(self, query: ReadAncestry | ListReplies) -> Answer:
         ledger = (session := await self.enrolled()).ledger
-        query = ReadAncestry(rollout, call, from_parent)
         try:
-            page = await ledger.ask(ledger.shard_of(rollout), query, session.timeline)
+            return await ledger.ask(ledger.shard_of(query.rollout), query, session.timeline)
         except TimelineEnded:
             await self._require_enrolled(session)
             raise
-        assert isinstance(page, CallPage)
-        return [row.data for row in page.items if row.data]
 
     async def _require_enrolled(self, session: Session) -> None:
         """A restore does not wait for a worker that was fenced, so there a call may be a new client's."""

@@ -34,7 +34,7 @@ function story({ summary, sightings, lineage, checkpoint }) {
 
 function messages({ request, reply, parent }) {
   if (!reply) return note("No messages: they are stored along with the reply, and this timeline has none for this call.");
-  const { messages: sent, ...settings } = request;
+  const { messages: sent = [], ...settings } = request;
   const earlier = sent.slice(0, -MESSAGES_SHOWN);
   return [
     html("h3", {}, parent.link === "verified" ? "Request, after its parent's reply" : "Request"),

@@ -8,7 +8,7 @@ import { showOverview, showSilence, showVerdict } from "./overview.js";
 import { showRollout } from "./rollout.js";
 
 const POLL_MS = 1000;
-const CALL_ID = /^(chatcmpl-|resp_|msg_)[0-9a-f]{16}-/;
+const CALL_ID = /^(chatcmpl-|cmpl-|resp_|msg_)[0-9a-f]{16}-/;
 let answeredAt = null;
 let polling = false;
 

@@ -1,0 +1,37 @@
+# The parent of a prompt of token ids
+
+A chat request says where its last reply ended, so the worker hashes that much and the shard looks the hash up. A list of ids does not say. Somebody has to try
+the lengths of the rollout's earlier calls against it. The options were weighed on paper, and only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Send the prompt to the shard | 200,000 ids are 1.2 MB, on the keeper that every other rollout of the shard waits for |
+| Hash in blocks, as a prefix cache does | A reply ends inside a block, and the tail would still have to be compared |
+| The shard answers an arrival with the lengths that it wants hashed | It needs a second kind of arrival in the protocol, with its own repeats and late copies |
+| The worker guesses from its last reply | It cannot know of a twin that another worker gave, so the link could be wrong |
+| **The worker reads the rollout's digests first, and names the parent** | It costs a round to the shard, and work for each earlier call |
+
+The read needs no new rule, because a client has a reply before it asks again, so the list always has the true parent. The arrival then names that call as
+`previous_response_id` does, and repeats, restores and evidence work unchanged. The digests are those that each call's basis already had, so token ids can also continue a chat call.
+
+The longest match is not always right. With equal prompts, one reply can be the start of another, as when `max_tokens` cut it. A prompt that has the longer one has both,
+and the client may have had either. So a match counts only if every other ends inside its prompt.
+
+A grave keeps four bytes of each reply's hash, which cannot be found in a prompt without a length. It keeps the length too, as one more echo.
+
+`/generate` is translated into a text completion rather than passed on. It then works in front of vLLM, and there is one path for checks and aborts.
+
+## Cost
+
+Medians of 20 calls in ms, from one run of `benchmarks/token_ids.py`: three hosts on one machine with a load of about 15, so they are noisy. Replies echo the prompt.
+
+| Ids | Calls before it | Through rollbook | The stub alone |
+| --- | --- | --- | --- |
+| 250 | 30 | 12.9 | 2.8 |
+| 4,150 | 30 | 12.5 | 3.6 |
+| 32,150 | 30 | 21.2 | 9.5 |
+| 200,150 | 30 | 93.8 | 61.4 |
+| 5,100 | 1,000 | 35.4 | 5.3 |
+| 20,100 | 4,000 | 63.0 | 7.2 |
+
+The ids are never made into Python integers. Each earlier call adds 10 to 20 µs, which is why a rollout of over 4,096 calls gets no links.

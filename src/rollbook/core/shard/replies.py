@@ -1,0 +1,20 @@
+"""The replies that a rollout's client may have, for a worker to look for in a prompt of token ids."""
+
+from rollbook.core import limits
+from rollbook.core.commands import Replies, SentReply
+from rollbook.core.shard.lookup import Lookup
+
+
+def sent(book: Lookup, rollout: str) -> Replies:
+    known, calls = book.find(rollout), book.branch(rollout).calls
+    if len(calls) > limits.TOKEN_PARENTS:
+        return Replies([], too_many=True)
+    discarded = {call.id: call for call in book.discarded(rollout)}
+    if len(calls) + len(discarded) > 2 * limits.TOKEN_PARENTS:
+        return Replies([], too_many=True)
+    replies = [
+        SentReply(call.id, call.mark, call.basis, call.parent.link == "root", call.id in discarded)
+        for call in (calls | discarded).values()
+        if call.mark and call.maybe_received
+    ]
+    return Replies(replies, known.echoes if known else b"")

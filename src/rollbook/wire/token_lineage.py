@@ -1,0 +1,62 @@
+"""Which call a prompt of token ids continues: the one whose prompt and reply tokens it starts with.
+
+Such a prompt has no turns, so nothing in it says where a reply ended. The worker gets the digests of the
+rollout's replies from the shard, and tries each against the prompt. A client has a reply before it sends a
+request that extends it, so the list cannot lack the true parent.
+"""
+
+from typing import NamedTuple
+
+from rollbook.core import limits
+from rollbook.core.commands import Replies, SentReply
+from rollbook.core.lineage import Fingerprint, Link, Mark
+from rollbook.core.shard import graves
+from rollbook.wire import rows
+from rollbook.wire.engine import Generation
+
+
+class _Match(NamedTuple):
+    call: SentReply
+    start: int
+    end: int
+    """Where its reply lies in the prompt's text."""
+
+
+def mark(generation: Generation) -> Mark:
+    size = len(generation.prompt) + len(rows.ids_text(generation.token_ids))
+    return Mark(rows.tokens_digest(generation), b"", b"", size)
+
+
+def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
+    """Of the request with this digest. `prompt` is as in a `Generation`."""
+    if known.too_many:
+        return Fingerprint(request, None, unresolved=Link("unresolved", reason="ambiguous"))
+    found = rows.extents_in(prompt, [call.basis for call in known.calls])
+    matches = [
+        _Match(call, start, end)
+        for call, (start, end) in zip(known.calls, found, strict=True)
+        if 0 < start < end  # Nothing shows that a client has had a reply of no tokens.
+    ]
+    longest = max(matches, key=lambda match: (match.end, not match.call.discarded), default=None)
+    if buried := _buried(prompt, known.echoes, longest.end if longest else 0):
+        return Fingerprint(request, buried)
+    if not longest:
+        again = any(c.root and start == len(prompt) for c, (start, _) in zip(known.calls, found, strict=True))
+        is_root = again or all(call.discarded for call in known.calls)
+        return Fingerprint(
+            request, None, unresolved=None if is_root else Link("unresolved", reason="no_match")
+        )
+    # One that ends inside the longest one's prompt is its history. Any later one may be what the client had.
+    rivals = [match.call for match in matches if match.end > longest.start and not match.call.discarded]
+    if any(rival is not longest.call for rival in rivals):
+        ids = tuple(rival.id for rival in rivals[-limits.CANDIDATES_SHOWN :])
+        return Fingerprint(request, None, unresolved=Link("unresolved", reason="ambiguous", candidates=ids))
+    return Fingerprint(request, longest.call.mark, follows=longest.call.id)
+
+
+def _buried(prompt: bytes, echoes: bytes, beyond: int) -> Mark | None:
+    """A reply in the prompt of which the shard has kept only an echo."""
+    known = graves.echoes_in(echoes)
+    sizes = [size for size in graves.sizes_in(known) if beyond < size <= len(prompt)]
+    digests = rows.prefix_digests(prompt, sizes).values()
+    return next((Mark(digest, b"", b"") for digest in digests if graves.echo(digest) in known), None)

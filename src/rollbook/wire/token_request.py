@@ -1,0 +1,122 @@
+"""A text completion of token ids: what goes to the engine, and the row that its reply makes."""
+
+from hashlib import sha256
+
+import _rollbook_native as native
+import msgspec
+from blake3 import blake3
+
+from rollbook.core.commands import Replies
+from rollbook.core.lineage import Fingerprint, Mark
+from rollbook.wire import rows, token_lineage
+from rollbook.wire.bounds import check_shape, check_text
+from rollbook.wire.chat import settings_spelling
+from rollbook.wire.engine import ASK_FOR, NOT_THE_CLIENTS, Generation, with_prompt
+from rollbook.wire.fields import Json, flag, invalid, read_body, unsupported
+from rollbook.wire.jsontext import dumps, dumps_for_tokenizer, loads
+from rollbook.wire.setbacks import unusable
+
+_VERSION = b"rollbook token request 1"
+_NOT_FOR_ENGINE = ("prompt", "stream", "stream_options", *NOT_THE_CLIENTS)
+_UNRECORDABLE = {
+    "echo": "only the reply's text and logprobs are recorded",
+    "prompt_logprobs": "only the reply's logprobs are recorded",
+    "prompt_embeds": "a sample needs the prompt's token ids",
+    "suffix": "the model must get the very tokens of `prompt`",
+    "truncate_prompt_tokens": "the model must get the very tokens of `prompt`",
+    "use_beam_search": "its reply is not a draw from the model",
+    "messages": "those go to /v1/chat/completions",
+}
+_decode_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
+
+
+def read_token_body(text: bytes, key: str) -> Json:
+    """Like `read_body`, but the ids at `key` stay as their JSON: parsing them would cost more than a call."""
+    check_text(text)
+    try:
+        fields = _decode_fields(text)
+        ids = fields.pop(key, None)
+        body = {name: loads(bytes(memoryview(value))) for name, value in fields.items()}
+    except ValueError:
+        body = read_body(text)
+        return body | {key: dumps(body.get(key))}
+    check_shape(body)
+    return body | {key: bytes(memoryview(ids)) if ids else b"null"}
+
+
+def prompt_of(body: Json, key: str) -> bytes:
+    """The ids that `read_token_body` left at `key`, as a `Generation` has them."""
+    written: bytes = body[key].translate(None, b" \n\r\t")
+    if written.startswith((b'"', b'["')):
+        raise unsupported(f"`{key}` must be token ids, not text. Tokenise it, or use /v1/chat/completions.")
+    if written.startswith(b"[[") and b"],[" in written:
+        raise unsupported(
+            f"`{key}` must be one prompt, because a call has one reply. Send a request for each."
+        )
+    depth = 2 if written.startswith(b"[[") else 1
+    prompt = written[depth:-depth] + b","
+    try:
+        if written.startswith(b"[") and native.packed(prompt, 0):
+            return prompt
+    except ValueError:
+        pass
+    raise invalid(f"`{key}` must be a list of at least one token id, each an integer from 0 to 2^32 - 1.")
+
+
+class TokenRequest:
+    """It has the interface of a `ChatRequest`, once `link` has given it a fingerprint."""
+
+    fingerprint: Fingerprint
+
+    def __init__(self, body: Json, prompt: bytes) -> None:
+        """Raises a 400 for what cannot be recorded faithfully."""
+        body = {key: value for key, value in body.items() if key not in _NOT_FOR_ENGINE and value is not None}
+        for key, why in _UNRECORDABLE.items():
+            if body.get(key, False) is not False and body[key] != "":
+                raise unsupported(f"`{key}` is not served, because {why}.")
+        for key in "n", "best_of":
+            if body.get(key, 1) != 1:
+                raise unsupported(
+                    f"`{key}` must be 1, because a call is recorded with one reply. Send a request for each."
+                )
+        top = body.get("logprobs")
+        if not isinstance(top, int | None):
+            raise invalid("`logprobs` must be a whole number: how many of the likeliest tokens to list.")
+        self._wants_logprobs = top is not None
+        self._wants_token_ids = flag(body, "return_token_ids")
+        self.prompt = prompt
+        self._digest = sha256(_VERSION + blake3(prompt).digest() + settings_spelling(body)).digest()
+        self._settings = dumps(body)
+        asked = dumps_for_tokenizer(body | ASK_FOR | {"logprobs": int(top or 0)})[1]
+        self.for_engine = with_prompt(asked, prompt)
+
+    def link(self, known: Replies) -> None:
+        self.fingerprint = token_lineage.fingerprint(self._digest, self.prompt, known)
+
+    def forget(self) -> None:
+        del self.prompt, self.for_engine
+
+    def reply(self, call: str, generation: Generation) -> Json:
+        """The engine's answer as it is stored. The prompt's ids are left for the dialect to add."""
+        if generation.prompt != self.prompt:
+            raise unusable("its prompt token ids are not the ones that it was sent")
+        choice = dict(generation.completion["choices"][0])
+        if not isinstance(choice.get("text"), str):
+            raise unusable("it is not a text completion with one choice")
+        reply: Json = generation.completion | {"id": call, "choices": [choice]}
+        if not self._wants_logprobs:
+            choice["logprobs"] = None
+        if self._wants_token_ids:
+            choice["token_ids"] = generation.token_ids
+        if spans := generation.spans:
+            reply["metadata"] = {
+                "weight_version": spans[-1].version,
+                "weight_versions": msgspec.to_builtins(spans),
+            }
+        return reply
+
+    def mark(self, generation: Generation) -> Mark:
+        return token_lineage.mark(generation)
+
+    def row(self, reply: bytes, generation: Generation, basis: bytes | None) -> tuple[bytes, bytes]:
+        return rows.pack(self._settings, reply, generation, basis)

@@ -1,0 +1,44 @@
+"""The parent of a prompt of token ids, where a cluster would take too long to get there."""
+
+from rollbook.core import limits
+from rollbook.core.call import DELIVERED, Call, Stamp
+from rollbook.core.commands import Replies
+from rollbook.core.lineage import Link
+from rollbook.core.shard import graves, replies
+from rollbook.core.shard.rollout import Branch, Rollout
+from rollbook.wire import rows, token_lineage
+from rollbook.wire.engine import Generation
+from tests.core.story import Story
+
+
+def rollout_of(*exchanges):
+    calls = {}
+    for prompt, reply in exchanges:
+        made, id = Generation({}, rows.ids_text(prompt), reply, [-1.0] * len(reply)), f"call-{len(calls)}"
+        call = calls[id] = Call(id, "r", "w", b"", None, Link("root"), Stamp(1), None, DELIVERED)
+        call.mark, call.basis = token_lineage.mark(made), rows.pack(b"{}", b"{}", made, None)[0]
+    return Rollout("r", 0, {1: Branch(calls)})
+
+
+def fingerprint(ids, rollout):
+    book = Story().book
+    book.rollouts["r"] = rollout
+    return token_lineage.fingerprint(b"", rows.ids_text(ids), replies.sent(book, "r"))
+
+
+def test_a_discarded_reply_is_found_by_its_echo():
+    known = Replies([], graves.grave_of(rollout_of(([1, 2], [30, 4])), set()).echoes)
+    quote = token_lineage.fingerprint(b"", b"1,2,30,4,5,", known).quote
+    assert graves.echo(quote.chain) in graves.echoes_in(known.echoes)
+    assert not token_lineage.fingerprint(b"", b"1,2,31,4,5,", known).quote
+
+
+def test_a_reply_of_no_tokens_is_nobodys_parent():
+    assert fingerprint([1, 2, 3, 4], rollout_of(([1], [2]), ([1, 2, 3], []))).follows == "call-0"
+
+
+def test_a_rollout_with_too_many_calls_gets_no_link(monkeypatch):
+    monkeypatch.setattr(limits, "TOKEN_PARENTS", 2)
+    exchanges = [([1], [2]), ([1], [3]), ([1], [4])]
+    assert fingerprint([1, 2, 5], rollout_of(*exchanges[:2])).follows == "call-0"
+    assert fingerprint([1, 2, 5], rollout_of(*exchanges)).unresolved.reason == "ambiguous"
