@@ -87,6 +87,13 @@ def test_the_document_is_valid_and_so_are_real_answers(own_scene, tmp_path):
     ask(f"POST {checkpoint}/prepare", status=409, checkpoint="meanwhile")
     ask(f"POST {checkpoint}/abort")
     ask(f"POST {checkpoint}/commit", status=409)
+    ask(f"POST {checkpoint}/open", {"limit_s": 100})
+    ask(f"POST {checkpoint}/hold", {"rollouts": [agent.rollout, "absent"]})
+    ask(f"GET {checkpoint}/uncut")
+    ask("GET /v1/status")
+    ask(f"POST {checkpoint}/release", {"rollouts": [{"rollout": agent.rollout, "token": 0, "ok": False}]})
+    ask(f"POST {checkpoint}/commit", status=409)
+    ask(f"POST {checkpoint}/abort")
     ask(f"POST {checkpoint}/prepare")
     ask(f"POST {checkpoint}/commit", {"metadata": {"snapshots": ["a"]}})
     ask(f"POST {rollout}/ack", {"call": call})
@@ -94,7 +101,7 @@ def test_the_document_is_valid_and_so_are_real_answers(own_scene, tmp_path):
     ask(f"POST {rollout}/finish", {"last_call": call, "metadata": {"reward": 1}})
     ask(f"POST {rollout}/cancel", rollout=quitter.rollout)
     for request in openapi.OPERATIONS:
-        if request.startswith("GET"):
+        if request.startswith("GET") and request != f"GET {checkpoint}/uncut":
             ask(request)
     ask("GET /v1/calls", query="?include=reply,tokens,routed_experts")
     ask("GET /v1/calls/{call}", query="?checkpoint=step-1&include=messages")

@@ -21,6 +21,13 @@ from rollbook.sim.plants import PLANTS
 from rollbook.sim.run import simulate
 from tests.sim.stage import QUIET, perform
 from tests.sim.test_retention import stale_after_two_restores
+from tests.sim.test_rolling import (
+    a_commit_follows_a_release_whose_wake_up_is_lost,
+    a_lost_workers_kernel_sends_into_a_hold,
+    a_rollout_in_without_is_never_idle,
+    a_snapshot_takes_40_s,
+    an_id_that_a_restore_discarded_is_used_again_in_a_roll,
+)
 from tests.sim.test_storage_scripts import (
     an_id_with_no_call_is_remembered_for_so_many_rollouts,
     checkpoint,
@@ -44,6 +51,10 @@ class Hunt(NamedTuple):
 
 def leaning(check, **shape):
     return Hunt(check, BARE | shape)
+
+
+def rolling(check, *habits, **shape):
+    return leaning(check, habits=("rolls", *habits), **{"pause_limit_s": 5} | shape)
 
 
 def run(name, seed, *, planted):
@@ -247,6 +258,21 @@ HUNTS = {
     "seal_ignores_doubt": leaning("guessed", faults=("crash",), habits=("slow_reader",)),
     "seal_ignores_sends": leaning("exact", faults=("delays",), generate_s=0.2),
     "late_evidence": leaning("error", habits=("lost_ack", "reset", "words")),
+    "hold_keeps_nothing_back": rolling("silence"),
+    "hold_ignores_sends": rolling("silence", "slow_reader"),
+    "hold_ignores_doubt": rolling("guessed", "slow_reader", faults=("crash",)),
+    "hold_ignores_stragglers": Hunt("silence", {"clock_skew": 0}, a_lost_workers_kernel_sends_into_a_hold),
+    "late_hold_hides_a_lapse": rolling("silence", "late_snapshots", pause_limit_s=0.3),
+    "arrival_in_a_hold_released": rolling("exact"),
+    "newcomer_is_inside": rolling("rollouts"),
+    "inside_by_its_number": Hunt("exact", {}, an_id_that_a_restore_discarded_is_used_again_in_a_roll),
+    "deletion_ignores_the_roll": rolling("exact", "deletes", "words"),
+    "arrival_in_a_hold_dated_late": rolling("proof", "without", "close", generate_s=0.3),
+    "seal_ignores_released_replies": Hunt("exact", {}, a_commit_follows_a_release_whose_wake_up_is_lost),
+    "excluded_rollouts_run_on": Hunt("progress", {}, a_rollout_in_without_is_never_idle),
+    "cut_redone": rolling("exact", "without"),
+    "uncut_rollouts_committed": rolling("rollouts", "hasty_commits"),
+    "hold_never_lapses": Hunt("exception", {"pause_limit_s": 28}, a_snapshot_takes_40_s),
     "no_owed_replay": leaning("owed", habits=("restore",), generate_s=0.3),
     "restore_keeps_later_calls": leaning("error", habits=("restore",)),
     "parent_guessed": leaning("parent", habits=("equal_replies", "forks", "unmarked", "reset", "hidden")),

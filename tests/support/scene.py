@@ -198,8 +198,9 @@ class Scene:
 
     def leave_cluster_idle(self):
         """No pause, open call or doubt is left for the next test, even if this one failed."""
-        if pause := self.cluster.status()["pause"]:
-            Checkpoint(self, pause["name"]).abort()
+        status = self.cluster.status()
+        if attempt := status["pause"] or status["roll"]:
+            Checkpoint(self, attempt["name"]).abort()
         for rollout in self.rollouts:
             self.cluster.post(f"/v1/rollouts/{rollout}/cancel")
         for stage in "queued", "generating", "held", "sending":

@@ -19,6 +19,8 @@ class TreeCall(Record):
     """From this one on, the present timeline's checkpoints hold it."""
     kind: Literal["delivered", "held"] | None
     """Its kind in that one."""
+    held_by: str | None
+    """The rolling checkpoint whose hold keeps its reply back."""
 
 
 class Cut(Struct):

@@ -1,6 +1,9 @@
 """What a worker asks of a shard, and the answers. Every command is safe to repeat, delay or reorder."""
 
+from typing import Literal
+
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from rollbook.core.call import Event, Proof, Sighting, Stamp, State, Stored
 from rollbook.core.epochs import Flag
@@ -18,6 +21,10 @@ class Message(Struct, array_like=True, tag=True, gc=False):
 class Done(Message):
     credit: int = 0
     """In the answer to a row: how many bytes of rows its sender may have on their way to the shard."""
+
+
+class Withheld(Done):
+    """A rolling checkpoint holds the rollout, so a reply gets no permission yet. Any row is stored."""
 
 
 class Refused(Message):
@@ -46,6 +53,7 @@ DISCARDED_HISTORY = Refused(
     "This history continues a call that a restore discarded. Restore the agent from the same checkpoint.",
 )
 DELETED = Refused(404, "rollout_deleted", "The rollout was deleted.")
+ROLL_OVER = Refused(409, "roll_over", "This rolling checkpoint is no longer open.")
 LOADING = Refused(503, "still_loading", "The checkpoint's ended rollouts are still being loaded. Ask again.")
 
 
@@ -141,6 +149,8 @@ class Delete(Message):
 
 # Taking a checkpoint
 
+OnDoubt = Literal["refuse", "cancel", "keep"]
+
 
 class ListDoubts(Message):
     """Answered by `Doubts`."""
@@ -212,6 +222,115 @@ class PieceData(Message):
     stored: Stored | None
     """None if the shard does not have it."""
     data: bytes = b""
+
+
+# A rolling checkpoint. Once that of `epoch` is over, the answer is `ROLL_OVER`.
+
+HoldState = Literal["held", "cut", "lapsed", "ended", "outside", "sending", "in_doubt"]
+
+
+class Hold(Message):
+    """Answered by `Holds`. Those that are `sending` are held meanwhile, unless this is the last try."""
+
+    epoch: int
+    rollouts: list[str]
+    on_doubt: OnDoubt = "refuse"
+    last_try: bool = False
+
+
+class Released(Struct, array_like=True, gc=False):
+    rollout: str
+    token: int
+    ok: bool = True
+
+
+class Release(Message):
+    """Answered by `Holds`."""
+
+    epoch: int
+    rollouts: list[Released]
+
+
+class HoldOutcome(Struct, array_like=True, gc=False):
+    rollout: str
+    state: HoldState
+    token: int | None = None
+    sending: list[str] = []
+    """The calls that it waits for."""
+
+
+class Holds(Message):
+    outcomes: list[HoldOutcome]
+    straggling_s: float = 0.0
+    """As in `Doubts`."""
+
+
+class FindHold(Message):
+    """Answered by `Withheld` while the rollout is held, and otherwise by `Done`."""
+
+    rollout: str
+    attempt: str = ""
+    """The request that waits, which is woken when the hold ends."""
+    lapse: bool = False
+    """Its reply has waited long enough, so end the hold."""
+
+
+class Overrule(Message):
+    """Let the seal go on despite these doubts, which came after their rollouts' holds."""
+
+    epoch: int
+    calls: dict[str, str]
+    """The rollout of each."""
+    cancel: bool
+
+
+class Unsettled(Message):
+    """Answers a `Seal` while these (worker, attempt) pairs may still add to the checkpoint."""
+
+    attempts: list[tuple[str, str]]
+
+
+class ListUncut(Message):
+    """From the rollout with number `first` on. Answered by `UncutPage`."""
+
+    epoch: int
+    first: int = 0
+
+
+class Uncut(Struct, gc=False):
+    rollout: str
+    held: bool
+
+
+class UncutPage(Message):
+    items: list[Uncut]
+    next: int | None
+
+
+class ReadProgress(Message):
+    """Answered by `RollReport`."""
+
+    epoch: int
+    doubted: bool = False
+
+
+class Progress(Struct, frozen=True):
+    uncut: int = 0
+    held: int = 0
+    """These are among the uncut."""
+    cut: int = 0
+    ended: int = 0
+    """Before their cuts."""
+    lapses: int = 0
+    """Holds that ended with no cut."""
+
+    def __add__(self, other: "Progress") -> "Progress":
+        return Progress(*map(sum, zip(astuple(self), astuple(other), strict=True)))
+
+
+class RollReport(Message):
+    progress: Progress
+    doubted: list[str]
 
 
 # Listing calls, rollouts and endings
@@ -442,6 +561,8 @@ class Seen(Struct, array_like=True, gc=False):
     sending: bool
     trail: tuple[Sighting, ...]
     unconfirmed: Flag = ()
+    withheld: bool = False
+    """Its reply is stored, and a rolling checkpoint holds its rollout."""
 
 
 class Life(Struct, array_like=True, gc=False):
@@ -465,6 +586,7 @@ class RolloutTrace(Message):
     more: bool
 
 
+Rolling = Hold | Release | FindHold | Overrule | ListUncut | ReadProgress
 Inquiry = TraceCall | TraceRollout
 PagedQuery = ListCalls | ListRollouts | ListOutlines
 Query = (
@@ -480,10 +602,11 @@ Query = (
 )
 Page = CallPage | RolloutPage | OutlinePage
 Change = Arrive | Record | Settle | Declare | Delete | Exclude | Seal | Import | Expect | Freeze
-Command = Change | Query | Inquiry | Attach | ReadPiece
+Command = Change | Rolling | Query | Inquiry | Attach | ReadPiece
 Answer = (
     Done
     | Refused
+    | (Withheld | Holds | Unsettled | UncutPage | RollReport)
     | Generate
     | Replay
     | Wait

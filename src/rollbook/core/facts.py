@@ -363,11 +363,59 @@ class Detached(_Fact, frozen=True, tag=41):
     pieces: list[Piece]
 
 
+class RollOpened(_Fact, frozen=True, tag=50):
+    """A rolling checkpoint begins. The rollouts that are live now are inside it."""
+
+    epoch: int
+
+
+class RollEnded(_Fact, frozen=True, tag=51):
+    """Its epoch is decided, one way or the other, and every hold is over."""
+
+
+class Held(_Fact, frozen=True, tag=52):
+    """No reply of the rollout gets permission to send, until it is cut or the hold lapses."""
+
+    rollout: str
+    attempts: list[str]
+    """Its requests that are open."""
+
+
+class Lapsed(_Fact, frozen=True, tag=53):
+    """The hold ends with no cut, so a snapshot that was taken in it is of no use."""
+
+    rollout: str
+
+
+class RolloutCut(_Fact, frozen=True, tag=54):
+    """The hold ends, and the rollout goes on in the next epoch."""
+
+    rollout: str
+    number: int
+    released: list[str]
+    """The requests whose replies were held."""
+
+
+class Doubted(_Fact, frozen=True, tag=55):
+    """The roll goes on despite these calls, which a lost worker left in doubt."""
+
+    rollout: str
+    calls: list[str]
+
+
+class Dismissed(_Fact, frozen=True, tag=56):
+    """These were taken for uncut, but a restore had left them out of the timeline."""
+
+    numbers: list[int]
+
+
+RollFact = Held | Lapsed | RolloutCut | Doubted | Dismissed
 Fact = (
     (Elected | Aligned | Restored | Sealed | Imported | Stowed | Expected | Frozen)
     | (Arrived | Claimed | Recorded | Permitted | Moved | Acked | Withdrawn | Ended | Obeyed | Deleted)
     | (Began | Unconfirmed | LeftBehind | Used | Counted | Displaced | Excluded)
     | (Buried | Exhumed | Reburied)
     | (Attached | Detached)
+    | (RollOpened | RollEnded | RollFact)
     | (Relocated | Shelved | Revived | Struck | Released | Swept | Trimmed | Snapshot | Carried)
 )

@@ -15,6 +15,8 @@ URL_BYTES = 2**16
 """Room for the most rollouts that a query may name, at their longest and percent-encoded."""
 DELETIONS = 1000
 """Of the rollouts or checkpoints that one request names."""
+HOLDS = 1000
+"""Of the rollouts that one hold or release names."""
 COMMAS = 2_000_000
 BRACKETS = 750_000
 """Opening ones. Both are counted before parsing, in strings too, to bound its memory and time."""

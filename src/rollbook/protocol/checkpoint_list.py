@@ -73,8 +73,8 @@ class CheckpointList:
         gone = set(keys)
         records = {key: each for key, each in records.items() if key not in gone} | _records_in(snapshot)
         self._as_of, self._records = changes, records
-        if run.pause:
-            records = records | {key_of(run.pause.checkpoint.name): run.pause.checkpoint}
+        if run.attempt:
+            records = records | {key_of(run.attempt.name): run.attempt}
         return sorted(records.values(), key=lambda attempt: (attempt.epoch, attempt.name))
 
     async def _all(self, at_once: int) -> dict[str, Checkpoint]:

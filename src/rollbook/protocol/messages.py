@@ -297,6 +297,14 @@ class Evict(Message):
     answer: Refused
 
 
+class Wake(Message):
+    """The holds that kept these requests' replies back are over. Answered by `Alive`."""
+
+    attempts: list[str]
+    hurry: bool = False
+    """A commit waits for them, so a slow reader gets no more time than it would in a pause."""
+
+
 class Observe(Message):
     """Act on this record now, without waiting for the control store's hint. Answered by `WorkerState`."""
 
@@ -400,7 +408,7 @@ Replication = Survey | Fetch | Peek | Follow | Append
 KeeperRequest = (
     Ask | Offer | Inspect | Learn | CallBack | Listen | Enrol | Gather | Relay | Replication | Verifying
 )
-WorkerRequest = Ping | Evict | Observe | Look | Sighted | Poll | Errand
+WorkerRequest = Ping | Evict | Wake | Observe | Look | Sighted | Poll | Errand
 Request = KeeperRequest | WorkerRequest
 Reply = (
     Answer

@@ -129,3 +129,13 @@ EVIDENCE = 2.0
 DECISION = 30.0
 """How long after the release a commit may stay undecided before the workers refuse it. It is above `STORED`,
 since a commit waits for the held replies that are in line."""
+
+# Rolling checkpoints
+HOLD_SENDS = CLIENT_SILENCE + 0.5
+"""How long a hold waits for the rollout's sends to be settled. A silent client's are by then."""
+HOLD_POLL = 1.0
+"""How often a held reply asks whether its hold is over, in case the wake-up was lost."""
+HOLD_LAPSE = 28.0
+"""A reply that has been held for this long ends the hold, with no cut."""
+HELD_REPLY = 29.5
+"""If the ledger has not let it go by then, its client gets a 503."""

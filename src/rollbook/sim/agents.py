@@ -83,9 +83,9 @@ class Fleet:
     def snapshot(self) -> list[Prompt]:
         return [agent.prompt for agent in self.agents]
 
-    def freeze(self) -> Callable[[], object]:
-        """Stop every process, with its sockets open. Returns how to let them go on."""
-        loops = [agent.loop for agent in self.agents]
+    def freeze(self, rollouts: list[str] | None = None) -> Callable[[], object]:
+        """Stop every process, or these rollouts', with the sockets open. Returns how to let them go on."""
+        loops = [each.loop for each in self.agents if rollouts is None or each.prompt.rollout in rollouts]
         for loop in loops:
             loop.freeze()
 
@@ -246,7 +246,7 @@ class Fleet:
     def _tire_of_pause(self, connection: Connection) -> None:
         """Leaving while held is the case that matters most, so it gets more than its share."""
         how = self._world.random.choice(("close", "reset", "hidden", "silent"))
-        if self._cluster.store.run.pause and self._world.tends(how, 0.4):
+        if self._cluster.store.run.attempt and self._world.tends(how, 0.4):
             self._world.scheduler.after(
                 self._world.about(self._world.shape.generate_s / 2), connection.leave, how
             )

@@ -52,6 +52,8 @@ class Connection:
         self._waiting_since: float | None = None
         self._reopened: Callable[[], bool] = bool
         """Whether the worker's gate has, since the reply was ready."""
+        self._generated = 0.0
+        """When it had the reply, by its worker's clock."""
         self._closed = False
         self._gone = False
         """The worker's kernel knows that the client has closed."""
@@ -95,7 +97,7 @@ class Connection:
             exchange.taken_at = world.now
             self._note("is taken by the agent's kernel")
             self.process.call_soon(self._read)
-            if world.tends("lost_ack", 0.3 if self._cluster.store.run.pause else 0.06):
+            if world.tends("lost_ack", 0.3 if self._cluster.store.run.attempt else 0.06):
                 self._hang_up(world.random.choice(("silent", "reset")))
             elif world.tends("reads_and_resets", 0.1):
                 self._hang_up("reset")
@@ -146,6 +148,7 @@ class Connection:
             self._after(self._world.latency(), self._end, error.code)
         finally:
             self._stop_waiting()
+            self._check_hold()
 
     def _stop_waiting(self) -> None:
         if self._life and self._waiting_since is not None:
@@ -195,12 +198,26 @@ class Connection:
         await asyncio.sleep(world.about(world.shape.generate_s))
         if world.tends("model_errors", 0.05):
             raise ApiError(503, "model_failed", "The engine failed.")
+        self._note_reply()
         return Draft(made.mark, call.encode(), made.row)
 
     def recall(self, row: bytes) -> None:
         self._admit(engine.call_of(row), replay=True)
         self._world.counts["call.replayed"] += 1
         live.check_replay(self._world, self.exchange, row)
+        self._note_reply()
+
+    def _note_reply(self) -> None:
+        assert self._life
+        self.exchange.generated_at, self._generated = self._world.now, self._life.loop.time_awake()
+
+    def _check_hold(self) -> None:
+        """Called whenever the worker may be about to stop waiting for a hold."""
+        assert self._life and isinstance(self._life.program, Worker)
+        if session := self._life.program.session:
+            self.exchange.withheld |= session.gate.rolling or bool(session.gate.withheld)
+            if self.exchange.call in session.gate.withheld and not self.exchange.replay:
+                live.check_hold(self._world, self.exchange, self._life.loop.time_awake() - self._generated)
 
     def presence(self) -> Presence:
         world, exchange = self._world, self.exchange
@@ -211,9 +228,15 @@ class Connection:
         silent = world.now > exchange.silent_at or world.chance(0.01)  # Or a probe is on its way.
         assert self._life and isinstance(self._life.program, Worker)
         session = self._life.program.session
+        self._check_hold()
         if exchange.ready_at < NEVER:
             self._step("released")
-        elif not silent or (session and session.gate.closed):
+        elif (
+            not silent
+            or (session and session.gate.closed)
+            or self._cluster.store.run.rolling
+            or exchange.withheld
+        ):
             exchange.ready_at, exchange.sender = world.now, session.incarnation if session else None
             if session:
                 epoch = session.gate.epoch
@@ -226,8 +249,12 @@ class Connection:
         if self._gone:
             return False
         self._note("is written")
+        self._check_hold()
         live.check_write(world, self.exchange, self._cluster.drives.values())
-        self.exchange.written_at, self.exchange.released = world.now, self._reopened()
+        self.exchange.written_at, self.exchange.released = (
+            world.now,
+            self._reopened() or self.exchange.withheld,
+        )
         if self.stalls_s or world.tends("slow_reader", 0.05):
             self._room = 1
         self.resume(lease_s)

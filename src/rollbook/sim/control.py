@@ -105,7 +105,7 @@ class Store:
 
     def _witness_run(self, run: Run) -> None:
         world, history, old = self.world, self.world.history, self.run
-        pause = run.pause
+        pause = run.pause or run.rolling
         state = pause and f"{pause.checkpoint.name} {pause.checkpoint.state}"
         world.note(
             "control", "epoch %d, timeline %d, %s, pause %s", run.epoch, run.timeline, run.roster, state
@@ -114,7 +114,7 @@ class Store:
             if run.roster.get(worker) != number:
                 history.left_roster[Incarnation(worker, number)] = world.now
                 world.counts["worker.fenced"] += 1
-        if old.pause and run.epoch != old.epoch:
+        if old.attempt and run.epoch != old.epoch:
             history.pauses[old.epoch].ended_at = world.now
         if run.timeline != old.timeline and run.origins:
             history.bases[run.timeline] = history.pauses[run.origins[-1].base.epoch]
@@ -123,7 +123,9 @@ class Store:
         history.doubted.update(pause.checkpoint.doubted if pause else ())
         if pause and run.epoch not in history.pauses:
             name = pause.checkpoint.name
-            history.pauses[run.epoch] = Pause(name, run.timeline, pause.limit_s, world.now, run.roster)
+            history.pauses[run.epoch] = Pause(
+                name, run.timeline, pause.limit_s, world.now, run.roster, rolling=not run.pause
+            )
         self.run = run
 
 

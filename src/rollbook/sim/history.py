@@ -42,10 +42,13 @@ class Exchange:
     admitted_by: Incarnation | None = None
     call: str = ""
     replay: bool = False
+    generated_at: float = NEVER
     ready_at: float = NEVER
     """When the worker had the reply, and went on to hold or send it."""
     sender: Incarnation | None = None
     written_at: float = NEVER
+    withheld: bool = False
+    """A rolling checkpoint may have kept its reply back."""
     released: bool = False
     """Its worker reopened between those two times. It hears of a pause's end later than the control store."""
     taken_at: float = NEVER
@@ -115,8 +118,23 @@ class Word:
 
 
 @dataclass(slots=True)
+class Hold:
+    """Of one rollout, as the trainer saw it."""
+
+    token: int
+    held_at: float
+    release_asked_at: float = NEVER
+    released_at: float = NEVER
+    waiting: set[str] = field(default_factory=set)
+    """The calls whose replies were surely waiting when the release was asked for."""
+
+
+@dataclass(slots=True)
 class Pause:
-    """One attempt at a checkpoint. Its start, end and roster are as the control store recorded them."""
+    """One attempt at a checkpoint. Its start, end and roster are as the control store recorded them.
+
+    A rolling one counts as prepared once `open` has answered.
+    """
 
     name: str
     timeline: int
@@ -140,6 +158,17 @@ class Pause:
     samples: dict[str, Yield] = field(default_factory=dict)
     without: list[str] = field(default_factory=list)
     """The rollouts whose snapshots failed."""
+    rolling: bool = False
+    first_holds: dict[str, float] = field(default_factory=dict)
+    """When a hold of each rollout was first asked for. A late copy of that may be the one that counts."""
+    holds: dict[str, list[Hold]] = field(default_factory=dict)
+    cuts: dict[str, Hold] = field(default_factory=dict)
+
+    def closed_at(self, rollout: str) -> float:
+        """A call that came later is not in it."""
+        if not self.rolling:
+            return self.prepared_at
+        return self.cuts[rollout].held_at if rollout in self.cuts else self.ended_at
 
 
 class Start(NamedTuple):

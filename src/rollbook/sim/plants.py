@@ -15,15 +15,17 @@ from typing import Any, NamedTuple
 from rollbook.archive.archivist import Archivist
 from rollbook.core.cluster import retention, run
 from rollbook.core.saved import SavedCall
-from rollbook.core.shard import evidence, queries, repeats, takeover, transfer, upkeep
+from rollbook.core.shard import evidence, queries, repeats, rolling, takeover, transfer, upkeep
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.lookup import Lookup
+from rollbook.core.shard.roll import Roll
 from rollbook.core.shard.rollout import Branch
 from rollbook.core.shard.rules import Decision
 from rollbook.core.shard.shelf import Shelf
 from rollbook.core.worker import samples
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol.control.coordinator import Coordinator
+from rollbook.protocol.control.rolling import Roller
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.keepers import membership
 from rollbook.protocol.keepers.janitor import Janitor
@@ -33,6 +35,7 @@ from rollbook.protocol.keepers.quorum import Quorum
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.workers import tries
 from rollbook.protocol.workers.attempt import Attempt
+from rollbook.protocol.workers.hold import Hold
 from rollbook.protocol.workers.session import Session
 from rollbook.protocol.workers.worker import Worker
 
@@ -120,6 +123,40 @@ PLANTS = {
     ),
     "seal_ignores_sends": Plant(queries.undecided, "call.state is not DELIVERED and", "False and"),
     "late_evidence": Plant(Book.apply, "max(shard.open_epoch, fact.epoch + 1)", "shard.open_epoch"),
+    # Rolling checkpoints
+    "hold_keeps_nothing_back": Plant(Decision._record, "in roll.holds:", "in ():"),
+    "hold_ignores_sends": Plant(rolling._sending, "if call.sending", "if False"),
+    "hold_ignores_doubt": Plant(
+        rolling._hold,
+        "if call.lost_with_worker",
+        "if False",
+        Plant(rolling.obstacle, "if doubts", "if False"),
+    ),
+    "hold_ignores_stragglers": Plant(Roller.hold, "now() + answer.straggling_s", "0"),
+    "late_hold_hides_a_lapse": Plant(rolling._is_current, " and hold.token == release.token", ""),
+    "arrival_in_a_hold_released": Plant(rolling._ready, "in roll.holds[id].attempts", "in branch.calls"),
+    "newcomer_is_inside": Plant(
+        rolling.epoch_of, "_is_uncut(book, roll, rollout)", "rollout not in roll.cuts"
+    ),
+    "inside_by_its_number": Plant(rolling._is_inside, "0 < branch.begun_in <= roll.epoch and ", ""),
+    "deletion_ignores_the_roll": Plant(rolling.epoch_of_deletion, "roll.epoch + 1", "roll.epoch"),
+    "arrival_in_a_hold_dated_late": Plant(
+        rolling.epoch_of_arrival, "roll, rollout)", "roll, rollout) + book.is_held(rollout)"
+    ),
+    "seal_ignores_released_replies": Plant(
+        rolling._may_yet_count, "call.claim.attempt in roll.released", "False"
+    ),
+    "excluded_rollouts_run_on": Plant(
+        Roll.follow,
+        "if fact.epoch == self.epoch",
+        "if False",
+        Plant(rolling.obstacle, "if roll.uncut", "if False"),
+    ),
+    "cut_redone": Plant(rolling._hold, "roll, id):", "roll, id) and id not in roll.cuts:"),
+    "uncut_rollouts_committed": Plant(
+        Roller._conclude, "if uncut:", "if False:", Plant(rolling.obstacle, "if roll.uncut", "if False")
+    ),
+    "hold_never_lapses": Plant(Hold.lifted, "self._left_s < _TIMER_ERROR_S", "False"),
     # Restores and lineage
     "no_owed_replay": Plant(
         repeats.find_repeat, "if call.listed and", "if call.listed and call.state is not OWED and"
@@ -177,7 +214,7 @@ PLANTS = {
     "no_sweep": Plant(Janitor._sweep, "upkeep.suspect(book, card)", "False"),
     "pin_ignored": Plant(upkeep._pin, "if first < end and", "if False and"),
     "freed_during_the_pause": Plant(upkeep.shelve, "_settled_in(book, rollout) <= decided", "True"),
-    "deletion_ignores_the_pause": Plant(Decision._delete, "max(command.epoch,", "max(0,"),
+    "deletion_ignores_the_pause": Plant(Decision._delete, "max(asked,", "max(0,"),
     "struck_in_the_pause": Plant(Decision._delete, "epoch <= command.decided and ", ""),
     "card_deletions_ignored": Plant(Lookup.unpack, "in card.deletions", "in ()"),
     "deletion_does_nothing": Plant(Decision._delete, "self.add(facts.Deleted(command.rollout, epoch))", "0"),

@@ -8,8 +8,8 @@ from functools import partial
 from typing import Any, Generic, TypeVar
 
 from rollbook.core.cluster.retention import Outcome, Target
-from rollbook.core.cluster.run import Checkpoint, OnDoubt
-from rollbook.core.commands import Declare, ListDoubts, Row
+from rollbook.core.cluster.run import Checkpoint
+from rollbook.core.commands import Declare, ListDoubts, OnDoubt, Row
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control import records, restoring
 from rollbook.protocol.control.coordinator import Coordinator, NotReached

@@ -31,6 +31,7 @@ BAD_HABITS = (
     *("silent", "stalls", "lost_packets", "lost_ack", "model_errors"),
     *("walk_away", "rival", "lost_answers", "cancel_doubts", "keep_doubts"),
 )
+ROLLING_HABITS = ("late_snapshots", "hasty_commits")
 
 
 @dataclass(frozen=True)
@@ -113,8 +114,13 @@ class Shape:
             purges=random.random() < 0.4,
         )
         shape = shape._with_changing_hosts(Random(duration_s))._with_upkeep(Random(duration_s + 1))
+        shape = shape._with_rolls(Random(duration_s + 5))
         several = shape.shards > 1 and Random(duration_s + 0.5).random() < 0.3
         return replace(shape, keepers=3) if several else shape
+
+    def _with_rolls(self, random: Random) -> "Shape":
+        habits = ("rolls", *(name for name in ROLLING_HABITS if random.random() < 0.5))
+        return replace(self, habits=self.habits + habits) if random.random() < 0.35 else self
 
     def _with_upkeep(self, random: Random) -> "Shape":
         if not self.churns or self.weather == "disaster":

@@ -34,7 +34,7 @@ class Story:
         self._requests = Requests(world, self._cluster)
         self._archives = Archives(world, self._cluster, self._requests, self._fleet)
         self._inspector = Inspector(world, self._cluster, self._requests)
-        self._trainer = Trainer(world, self._requests, self._fleet, self._archives)
+        self._trainer = Trainer(world, self._cluster, self._requests, self._fleet, self._archives)
         self._goal = ""
         self._deadline: Timer | None = None
 

@@ -6,18 +6,24 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
-from rollbook.core.cluster.run import Checkpoint, OnDoubt
+from rollbook.core.cluster.run import Checkpoint
+from rollbook.core.commands import OnDoubt
 from rollbook.sim.agents import Fleet
 from rollbook.sim.archives import Archives
-from rollbook.sim.history import Prompt, Start
+from rollbook.sim.cluster import Cluster
+from rollbook.sim.history import Pause, Prompt, Start
 from rollbook.sim.requests import Gone, Requests
 from rollbook.sim.retention import Housekeeper
+from rollbook.sim.rolls import Roll, RollRequests
 from rollbook.sim.world import World
 
 
 class Trainer:
-    def __init__(self, world: World, requests: Requests, fleet: Fleet, archives: Archives) -> None:
+    def __init__(
+        self, world: World, cluster: Cluster, requests: Requests, fleet: Fleet, archives: Archives
+    ) -> None:
         self._world = world
+        self._cluster = cluster
         self._requests = requests
         self._fleet = fleet
         self._archives = archives
@@ -89,6 +95,8 @@ class Trainer:
 
     async def checkpoint(self) -> Checkpoint:
         world = self._world
+        if "rolls" in world.shape.habits and world.chance(0.7):
+            return await self._checkpoint(rolling=True)
         if not world.tends("freezes", 0.6):
             return await self._checkpoint()
         thaw = self._fleet.freeze()
@@ -97,21 +105,27 @@ class Trainer:
         thaw()
         return checkpoint
 
-    async def _checkpoint(self) -> Checkpoint:
+    async def _checkpoint(self, *, rolling: bool = False) -> Checkpoint:
         while True:
             with suppress(Gone):  # A deletion took the attempt's record before its answer was repeated.
-                return await self._attempt()
+                if checkpoint := await self._attempt(rolling=rolling):
+                    return checkpoint
 
-    async def _attempt(self) -> Checkpoint:
+    async def _attempt(self, *, rolling: bool) -> Checkpoint | None:
         world, requests, limit_s = self._world, self._requests, self._world.shape.pause_limit_s
         self._round += 1
         name = f"c{self._round}"
         on_doubt: OnDoubt = "cancel" if world.tends("cancel_doubts", 0.6) else "refuse"
         on_doubt = "keep" if world.tends("keep_doubts", 0.6) else on_doubt
-        drain_s = world.random.uniform(0, 0.3) if world.tends("drain", 0.3) else 0
-        checkpoint = await requests.prepare(name, drain_s, limit_s, on_doubt)
-        if checkpoint.state == "prepared":
-            checkpoint = await self._use_pause(checkpoint)
+        if rolling:
+            roll = RollRequests(world, self._cluster, requests, name, on_doubt)
+            if not (checkpoint := await Roll(world, requests, self._fleet, roll).run()):
+                return None
+        else:
+            drain_s = world.random.uniform(0, 0.3) if world.tends("drain", 0.3) else 0
+            checkpoint = await requests.prepare(name, drain_s, limit_s, on_doubt)
+            if checkpoint.state == "prepared":
+                checkpoint = await self._use_pause(checkpoint)
         world.counts[
             f"checkpoint.{checkpoint.state}" + (f".{checkpoint.reason}" if checkpoint.reason else "")
         ] += 1
@@ -187,9 +201,12 @@ class Trainer:
                 fleet.reuse(rollout)
         for prompt in stale:  # A sandbox that was not put back continues a call that may be gone.
             made = world.history.calls.get(prompt.parent or "")
-            later = made and made.exchange.admitted_at > base.prepared_at
+            later = made and made.exchange.admitted_at > base.closed_at(prompt.rollout)
             if later and "equal_replies" not in world.habits and world.chance(0.2):
                 fleet.intrude(prompt)
+        world.counts["roll.restored"] += base.rolling
+        if "rolls" in world.habits:
+            self._start_again(base, [each.rollout for each in stale])
         for word in world.history.deletions[-3:]:
             if world.chance(0.5):
                 fleet.reuse(word.rollout)
@@ -197,6 +214,18 @@ class Trainer:
             if world.chance(0.3):  # Its rollout may be among those that are still to be loaded.
                 fleet.reuse(word.rollout)
         fleet.fill()
+
+    def _start_again(self, base: Pause, rollouts: list[str]) -> None:
+        """Those that the checkpoint lacks get their old ids, perhaps only once the next roll is open."""
+        world, timeline = self._world, self._fleet.timeline
+
+        def start(rollout: str) -> None:
+            if self._busy and self._requests.timeline == timeline:
+                self._fleet.reuse(rollout)
+
+        for rollout in rollouts:
+            if rollout not in base.cuts and rollout not in (base.rollouts or ()) and world.chance(0.4):
+                world.scheduler.after(world.about(world.shape.duration_s / 12), start, rollout)
 
     def _send_late_words(self, prompts: list[Prompt]) -> None:
         """What a trainer sent as it died comes after the restore."""

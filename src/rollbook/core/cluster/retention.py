@@ -34,7 +34,7 @@ def judge(run: Run, stored: Checkpoint | None, target: Target, *, must_be_saved:
     if target.epoch not in (None, epoch):
         why = f"The name {name} now belongs to the attempt of epoch {epoch}, not {target.epoch}."
         return Outcome(name, "kept", "other_attempt", why)
-    if latest and _is_open(latest):
+    if latest and latest.is_open:
         why = f"Checkpoint {name} is {latest.state}. Commit or abort it first."
         return Outcome(name, "kept", "checkpoint_open", why)
     if run.base_is_loading and run.loading.get(name) == run.origins[-1].base:
@@ -92,11 +92,7 @@ def surplus(attempts: list[Checkpoint], keep_last: int, prefix: str) -> list[Che
     """Of the attempts with that prefix, oldest first, all before the last `keep_last` that committed."""
     chosen = [each for each in attempts if each.name.startswith(prefix)]
     kept = [each for each in chosen if each.state == "committed"][-keep_last:]
-    return [each for each in chosen if kept and each.epoch < kept[0].epoch and not _is_open(each)]
-
-
-def _is_open(attempt: Checkpoint) -> bool:
-    return attempt.state in ("preparing", "prepared")
+    return [each for each in chosen if kept and each.epoch < kept[0].epoch and not each.is_open]
 
 
 def restore_point(run: Run, attempts: list[Checkpoint]) -> Checkpoint | None:

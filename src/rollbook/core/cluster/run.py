@@ -11,18 +11,27 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from rollbook.core.call import Incarnation
-from rollbook.core.commands import LOADING, Cut, Scope
+from rollbook.core.commands import LOADING, Cut, OnDoubt, Progress, Scope
 from rollbook.core.errors import ApiError
 
-OnDoubt = Literal["refuse", "cancel", "keep"]
 Reason = Literal[
-    "worker_unreachable", "in_doubt", "pause_limit", "busy", "ledger_unavailable", "restored", "still_loading"
+    "worker_unreachable",
+    "in_doubt",
+    "pause_limit",
+    "busy",
+    "ledger_unavailable",
+    "restored",
+    "still_loading",
+    "roll_limit",
+    "uncut",
 ]
 
 Site = tuple[str, int]
 """A host's address, and its first port."""
 
 MAX_PAUSE_S = 28.0
+ROLL_S = 600.0
+MAX_ROLL_S = 86400.0
 _ORIGINS_KEPT = 16
 REQUESTS_KEPT = 16
 
@@ -34,7 +43,10 @@ _ADVICE: dict[Reason, str] = {
     "ledger_unavailable": "See `rollbook status`, bring hosts back, and prepare again.",
     "still_loading": "`rollbook checkpoint show` says how far that has got. Prepare again once it is done.",
     "restored": "Prepare again in the new timeline.",
+    "roll_limit": "Discard these snapshots, and open it again with a longer `limit_s`.",
+    "uncut": "It is still open. Hold and release them, or name them in `without`, and commit again.",
 }
+_ROLL_DOUBT_ADVICE = "Open it again, and commit with on_doubt=keep to go on despite such calls."
 _DRAIN_ADVICE = "It was still preparing, and `drain_s` counts toward the limit. Prepare again with less."
 
 
@@ -79,7 +91,7 @@ class Checkpoint(Struct, frozen=True):
     """One attempt at a checkpoint. No two attempts that close the gate have the same epoch."""
 
     name: str
-    state: Literal["preparing", "prepared", "committed", "refused", "aborted"]
+    state: Literal["preparing", "prepared", "rolling", "committed", "refused", "aborted"]
     epoch: int
     timeline: int
     reason: Reason | None = None
@@ -91,7 +103,7 @@ class Checkpoint(Struct, frozen=True):
     attached: Attachment | None = None
     cuts: tuple[Cut, ...] = ()
     weight_version: str | None = None
-    """The run's at the commit, so one set during the pause counts."""
+    """The run's at the commit, so one set during the pause counts. For a rolling one, the run's at `open`."""
     request_id: str | None = None
     """That of the `prepare` that began it."""
     loaded_from: str | None = None
@@ -103,6 +115,15 @@ class Checkpoint(Struct, frozen=True):
     """It can be restored meanwhile, but has no `cuts` yet."""
     format: Literal[1, 2] = 2
     """Format 1 had nothing attached."""
+    rolling: bool = False
+    progress: Progress | None = None
+    """Of a rolling one, at its commit. Until then only the shards know."""
+    newest_weight_version: str | None = None
+    """Of a rolling one: the run's at the commit."""
+
+    @property
+    def is_open(self) -> bool:
+        return self.state in ("preparing", "prepared", "rolling")
 
     @property
     def scope(self) -> Scope:
@@ -118,6 +139,7 @@ class Checkpoint(Struct, frozen=True):
 
     def refused(self, reason: Reason, what: str) -> "Checkpoint":
         advice = _DRAIN_ADVICE if (reason, self.state) == ("pause_limit", "preparing") else _ADVICE[reason]
+        advice = _ROLL_DOUBT_ADVICE if self.rolling and reason == "in_doubt" else advice
         return replace(self, state="refused", reason=reason, detail=f"{what} {advice}")
 
     def doubting(self, rollouts: list[str]) -> "Checkpoint":
@@ -128,6 +150,13 @@ class Pause(Struct, frozen=True):
     checkpoint: Checkpoint
     limit_s: float
     on_doubt: OnDoubt
+
+
+class Rolling(Struct, frozen=True):
+    """Unlike a pause it closes no gate, and the loss of a worker does not end it."""
+
+    checkpoint: Checkpoint
+    limit_s: float
 
 
 class Origin(Struct, frozen=True):
@@ -189,6 +218,8 @@ class Run(Struct, frozen=True):
     """The serial of the last change that dropped a worker which had not asked to leave."""
     format: Literal[1, 2] = 2
     """It stays 1 while any checkpoint's record may still hold bulky metadata."""
+    rolling: Rolling | None = None
+    """Never together with `pause`."""
 
     def enrols(self, incarnation: Incarnation) -> bool:
         return self.roster.get(incarnation.worker) == incarnation.number
@@ -208,6 +239,15 @@ class Run(Struct, frozen=True):
     def pause_in(self, epoch: int) -> Pause | None:
         return self.pause if self.epoch == epoch else None
 
+    @property
+    def attempt(self) -> Checkpoint | None:
+        """The one under way, of either kind."""
+        under_way = self.pause or self.rolling
+        return under_way.checkpoint if under_way else None
+
+    def attempt_in(self, epoch: int) -> Checkpoint | None:
+        return self.attempt if self.epoch == epoch else None
+
 
 class Change(NamedTuple):
     """What one compare-and-set writes. The store gives the run its next serial."""
@@ -219,7 +259,7 @@ class Change(NamedTuple):
 
 
 def latest_attempt(run: Run, stored: Checkpoint | None, name: str) -> Checkpoint | None:
-    return run.pause.checkpoint if run.pause and run.pause.checkpoint.name == name else stored
+    return run.attempt if run.attempt and run.attempt.name == name else stored
 
 
 def committed(checkpoint: Checkpoint) -> Checkpoint:
@@ -234,8 +274,8 @@ def whole(checkpoint: Checkpoint) -> Checkpoint:
     return checkpoint
 
 
-def begin(run: Run, stored: Checkpoint | None, pause: Pause) -> Change | None:
-    """Close the gate for `pause`, or note that its checkpoint was refused beforehand."""
+def begin(run: Run, stored: Checkpoint | None, pause: Pause | Rolling) -> Change | None:
+    """Close the gate for `pause` or open a roll, or note that its checkpoint was refused beforehand."""
     attempt = replace(pause.checkpoint, epoch=run.epoch, timeline=run.timeline)
     latest = latest_attempt(run, stored, attempt.name)
     if latest and latest.state not in ("refused", "aborted"):
@@ -245,8 +285,7 @@ def begin(run: Run, stored: Checkpoint | None, pause: Pause) -> Change | None:
     outdated = pause.checkpoint.timeline != run.timeline  # What it found was in a timeline that has ended.
     if outdated:
         attempt = replace(attempt, doubted=())
-    if run.pause:
-        other = run.pause.checkpoint
+    if other := run.attempt:
         return Change(None, attempt.refused("busy", f"Checkpoint {other.name} is {other.state}."))
     if run.base_is_loading:
         what = f"The ended rollouts of {run.origins[-1].name} are still being loaded."
@@ -255,11 +294,16 @@ def begin(run: Run, stored: Checkpoint | None, pause: Pause) -> Change | None:
         if outdated:
             attempt = attempt.refused("restored", "The run was restored meanwhile.")
         return _end_epoch(run, attempt)
+    if isinstance(pause, Rolling):
+        attempt = replace(attempt, weight_version=run.weight_version)
+        return Change(replace(run, rolling=replace(pause, checkpoint=attempt)))
     return Change(replace(run, pause=replace(pause, checkpoint=attempt)))
 
 
 def advance(run: Run, outcome: Checkpoint) -> Change | None:
     """Move the attempt under way to the state of `outcome`, unless something else has ended it."""
+    if run.rolling and run.epoch == outcome.epoch:
+        return _end_epoch(run, replace(outcome, newest_weight_version=run.weight_version))
     pause = run.pause_in(outcome.epoch)
     if not pause:
         return None
@@ -282,6 +326,9 @@ def doubt(run: Run, epoch: int, rollouts: list[str]) -> Change | None:
 
 
 def expire(run: Run, epoch: int, worker: str) -> Change | None:
+    if run.rolling and run.epoch == epoch:
+        what = f"It was not committed within {run.rolling.limit_s:g} s."
+        return _end_epoch(run, run.rolling.checkpoint.refused("roll_limit", what))
     pause = run.pause_in(epoch)
     if not pause:
         return None
@@ -336,11 +383,11 @@ def restore(run: Run, checkpoint: Checkpoint) -> Change:
     taken_in = checkpoint.timeline if checkpoint.loaded_from == run.cluster else 0
     origin = Origin(timeline, epoch, checkpoint.name, checkpoint.scope, run.timeline, taken_in)
     origins = (*run.origins, origin)[-_ORIGINS_KEPT:]
-    what = f"Checkpoint {checkpoint.name} was restored during the pause."
+    what = f"Checkpoint {checkpoint.name} was restored during the {'roll' if run.rolling else 'pause'}."
     run = replace(run, weight_version=checkpoint.weight_version)
     return Change(
-        replace(run, timeline=timeline, epoch=epoch, origins=origins, pause=None),
-        run.pause.checkpoint.refused("restored", what) if run.pause else None,
+        replace(run, timeline=timeline, epoch=epoch, origins=origins, pause=None, rolling=None),
+        run.attempt.refused("restored", what) if run.attempt else None,
     )
 
 
@@ -352,4 +399,4 @@ def set_weights(run: Run, version: str, request_id: str | None) -> Change | None
 
 
 def _end_epoch(run: Run, outcome: Checkpoint) -> Change:
-    return Change(replace(run, epoch=run.epoch + 1, pause=None), outcome)
+    return Change(replace(run, epoch=run.epoch + 1, pause=None, rolling=None), outcome)

@@ -23,6 +23,7 @@ from rollbook.core.errors import ensure
 from rollbook.core.saved import totals
 from rollbook.core.shard import graves, summary, upgrade
 from rollbook.core.shard.lookup import Lookup
+from rollbook.core.shard.roll import Roll
 from rollbook.core.shard.rollout import DISPLACED, Branch, Packed, Rollout, from_record
 from rollbook.core.shard.shelf import Shelf
 from rollbook.core.shard.summary import LOADING, NEVER, Block, Summary, Timeline
@@ -75,6 +76,10 @@ class Book(Lookup):
         """It began at a snapshot whose rollouts have not all come, so it can fold and do nothing else."""
         return not self.uncarried.keys() <= self.rollouts.keys()
 
+    def is_held(self, rollout: str) -> bool:
+        """By a rolling checkpoint."""
+        return self.summary.roll is not None and rollout in self.summary.roll.holds
+
     def needed_by(self, fact: facts.Fact) -> list[str]:
         """The rollouts in memory that `apply` looks at for this fact."""
         match fact:
@@ -97,7 +102,8 @@ class Book(Lookup):
             case facts.Aligned():
                 shard.serial = fact.serial
             case facts.Sealed():
-                self.present.seal(fact.epoch, position)
+                rolled = shard.roll if shard.roll and shard.roll.epoch == fact.epoch else None
+                self.present.seal(fact.epoch, position, rolled.outside if rolled else ())
                 self.present.bare_until = self.present.bare_until if fact.lists_begun else fact.epoch
                 shard.open_epoch = max(shard.open_epoch, fact.epoch + 1)
             case facts.Restored():
@@ -149,6 +155,12 @@ class Book(Lookup):
                 del self.uncarried[fact.rollout]
                 if fact.rollout not in self.rollouts:
                     self._resume_rollout(from_record(fact.record))
+            case facts.RollOpened():
+                shard.roll = Roll(fact.epoch, self.present.unended_in(fact.epoch))
+            case facts.RollEnded():
+                shard.roll = None
+            case _ if shard.roll and isinstance(fact, facts.RollFact):
+                shard.roll.apply(fact, position)
 
     def _restore(self, fact: facts.Restored) -> None:
         shard = self.summary
@@ -186,6 +198,8 @@ class Book(Lookup):
             for timeline in shard.timelines.values():
                 timeline.unended.pop(fact.number, None)
                 timeline.cancelled.pop(fact.number, None)
+            if shard.roll:
+                shard.roll.uncut.discard(fact.number)
             self._block(fact.number).rollouts -= 1
             if not self._block(fact.number).rollouts:
                 del shard.blocks[fact.number // summary.BLOCK_ROLLOUTS]
@@ -346,6 +360,8 @@ class Book(Lookup):
                     self.present.add(Stamp(fact.epoch), -Tally.of(call.id, call.parent, held=False))
                 branch.deleted_in = fact.epoch
         rollout.resting = branch.ended is not None
+        if shard.roll:
+            shard.roll.follow(fact, rollout.number)
 
     def _note_evidence(self, rollout: Rollout, branch: Branch, fact: facts.RolloutFact) -> None:
         match fact:

@@ -27,7 +27,7 @@ from rollbook.core.call import (
 from rollbook.core.cluster.run import Run
 from rollbook.core.commands import ABANDONED, DISCARDED_HISTORY, Answer, Done, Refused
 from rollbook.core.lineage import Fingerprint, Link, best_matches
-from rollbook.core.shard import evidence, pieces, queries, tracing, transfer, upkeep
+from rollbook.core.shard import evidence, pieces, queries, rolling, tracing, transfer, upkeep
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.divergence import explain, explainable
 from rollbook.core.shard.entry import Entry
@@ -58,6 +58,7 @@ class Decision(Entry):
         if run.serial <= self.book.summary.serial:
             return
         self.add(facts.Aligned(run.serial))
+        rolling.leave_old_roll(self, run)
         if run.timeline > self.book.summary.timeline:
             origin = run.origins[-1]
             base = origin.base.timeline, origin.base.epoch
@@ -66,6 +67,7 @@ class Decision(Entry):
             if call.claim and not run.enrols(call.claim.holder):
                 self._witness = call.claim.holder.worker
                 self._end_claim(call, UNKNOWN if call.sending else UNSENT, WORKER_LOST)
+        rolling.join_new_roll(self, run)
 
     def answer(self, command: commands.Command, sender: Incarnation) -> Answer:
         """Raises `Wanted`, if it does, before changing anything."""
@@ -99,6 +101,8 @@ class Decision(Entry):
                 return tracing.trace_call(self.book, command)
             case commands.TraceRollout():
                 return tracing.trace_rollout(self.book, command)
+            case _ if isinstance(command, commands.Rolling):
+                return rolling.answer(self, command, self._cancel)
             case _:
                 return queries.answer(self.book, command)
 
@@ -115,7 +119,9 @@ class Decision(Entry):
 
         replaces = None
         index, equal = branch.indexed(), branch.equal_to(request)
-        epoch = max(command.epoch, self.book.summary.open_epoch)
+        roll = self.book.summary.roll
+        arrived_in = rolling.epoch_of_arrival(self.book, roll, request.rollout) if roll else command.epoch
+        epoch = max(arrived_in, self.book.summary.open_epoch)
         repeat = find_repeat(request, parent, equal)
         if index and (refusal := _over_limit(branch, index.open_calls, repeat)):
             return refusal
@@ -152,7 +158,7 @@ class Decision(Entry):
                 request.rollout,
                 attempt,
                 sender,
-                command.epoch,
+                arrived_in,
                 fingerprint.request,
                 request.key,
                 parent,
@@ -235,8 +241,12 @@ class Decision(Entry):
         if not call.stored:  # `rollbook recover` lost the row.
             self._end_claim(call, UNSENT, "ledger_lost")
             return _LOST
-        if command.stamp and not call.sending:
-            self.add(facts.Permitted(call.rollout, call.id, command.stamp))
+        if (stamp := command.stamp) and not call.sending:
+            if roll := self.book.summary.roll:
+                if call.rollout in roll.holds:
+                    return commands.Withheld()
+                stamp = rolling.stamp_of(self.book, roll, call.rollout, command.attempt)
+            self.add(facts.Permitted(call.rollout, call.id, stamp))
         return Done()
 
     def _settle(self, command: commands.Settle) -> Answer:
@@ -254,7 +264,8 @@ class Decision(Entry):
     def _declare(self, command: commands.Declare) -> Answer:
         book, rollout = self.book, command.rollout
         branch = book.branch(rollout)
-        epoch = max(command.epoch, book.summary.open_epoch)
+        roll = book.summary.roll
+        epoch = max(rolling.epoch_of(book, roll, rollout) if roll else command.epoch, book.summary.open_epoch)
         if (known := book.find(rollout)) and command.request_id in known.obeyed:
             return self._declared(rollout)
         if command.ending == "finished" and branch.ended and branch.ended.ending == "cancelled":
@@ -286,6 +297,9 @@ class Decision(Entry):
             self.add(facts.Obeyed(rollout, command.request_id))
         return self._declared(rollout)
 
+    def _cancel(self, rollout: str) -> Answer:
+        return self._declare(commands.Declare(rollout, 0, ending="cancelled"))
+
     def _declared(self, rollout: str) -> Answer:
         ended = self.book.branch(rollout).ended
         return commands.Declared(ended.ending if ended else "live")
@@ -300,7 +314,8 @@ class Decision(Entry):
         if branch.ended and not branch.deleted_in:
             # No checkpoint may hold a part of it, or owe one of its replies, and yet count it as deleted.
             stamps = [call.stamp.epoch + call.stamp.held for call in branch.calls.values()]
-            epoch = max(command.epoch, self.book.summary.open_epoch, branch.ended.epoch, *stamps)
+            asked = rolling.epoch_of_deletion(roll) if (roll := self.book.summary.roll) else command.epoch
+            epoch = max(asked, self.book.summary.open_epoch, branch.ended.epoch, *stamps)
             if epoch <= command.decided and self.book.card(command.rollout):
                 upkeep.strike(self, command.rollout, epoch)
             else:
@@ -327,7 +342,10 @@ class Decision(Entry):
         if epoch not in timeline.seals:
             if epoch < self.book.summary.open_epoch:
                 return commands.Doubts({}, Tally())  # That attempt is long over, and its rows may have gone.
-            if doubts := queries.undecided(self.book, command):
+            if (roll := self.book.summary.roll) and roll.epoch == epoch:
+                if obstacle := rolling.obstacle(self.book, roll):
+                    return obstacle
+            elif doubts := queries.undecided(self.book, command):
                 return commands.Doubts(doubts, timeline.tally(epoch))
             for call in self.book.unsettled.values():
                 if call.state is IN_DOUBT:  # A log of format 2 did not note that.

@@ -12,6 +12,7 @@ from rollbook.core import facts
 from rollbook.core.call import Call, Stamp, Stored
 from rollbook.core.commands import Cut
 from rollbook.core.epochs import Flag
+from rollbook.core.shard.roll import Roll
 from rollbook.core.tally import Tally
 
 BLOCK_ROLLOUTS = 128
@@ -65,8 +66,11 @@ class Timeline(Struct, array_like=True):
     def keeps(self, epoch: int) -> bool:
         return not self.released if epoch == LOADING else epoch in self.seals
 
-    def seal(self, epoch: int, position: int) -> None:
-        self.resumable[epoch] = pack_numbers(n for n, ending in self.unended.items() if ending > epoch)
+    def unended_in(self, epoch: int) -> set[int]:
+        return {number for number, ending in self.unended.items() if ending > epoch}
+
+    def seal(self, epoch: int, position: int, outside: Iterable[int] = ()) -> None:
+        self.resumable[epoch] = pack_numbers(self.unended_in(epoch).difference(outside))
         self.unended = {number: ending for number, ending in self.unended.items() if ending > epoch + 1}
         if found := self.unconfirmed_in(epoch):
             self.sealed_unconfirmed[epoch] = pack_numbers(found.elements())
@@ -167,6 +171,7 @@ class Summary(Struct, array_like=True):
     """Their part of `live_bytes`."""
     pieces: dict[facts.Piece, Stored] = {}
     """Of checkpoints' metadata, in the order of the log."""
+    roll: Roll | None = None
 
     @property
     def piece_bytes(self) -> int:

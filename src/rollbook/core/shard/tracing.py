@@ -38,10 +38,13 @@ def trace_rollout(book: Book, query: commands.TraceRollout) -> Answer:
 def _life(book: Book, rollout: str, timeline: int, calls: list[Call]) -> Life:
     branch, base = book.branch(rollout, timeline), book.summary.timelines[timeline].base
     ending = branch.ended.ending if branch.ended else None
-    return Life([*map(_seen, calls)], ending, branch.deleted_in, base.base_epoch if base else 0)
+    held = timeline == book.summary.timeline and book.is_held(rollout)
+    return Life(
+        [_seen(call, held) for call in calls], ending, branch.deleted_in, base.base_epoch if base else 0
+    )
 
 
-def _seen(call: Call) -> Seen:
+def _seen(call: Call, rollout_is_held: bool) -> Seen:
     return Seen(
         call.id,
         call.parent,
@@ -54,4 +57,5 @@ def _seen(call: Call) -> Seen:
         sending=call.sending is not None,
         trail=call.trail,
         unconfirmed=call.unconfirmed,
+        withheld=rollout_is_held and bool(call.claim and call.stored and not call.sending),
     )

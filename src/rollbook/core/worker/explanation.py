@@ -107,6 +107,8 @@ def summary(call: Seen) -> str:
         return "It was held in the restored checkpoint, and the restored client has yet to ask for it again."
     if call.sending:
         return "Its reply is being sent."
+    if call.withheld:
+        return "Its reply is held by a rolling checkpoint, until the trainer releases its rollout."
     return "Its reply is held until the gate reopens." if call.recorded else "It is queued or generating."
 
 

@@ -58,6 +58,10 @@ class Gate:
         self.epoch = epoch
         self.reopens_by = 0.0
         """The latest pause's limit, on the worker's clock."""
+        self.rolling = False
+        """A rolling checkpoint is open. It closes no gate: the shards hold replies back."""
+        self.withheld: set[str] = set()
+        """Those replies. To the gate they are being sent, and they are only counted as held."""
         self.outcomes: Counter[Event | None] = Counter()
         self._phases: dict[str, Phase] = {}
         self._stamps: dict[str, Stamp] = {}
@@ -77,7 +81,10 @@ class Gate:
         return self.epoch + self.closed
 
     def census(self) -> Counter[Phase]:
-        return Counter(self._phases.values())
+        census = Counter(self._phases.values())
+        census[Phase.SENDING] -= len(self.withheld)
+        census[Phase.HELD] += len(self.withheld)
+        return +census
 
     def phase(self, attempt: str) -> Phase:
         return self._phases[attempt]
@@ -163,7 +170,7 @@ class Gate:
             reopened=ballot.reopened,
             unsettled=self.unsettled(epoch, early=early),
             generating=census[Phase.ADMITTED] - len(self._in_line),
-            held=census[Phase.HELD] + len(self._in_line),
+            held=census[Phase.HELD] + len(self._in_line) - len(self.withheld),
             abandoned=ballot.abandoned,
             carried=ballot.carried,
             settling=self._settling(epoch) if early else 0,

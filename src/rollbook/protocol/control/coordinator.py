@@ -13,19 +13,20 @@ from msgspec.structs import replace
 
 from rollbook.core import commands
 from rollbook.core.cluster import run as barrier
-from rollbook.core.cluster.run import Change, Checkpoint, Counts, OnDoubt, Pause, Reason, Run, Stall
+from rollbook.core.cluster.run import Change, Checkpoint, Counts, Pause, Reason, Run, Stall
+from rollbook.core.commands import OnDoubt
 from rollbook.core.errors import ApiError
 from rollbook.core.tally import Tally
 from rollbook.core.worker.gate import Report
 from rollbook.protocol import timing
 from rollbook.protocol.control.announcements import announce, some_of
-from rollbook.protocol.control.metadata import attach
+from rollbook.protocol.control.metadata import Ask, attach
 from rollbook.protocol.fanout import Fanout
 from rollbook.protocol.messages import Alive, Ping, Poll, Polled
 from rollbook.protocol.process import Process
 from rollbook.protocol.view import Reading
 from rollbook.protocol.waiting import beside, every, now
-from rollbook.protocol.workers.ledger import LedgerUnavailable, TimelineEnded
+from rollbook.protocol.workers.ledger import Ledger, LedgerUnavailable, TimelineEnded
 from rollbook.protocol.workers.session import Session
 
 _EXCLUDED_AT_ONCE = 256
@@ -79,25 +80,31 @@ class Coordinator:
         return await self._drive(attempt, reading, "prepared", lambda run: self._close(run, drained))
 
     async def commit(
-        self, name: str, epoch: int | None, metadata: bytes, without: Sequence[str] = ()
+        self,
+        name: str,
+        epoch: int | None,
+        metadata: bytes,
+        without: Sequence[str] = (),
+        on_doubt: OnDoubt | None = None,
     ) -> Checkpoint:
+        """A pause's `on_doubt` is by default the one that it was prepared with."""
         pause = self._view.run.pause if self._view.run.epoch == epoch else None
         with beside(self._view.read(name)) as reading:
             if pause and (pause.checkpoint.name, pause.checkpoint.state) == (name, "prepared"):
                 attempt = pause.checkpoint  # It is still prepared, or it is over. A release suits both.
             else:
-                attempt = _attempt(await reading, name, epoch)
+                attempt = attempt_of(await reading, name, epoch)
             if attempt.state == "committed":
                 return attempt
             if attempt.state != "prepared":
                 raise NotReached(attempt)
             return await self._drive(
-                attempt, reading, "committed", lambda run: self._release(run, metadata, without)
+                attempt, reading, "committed", lambda run: self._release(run, metadata, without, on_doubt)
             )
 
     async def abort(self, name: str, epoch: int | None) -> Checkpoint:
-        attempt = _attempt(reading := await self._view.read(name), name, epoch)
-        if attempt.state in ("preparing", "prepared"):
+        attempt = attempt_of(reading := await self._view.read(name), name, epoch)
+        if attempt.is_open:
             aborted = replace(attempt, state="aborted")
             reading = await self._view.update(lambda run, _: barrier.advance(run, aborted), name, reading)
             await announce(self._process)
@@ -154,7 +161,7 @@ class Coordinator:
         return reading, await self._objection(name, reading.run)
 
     async def _objection(self, name: str, run: Run) -> _Refusal | None:
-        if run.pause:
+        if run.attempt:
             return None
         attempt = Checkpoint(name, "preparing", run.epoch, run.timeline)
         try:
@@ -212,10 +219,12 @@ class Coordinator:
         )
         return replace(run.pause.checkpoint, state="prepared", counts=counts, stall=Stall(now() - began))
 
-    async def _release(self, run: Run, metadata: bytes, without: Sequence[str]) -> Checkpoint:
+    async def _release(
+        self, run: Run, metadata: bytes, without: Sequence[str], on_doubt: OnDoubt | None
+    ) -> Checkpoint:
         """The votes come after the release, so no client can leave after its call has been counted."""
         assert run.pause
-        began = now()
+        began, on_doubt = now(), on_doubt or run.pause.on_doubt
         votes = await self._poll_workers(Poll(run, release=True, early=True))
         attempt, ask = (
             replace(run.pause.checkpoint, metadata=metadata),
@@ -224,36 +233,16 @@ class Coordinator:
         with beside(
             attach(attempt, ask, run.shards)
         ) as attaching:  # Only now, so that no client waits for it.
-            await self._exclude(attempt, without)
-            seal = commands.Seal(run.epoch, keep_doubts=run.pause.on_doubt == "keep")
-            votes, answers = await self._conclude(run, votes, seal, run.pause.on_doubt, timing.EVIDENCE)
+            await exclude(self._session.ledger, ask, attempt.epoch, without)
+            seal = commands.Seal(run.epoch, keep_doubts=on_doubt == "keep")
+            votes, answers = await self._conclude(run, votes, seal, on_doubt, timing.EVIDENCE)
             attempt = await attaching
-        cuts = tuple(answer for answer in answers if isinstance(answer, commands.Cut))
-        total = sum((cut.tally for cut in cuts), Tally())
-        counts = Counts(
-            delivered=total.rows - total.held,
-            held=total.held,
-            abandoned=sum(vote.abandoned for vote in votes),
-            carried=sum(vote.carried for vote in votes),
-            unconfirmed=sum(cut.unconfirmed for cut in cuts),
-            without=sum(cut.without for cut in cuts),
-        )
+        attempt = sealed(attempt, tuple(answer for answer in answers if isinstance(answer, commands.Cut)))
+        abandoned, carried = sum(vote.abandoned for vote in votes), sum(vote.carried for vote in votes)
+        counts = replace(attempt.counts, abandoned=abandoned, carried=carried)
         closed_s = max((vote.closed_s for vote in votes), default=0.0)
         stall = replace(attempt.stall, closed_s=closed_s, commit_s=now() - began)
-        return replace(attempt, state="committed", counts=counts, cuts=cuts, stall=stall)
-
-    async def _exclude(self, attempt: Checkpoint, rollouts: Sequence[str]) -> None:
-        ledger, by_shard = self._session.ledger, defaultdict(list)
-        for rollout in rollouts:
-            by_shard[ledger.shard_of(rollout)].append(rollout)
-
-        async def exclude(shard: int, own: list[str]) -> None:
-            for at in range(0, len(own), _EXCLUDED_AT_ONCE):
-                await self._ask(
-                    attempt, shard, commands.Exclude(attempt.epoch, own[at : at + _EXCLUDED_AT_ONCE])
-                )
-
-        await every(exclude(shard, own) for shard, own in by_shard.items())
+        return replace(attempt, counts=counts, stall=stall)
 
     async def _conclude(
         self,
@@ -338,8 +327,7 @@ class Coordinator:
         unsealed = [answer for answer in answers if isinstance(answer, commands.Doubts)]
         await asyncio.sleep(max((answer.straggling_s for answer in unsealed), default=0))
         if doubts := {call: rollout for answer in unsealed for call, rollout in answer.calls.items()}:
-            calls = some_of([f"{call} of rollout {rollout}" for call, rollout in doubts.items()])
-            raise _Refusal("in_doubt", f"These calls are in doubt: {calls}.", doubts.values())
+            raise _Refusal("in_doubt", doubt_detail(doubts), doubts.values())
         return answers
 
     async def _cancel(self, attempt: Checkpoint, shard: int, rollouts: list[str]) -> None:
@@ -361,8 +349,36 @@ class Coordinator:
             raise _Refusal("restored", "The run was restored meanwhile.") from error
 
 
-def _attempt(reading: Reading, name: str, epoch: int | None) -> Checkpoint:
+def attempt_of(reading: Reading, name: str, epoch: int | None) -> Checkpoint:
     attempt = reading.latest(name)
     if epoch not in (None, attempt.epoch):
         raise NotReached(attempt)
     return attempt
+
+
+def sealed(attempt: Checkpoint, cuts: tuple[commands.Cut, ...]) -> Checkpoint:
+    total = sum((cut.tally for cut in cuts), Tally())
+    counts = Counts(
+        delivered=total.rows - total.held,
+        held=total.held,
+        unconfirmed=sum(cut.unconfirmed for cut in cuts),
+        without=sum(cut.without for cut in cuts),
+    )
+    return replace(attempt, state="committed", counts=counts, cuts=cuts)
+
+
+async def exclude(ledger: Ledger, ask: Ask, epoch: int, rollouts: Sequence[str]) -> None:
+    by_shard = defaultdict(list)
+    for rollout in rollouts:
+        by_shard[ledger.shard_of(rollout)].append(rollout)
+
+    async def tell(shard: int, own: list[str]) -> None:
+        for at in range(0, len(own), _EXCLUDED_AT_ONCE):
+            await ask(shard, commands.Exclude(epoch, own[at : at + _EXCLUDED_AT_ONCE]))
+
+    await every(tell(shard, own) for shard, own in by_shard.items())
+
+
+def doubt_detail(doubts: dict[str, str]) -> str:
+    calls = some_of([f"{call} of rollout {rollout}" for call, rollout in doubts.items()])
+    return f"These calls are in doubt: {calls}."

@@ -19,6 +19,7 @@ _ID_WITH_DIGEST = re.compile(r".+-[0-9a-f]+-[0-9a-f]+-([0-9a-f]{16})")
 class Inquiry:
     def __init__(self, shards: Shards, run: Run, checkpoints: list[Checkpoint]) -> None:
         self._shards = shards
+        self._roll = run.rolling and run.rolling.checkpoint.name
         self._past = _past(run, checkpoints)
         self._epochs = [checkpoint.epoch for checkpoint in self._past]
 
@@ -51,6 +52,7 @@ class Inquiry:
             "fate": call.state.fate,
             "cause": call.cause if call.state.fate in ("abandoned", "in_doubt") else None,
             "replays": sum(sighting.event is None for sighting in call.trail),
+            "held_by": self._roll if call.withheld else None,
             "first_checkpoint": first and first.name,
             "kind": first and ("held" if held else "delivered"),
         }

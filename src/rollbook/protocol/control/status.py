@@ -9,6 +9,7 @@ from rollbook.core.worker.gate import Phase
 from rollbook.core.worker.pulse import combined
 from rollbook.protocol import timing
 from rollbook.protocol.control.inspection import inspect
+from rollbook.protocol.control.rolling import Roller
 from rollbook.protocol.messages import CopyState, Look, Vitals
 from rollbook.protocol.ports import ControlFull, ControlUnavailable
 from rollbook.protocol.view import View
@@ -46,6 +47,7 @@ async def health_problem(worker: Worker) -> str | None:
 async def cluster_status(worker: Worker, workers_per_host: int, history_s: int = 0) -> dict[str, Any]:
     process = worker.process
     (control, problem), servers = await asyncio.gather(_control(process.view), engines(worker))
+    roll = await _roll(worker)
     run, network = process.view.run, process.network
     look = Look(max(history_s, RATE_WINDOW_S))
     states, replies = await asyncio.gather(
@@ -68,6 +70,7 @@ async def cluster_status(worker: Worker, workers_per_host: int, history_s: int =
         "timeline": run.timeline,
         "weight_version": run.weight_version,
         "pause": pause and {"name": pause.name, "state": pause.state},
+        "roll": roll,
         "gate": _gate(vitals),
         "traffic": _traffic(vitals, history_s),
         "unresolved": _unresolved(vitals),
@@ -105,6 +108,19 @@ async def _control(view: View) -> tuple[str, str | None]:
     except (ControlUnavailable, TimeoutError) as error:
         return "unavailable", str(error) or view.problem or "It did not answer in time."
     return "ok", None
+
+
+async def _roll(worker: Worker) -> dict[str, Any] | None:
+    if not (roll := worker.process.view.run.rolling):
+        return None
+    attempt, session = roll.checkpoint, worker.session
+    return {
+        "name": attempt.name,
+        "epoch": attempt.epoch,
+        "limit_s": roll.limit_s,
+        "ends_in_s": session and session.expires_in_s,
+        "progress": session and (await Roller(worker.process, session).with_progress(attempt)).progress,
+    }
 
 
 async def engines(worker: Worker) -> list[dict[str, Any]]:

@@ -12,6 +12,7 @@ from rollbook.core.shard.lookup import Wanted
 from rollbook.core.shard.rules import Decision
 from rollbook.protocol import timing
 from rollbook.protocol.keepers.dock import Dock
+from rollbook.protocol.keepers.holds import Waiters
 from rollbook.protocol.keepers.log import Log, Unreadable
 from rollbook.protocol.keepers.quorum import Deposed, Quorum
 from rollbook.protocol.messages import (
@@ -28,8 +29,8 @@ from rollbook.protocol.waiting import ask, now
 T = TypeVar("T")
 
 _OF_A_CALL = (commands.Arrive, commands.Record, commands.Settle)
-_PATIENT = (*_OF_A_CALL, commands.Declare)
-_USUAL = (commands.Generate, commands.Done)
+_PATIENT = (*_OF_A_CALL, commands.Declare, commands.FindHold)
+_USUAL = (commands.Generate, commands.Done, commands.Withheld)
 
 
 def _ready(reply: Reply) -> asyncio.Future[Reply]:
@@ -43,6 +44,7 @@ class Leader(Quorum):
     def __init__(self, process: Process, shard: int, term: int, log: Log) -> None:
         super().__init__(process, shard, term, log)
         self.dock = Dock()
+        self._waiters = Waiters(process, log)
         self._lost_sends = 0
         """A new leader cannot tell how long ago a send was lost, so it takes them all to be recent."""
         self._straggling_until = now()
@@ -98,7 +100,10 @@ class Leader(Quorum):
             self.append(decision)
             if isinstance(command := asked.command, commands.Record) and command.draft:
                 size = len(command.draft.row)
-                answer = commands.Done(self.dock.credit(asked.sender.worker, command.attempt, size))
+                assert isinstance(answer, commands.Done)
+                answer.credit = self.dock.credit(asked.sender.worker, command.attempt, size)
+            if type(answer) is commands.Withheld:
+                self._waiters.withhold(asked)
             return self._enough_for(asked, answer)
         if not isinstance(answer, commands.Answer) or isinstance(answer, commands.Wait):
             return _ready(answer)
@@ -111,7 +116,7 @@ class Leader(Quorum):
     def _enough_for(self, asked: Ask, answer: Reply) -> Awaitable[Reply]:
         """If an arrival is lost, its row is refused and nothing is sent. So it need not be on disk yet."""
         gap_s, kind = self._gap_s(asked), type(asked.command)
-        if type(answer) is commands.Generate:
+        if type(answer) is commands.Generate or kind is commands.FindHold:
             return self._once_seen(answer, gap_s)
         # No checkpoint waits for the answer about a reply that was taken. Its own round confirms that.
         taken = isinstance(asked.command, commands.Settle) and asked.command.event is TAKEN
@@ -131,7 +136,13 @@ class Leader(Quorum):
         for worker, attempt, refusal in decision.evicted:
             self._process.crew.spawn(ask(self._process.network, worker, Evict(attempt, refusal), timing.PEER))
         try:
-            if isinstance(command, commands.ListDoubts) and isinstance(answer, commands.Doubts):
+            if isinstance(answer, commands.Unsettled):
+                self._waiters.hurry(answer)
+            elif isinstance(command, commands.Hold) and isinstance(answer, commands.Holds):
+                answer.straggling_s = max(0.0, self._straggling_until - now())
+                if not command.last_try:
+                    await self._waiters.settled(answer)
+            elif isinstance(command, commands.ListDoubts) and isinstance(answer, commands.Doubts):
                 answer.straggling_s = max(0.0, self._straggling_until - now())
             if isinstance(answer, commands.Replay):
                 (answer.row,) = await self._rows([answer.stored])
@@ -186,6 +197,8 @@ class Leader(Quorum):
         log, start = self._log, self._log.end
         log.append_own(self.term, self.confirmed, decision.facts, b"".join(decision.rows))
         self._synced.push_within(timing.HEARTBEAT)
+        if self._waiters.waiting:
+            self._waiters.note(decision.facts)
         if self._lost_sends != log.book.summary.lost_sends:
             self._lost_sends = log.book.summary.lost_sends
             self._straggling_until = now() + timing.SEND_LEASE * timing.CLOCK_RATIO

@@ -5,7 +5,7 @@ import logging
 import math
 from collections.abc import Awaitable
 from contextlib import suppress
-from functools import partial
+from functools import cached_property, partial
 
 from rollbook.core import commands
 from rollbook.core.call import CUT, NO_ROOM, TAKEN, TAKEN_SLOWLY, UNKNOWN, UNSENT, Event, Stamp
@@ -17,6 +17,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.ports import Caller, Presence
 from rollbook.protocol.waiting import Signal, fail, now, resolve
 from rollbook.protocol.workers.flow_control import Ticket
+from rollbook.protocol.workers.hold import Hold
 from rollbook.protocol.workers.ledger import Fenced, Ledger, TimelineEnded
 from rollbook.protocol.workers.tries import Tries
 
@@ -32,6 +33,9 @@ class ClientLeft(ApiError):
 
 
 class Attempt:
+    _hurried = False
+    """A rolling checkpoint's commit waits for its send."""
+
     def __init__(
         self,
         id: str,
@@ -77,6 +81,10 @@ class Attempt:
         if self._interruptible:
             self._interruptible.cancel()
 
+    def wake(self, *, hurry: bool) -> None:
+        self._hurried |= hurry
+        self._hold.wake()
+
     async def run(self, arrived: float) -> Event | None:
         """Returns the outcome, or None if the request never became a call."""
         self._interruptible = asyncio.current_task()
@@ -107,7 +115,7 @@ class Attempt:
 
     async def _write_reply(self, arrived: float) -> None:
         step = await self._admission(arrived)
-        draft = await self._reply(step)
+        draft, ready_at = await self._reply(step), now()
         await self._check_presence()
         if draft:
             await self._turn(len(draft.row))
@@ -118,11 +126,24 @@ class Attempt:
                 draft = None
             await self.gate_moved.until(lambda: self._gate.stamp(self.id))
             await self._check_presence()
-        await self._permission(draft)
+        if not await self._permission(draft):
+            await self._sit_out_hold(ready_at)
         # Nothing may come between a fresh permission and the write.
         if not self._caller.write(self._lease_s):
             raise ClientLeft
         self._written = True
+
+    @cached_property
+    def _hold(self) -> Hold:
+        return Hold(self._ledger, self.timeline, self._request.rollout, self.id)
+
+    async def _sit_out_hold(self, ready_at: float) -> None:
+        with self._hold.keeping(self._gate, ready_at, self.stop):
+            while True:
+                await self._hold.lifted()
+                await self._check_presence()
+                if await self._permission(None):
+                    return
 
     async def _admission(self, arrived: float) -> commands.Answer:
         """Arrive in the ledger at once, in a pause too, and then wait for the gate."""
@@ -208,18 +229,22 @@ class Attempt:
         while (presence := self._caller.presence()) is Presence.SILENT and now() < deadline:
             if self._gate.closed and not self._gate.stamp(self.id):
                 return  # It may be frozen for its snapshot. What counts is the reopening.
+            if self._gate.rolling and await self._hold.excuses_silence():
+                return
             await asyncio.sleep(0.01)
         if presence is not Presence.THERE:
             raise ClientLeft("client_silent" if presence is Presence.SILENT else "client_left")
 
-    async def _permission(self, draft: commands.Draft | None) -> None:
+    async def _permission(self, draft: commands.Draft | None) -> bool:
+        """Returns False if a rolling checkpoint holds the rollout. A renewal is never held."""
         deadline = now() + timing.LEDGER_PATIENCE
         while True:
             asked = now()
-            await self._record(draft, self._gate.stamp(self.id))
+            if type(await self._record(draft, self._gate.stamp(self.id))) is commands.Withheld:
+                return False
             if now() - asked < timing.FRESH_PERMISSION:
                 self._permitted_at = asked
-                return
+                return True
             if now() > deadline:
                 raise ApiError(503, "ledger_unavailable", "The ledger is too slow to answer. Try again.")
             draft = None
@@ -228,11 +253,12 @@ class Attempt:
     def _lease_s(self) -> float:
         return self._permitted_at + timing.SEND_LEASE - now()
 
-    async def _record(self, draft: commands.Draft | None, stamp: Stamp | None) -> None:
+    async def _record(self, draft: commands.Draft | None, stamp: Stamp | None) -> commands.Answer:
         record = commands.Record(self._request.rollout, self.id, draft, stamp, self._told if draft else None)
         patience = min(timing.LEDGER_PATIENCE, timing.STORED - self._delayed_s)
-        await self._ledger.ask(self._shard, record, self.timeline, patience)
+        answer = await self._ledger.ask(self._shard, record, self.timeline, patience)
         self._give_back_ticket()
+        return answer
 
     async def _outcome(self) -> Event:
         """Watch the socket until the client's end has taken the whole reply, or never will."""
@@ -242,7 +268,7 @@ class Attempt:
         while (progress := self._caller.progress()).unacknowledged and not progress.closed:
             self._held_up = now() > written + timing.DELAYED_ACK
             # A slow reader may take as long as it likes, unless a checkpoint is waiting for it.
-            awaited = self._gate.open_epoch > stamp.epoch
+            awaited = self._gate.open_epoch > stamp.epoch or self._hurried
             if progress.unacknowledged < left and (not awaited or not deadline):
                 left, deadline = progress.unacknowledged, now() + timing.CLIENT_SILENCE
             if now() > deadline or self._error:

@@ -6,7 +6,7 @@ from rollbook.protocol.view import View
 
 def version(run: Run) -> str:
     """It changes when the list does, except for an attempt that is refused as `busy`."""
-    return f"{run.epoch} {run.deletions} {sorted(run.loading)} {run.pause and run.pause.checkpoint.state}"
+    return f"{run.epoch} {run.deletions} {sorted(run.loading)} {run.attempt and run.attempt.state}"
 
 
 class Catalogue:

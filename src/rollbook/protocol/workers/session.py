@@ -31,7 +31,7 @@ _ROLLOUTS_SHOWN = 4
 class Session:
     def __init__(self, process: Process, incarnation: Incarnation, scheduler: Scheduler) -> None:
         self._process = process
-        self._scheduler = scheduler
+        self.scheduler = scheduler
         self.view = process.view
         self.incarnation = incarnation
         self.gate = Gate(process.view.run.epoch)
@@ -43,7 +43,9 @@ class Session:
         self.unresolved: Counter[tuple[str, str]] = Counter()
         """Ended calls whose link was unresolved, by its reason and detail."""
         self.expired = 0
-        """The last epoch whose pause timer fired here."""
+        """The last epoch whose checkpoint's timer fired here."""
+        self._roll = 0
+        """The epoch of the latest rolling checkpoint that it has heard of."""
         self._pulse = Pulse(now())
         self._last_unresolved: dict[tuple[str, str], str] = {}
         self._last_rollouts: deque[str] = deque(maxlen=_ROLLOUTS_SHOWN)
@@ -74,6 +76,15 @@ class Session:
             self._closed_at = now()
             self.gate.reopens_by = now() + run.pause.limit_s
             self._start_timer(run.epoch, run.pause.limit_s)
+        self.gate.rolling = run.rolling is not None
+        if run.rolling and not self.fenced and self._roll < run.epoch:
+            self._roll = run.epoch
+            self._start_timer(run.epoch, run.rolling.limit_s)
+
+    @property
+    def expires_in_s(self) -> float | None:
+        """When this worker will refuse the checkpoint that is under way."""
+        return max(0.0, self._timer.when() - now()) if self._timer else None
 
     def stop_all(self, error: ApiError) -> None:
         for attempt in self.attempts.values():
@@ -114,7 +125,7 @@ class Session:
         """Report on the pause of `epoch`, after a short wait for its sends to be settled."""
         if release and self._reopen(epoch, "commit"):
             self._start_timer(epoch, timing.DECISION)
-        with self._scheduler.claim():
+        with self.scheduler.claim():
             await self.settled.until(lambda: not self.gate.unsettled(epoch, early=early), timing.REPORT_REPLY)
         report = self.gate.report(epoch, early=early)
         report.closed_s = max(0.0, self._opened_at - self._closed_at)
@@ -125,7 +136,7 @@ class Session:
         return Vitals(
             closed,
             gate_age_s=now() - max(self._closed_at, self._opened_at),
-            reopens_in_s=self._timer.when() - now() if closed and self._timer else None,
+            reopens_in_s=self.expires_in_s if closed else None,
             calls={phase.value: count for phase, count in self.gate.census().items()},
             traffic=self._pulse.traffic(now(), seconds),
             unresolved=[(*why, count, self._last_unresolved[why]) for why, count in self.unresolved.items()],
@@ -146,7 +157,7 @@ class Session:
         for attempt in held:
             attempt.gate_moved.fire()
         if attempts:
-            self._scheduler.reopen([attempt.answered for attempt in held], queued)
+            self.scheduler.reopen([attempt.answered for attempt in held], queued)
 
     def _start_timer(self, epoch: int, seconds: float) -> None:
         if self._timer:
@@ -163,7 +174,7 @@ class Session:
         view, trouble = self.view, Trouble(logger, "Refusing the checkpoint that outlasted its limit")
         # Every worker's timer fires at about the same time, and one write is enough.
         await asyncio.sleep(timing.HEARTBEAT * self._process.random.random())
-        while view.run.pause_in(epoch):
+        while view.run.attempt_in(epoch):
             try:
                 await view.update(lambda run, _: barrier.expire(run, epoch, self.incarnation.worker))
             except ControlUnavailable as error:

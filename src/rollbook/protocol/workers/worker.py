@@ -22,6 +22,7 @@ from rollbook.protocol.messages import (
     Polled,
     Reply,
     Sighted,
+    Wake,
     WorkerRequest,
     WorkerState,
 )
@@ -215,7 +216,7 @@ class Worker:
     async def handle(self, request: WorkerRequest) -> Reply:
         if isinstance(request, Sighted):
             return self.lookout.hear(request) if self.lookout else Declined()
-        if not isinstance(request, Ping | Evict | Look):
+        if not isinstance(request, Ping | Evict | Wake | Look):
             self.process.view.learn(request.run)
         session = self.session
         if not session:
@@ -223,6 +224,10 @@ class Worker:
         if isinstance(request, Errand):
             return await self.run_errand(request.job) if self.run_errand else Declined()
         number = session.incarnation.number
+        if isinstance(request, Wake):
+            for woken in filter(None, map(session.attempts.get, request.attempts)):
+                woken.wake(hurry=request.hurry)
+            return Alive(number)
         if isinstance(request, Ping | Evict):
             if isinstance(request, Evict) and (attempt := session.attempts.get(request.attempt)):
                 attempt.stop(request.answer.error())

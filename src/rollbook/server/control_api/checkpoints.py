@@ -28,12 +28,11 @@ async def prepare(request: Request) -> Checkpoint:
 async def commit(request: Request) -> Checkpoint:
     body = await intake.read(request.http, limits.BODY_BYTES)
     if len(body) > _PARSED_AT_ONCE:
-        epoch, metadata, without = await asyncio.to_thread(forms.parse_commit, body)
+        epoch, metadata, without, on_doubt = await asyncio.to_thread(forms.parse_commit, body)
     else:
-        epoch, metadata, without = forms.parse_commit(body)
-    coordinator = await request.coordinator()
-    with request.worker.scheduler.claim():
-        return await coordinator.commit(request.checkpoint, epoch, metadata, without)
+        epoch, metadata, without, on_doubt = forms.parse_commit(body)
+    roller = await request.roller()
+    return await roller.commit(request.checkpoint, epoch, metadata, without, on_doubt)
 
 
 async def abort(request: Request) -> Checkpoint:

@@ -7,10 +7,10 @@ from typing import Annotated, Any, Literal, TypeVar
 from msgspec import Meta, MsgspecError, Raw, Struct, convert, field, json
 
 from rollbook.config import Port
-from rollbook.core.cluster.run import MAX_PAUSE_S, Checkpoint, OnDoubt
-from rollbook.core.commands import Row
+from rollbook.core.cluster.run import MAX_PAUSE_S, MAX_ROLL_S, ROLL_S, Checkpoint
+from rollbook.core.commands import OnDoubt, Row
 from rollbook.core.errors import ApiError
-from rollbook.core.limits import DELETIONS, METADATA_BYTES, WITHOUT
+from rollbook.core.limits import DELETIONS, HOLDS, METADATA_BYTES, WITHOUT
 from rollbook.core.request import checked_name
 from rollbook.wire import rows
 from rollbook.wire.bounds import too_complex, too_large
@@ -39,12 +39,40 @@ class Abort(Body):
 class Commit(Abort):
     metadata: Raw = field(default_factory=lambda: Raw(b"{}"))
     without: list[str] = []
+    on_doubt: OnDoubt | None = None
 
 
 class _UnreadCommit(Commit):
     """So that a list is counted before it is built."""
 
     without: Raw = field(default_factory=lambda: Raw(b"[]"))  # type: ignore[assignment]
+
+
+class Open(Body):
+    limit_s: Annotated[float, Meta(gt=0, le=MAX_ROLL_S)] = ROLL_S
+
+
+class Hold(Abort, kw_only=True):
+    rollouts: Annotated[list[str], Meta(max_length=HOLDS)]
+    on_doubt: OnDoubt = "refuse"
+
+
+class Snapshotted(Struct, forbid_unknown_fields=True):
+    rollout: str
+    token: Annotated[int, Meta(ge=0, le=2**63 - 1)]
+    ok: bool = True
+
+
+class Release(Abort, kw_only=True):
+    rollouts: Annotated[list[Snapshotted], Meta(max_length=HOLDS)]
+
+    def __post_init__(self) -> None:
+        if len({each.rollout for each in self.rollouts}) < len(self.rollouts):
+            raise ValueError("A rollout is named twice")
+
+
+class UncutQuery(Struct):
+    epoch: int | None = None
 
 
 class Restore(Body):
@@ -157,15 +185,16 @@ def parse_query(query: Mapping[str, str], kind: type[Q]) -> Q:
         raise ApiError(400, "invalid_request", f"The request's query is not valid: {error}.") from None
 
 
-def parse_commit(body: bytes) -> tuple[int | None, bytes, list[str]]:
-    """Its epoch, its metadata and the rollouts in `without`."""
+def parse_commit(body: bytes) -> tuple[int | None, bytes, list[str], OnDoubt | None]:
+    """Its epoch, its metadata, the rollouts in `without` and its `on_doubt`."""
     commit = parse(body, _UnreadCommit)
     if len(commit.metadata) > METADATA_BYTES:
         raise too_large("The checkpoint's metadata", METADATA_BYTES)
     if (without := bytes(commit.without)).count(b",") >= WITHOUT:
         raise too_complex(f"{WITHOUT} rollouts in `without`")
     names = dict.fromkeys(parse(b'{"without":%b}' % without, Commit).without)
-    return commit.epoch, one_line(bytes(commit.metadata)), [checked_name("rollout", name) for name in names]
+    rollouts = [checked_name("rollout", name) for name in names]
+    return commit.epoch, one_line(bytes(commit.metadata)), rollouts, commit.on_doubt
 
 
 def error_json(error: ApiError) -> bytes:
@@ -174,7 +203,15 @@ def error_json(error: ApiError) -> bytes:
 
 def checkpoint_json(checkpoint: Checkpoint) -> dict[str, Any]:
     shown = ("name", "state", "epoch", "timeline", "reason", "detail", "counts", "doubted", "weight_version")
-    more = {"stall": checkpoint.stall, "loading": checkpoint.rest, "metadata": Raw(checkpoint.metadata)}
+    more: dict[str, Any] = {
+        "stall": checkpoint.stall,
+        "loading": checkpoint.rest,
+        "metadata": Raw(checkpoint.metadata),
+    }
+    newest = checkpoint.newest_weight_version if checkpoint.rolling else checkpoint.weight_version
+    more |= {"rolling": checkpoint.rolling, "progress": checkpoint.progress, "newest_weight_version": newest}
+    if checkpoint.reason == "uncut":  # It is no refusal, so a client that looks only for errors must see one.
+        more["error"] = {"code": "uncut", "message": checkpoint.detail}
     return {name: getattr(checkpoint, name) for name in shown} | more
 
 

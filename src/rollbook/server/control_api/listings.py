@@ -27,7 +27,8 @@ async def checkpoints(request: Request) -> web.StreamResponse:
 
     async def pages() -> AsyncIterator[list[dict[str, Any]]]:
         page = []
-        for each in await request.view.checkpoints():
+        for listed in await request.view.checkpoints():
+            each = await request.with_progress(listed)
             page += await _checkpoint_line(request, each) if with_metadata else [filled(each, b"null")]
             if (with_metadata and each.attached) or len(page) == _CHECKPOINTS_AT_ONCE:
                 yield [forms.checkpoint_json(each) for each in page]

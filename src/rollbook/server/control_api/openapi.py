@@ -61,6 +61,12 @@ class Deletions(Struct):
     dry_run: bool
 
 
+class Unreached(records.Checkpoint):
+    """A roll that is still open, since some rollouts are uncut, also has an `error` that says so."""
+
+    error: Problem | None = None
+
+
 class RowsQuery(Struct):
     include: Annotated[str, Meta(description="`reply`, `tokens` or `routed_experts`, with commas.")] = ""
 
@@ -81,13 +87,22 @@ class Operation(NamedTuple):
 
 
 _C, _R = "/v1/checkpoints/{checkpoint}", "/v1/rollouts/{rollout}"
-_MISSED = {409: records.Checkpoint}
+_MISSED = {409: Unreached}
 _ROWS, _SAMPLES = list[records.Call], list[samples.SampleLine]
 
 # fmt: off
 OPERATIONS = {
     f"POST {_C}/prepare": Operation(
         "prepare", "Close the gate and hold replies", records.Checkpoint, forms.Prepare, instead=_MISSED),
+    f"POST {_C}/open": Operation(
+        "open", "Begin a rolling checkpoint", records.Checkpoint, forms.Open, instead=_MISSED),
+    f"POST {_C}/hold": Operation(
+        "hold", "Keep back these rollouts' replies", records.Holds, forms.Hold, instead=_MISSED),
+    f"POST {_C}/release": Operation(
+        "release", "Cut these rollouts, and let them go on", records.Holds, forms.Release, instead=_MISSED),
+    f"GET {_C}/uncut": Operation(
+        "uncut", "The rollouts that a roll has yet to cut", list[records.UncutRollout],
+        query=forms.UncutQuery, instead=_MISSED),
     f"POST {_C}/commit": Operation(
         "commit", "Reopen, and make it durable", records.Checkpoint, forms.Commit, instead=_MISSED),
     f"POST {_C}/abort": Operation(
@@ -158,7 +173,7 @@ _OPEN = {"GET /healthz"}
 
 @cache
 def document() -> dict[str, Any]:
-    named = [Error, End]
+    named = [Error, End, Unreached]
     for each in OPERATIONS.values():
         named += [kind for kind in (each.answer, each.body) if kind and not isinstance(kind, str)]
     made, components = json.schema_components(named, ref_template=_SCHEMAS)

@@ -15,6 +15,7 @@ from rollbook.core.errors import ApiError
 from rollbook.core.request import checked_name
 from rollbook.protocol.control.coordinator import Coordinator
 from rollbook.protocol.control.metadata import Metadata
+from rollbook.protocol.control.rolling import Roller
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server import arrival, intake
@@ -55,6 +56,16 @@ class Request:
     async def coordinator(self) -> Coordinator:
         return Coordinator(self.worker.process, await self.worker.enrolled())
 
+    async def roller(self) -> Roller:
+        return Roller(self.worker.process, await self.worker.enrolled())
+
+    async def with_progress(self, checkpoint: Checkpoint) -> Checkpoint:
+        return (
+            await (await self.roller()).with_progress(checkpoint)
+            if checkpoint.state == "rolling"
+            else checkpoint
+        )
+
     async def shards(self) -> Shards:
         """For a request that no restore can make stale, or that says itself which timeline it is of."""
         return Shards(await self.worker.enrolled())
@@ -75,6 +86,7 @@ class Request:
 
     async def as_shown(self, checkpoint: Checkpoint) -> Checkpoint:
         """With its metadata, unless this is a reading whose query says that it has no use for that."""
+        checkpoint = await self.with_progress(checkpoint)
         if self.http.method == "GET" and not self.query(forms.CheckpointQuery).metadata:
             return filled(checkpoint, b"null")
         return await Metadata(self.worker).fill(checkpoint)

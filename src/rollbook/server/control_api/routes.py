@@ -25,6 +25,7 @@ from rollbook.server.control_api import (
     forms,
     hosts,
     listings,
+    rolling,
     rollouts,
 )
 from rollbook.server.control_api.request import Request
@@ -39,6 +40,10 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
     exporter = metrics.Exporter(worker, config)
     routes: list[tuple[str, str, Route]] = [
         ("POST", f"{checkpoint}/prepare", checkpoints.prepare),
+        ("POST", f"{checkpoint}/open", rolling.begin),
+        ("POST", f"{checkpoint}/hold", rolling.hold),
+        ("POST", f"{checkpoint}/release", rolling.release),
+        ("GET", f"{checkpoint}/uncut", rolling.uncut),
         ("POST", f"{checkpoint}/commit", checkpoints.commit),
         ("POST", f"{checkpoint}/abort", checkpoints.abort),
         ("POST", f"{checkpoint}/restore", checkpoints.restore),

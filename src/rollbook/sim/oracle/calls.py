@@ -128,7 +128,7 @@ def _spent_keys(evidence: Evidence, timeline: int, owed: Row) -> set[bytes]:
 
 def check_evictions(evidence: Evidence) -> None:
     """A retry, or the trainer's word, keeps a call out even if its connection looks alive."""
-    pauses = [pause for pause in evidence.history.pauses.values() if pause.committed]
+    pauses = [pause for pause in evidence.history.pauses.values() if pause.committed and not pause.rolling]
     for exchange in evidence.written:
         rivals = [other for other in _equals(evidence, exchange.timeline, exchange) if other is not exchange]
         for other in rivals:

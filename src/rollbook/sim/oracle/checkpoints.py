@@ -3,7 +3,7 @@
 from rollbook.core.call import Incarnation
 from rollbook.core.commands import Row
 from rollbook.sim.history import NEVER, Exchange, Pause
-from rollbook.sim.oracle.evidence import Evidence, Moment, Violation
+from rollbook.sim.oracle.evidence import Evidence, Violation
 
 
 def _surely_closed(evidence: Evidence, pause: Pause) -> tuple[float, float]:
@@ -53,31 +53,38 @@ def check_rows(evidence: Evidence, pause: Pause) -> None:
             "exact", f"{pause.name} has {len(rows)} rows, {held} of them held, but says {counts}."
         )
     for row in rows.values():
-        _check_no_phantom(evidence, pause, row, inherited)
+        _check_no_phantom(evidence, evidence.as_pause(pause, row.rollout), row, inherited)
         if row.parent.id and row.parent.id not in rows:
             raise Violation("exact", f"{pause.name} holds {row.id} without its parent.")
-    omitted = evidence.omitted(Moment.of(pause), rows.values())
+    omitted = evidence.omitted(evidence.moment(pause, ""), rows.values())
     for row in inherited.values():
         if not row.held and row.rollout not in omitted and (row.id not in rows or rows[row.id].held):
             raise Violation("continuous", f"{pause.name} lacks {row.id}, which its timeline began with.")
     for exchange in evidence.history.exchanges:
         if exchange.timeline == pause.timeline and exchange.prompt.rollout not in omitted:
-            _check_no_orphan(evidence, pause, exchange, rows)
+            _check_no_orphan(evidence, evidence.as_pause(pause, exchange.prompt.rollout), exchange, rows)
     for word in evidence.history.words:
-        acked = word.ack and word.timeline == pause.timeline and word.answered_at < pause.began_at
+        acked = (
+            word.ack
+            and word.timeline == pause.timeline
+            and word.answered_at < evidence.moment(pause, word.rollout).began_at
+        )
         if acked and word.ack not in rows and not _gone_whole(evidence, pause, word.rollout):
             raise Violation("exact", f"{pause.name} lacks {word.ack}, which was acked before it.")
 
 
 def _gone_whole(evidence: Evidence, pause: Pause, rollout: str) -> bool:
     absent = all(row.rollout != rollout for row in (pause.rows or {}).values())
-    return absent and evidence.ever_deleted(Moment.of(pause), rollout)
+    return absent and evidence.ever_deleted(evidence.moment(pause, rollout), rollout)
 
 
 def _snapshot_had(evidence: Evidence, pause: Pause, row: Row) -> bool:
     """The reply was owed or unconfirmed, and an agent that had read it before the restore has proven it."""
     exchanges, base = evidence.history.exchanges, evidence.history.starts[pause.timeline].base
-    read = any(each.call == row.id and each.read and each.taken_at < base.prepared_at for each in exchanges)
+    read = any(
+        each.call == row.id and each.read and each.taken_at < base.closed_at(row.rollout)
+        for each in exchanges
+    )
     quoted = any(
         (each.timeline, each.prompt.parent) == (pause.timeline, row.id) and each.arrived_at < pause.ended_at
         for each in exchanges
@@ -105,7 +112,9 @@ def _check_no_phantom(evidence: Evidence, pause: Pause, row: Row, inherited: dic
 def _check_no_orphan(evidence: Evidence, pause: Pause, exchange: Exchange, rows: dict[str, Row]) -> None:
     row = rows.get(exchange.call)
     if exchange.taken_at < NEVER and exchange.ready_at < pause.commit_asked_at:
-        early = exchange.written_at <= pause.prepared_at
+        early = exchange.written_at <= min(pause.prepared_at, pause.commit_asked_at)
+        if pause.rolling and not early and not _surely_released(pause, exchange):
+            return
         if exchange.seen == "taken" and not evidence.unsure(exchange, pause.ended_at):
             lacking = not row or (early and row.held)
         elif early and not (row and not row.held) and exchange.call not in pause.unconfirmed:
@@ -118,6 +127,13 @@ def _check_no_orphan(evidence: Evidence, pause: Pause, exchange: Exchange, rows:
             raise Violation("exact", f"{pause.name} lacks the reply to {exchange}, which was taken {when}.")
 
 
+def _surely_released(roll: Pause, exchange: Exchange) -> bool:
+    """It came before its rollout's hold, and its reply was waiting at the release."""
+    if not (cut := roll.cuts.get(rollout := exchange.prompt.rollout)) or exchange.replay:
+        return False
+    return exchange.admitted_at < roll.first_holds[rollout] and exchange.call in cut.waiting
+
+
 def check_unconfirmed(evidence: Evidence, pause: Pause) -> None:
     """They are the sends that began before the close, and whose outcome nobody can know."""
     history, inherited = evidence.history, evidence.unconfirmed(pause.timeline)
@@ -125,17 +141,23 @@ def check_unconfirmed(evidence: Evidence, pause: Pause) -> None:
         return
     if pause.committed.counts.unconfirmed != len(pause.unconfirmed):
         raise Violation("exact", f"{pause.name} has {pause.unconfirmed}, but says {pause.committed.counts}.")
-    for call in pause.unconfirmed:
+    for call, rollout in pause.unconfirmed.items():
         sends = [
-            each for each in evidence.by_call[pause.timeline, call] if each.ready_at <= pause.prepared_at
+            each
+            for each in evidence.by_call[pause.timeline, call]
+            if each.ready_at <= pause.closed_at(rollout)
         ]
         unknown = [each for each in sends if each.seen != "taken" or evidence.unsure(each, pause.ended_at)]
         if call in pause.rows or not (unknown or call in inherited):
             raise Violation("exact", f"{pause.name} has {call} as unconfirmed, though its outcome is known.")
-        if call in inherited and evidence.surely_given_up(call, Moment.of(pause)):
+        if call in inherited and evidence.surely_given_up(call, evidence.moment(pause, rollout)):
             raise Violation("exact", f"{pause.name} has {call} as unconfirmed, though it was discarded.")
         lost = sends and all(each.settled_at == NEVER for each in sends)
-        if lost and history.keeping_since > pause.ended_at:
+        if (
+            lost
+            and history.keeping_since > pause.ended_at
+            and not (pause.rolling and rollout in pause.without)
+        ):
             raise Violation(
                 "guessed", f"{pause.name} is committed, though a lost worker left {call} in doubt."
             )
@@ -155,7 +177,7 @@ def check_rollouts(evidence: Evidence, pause: Pause) -> None:
         calls.setdefault(row.rollout, []).append(row)
     for rollout, rows in calls.items():
         listed = pause.rollouts.get(rollout)
-        must_end, may_end = evidence.ended(Moment.of(pause), rollout)
+        must_end, may_end = evidence.ended(evidence.moment(pause, rollout), rollout)
         if listed and (must_end or rollout in pause.without):
             raise Violation(
                 "rollouts", f"{pause.name} resumes {rollout}, which had ended or has no snapshot."
@@ -177,7 +199,8 @@ def _begun(evidence: Evidence, pause: Pause) -> list[str]:
         *(
             each.prompt.rollout
             for each in evidence.history.exchanges
-            if each.timeline == pause.timeline and evidence.surely_arrived(each, Moment.of(pause))
+            if each.timeline == pause.timeline
+            and evidence.surely_arrived(each, evidence.moment(pause, each.prompt.rollout))
         ),
     ]
 

@@ -10,7 +10,7 @@ def check_omissions(evidence: Evidence) -> None:
     """That nothing else is omitted is for the checks of rows to say."""
     history = evidence.history
     views = [
-        (pause.name, Moment.of(pause), list(pause.rows.values()))
+        (pause.name, evidence.moment(pause, ""), list(pause.rows.values()))
         for pause in history.pauses.values()
         if pause.rows
     ]
@@ -39,7 +39,7 @@ def _inherits_tombstone(evidence: Evidence, moment: Moment, rollout: str) -> boo
     start = evidence.history.starts.get(moment.timeline)
     if not start or start.loaded or start.base.timeline != moment.timeline - 1:
         return False
-    return evidence.deleted(Moment.of(start.base), rollout).must
+    return evidence.deleted(evidence.moment(start.base, rollout), rollout).must
 
 
 def check_endings(evidence: Evidence) -> None:

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
+from dataclasses import replace
 from typing import NamedTuple
 
 from rollbook.core.commands import Row
@@ -21,10 +22,15 @@ class Moment(NamedTuple):
     began_at: float
     prepared_at: float
     ended_at: float
+    opening: tuple[float, float] | None = None
+    """For one rollout of a rolling checkpoint, the same two times for that checkpoint's `open`."""
+    over: bool = False
+    """The rollout was not cut and is in that checkpoint, so it had ended."""
 
-    @staticmethod
-    def of(pause: Pause) -> "Moment":
-        return Moment(pause.timeline, pause.began_at, pause.prepared_at, pause.ended_at)
+    @property
+    def live(self) -> bool:
+        """It is a reading of the run, and no checkpoint."""
+        return self.prepared_at == self.ended_at and not self.opening
 
     @staticmethod
     def last(timeline: int) -> "Moment":
@@ -56,6 +62,49 @@ class Evidence:
         for word in history.deletions:
             self._deletions[word.timeline, word.rollout].append(word)
         self.written = [exchange for exchange in history.exchanges if exchange.written_at < NEVER]
+
+    def moment(self, pause: Pause, rollout: str) -> Moment:
+        """Up to when the checkpoint knows of the rollout's requests, and of the trainer's words on it."""
+        timeline, opening, end = pause.timeline, (pause.began_at, pause.prepared_at), pause.ended_at
+        if not pause.rolling:
+            return Moment(timeline, *opening, end)
+        if cut := pause.cuts.get(rollout):
+            return Moment(timeline, cut.release_asked_at, cut.released_at, end, opening)
+        if self.surely_outside(pause, rollout):
+            return Moment(timeline, *opening, end, opening)
+        over = rollout not in pause.without and rollout in pause.samples
+        return Moment(timeline, pause.began_at, end, end, opening, over)
+
+    def as_pause(self, pause: Pause, rollout: str) -> Pause:
+        """A rollout's hold is its close, and its release is its reopening."""
+        if not pause.rolling:
+            return pause
+        if cut := pause.cuts.get(rollout):
+            reopened = cut.release_asked_at
+            return replace(pause, began_at=reopened, prepared_at=cut.held_at, commit_asked_at=reopened)
+        has_rows = any(row.rollout == rollout for row in (pause.rows or {}).values())
+        if not has_rows and not self._surely_inside(pause, rollout):
+            return replace(pause, commit_asked_at=pause.began_at)
+        whole_until = pause.commit_asked_at if rollout in pause.without else pause.ended_at
+        return replace(pause, prepared_at=pause.ended_at, commit_asked_at=whole_until)
+
+    def _surely_inside(self, roll: Pause, rollout: str) -> bool:
+        start = self.history.starts.get(roll.timeline)
+        return bool(start and rollout in (start.base.rollouts or ())) or any(
+            each.admitted_at < roll.began_at and each.written_at < NEVER
+            for each in self.by_rollout[roll.timeline, rollout]
+        )
+
+    def surely_outside(self, roll: Pause, rollout: str) -> bool:
+        if (inherited := self.inherited(roll.timeline)) is None:
+            return False
+        start = self.history.starts.get(roll.timeline)
+        restored = start and rollout in (*(start.base.rollouts or ()), *start.base.unconfirmed.values())
+        return not (
+            restored
+            or any(row.rollout == rollout for row in inherited.values())
+            or any(each.arrived_at <= roll.prepared_at for each in self.by_rollout[roll.timeline, rollout])
+        )
 
     def inherited(self, timeline: int) -> dict[str, Row] | None:
         """The rows that a timeline started with, or None if they could never be read."""
@@ -117,13 +166,13 @@ class Evidence:
     def ended(self, moment: Moment, rollout: str) -> Bounds:
         key = moment.timeline, rollout
         endings = [word for word in self.words[key] if word.kind in ("cancel", "finish")]
-        must = any(word.answered_at < moment.began_at for word in endings)
+        must = moment.over or any(word.answered_at < moment.began_at for word in endings)
         may = any(word.asked_at < moment.prepared_at for word in endings)
         if self.may_be_cancelled(rollout, moment.ended_at):
             may |= any(self.unsure(exchange, moment.ended_at) for exchange in self.by_rollout[key])
         if not (start := self.history.starts.get(moment.timeline)):
             return Bounds(must, may or moment.timeline > 1)
-        base = Moment.of(start.base)
+        base = self.moment(start.base, rollout)
         before = self.ended(base, rollout)
         # No checkpoint holds a rollout that was deleted before it, so a restore may free its id.
         freed = self.deleted(base, rollout).may
@@ -139,12 +188,14 @@ class Evidence:
         start = self.history.starts.get(moment.timeline)
         if not start or any(each.call for each in self.by_rollout[moment.timeline, rollout]):
             return False
-        base = Moment.of(start.base)
+        base = self.moment(start.base, rollout)
         return self.deleted(base, rollout).may or self._only_tombstone(base, rollout)
 
     def deleted(self, moment: Moment, rollout: str) -> Bounds:
         """In this timeline. Deleting a rollout that has not ended does nothing."""
         words = self._deletions[moment.timeline, rollout]
+        if moment.opening:
+            moment = Moment(moment.timeline, *moment.opening, moment.ended_at, moment.opening)
         must = any(
             word.answered_at < moment.began_at
             and self.ended(moment._replace(began_at=word.asked_at), rollout).must
@@ -156,7 +207,7 @@ class Evidence:
     def ever_deleted(self, moment: Moment, rollout: str) -> bool:
         """It may have been, in this timeline or in one that this came from."""
         start = self.history.starts.get(moment.timeline)
-        earlier = bool(start and self.ever_deleted(Moment.of(start.base), rollout))
+        earlier = bool(start and self.ever_deleted(self.moment(start.base, rollout), rollout))
         return earlier or self.deleted(moment, rollout).may
 
     def omitted(self, moment: Moment, rows: Iterable[Row]) -> set[str]:
@@ -171,10 +222,12 @@ class Evidence:
 
     def surely_arrived(self, exchange: Exchange, moment: Moment) -> bool:
         """The ledger has this request, as one from before the moment. Faults can lose one with no reply."""
-        if moment.prepared_at == moment.ended_at:
+        if moment.live:
             return exchange.written_at < moment.began_at
         worker = exchange.admitted_by
-        counts = worker and self.history.left_roster.get(worker, NEVER) >= moment.began_at
+        counts = (
+            not moment.opening and worker and self.history.left_roster.get(worker, NEVER) >= moment.began_at
+        )
         early = exchange.admitted_at < (moment.prepared_at if counts else moment.began_at)
         return early and (exchange.written_at < NEVER or self.calm)
 

@@ -30,7 +30,8 @@ def _readings(evidence: Evidence) -> Iterator[tuple[str, Moment, dict[str, Yield
         calls = {call for found in pause.samples.values() for call in found.parents}
         if odd := calls ^ set(pause.rows or ()):
             raise Violation("samples", f"The samples and the rows of {pause.name} differ in {sorted(odd)}.")
-        yield pause.name, Moment.of(pause), pause.samples
+        for rollout, found in pause.samples.items():
+            yield pause.name, evidence.moment(pause, rollout), {rollout: found}
     for timeline, asked_at, answered_at, rollouts in history.harvests:
         yield f"The run at {answered_at:.4f}", Moment(timeline, asked_at, answered_at, answered_at), rollouts
     if history.final and history.harvests:

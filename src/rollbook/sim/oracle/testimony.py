@@ -22,13 +22,16 @@ class Testimony:
         self._evidence, self._moment, self._rollout, self._parents = evidence, moment, rollout, parents
         self._calls = evidence.history.calls
         key = moment.timeline, rollout
-        self.exchanges = [each for each in evidence.by_rollout[key] if each.arrived_at < moment.ended_at]
-        self.words = [word for word in evidence.words[key] if word.asked_at < moment.ended_at]
+        until = moment.prepared_at if moment.opening else moment.ended_at
+        self.exchanges = [each for each in evidence.by_rollout[key] if each.arrived_at < until]
+        self.words = [word for word in evidence.words[key] if word.asked_at < until]
         self.base: Testimony | None = None
         self._restored: set[str] = set()
         if start := evidence.history.starts.get(moment.timeline):
             before = start.base.samples.get(rollout)
-            self.base = Testimony(evidence, Moment.of(start.base), rollout, before.parents if before else {})
+            self.base = Testimony(
+                evidence, evidence.moment(start.base, rollout), rollout, before.parents if before else {}
+            )
             self._restored = {*self.base._parents, *start.base.unconfirmed}
         self.sends: dict[str, list[Exchange]] = defaultdict(list)
         """Every request that had each call, in this timeline or one that it came from."""
@@ -130,7 +133,7 @@ class Testimony:
             or self.request(call) in unserved
         ]
         # A checkpoint waits for a send that is under way. A reading of the live run does not.
-        began_at, live = self._moment.began_at, self._moment.prepared_at == self._moment.ended_at
+        began_at, live = self._moment.began_at, self._moment.live
         taken = {
             each.call
             for each in self._sure

@@ -1,6 +1,6 @@
 """Every check of a finished history."""
 
-from rollbook.sim.oracle import calls, checkpoints, deletions, samples
+from rollbook.sim.oracle import calls, checkpoints, deletions, rolls, samples
 from rollbook.sim.oracle.evidence import Evidence, Violation
 from rollbook.sim.world import World
 
@@ -9,12 +9,17 @@ def judge(world: World) -> None:
     evidence = Evidence(world.history, world.shape.clock_skew, calm=world.shape.weather == "calm")
     try:
         for pause in world.history.pauses.values():
-            checkpoints.check_silence(evidence, pause)
-            checkpoints.check_roster(evidence, pause)
+            if pause.rolling:
+                rolls.check_silence(evidence, pause)
+                rolls.check_cuts(evidence, pause)
+            else:
+                checkpoints.check_silence(evidence, pause)
+                checkpoints.check_roster(evidence, pause)
             checkpoints.check_rows(evidence, pause)
             checkpoints.check_unconfirmed(evidence, pause)
             checkpoints.check_rollouts(evidence, pause)
-            checkpoints.check_admission(evidence, pause)
+            if not pause.rolling:
+                checkpoints.check_admission(evidence, pause)
         calls.check_rows(evidence)
         calls.check_restores(evidence)
         calls.check_evictions(evidence)

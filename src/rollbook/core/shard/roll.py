@@ -1,0 +1,81 @@
+"""What a shard knows of the rolling checkpoint that is open: a fold of its facts. Field order is stored.
+
+Checkpoint E is still the delivered calls stamped E or earlier. The shard picks each rollout's stamps:
+
+| A rollout that is | Permission to send          | Arrivals and endings | Sends                            |
+| ----------------- | --------------------------- | -------------------- | -------------------------------- |
+| uncut             | is given                    | E                    | E                                |
+| held              | waits, with the row stored  | E                    |                                  |
+| cut, or outside   | is given                    | E + 1                | E + 1, or (E, held) if released  |
+"""
+
+from msgspec import Struct
+
+from rollbook.core import facts
+from rollbook.core.commands import Progress
+
+
+class Hold(Struct, array_like=True, gc=False):
+    token: int
+    """The position of its fact, so that no two holds of a rollout share one."""
+    attempts: list[str]
+    """The requests that were open when it began."""
+
+
+class Roll(Struct, array_like=True):
+    epoch: int
+    uncut: set[int]
+    """The numbers of the rollouts that are yet to be cut, held ones included.
+
+    After a restore it may also have some that the timeline lacks, until a listing dismisses them."""
+    holds: dict[str, Hold] = {}
+    cuts: dict[str, int] = {}
+    """The token of the hold that each rollout was cut in."""
+    released: set[str] = set()
+    """The requests whose replies were held until a cut, and so belong in the checkpoint if they are taken."""
+    outside: set[int] = set()
+    """The numbers of the rollouts that began after the opening."""
+    doubted: set[str] = set()
+    """The rollouts that were held, or cancelled, despite a lost worker's doubt."""
+    kept: set[str] = set()
+    """The calls of those doubts."""
+    ended: int = 0
+    lapses: int = 0
+
+    @property
+    def progress(self) -> Progress:
+        return Progress(len(self.uncut), len(self.holds), len(self.cuts), self.ended, self.lapses)
+
+    def apply(self, fact: facts.RollFact, position: int) -> None:
+        match fact:
+            case facts.Held():
+                self.holds[fact.rollout] = Hold(position, fact.attempts)
+            case facts.Lapsed():
+                del self.holds[fact.rollout]
+                self.lapses += 1
+            case facts.RolloutCut():
+                self.cuts[fact.rollout] = self.holds.pop(fact.rollout).token
+                self.uncut.discard(fact.number)
+                self.released.update(fact.released)
+            case facts.Doubted():
+                self.doubted.add(fact.rollout)
+                self.kept.update(fact.calls)
+            case facts.Dismissed():
+                self.uncut.difference_update(fact.numbers)
+
+    def follow(self, fact: facts.RolloutFact, number: int) -> None:
+        """Take in a change to the rollout with this number."""
+        match fact:
+            case facts.Began() if fact.epoch > self.epoch:
+                self.uncut.discard(number)
+                self.outside.add(number)
+            case facts.Ended():
+                self.ended += fact.epoch <= self.epoch and number in self.uncut
+                self._drop(fact.rollout, number)
+            case facts.Excluded() if fact.epoch == self.epoch:
+                self.cuts.pop(fact.rollout, None)
+                self._drop(fact.rollout, number)
+
+    def _drop(self, rollout: str, number: int) -> None:
+        self.uncut.discard(number)
+        self.holds.pop(rollout, None)

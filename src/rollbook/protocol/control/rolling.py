@@ -1,0 +1,236 @@
+"""A rolling checkpoint's requests, run by whichever worker gets each.
+
+The shards have all the state, so any request may be repeated on any worker. A hold or a release asks only
+the shards of its rollouts, and goes on while the control store is away.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import suppress
+from functools import partial
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from rollbook.core import commands
+from rollbook.core.cluster import run as barrier
+from rollbook.core.cluster.run import Checkpoint, Rolling, Stall
+from rollbook.core.commands import HoldOutcome, OnDoubt, Progress
+from rollbook.core.errors import ApiError
+from rollbook.protocol import timing
+from rollbook.protocol.control.announcements import announce, some_of
+from rollbook.protocol.control.coordinator import (
+    Coordinator,
+    NotReached,
+    attempt_of,
+    doubt_detail,
+    exclude,
+    sealed,
+)
+from rollbook.protocol.control.metadata import attach
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import beside, every, now
+from rollbook.protocol.workers.ledger import TimelineEnded
+from rollbook.protocol.workers.session import Session
+
+T = TypeVar("T")
+
+_AT_ONCE = 128
+"""A keeper handles a command without yielding, so this bounds the delay that it causes a call."""
+
+
+class Roller:
+    def __init__(self, process: Process, session: Session) -> None:
+        self._process = process
+        self._session = session
+        self._ledger = session.ledger
+        self._view = process.view
+
+    async def open(self, name: str, limit_s: float, request_id: str | None = None) -> Checkpoint:
+        """Returns once every shard knows, so that a rollout which starts later is outside."""
+        session = self._session
+        reading = await self._view.update(
+            lambda run, _: barrier.expire(run, session.expired, session.incarnation.worker), name
+        )
+        run = reading.run
+        asked = Checkpoint(name, "rolling", run.epoch, run.timeline, request_id=request_id, rolling=True)
+        roll = Rolling(asked, limit_s)
+        reading = await self._view.update(lambda run, stored: barrier.begin(run, stored, roll), name, reading)
+        if (attempt := reading.latest(name)).state != "rolling":
+            raise NotReached(attempt)
+        if request_id and attempt.request_id not in (None, request_id):
+            raise NotReached(asked.refused("busy", "Another request has opened this name."))
+        with beside(announce(self._process)) as announced:
+            progress, _ = await self._report(attempt)
+            await announced
+        return replace(attempt, progress=progress)
+
+    async def hold(
+        self, name: str, epoch: int | None, rollouts: Sequence[str], on_doubt: OnDoubt
+    ) -> list[HoldOutcome]:
+        attempt = await self.find(name, epoch)
+
+        async def hold(shard: int, left: list[str]) -> list[HoldOutcome]:
+            outcomes, deadline, quiet = list[HoldOutcome](), now() + timing.HOLD_SENDS, now()
+            while left:
+                command = commands.Hold(attempt.epoch, left, on_doubt, last_try=now() >= deadline)
+                answer = await self._ask(attempt, shard, command)
+                assert isinstance(answer, commands.Holds)
+                outcomes += answer.outcomes
+                left = [] if command.last_try else [e.rollout for e in answer.outcomes if e.sending]
+                if any(each.state == "held" for each in answer.outcomes):
+                    quiet = max(quiet, now() + answer.straggling_s)
+            if quiet > now():  # Until then, a lost worker's kernel may still send.
+                await asyncio.sleep(quiet - now())
+            return outcomes
+
+        return await self._by_shard({rollout: rollout for rollout in rollouts}, hold)
+
+    async def release(
+        self, name: str, epoch: int | None, rollouts: Sequence[commands.Released]
+    ) -> list[HoldOutcome]:
+        """The held replies leave from here on. It is the commit that waits for them."""
+        attempt = await self.find(name, epoch)
+
+        async def release(shard: int, own: list[commands.Released]) -> list[HoldOutcome]:
+            answer = await self._ask(attempt, shard, commands.Release(attempt.epoch, own))
+            assert isinstance(answer, commands.Holds)
+            return answer.outcomes
+
+        return await self._by_shard({each.rollout: each for each in rollouts}, release)
+
+    async def _by_shard(
+        self, items: dict[str, T], work: Callable[[int, list[T]], Awaitable[list[HoldOutcome]]]
+    ) -> list[HoldOutcome]:
+        """The last outcome for each rollout, in the order of `items`."""
+        shares = defaultdict(list)
+        for rollout, item in items.items():
+            shares[self._ledger.shard_of(rollout)].append(item)
+        batches = [
+            (n, own[at : at + _AT_ONCE]) for n, own in shares.items() for at in range(0, len(own), _AT_ONCE)
+        ]
+        found = {each.rollout: each for part in await every(work(*b) for b in batches) for each in part}
+        return [found[rollout] for rollout in items]
+
+    async def uncut(self, attempt: Checkpoint) -> AsyncIterator[list[commands.Uncut]]:
+        """A page of every shard at a time, so that neighbours in the list are spread over the shards."""
+        cursors = dict.fromkeys(self._ledger.shards, 0)
+        while cursors:
+            queries = {shard: commands.ListUncut(attempt.epoch, first) for shard, first in cursors.items()}
+            pages, cursors = await every(self._ask(attempt, *each) for each in queries.items()), {}
+            for shard, page in zip(queries, pages, strict=True):
+                assert isinstance(page, commands.UncutPage)
+                yield page.items
+                if page.next is not None:
+                    cursors[shard] = page.next
+
+    async def commit(
+        self, name: str, epoch: int | None, metadata: bytes, without: Sequence[str], on_doubt: OnDoubt | None
+    ) -> Checkpoint:
+        """Of either kind. A pause's commit comes first, since every rollout waits for it."""
+        try:
+            with self._session.scheduler.claim():
+                coordinator = Coordinator(self._process, self._session)
+                return await coordinator.commit(name, epoch, metadata, without, on_doubt)
+        except NotReached as missed:
+            if (attempt := missed.checkpoint).state != "rolling" or epoch not in (None, attempt.epoch):
+                raise
+        return await self._commit(attempt, metadata, without, on_doubt or "refuse")
+
+    async def _commit(
+        self, attempt: Checkpoint, metadata: bytes, without: Sequence[str], on_doubt: OnDoubt
+    ) -> Checkpoint:
+        """Whatever passes, such as a shard's want of a leader, gets a 503 and leaves the roll open."""
+        try:
+            outcome = await self._conclude(replace(attempt, metadata=metadata), without, on_doubt)
+            reading = await self._view.update(lambda run, _: barrier.advance(run, outcome), attempt.name)
+            latest = reading.latest(attempt.name)
+            await announce(self._process)
+        except NotReached as missed:  # A repeat of this request may have got there first.
+            latest = missed.checkpoint
+        if (latest.state, latest.epoch) != ("committed", attempt.epoch):
+            raise NotReached(latest)
+        return latest
+
+    async def _conclude(self, attempt: Checkpoint, without: Sequence[str], on_doubt: OnDoubt) -> Checkpoint:
+        began, excused, ask = now(), set(without), partial(self._ask, attempt)
+        uncut = [e.rollout async for page in self.uncut(attempt) for e in page if e.rollout not in excused]
+        if uncut:
+            what = f"These rollouts are neither cut nor named in `without`: {some_of(uncut)}."
+            raise NotReached(replace(attempt.refused("uncut", what), state="rolling", metadata=b"{}"))
+        with beside(attach(attempt, ask, len(self._ledger.shards))) as attaching:
+            await exclude(self._ledger, ask, attempt.epoch, without)
+            seals = await every(self._seal(attempt, shard, on_doubt) for shard in self._ledger.shards)
+            attempt = await attaching
+        progress, doubted = await self._report(attempt, doubted=True)
+        attempt = replace(attempt, progress=progress).doubting(doubted)
+        cuts = tuple(seal for seal in seals if isinstance(seal, commands.Cut))
+        if doubts := {
+            k: v for seal in seals if isinstance(seal, commands.Doubts) for k, v in seal.calls.items()
+        }:
+            refused = replace(attempt, metadata=b"{}", attached=None).refused(
+                "in_doubt", doubt_detail(doubts)
+            )
+            return refused.doubting(list(doubts.values()))
+        return replace(sealed(attempt, cuts), stall=Stall(commit_s=now() - began))
+
+    async def _seal(self, attempt: Checkpoint, shard: int, on_doubt: OnDoubt) -> commands.Answer:
+        """A worker that does not settle its sends is soon fenced, and they then become doubts."""
+        seal, began, backoff = commands.Seal(attempt.epoch), now(), 0.002
+        doubts_count_from = None
+        while not isinstance(answer := await self._ask(attempt, shard, seal), commands.Cut):
+            if isinstance(answer, commands.Doubts):
+                if not answer.calls:
+                    await self._ended(attempt)
+                doubts_count_from = doubts_count_from or now() + timing.EVIDENCE
+                if now() >= doubts_count_from:
+                    if on_doubt == "refuse":
+                        break
+                    await self._ask(
+                        attempt, shard, commands.Overrule(attempt.epoch, answer.calls, on_doubt == "cancel")
+                    )
+            elif now() > began + timing.DECISION:
+                raise ApiError(503, "committing", "Some replies are still being sent. Ask again.")
+            await asyncio.sleep(backoff)
+            backoff = min(2 * backoff, timing.HEARTBEAT)
+        return answer
+
+    async def with_progress(self, attempt: Checkpoint) -> Checkpoint:
+        """For people to look at, so a shard that is slow to answer leaves it unknown."""
+        if attempt.state == "rolling" and not attempt.progress:
+            with suppress(ApiError, NotReached, TimeoutError):
+                async with asyncio.timeout(timing.PING_REPLY):
+                    return replace(attempt, progress=(await self._report(attempt))[0])
+        return attempt
+
+    async def _report(self, attempt: Checkpoint, *, doubted: bool = False) -> tuple[Progress, list[str]]:
+        total, rollouts, query = Progress(), list[str](), commands.ReadProgress(attempt.epoch, doubted)
+        for report in await every(self._ask(attempt, shard, query) for shard in self._ledger.shards):
+            assert isinstance(report, commands.RollReport)
+            total += report.progress
+            rollouts += report.doubted
+        return total, rollouts
+
+    def _known(self, name: str, epoch: int | None) -> Checkpoint | None:
+        """The open roll as this worker last heard. If it has ended since, its shards say so."""
+        roll = self._view.run.rolling
+        named = roll and roll.checkpoint.name == name and epoch in (None, roll.checkpoint.epoch)
+        return roll.checkpoint if roll and named else None
+
+    async def find(self, name: str, epoch: int | None) -> Checkpoint:
+        attempt = self._known(name, epoch) or attempt_of(await self._view.read(name), name, epoch)
+        if attempt.state != "rolling":
+            raise NotReached(attempt)
+        return attempt
+
+    async def _ask(self, attempt: Checkpoint, shard: int, command: commands.Command) -> commands.Answer:
+        try:
+            return await self._ledger.ask(shard, command, attempt.timeline)
+        except ApiError as error:
+            if isinstance(error, TimelineEnded) or error.code == commands.ROLL_OVER.code:
+                await self._ended(attempt)
+            raise
+
+    async def _ended(self, attempt: Checkpoint) -> None:
+        raise NotReached((await self._view.read(attempt.name)).latest(attempt.name))

@@ -1,0 +1,66 @@
+"""A leader's side of a rolling checkpoint's waits: it wakes the replies and the requests that wait.
+
+This only saves time. Whoever is not woken asks again by itself.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from rollbook.core import commands, facts
+from rollbook.protocol import timing
+from rollbook.protocol.keepers.log import Log
+from rollbook.protocol.messages import Ask, Wake
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import Signal, ask, now
+
+
+class Waiters:
+    def __init__(self, process: Process, log: Log) -> None:
+        self._process = process
+        self._log = log
+        self._replies: dict[str, dict[str, str]] = {}
+        """For each held rollout, the worker of each request whose reply waits."""
+        self._sends: dict[str, Signal] = {}
+        """For each call that a hold waits for."""
+        self.waiting = False
+
+    def withhold(self, asked: Ask) -> None:
+        command = asked.command
+        assert isinstance(command, commands.Record | commands.FindHold)
+        if command.attempt:
+            self._replies.setdefault(command.rollout, {})[command.attempt] = asked.sender.worker
+            self.waiting = True
+
+    def note(self, added: list[facts.Fact]) -> None:
+        """It need not wait for a quorum: a woken reply asks for its permission later in the same log."""
+        freed = list[str]()
+        for fact in added:
+            if isinstance(fact, facts.Moved) and fact.event.ends_claim:
+                if settled := self._sends.pop(fact.call, None):
+                    settled.fire()
+            elif isinstance(fact, facts.RolloutCut | facts.Lapsed | facts.Excluded | facts.Ended):
+                freed.append(fact.rollout)
+            elif isinstance(fact, facts.RollEnded):
+                freed += self._replies
+                self._sends.clear()
+        replies = [self._replies.pop(rollout, {}) for rollout in freed]
+        self._wake(((worker, id) for each in replies for id, worker in each.items()), hurry=False)
+        self.waiting = bool(self._replies or self._sends)
+
+    def hurry(self, unsettled: commands.Unsettled) -> None:
+        self._wake(unsettled.attempts, hurry=True)
+
+    def _wake(self, attempts: Iterable[tuple[str, str]], *, hurry: bool) -> None:
+        by_worker = defaultdict(list)
+        for worker, attempt in attempts:
+            by_worker[worker].append(attempt)
+        for worker, own in by_worker.items():
+            self._process.crew.spawn(ask(self._process.network, worker, Wake(own, hurry), timing.PEER))
+
+    async def settled(self, holds: commands.Holds) -> None:
+        """Returns once the sends that stood in the way of these holds are over, or after a short wait."""
+        deadline = now() + timing.REPORT_REPLY
+        for id in (id for outcome in holds.outcomes for id in outcome.sending):
+            if (call := self._log.book.unsettled.get(id)) and call.sending and now() < deadline:
+                self.waiting = True
+                await self._sends.setdefault(id, Signal()).wait(deadline - now())

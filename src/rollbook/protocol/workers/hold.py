@@ -1,0 +1,69 @@
+"""A reply's wait while a rolling checkpoint holds its rollout. Only the shard knows which are held."""
+
+import asyncio
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+from rollbook.core import commands
+from rollbook.core.errors import ApiError
+from rollbook.core.worker.gate import Gate
+from rollbook.protocol import timing
+from rollbook.protocol.waiting import Signal, now
+from rollbook.protocol.workers.ledger import Ledger
+
+_LOOK_GAP_S = 0.2
+_TIMER_ERROR_S = 0.002
+
+
+class Hold:
+    def __init__(self, ledger: Ledger, timeline: int, rollout: str, attempt: str) -> None:
+        self._ledger = ledger
+        self._timeline = timeline
+        self._rollout = rollout
+        self._attempt = attempt
+        self._woken = False
+        self._wakes = Signal()
+        self._lapses_at = self._next_look = 0.0
+
+    def wake(self) -> None:
+        self._woken = True
+        self._wakes.fire()
+
+    async def is_on(self, *, lapse: bool = False) -> bool:
+        shard, query = (
+            self._ledger.shard_of(self._rollout),
+            commands.FindHold(self._rollout, self._attempt, lapse),
+        )
+        return isinstance(await self._ledger.ask(shard, query, self._timeline), commands.Withheld)
+
+    async def excuses_silence(self) -> bool:
+        """A held rollout's sandbox may be frozen for its snapshot. What counts is the release."""
+        if now() < self._next_look:
+            return False
+        self._next_look = now() + _LOOK_GAP_S
+        return await self.is_on()
+
+    @contextmanager
+    def keeping(self, gate: Gate, ready_at: float, give_up: Callable[[ApiError], None]) -> Iterator[None]:
+        """Goes around the whole wait, which may last through several holds."""
+        self._lapses_at = ready_at + timing.HOLD_LAPSE
+        message = "The ledger did not let this reply go within 30 s. Try again."
+        error = ApiError(503, "ledger_unavailable", message)
+        timer = asyncio.get_running_loop().call_at(ready_at + timing.HELD_REPLY, give_up, error)
+        gate.withheld.add(self._attempt)
+        try:
+            yield
+        finally:
+            gate.withheld.remove(self._attempt)
+            timer.cancel()
+
+    async def lifted(self) -> None:
+        """Returns once it is worth asking for permission again. A wake-up may be lost, so it also asks."""
+        while not await self._wakes.until(lambda: self._woken, min(timing.HOLD_POLL, self._left_s)):
+            if not await self.is_on(lapse=self._left_s < _TIMER_ERROR_S):
+                break
+        self._woken = False
+
+    @property
+    def _left_s(self) -> float:
+        return self._lapses_at - now()

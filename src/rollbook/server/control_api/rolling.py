@@ -1,0 +1,53 @@
+"""A rolling checkpoint's own requests. It shares `commit` and `abort` with a pause."""
+
+from collections.abc import AsyncIterator
+from typing import Any
+
+from aiohttp import web
+
+from rollbook.core.cluster.run import Checkpoint
+from rollbook.core.commands import ROLL_OVER, HoldOutcome, Released, Uncut
+from rollbook.core.request import checked_name
+from rollbook.protocol.control.coordinator import NotReached
+from rollbook.server.control_api import forms
+from rollbook.server.control_api.request import Request
+
+
+async def begin(request: Request) -> Checkpoint:
+    body, roller = await request.body(forms.Open), await request.roller()
+    return await roller.open(request.checkpoint, body.limit_s, body.request_id)
+
+
+async def hold(request: Request) -> dict[str, Any]:
+    body, roller = await request.body(forms.Hold), await request.roller()
+    rollouts = [checked_name("rollout", name) for name in body.rollouts]
+    return _answer(await roller.hold(request.checkpoint, body.epoch, rollouts, body.on_doubt))
+
+
+async def release(request: Request) -> dict[str, Any]:
+    body, roller = await request.body(forms.Release), await request.roller()
+    rollouts = [
+        Released(checked_name("rollout", each.rollout), each.token, each.ok) for each in body.rollouts
+    ]
+    return _answer(await roller.release(request.checkpoint, body.epoch, rollouts))
+
+
+def _answer(outcomes: list[HoldOutcome]) -> dict[str, Any]:
+    return {"rollouts": [{"rollout": e.rollout, "state": e.state, "token": e.token} for e in outcomes]}
+
+
+async def uncut(request: Request) -> web.StreamResponse:
+    epoch, roller = request.query(forms.UncutQuery).epoch, await request.roller()
+
+    async def pages() -> AsyncIterator[list[Uncut]]:
+        begun = False
+        try:
+            async for page in roller.uncut(await roller.find(request.checkpoint, epoch)):
+                begun = True
+                yield page
+        except NotReached as missed:
+            over = missed.checkpoint
+            if over.state != "committed" or epoch not in (None, over.epoch):
+                raise ROLL_OVER.error() if begun else missed from None
+
+    return await request.stream(pages())

@@ -1,0 +1,171 @@
+"""What a rolling checkpoint holds, and how its requests answer."""
+
+import json
+
+import pytest
+
+from tests.support.scene import RETRY, Checkpoint
+
+
+class Roll(Checkpoint):
+    """It takes this test's agents. Whatever else is live on the shared cluster goes in `without`."""
+
+    def __init__(self, scene, **body):
+        super().__init__(scene, scene.checkpoint().name)
+        self.opened = self.post("open", **body).ok()
+        self.tokens = {}
+
+    def post(self, action, **body):
+        return self.cluster.post(f"{self.path}/{action}", **body)
+
+    def hold(self, *agents, **body):
+        found = self.post("hold", rollouts=[agent.rollout for agent in agents], **body).ok()["rollouts"]
+        self.tokens |= {each["rollout"]: each["token"] for each in found if each["token"]}
+        return [each["state"] for each in found]
+
+    def release(self, *agents, ok=True):
+        rollouts = [
+            {"rollout": each.rollout, "token": self.tokens[each.rollout], "ok": ok} for each in agents
+        ]
+        return [each["state"] for each in self.post("release", rollouts=rollouts).ok()["rollouts"]]
+
+    def uncut(self):
+        return {row["rollout"]: row["held"] for row in self.cluster.get(f"{self.path}/uncut").rows()}
+
+    def commit(self, without=(), **body):
+        others = self.uncut().keys() - self.scene.rollouts
+        return self.post("commit", without=[*others, *(agent.rollout for agent in without)], **body)
+
+
+def test_each_rollout_is_in_it_as_of_its_own_hold(scene):
+    early, waits, asks_in_hold, later, ends, ends_after = agents = scene.agents(6)
+    firsts = [agent.turn() for agent in agents]
+    roll, newcomer = Roll(scene), scene.agent()
+    assert (roll.opened["state"], roll.opened["rolling"]) == ("rolling", True)
+    newcomer.turn()
+    held = waits.generating()
+
+    assert roll.hold(early, waits, asks_in_hold, ends, ends_after, newcomer) == ["held"] * 5 + ["outside"]
+    waits.let_generate()
+    unasked = asks_in_hold.send()
+    scene.cluster.wait_for_calls("held", 2)
+    before_its_hold = later.turn()
+    [waiting] = set(waits.rows()) - {firsts[1]}
+    assert scene.cluster.get(f"/v1/calls/{waiting}").ok()["held_by"] == roll.name
+    assert not held.has_bytes() and not unasked.has_bytes()
+    ends.tell("finish").ok()
+    assert roll.release(early, waits, asks_in_hold, ends, ends_after) == ["cut"] * 3 + ["ended", "cut"]
+    assert waits.take(held.answer()) == waiting
+    asks_in_hold.take(unasked.answer())
+    early.turn()
+    ends_after.tell("finish").ok()
+    assert roll.hold(later, early, ends) == ["held", "cut", "ended"]
+    progress = roll.show()["progress"]
+    assert (progress["held"], progress["cut"], progress["ended"]) == (1, 4, 1)
+    assert scene.cluster.status()["roll"]["progress"] == progress
+    roll.release(later)
+    assert roll.commit().ok()["state"] == "committed"
+
+    assert roll.kinds() == dict.fromkeys([*firsts, before_its_hold], "delivered") | {waiting: "held"}
+    assert roll.rollouts() == {
+        early.rollout: (firsts[0], []),
+        waits.rollout: (waiting, [waiting]),
+        asks_in_hold.rollout: (firsts[2], []),
+        later.rollout: (before_its_hold, []),
+        ends_after.rollout: (firsts[5], []),
+    }
+
+
+def test_an_uncut_rollout_keeps_it_open_until_it_is_cut_or_named(scene):
+    fails_once, fails = agents = scene.agents(2)
+    firsts = [agent.turn() for agent in agents]
+    roll = Roll(scene)
+    roll.hold(*agents)
+    assert roll.uncut().items() >= {fails.rollout: True}.items()
+    assert roll.release(*agents, ok=False) == ["lapsed", "lapsed"]
+    stale, second = dict(roll.tokens), fails_once.turn()
+
+    early = roll.commit(without=[fails_once])
+    assert (early.status, early.json["state"], early.json["error"]["code"]) == (409, "rolling", "uncut")
+    assert fails.rollout in early.json["detail"]
+    assert scene.checkpoint().prepare().json["reason"] == "busy"
+    roll.hold(fails_once)
+    fresh, roll.tokens = roll.tokens, stale
+    assert roll.release(fails_once) == ["lapsed"]
+    roll.tokens = fresh
+    assert roll.release(fails_once) == roll.release(fails_once) == ["cut"]
+    roll.commit(without=[fails]).ok()
+
+    assert roll.kinds() == dict.fromkeys([*firsts, second], "delivered")
+    assert roll.rollouts() == {fails_once.rollout: (second, [])}
+    assert roll.post("hold", rollouts=[fails.rollout]).json["state"] == "committed"
+
+
+@pytest.mark.parametrize("how", ["abort", "limit"])
+def test_its_end_lets_the_held_replies_go(scene, how):
+    agent = scene.agent()
+    exchange = agent.generating()
+    roll = Roll(scene, limit_s=600 if how == "abort" else 0.5)
+    roll.post("hold", rollouts=[agent.rollout])
+    agent.let_generate()
+    if how == "abort":
+        scene.cluster.wait_for_calls("held", 1)
+        assert roll.abort().ok()["state"] == "aborted"
+    else:
+        assert roll.wait_until_refused()["reason"] == "roll_limit"
+
+    call = agent.take(exchange.answer())
+    assert roll.post("hold", rollouts=[agent.rollout]).status == 409
+    assert scene.checkpoint().take().kinds() == {call: "delivered"}
+
+
+def test_bad_requests_change_nothing(scene):
+    roll, once = Roll(scene), {"rollout": "r", "token": 1}
+    for action, body in [
+        ("open", {"limit_s": 0}),
+        ("hold", {}),
+        ("hold", {"rollouts": ["a b"]}),
+        ("hold", {"rollouts": [f"r{number}" for number in range(1001)]}),
+        ("release", {"rollouts": [once, once]}),
+        ("release", {"rollouts": [once | {"token": 2**64}]}),
+    ]:
+        assert roll.post(action, **body).status == 400, body
+    for action in "hold", "release":
+        assert roll.post(action, rollouts=[], epoch=roll.opened["epoch"] + 1).status == 409
+    assert roll.post("commit", epoch=roll.opened["epoch"] + 1).status == 409
+    assert scene.cluster.request("DELETE", roll.path).status == 409
+    assert roll.show()["state"] == "rolling"
+
+
+def test_it_is_restored_from_its_archive_with_the_weights_and_the_feed_of_its_opening(own_scene, tmp_path):
+    scene, cluster, archive = own_scene, own_scene.cluster, str(tmp_path / "archive")
+    waits, read_late, no_snapshot = agents = scene.agents(3)
+    firsts = [agent.turn() for agent in agents]
+    cluster.post("/v1/weights", version="1").ok()
+    held, roll, newcomer = waits.generating(), Roll(scene), scene.agent()
+    cluster.post("/v1/weights", version="2").ok()
+    newcomer.turn()
+    for agent in read_late, newcomer:
+        agent.tell("finish").ok()
+        cluster.request("DELETE", f"/v1/rollouts/{agent.rollout}").ok()
+    roll.hold(waits)
+    waits.let_generate()
+    cluster.wait_for_calls("held", 1)
+    snapshot = waits.snapshot()
+    roll.release(waits)
+    owed = waits.take(held.answer())
+    waits.turn()
+    roll.commit(without=[no_snapshot]).ok()
+    roll.post("save", to=archive).ok()
+    cluster.request("DELETE", roll.path).ok()
+    loaded = roll.post("load", **{"from": archive, "whole": True}).ok()
+    roll.restore().ok()
+
+    assert (loaded["rolling"], loaded["weight_version"], loaded["newest_weight_version"]) == (True, "1", "2")
+    assert cluster.get("/v1/weights").ok()["version"] == "1"
+    *lines, _ = map(json.loads, cluster.get("/v1/endings").body.splitlines())
+    endings = {line["rollout"]: line["state"] for line in lines}
+    assert endings == {read_late.rollout: "finished", no_snapshot.rollout: "cancelled"}
+    assert snapshot.fates() == {firsts[0]: "delivered", owed: "owed"}
+    assert snapshot.turn(headers=RETRY) == owed
+    assert newcomer.rows() == {}
