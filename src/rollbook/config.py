@@ -22,6 +22,7 @@ HOST_NAME = r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z"
 HOST_NAME_RULE = "A host is named by 1 to 63 letters, digits and '._-', starting with a letter or digit."
 _SEPARATOR = re.compile(r"[,;\s]+(?![^/]*@)")
 """Between two URLs, and not inside a password."""
+_DNS_NAME = re.compile(r"(?=.{1,253}\Z)(?![0-9.]*\Z)[A-Za-z0-9-]{1,63}(\.[A-Za-z0-9-]{1,63})*")
 Site = tuple[str, int]
 """A host's address and first port. The control store's outranks the file's."""
 
@@ -116,6 +117,8 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
     """The folder that `rollbook init` writes. The hosts and their etcd members then use mutual TLS."""
     encrypt_loopback: bool = True
     """If not, and every host is on loopback, workers and keepers only authenticate one another."""
+    dns_name: str | None = None
+    """A name with an address for each host. Agents get it in their URLs, and so outlive any one host."""
     https: bool = False
     https_certificates: str | None = None
     """A folder with the certificate that agents and the trainer see, in place of the cluster's."""
@@ -151,6 +154,10 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
             for url in getattr(self, key):
                 if not is_http(url):
                     raise ValueError(f"{public_url(url)!r} in `{key}` is not an http:// or https:// URL")
+        if self.dns_name is not None and not _DNS_NAME.fullmatch(self.dns_name):
+            raise ValueError("`dns_name` is a name such as rollbook.example.org, with no scheme or port")
+        if self.dns_name and len({port for _, port in self.sites().values()}) > 1:
+            raise ValueError("`dns_name` needs every host to have the same `port`")
         if self.https_certificates and not self.https:
             raise ValueError("`https_certificates` needs `https = true`")
         if self.etcd_certificates and not self.etcd:
@@ -219,6 +226,14 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True
 
     def worker_urls(self, host: str, site: Site | None = None) -> list[str]:
         return [http_url(self._endpoint(host, index, site), tls=self.https) for index in range(self.workers)]
+
+    def named_urls(self) -> list[str]:
+        """One for each of a host's workers, under `dns_name`. Each stands for that worker of every host."""
+        first = self.hosts[0].name
+        return self.worker_urls(first, (self.dns_name.lower(), self.site(first)[1])) if self.dns_name else []
+
+    def certified_names(self) -> list[str]:
+        return [*self.addresses(), *filter(None, [self.dns_name])]
 
     def peer_endpoint(self, process: str, site: Site | None = None) -> tuple[str, int]:
         """Where a worker (`h0/w1`) or the keepers (`h0/k`, `h0/k1`) take requests from the others."""

@@ -38,6 +38,8 @@ def test_paths_are_relative_to_the_file(tmp_path):
     [
         (MINIMAL + "wrokers = 2", "wrokers"),
         (MINIMAL + "port = 65530", "below 65536"),
+        (MINIMAL + 'dns_name = "https://book.example:8400"', "no scheme or port"),
+        (MINIMAL.replace('"d"', '"d", port = 9000') + 'dns_name = "book.example"', "the same `port`"),
         (MINIMAL + 'control = "sqlite"', "go together"),
         (MINIMAL + 'etcd = ["e0:2379"]', "not an http"),
         (MINIMAL.replace('"d"', '"a"'), "same name"),

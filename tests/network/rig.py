@@ -20,7 +20,7 @@ from rollbook import tls
 from rollbook.config import load
 from rollbook.drill.processes import running
 from tests.support.cluster import ROLLBOOK, health
-from tests.support.http import bearer, fetch
+from tests.support.http import TRUSTED, bearer, fetch
 from tests.support.waiting import until
 
 _CLONE_NEWNET, _PR_SET_PDEATHSIG = 0x40000000, 1
@@ -102,24 +102,38 @@ def _die_with_us():
 
 
 @contextmanager
-def _process(command, **options):
-    process = subprocess.Popen(command, env=_ENV, start_new_session=True, preexec_fn=_die_with_us, **options)
+def process(command, **options):
+    child = subprocess.Popen(command, env=_ENV, start_new_session=True, preexec_fn=_die_with_us, **options)
     try:
-        yield process
+        yield child
     finally:
-        os.killpg(process.pid, signal.SIGKILL)
-        process.wait()
+        if child.returncode is None:
+            os.killpg(child.pid, signal.SIGKILL)
+            child.wait()
 
 
 class Host:
     def __init__(self, index):
         self.name, self.address = f"h{index}", f"10.90.0.{200 + index}"
         self.worker = f"http://{self.address}:{PORT}"
-        self.inside = []
+        self.inside, self.node = [], None
+
+    def kill(self):
+        """Its kernel lives on, and refuses connections."""
+        os.killpg(self.node.pid, signal.SIGKILL)
+
+    def freeze(self):
+        os.killpg(self.node.pid, signal.SIGSTOP)
+
+    def lose_power(self):
+        for hook in "output", "input":
+            chain = f"ip off {hook} {{ type filter hook {hook} priority 0; policy drop; }}"
+            _shell(f"nft add table ip off; nft 'add chain {chain}'", self.inside)
+        self.kill()
 
     def plug_in(self, stack):
         command = ["unshare", "--net", "sh", "-c", "echo; exec cat"]
-        holder = stack.enter_context(_process(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        holder = stack.enter_context(process(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
         holder.stdout.readline()
         self.inside = ["nsenter", "--target", str(holder.pid), "--net"]
         _shell(f"ip link add {self.name} type veth peer name eth0 netns {holder.pid}")
@@ -133,25 +147,30 @@ class Rig:
         self.hosts = [Host(index) for index in range(hosts)]
         self._numbers = itertools.count()
 
-    def start(self, stack, workers):
+    def start(self, stack, workers, options=(), stub_options=()):
+        """`options` are for `rollbook init`."""
         _shell(
             f"ip link add bridge0 type bridge; ip addr add {BRIDGE}/24 dev bridge0; ip link set bridge0 up"
         )
         log = stack.enter_context((self.dir / "all.log").open("ab"))
-        stack.enter_context(_process([ROLLBOOK, "stub", "--listen", BRIDGE], stdout=log, stderr=log))
+        stub = [ROLLBOOK, "stub", "--listen", BRIDGE, *map(str, stub_options)]
+        stack.enter_context(process(stub, stdout=log, stderr=log))
         file, data = self.dir / "rollbook.toml", self.dir / "data"
         names = ",".join(f"{host.name}={host.address}" for host in self.hosts)
         init = [ROLLBOOK, "init", "--config", file, "--host", names, "--dir", data, "--workers", workers]
-        init += ["--port", PORT, "--upstream", f"http://{BRIDGE}:8000/v1"]
+        init += ["--port", PORT, "--upstream", f"http://{BRIDGE}:8000/v1", *options]
         subprocess.run(list(map(str, init)), check=True, stdout=log)
         self.config, self._key = load(file), bearer(tomllib.loads(file.read_text())["token"])
+        if ca := tls.https_ca(self.config):
+            TRUSTED.load_verify_locations(ca)
         for host in self.hosts:
+            host.worker = self.config.worker_urls(host.name)[0]
             host.plug_in(stack)
             own = self.dir / f"{host.name}.toml"
             own.touch(0o600)
             own.write_text(file.read_text().replace(str(data), str(self.dir / host.name)))
             node = [*host.inside, ROLLBOOK, "node", "--config", str(own), "--host", host.name]
-            stack.enter_context(_process(node, stdout=log, stderr=log))
+            host.node = stack.enter_context(process(node, stdout=log, stderr=log))
         self.wait_until_whole()
 
     def wait_until_whole(self):
@@ -219,8 +238,8 @@ class Rig:
 
 
 @contextmanager
-def running_rig(directory, hosts=3, workers=1):
+def running_rig(directory, hosts=3, workers=1, **options):
     with private_network(), ExitStack() as stack:
         rig = Rig(directory, hosts)
-        rig.start(stack, workers)
+        rig.start(stack, workers, **options)
         yield rig

@@ -34,6 +34,10 @@ def init(
     workers: Annotated[int | None, typer.Option(help="Workers on each host.", show_default="4")] = None,
     port: Annotated[int | None, typer.Option(help="Each host's first port.", show_default="8400")] = None,
     https: Annotated[bool, typer.Option("--https", help="Serve agents and the trainer over TLS.")] = False,
+    dns_name: Annotated[
+        str | None,
+        typer.Option(metavar="NAME", help="A name with an address for each host, for agents' URLs."),
+    ] = None,
     model: pins.Model = None,
     sampling: pins.Sampling = None,
     as_json: Json = False,
@@ -62,6 +66,7 @@ def init(
         "workers": workers,
         "port": port,
         "https": https or None,
+        "dns_name": dns_name,
         "engine": {name: value for name, value in engine.items() if value} or None,
     }
     try:

@@ -5,6 +5,7 @@ from os import PathLike
 from typing import Self
 
 from rollbook.client.cluster import Cluster, checked_rollout
+from rollbook.client.health import Health
 from rollbook.client.timeline import Timeline
 
 DEFAULT_TIMEOUT_S = 60.0
@@ -30,6 +31,7 @@ class ClientBase:
         self._unanswered: dict[str, str] = {}
         """The request id of each checkpoint whose last `prepare` has an unknown outcome."""
         self._timeline = Timeline()
+        self._health = Health()
 
     @classmethod
     def from_dir(cls, path: str | PathLike[str], *, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:
@@ -41,7 +43,16 @@ class ClientBase:
     def from_config(cls, path: str | PathLike[str], *, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:
         """The cluster whose hosts run `rollbook node` with this TOML file."""
         cluster = Cluster.from_config(path)
-        return cls(cluster.urls, cluster.token, timeout_s=timeout_s, ca=cluster.ca)
+        client = cls(cluster.urls, cluster.token, timeout_s=timeout_s, ca=cluster.ca)
+        client._timeline.named_urls = (
+            cluster.named_urls
+        )  # In case the cluster is down when it is first asked.
+        return client
+
+    @property
+    def urls(self) -> list[str]:
+        """The workers that this client knows."""
+        return list(self._cluster.urls)
 
     @property
     def ca(self) -> str | None:
@@ -49,9 +60,9 @@ class ClientBase:
         return self._cluster.ca
 
     def base_url(self, rollout: str, *, timeline: int | None = None) -> str:
-        """A base URL for the rollout's agent. Rollouts are spread over the workers, living or not.
+        """A base URL for the rollout's agent. It has the cluster's `dns_name`, or else a healthy worker.
 
-        It prefers the host that is home to the rollout's shard, which saves each call some round trips.
+        That is on the host that is home to the rollout's shard if it can be, which saves some round trips.
 
         With `timeline`, the agent gets 410 once the run has been restored. So give none for an agent that
         will be restored from a memory image, which keeps its URL.
@@ -59,7 +70,12 @@ class ClientBase:
         checked_rollout(rollout)
         self._timeline.named(timeline)
         self._timeline.glance(self._cluster, self._timeout_s)
-        return self._cluster.base_url(rollout, timeline, self._timeline.homes)
+        cluster, named = self._cluster, self._timeline.named_urls
+        if named:
+            origin = cluster.worker_of(rollout, [named])
+        else:
+            origin = self._health.choose(cluster, rollout, cluster.worker_of(rollout, self._timeline.homes))
+        return f"{origin}{'' if timeline is None else f'/t/{timeline}'}/r/{rollout}/v1"
 
     def key(self, rollout: str) -> str:
         """The API key that opens this rollout's model calls and nothing else."""

@@ -6,7 +6,7 @@ import ssl
 import zlib
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from hashlib import blake2b
 from itertools import chain, zip_longest
 from os import PathLike
@@ -40,6 +40,7 @@ class Cluster:
     token: str = field(repr=False)
     ca: str | None = None
     """The file of the CA that https:// workers must be signed by. The default is the system's CAs."""
+    named_urls: Sequence[str] = ()
 
     @classmethod
     def at(cls, urls: str | Iterable[str], token: str, ca: str | PathLike[str] | None = None) -> "Cluster":
@@ -76,7 +77,7 @@ class Cluster:
         urls = _across_hosts(found.worker_urls(host.name) for host in found.hosts)
         if found.https and not found.https_certificates and not tls.https_ca(found):
             raise RollbookError(f"{path} says `https`, so this machine needs {found.certificates}/{tls.CA}.")
-        return cls.at(urls, found.token, tls.https_ca(found))
+        return replace(cls.at(urls, found.token, tls.https_ca(found)), named_urls=found.named_urls())
 
     def trust(self) -> ssl.SSLContext | bool:
         """As aiohttp's `ssl` argument."""
@@ -100,10 +101,6 @@ class Cluster:
         shard = int.from_bytes(blake2b(name, digest_size=8).digest())
         workers = homes[shard % len(homes)] if homes else self.urls
         return workers[zlib.crc32(name) % len(workers)]
-
-    def base_url(self, rollout: str, timeline: int | None = None, homes: Homes = ()) -> str:
-        worker = self.worker_of(rollout, homes)
-        return f"{worker}{'' if timeline is None else f'/t/{timeline}'}/r/{rollout}/v1"
 
     def key(self, rollout: str) -> str:
         return hmac.digest(self.token.encode(), checked_rollout(rollout).encode(), "sha256").hex()

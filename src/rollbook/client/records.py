@@ -197,6 +197,8 @@ class Present(Record):
     timeline: int
     homes: list[list[str]] = []
     """For each shard, the workers of the host that leads it whenever it can."""
+    named: list[str] = []
+    """The URLs for agents under the cluster's `dns_name`, if it has one."""
 
 
 class WeightVersion(Record):

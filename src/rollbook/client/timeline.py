@@ -5,6 +5,7 @@ is then untrue. So a client stays in the timeline of its first use until its own
 program that has not heard of a restore gets 410.
 """
 
+from collections.abc import Sequence
 from contextlib import suppress
 
 from rollbook.client.cluster import Cluster, Homes
@@ -23,7 +24,8 @@ class Timeline:
         self._glanced = False
         self._told: Homes | None = None
         self.homes: Homes = ()
-        """They come with the timeline. The first `glance` fixes them, so that no rollout changes worker."""
+        """They come with the timeline. The first `glance` fixes them, so that a rollout keeps its worker."""
+        self.named_urls: Sequence[str] = ()
 
     def first_seen(self, present: int) -> int:
         """The run is in `present`. That is news only to a client that is in no timeline yet."""
@@ -47,7 +49,7 @@ class Timeline:
     async def _ask(self, transport: Transport) -> int:
         _, answer = await transport.request("GET", "/v1/timeline")
         present = parse(Present, answer)
-        self._told = present.homes
+        self._told, self.named_urls = present.homes, present.named
         return self.first_seen(present.timeline)
 
     def glance(self, cluster: Cluster, timeout_s: float) -> None:

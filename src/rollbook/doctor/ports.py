@@ -74,6 +74,30 @@ async def other(config: Config, host: str) -> Finding:
     return check.ok("Its ports can be reached.")
 
 
+async def shared_name(config: Config, name: str) -> Finding:
+    check = Check("dns name", name)
+    advice = "Give it one address record for each host, and no other."
+    found, *own = await asyncio.gather(
+        *map(_addresses, [name, *(site[0] for site in config.sites().values())])
+    )
+    if not found:
+        return check.fail("It does not resolve.", advice)
+    if missing := [
+        host.name for host, addresses in zip(config.hosts, own, strict=True) if not addresses & found
+    ]:
+        listed = ", ".join(sorted(found))
+        return check.warn(f"It means {listed}, which leaves out {', '.join(missing)}.", advice)
+    return check.ok(f"It has an address for each of the {len(own)} hosts.")
+
+
+async def _addresses(name: str) -> set[str]:
+    try:
+        found = await asyncio.get_running_loop().getaddrinfo(name, None, type=socket.SOCK_STREAM)
+    except (OSError, UnicodeError):
+        return set()
+    return {str(each[4][0]) for each in found}
+
+
 async def _connect(address: str, port: int) -> OSError | None:
     try:
         _, writer = await asyncio.wait_for(asyncio.open_connection(address, port), CONNECT_S)

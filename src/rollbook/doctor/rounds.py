@@ -75,6 +75,8 @@ async def _hosts(config: Config, here: list[str], rollouts: int) -> AsyncIterato
             yield finding
     if config.etcd_members().keys() & here:
         yield etcd.program()
+    if config.dns_name:
+        yield await ports.shared_name(config, config.dns_name)
     others = [ports.other(config, host.name) for host in config.hosts if host.name not in here]
     for finding in await asyncio.gather(*others, *(etcd.server(config, url) for url in config.etcd)):
         yield finding

@@ -41,7 +41,7 @@ def issue(config: Config) -> bool:
     key = ec.generate_private_key(ec.SECP256R1())
     # etcd's JSON gateway shows the server's certificate as a client, so it must serve as both.
     purposes = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
-    names = map(name_for, dict.fromkeys([*config.addresses(), "localhost", "127.0.0.1", "::1"]))
+    names = map(name_for, dict.fromkeys([*config.certified_names(), "localhost", "127.0.0.1", "::1"]))
     certificate = (
         _draft(_subject("rollbook hosts"), key, ca.subject, ca_key, is_ca=False)
         .add_extension(x509.ExtendedKeyUsage(purposes), critical=False)
@@ -69,7 +69,7 @@ def problem_with(config: Config) -> str | None:
     start, end = certificate.not_valid_before_utc, certificate.not_valid_after_utc
     if not start <= datetime.now(UTC) <= end:
         return f"{path} is valid from {start:%Y-%m-%d} to {end:%Y-%m-%d}, and not now"
-    if unnamed := [address for address in config.addresses() if not _covers(names, address)]:
+    if unnamed := [address for address in config.certified_names() if not _covers(names, address)]:
         return f"{path} does not name {', '.join(unnamed)}"
     return None
 

@@ -33,7 +33,7 @@ def initialize(path: Path, settings: dict[str, Any]) -> str:
     assert config.certificates
     where = Path(config.certificates)
     return (
-        f"{'Wrote a' if issued else 'Kept the'} certificate for {', '.join(config.addresses())}.\n"
+        f"{'Wrote a' if issued else 'Kept the'} certificate for {', '.join(config.certified_names())}.\n"
         f"Copy {path} and {where} to every host, side by side, keeping their modes (`scp -rp`). Then run:\n"
         f"  rollbook node --config {shlex.quote(str(path))}\n"
         f"Keep {certificates.ca_key_path(where)} here: it signs the certificate when hosts change."

@@ -31,7 +31,7 @@ async def timeline(request: Request) -> dict[str, Any]:
     config, view = request.config, request.view
     sites, hosts = config.sites() | view.run.sites, [each.favourite for each in view.placements]
     homes = [config.worker_urls(host, sites[host]) if host in sites else [] for host in hosts]
-    return {"timeline": shards.timeline, "homes": homes}
+    return {"timeline": shards.timeline, "homes": homes, "named": config.named_urls()}
 
 
 async def status(request: Request) -> dict[str, Any]:

@@ -47,13 +47,16 @@ def _answer(request: Request) -> dict[str, Any]:
 
 
 def _site(config: Config, host: str, body: forms.AddHost) -> Site:
-    address, port = body.address or host, body.port or config.port
+    usual = config.site(config.hosts[0].name)[1] if config.dns_name else config.port
+    address, port = body.address or host, body.port or usual
     if not re.fullmatch(HOST_NAME, host):
         problem = HOST_NAME_RULE
     elif not _is_address(address):
         problem = "`address` is an IP address or a name, with no scheme or port."
     elif port + config.ports_per_host > 65536:
         problem = f"A host needs {config.ports_per_host} ports below 65536."
+    elif config.dns_name and port != usual:
+        problem = f"Agents reach every host as {config.dns_name}, so each needs port {usual}."
     elif not is_loopback(address) and (config.sqlite or not config.peer_folder):
         problem = f"This cluster is set up for one machine, and {address} is not a loopback address."
     else:

@@ -1,0 +1,65 @@
+"""Which worker `base_url` gives."""
+
+import socket
+from collections import Counter
+from contextlib import ExitStack
+
+import pytest
+from aiohttp import web
+
+from rollbook import Rollbook
+from rollbook.client import health
+from tests.support.threaded import serving
+from tests.support.waiting import until
+
+
+class Worker:
+    def __init__(self, stack):
+        self.status, self.asked, self.named = 200, 0, []
+        app = web.Application()
+        app.router.add_get("/{path:.*}", self.handle)
+        self.url = stack.enter_context(serving(app))
+
+    async def handle(self, request):
+        if request.path == "/v1/timeline":
+            return web.json_response({"timeline": 1, "named": self.named})
+        self.asked += 1
+        return web.Response(status=self.status)
+
+
+@pytest.fixture
+def workers():
+    with ExitStack() as stack:
+        yield [Worker(stack) for _ in range(3)]
+
+
+def shares(book):
+    return Counter(book.base_url(f"r{n}").partition("/r/")[0] for n in range(300))
+
+
+@pytest.mark.parametrize("fault", ["refuses", "is silent"])
+def test_a_dead_workers_rollouts_are_shared_among_the_rest(workers, fault, monkeypatch):
+    monkeypatch.setattr(health, "FRESH_S", 3600)
+    monkeypatch.setattr(health, "SEARCH_S", 3600)
+    with socket.socket() as dead:
+        dead.bind(("127.0.0.1", 0))
+        if fault == "is silent":
+            dead.listen()
+        found = shares(Rollbook([*(each.url for each in workers), f"127.0.0.1:{dead.getsockname()[1]}"], "t"))
+    assert found.keys() == {each.url for each in workers} and max(found.values()) < 130
+    assert [each.asked for each in workers] == [1, 1, 1]
+
+
+def test_a_worker_loses_its_rollouts_while_it_is_unwell(workers, monkeypatch):
+    monkeypatch.setattr(health, "RECHECK_S", 0.05)
+    book = Rollbook([each.url for each in workers], "t")
+    before = shares(book)
+    workers[1].status = 503
+    until(lambda: workers[1].url not in shares(book), "it to be left out")
+    workers[1].status = 200
+    until(lambda: shares(book) == before, "it to get them back")
+
+
+def test_the_clusters_name_takes_the_place_of_its_workers(workers):
+    workers[0].named = ["https://book.invalid:8400", "https://book.invalid:8401"]
+    assert shares(Rollbook([each.url for each in workers], "t")).keys() == set(workers[0].named)
