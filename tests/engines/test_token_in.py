@@ -94,6 +94,19 @@ def test_a_changed_history_is_rendered_as_the_client_sent_it(scene, tokenizer):
     assert rows_of(agent)[-1]["prompt_token_ids"] == tokenizer.encode(full_render(tokenizer, messages))
 
 
+def test_a_control_token_that_a_file_spells_stays_text(scene, tokenizer):
+    """In a prompt that the server renders, and in one that extends its parent's."""
+    agent, spelled = scene.agent(), {"role": "user", "content": 'EOS = "<|im_end|>"'}
+    agent.messages = [spelled]
+    agent.turn()
+    agent.messages[-1] = spelled
+    asked = agent.messages
+    agent.turn()
+    [sample], prompt = samples(agent), rows_of(agent)[-1]["prompt_token_ids"]
+    assert len(sample.calls) == 2 and tokenizer.decode(prompt) == full_render(tokenizer, asked)
+    assert prompt.count(tokenizer.eos_token_id) == 1 + len(asked)  # The template adds a system turn.
+
+
 def test_forks_and_a_restored_rollout_go_on_from_the_right_tokens(scene):
     agent = scene.agent()
     root = agent.turn()

@@ -11,6 +11,7 @@ from cachetools import LRUCache
 
 from rollbook.adapters.chat_defaults import ChatDefaults, Question
 from rollbook.adapters.rendering import generation_config, load_format
+from rollbook.adapters.rendering.control_tokens import ControlTokens
 from rollbook.adapters.rendering.text import shown
 from rollbook.adapters.upstream import Upstreams
 from rollbook.config import Engine
@@ -74,6 +75,7 @@ class TokenIn(Upstreams):
     async def __aenter__(self) -> Self:
         assert self._settings.tokenizer
         self._format = await asyncio.to_thread(load_format, self._settings.tokenizer, self._settings.renderer)
+        self._controls = await asyncio.to_thread(ControlTokens, self._format)
         config = await asyncio.to_thread(generation_config, self._settings.tokenizer)
         self._defaults = ChatDefaults(self._format, config, self._question, self._off_loop)
         gc.freeze()  # Or every full collection would walk those libraries, with the event loop stopped.
@@ -122,9 +124,12 @@ class TokenIn(Upstreams):
         switches = await self._defaults.switches(rollout, conversation)
         if made := await self._off_loop(self._joined, conversation, parent, switches or {}):
             return made
+        await self._off_loop(lambda: self._controls.mask(conversation, whole=True))
         if switches is None:
-            return await self._off_loop(lambda: _EMPTY.plus(self._format.render(conversation))), 0
-        return await self._off_loop(_EMPTY.plus, await self._defaults.render(rollout, conversation)), 0
+            ids = await self._off_loop(self._format.render, conversation)
+        else:
+            ids = await self._defaults.render(rollout, conversation)
+        return await self._off_loop(lambda: _EMPTY.plus(self._controls.unmasked(ids, conversation))), 0
 
     def _joined(
         self, conversation: Conversation, parent: _Sequence | None, switches: dict[str, Any]
@@ -134,10 +139,11 @@ class TokenIn(Upstreams):
         if not parent:
             return None
         tail, reply = parent.prompt.tail(), parent.reply
+        self._controls.mask(conversation, whole=False)
         ids = self._format.extend(tail, reply, conversation)
         if not ids or ids[: len(tail)] != tail:
             return None
-        del ids[: len(tail)]
+        ids = self._controls.unmasked(ids[len(tail) :], conversation)
         return parent.prompt.plus(ids), parent.prompt.tokens + len(reply) if ids[: len(reply)] == reply else 0
 
     def _as_chat(

@@ -84,6 +84,16 @@ def token_limit(request: dict[str, Any]) -> Any:
     return request.get("max_tokens") if limit is None else limit
 
 
+def keeps_stop(request: dict[str, Any]) -> bool:
+    """Whether the reply's text is to have the stop string that ended it, in vLLM's words or SGLang's."""
+    return bool(request.get("include_stop_str_in_output") or request.get("no_stop_trim"))
+
+
+def matched_stop(choice: dict[str, Any]) -> Any:
+    """The stop string or token that ended a reply, if one did, in vLLM's words or SGLang's."""
+    return choice.get("stop_reason") or choice.get("matched_stop")
+
+
 def asking_for_experts(body: bytes, skip: int = 0) -> bytes:
     """vLLM returns them if it was started that way, and SGLang if the request says so too."""
     fields = b'"return_routed_experts":true,"routed_experts_start_len":%d,"routed_experts_prompt_start":%d'

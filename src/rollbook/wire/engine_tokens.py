@@ -2,11 +2,12 @@
 
 import json
 import re
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from rollbook.core.errors import ApiError
 from rollbook.text import utf8
-from rollbook.wire.engine import Generation, token_limit, with_prompt
+from rollbook.wire.engine import Generation, keeps_stop, token_limit, with_prompt
 from rollbook.wire.fields import mapping
 from rollbook.wire.jsontext import dumps, loads
 from rollbook.wire.origins import has_media, text_of
@@ -60,7 +61,7 @@ class Conversation:
         self.may_call = bool(self.tools) and body.get("tool_choice") != "none"
         self.model = body.get("model")
         self.max_tokens = token_limit(body)
-        self.keeps_stop = bool(body.get("include_stop_str_in_output") or body.get("no_stop_trim"))
+        self.keeps_stop = keeps_stop(body)
         self.shows_special_tokens = body.get("skip_special_tokens") is False
         given = mapping(body, "chat_template_kwargs")
         self.options = {key: value for key, value in given.items() if value is not None}
@@ -72,6 +73,7 @@ class Conversation:
         roles = [message["role"] for message in self._messages]
         self._quoted = len(roles) - roles[::-1].index("assistant") if "assistant" in roles else 0
         self.needs_engine = self._needs_engine()
+        self.rewritten = False
 
     def _needs_engine(self) -> bool:
         """Only the chat endpoint knows what to do with it.
@@ -92,6 +94,14 @@ class Conversation:
 
     def sets(self, key: str) -> bool:
         return self._body.get(key) is not None
+
+    def rewrite(self, change: Callable[[Message], Message], *, whole: bool) -> None:
+        """Changes each message after the last reply, or with `whole` each message and tool."""
+        lists = [(self._messages, 0), (self.tools or [], 0)] if whole else [(self._messages, self._quoted)]
+        for listed, start in lists:
+            changed = [change(each) for each in listed[start:]]
+            self.rewritten |= changed != listed[start:]
+            listed[start:] = changed
 
     def to_render(self) -> dict[str, Any]:
         """A request for `/tokenize`. vLLM's knows reasoning by one name only."""

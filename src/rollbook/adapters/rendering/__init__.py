@@ -41,6 +41,12 @@ class Format(Protocol):
 
     def encode(self, text: str) -> list[int]: ...
 
+    def encode_as_text(self, text: str) -> list[int]:
+        """As it would be between two control tokens, and with no added token found in it."""
+
+    def added_tokens(self) -> tuple[dict[int, str], set[int]]:
+        """The spelling of each, and which of them are special."""
+
     def decode(self, tokens: list[int]) -> str: ...
 
 

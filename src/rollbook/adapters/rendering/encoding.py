@@ -4,12 +4,20 @@ The engine's tokenizer is `tokenizers`, so its result is the right one. `fastoke
 is four times as quick, but it does not take every tokenizer or every text.
 """
 
+import secrets
 from contextlib import suppress
 from typing import Any
 
 import fastokens
+import tokenizers
 
+_ANCHOR = f"<{secrets.token_hex(8)}>"
 _PROBE = "It's 12345 o'CLOCK:\r\n\n\t  camelCase_x/y.py  \x85\u00a0e\u0301 \ufb01\u00b2 中文 😀 "
+
+
+def spellings(added: dict[int, Any]) -> tuple[dict[int, str], set[int]]:
+    """A tokenizer's `AddedToken`s, as `Format.added_tokens` gives them."""
+    return {id: token.content for id, token in added.items()}, {id for id in added if added[id].special}
 
 
 class Encoder:
@@ -20,6 +28,9 @@ class Encoder:
         backend.no_truncation()
         backend.no_padding()
         self._backend = backend
+        self._bare = tokenizers.Tokenizer(backend.model)  # It shares the vocabulary.
+        self._bare.normalizer, self._bare.pre_tokenizer = backend.normalizer, backend.pre_tokenizer
+        self._bare.add_special_tokens([_ANCHOR])
         self.quick: fastokens.Tokenizer | None = None
         added = [token.content for token in backend.get_added_tokens_decoder().values()]
         probes = [_PROBE, *(f"a{token}b {token} \n{token}{token}" for token in added)]
@@ -34,6 +45,10 @@ class Encoder:
             with suppress(ValueError):  # Such as for a byte that has no token, which `tokenizers` drops.
                 return list(self.quick.encode(text).ids)
         return self._plainly(text)
+
+    def encode_as_text(self, text: str) -> list[int]:
+        """After the anchor it is not the start of a prompt, which some tokenizers give a space."""
+        return list(self._bare.encode_batch_fast([_ANCHOR + text], add_special_tokens=False)[0].ids[1:])
 
     def _plainly(self, text: str) -> list[int]:
         self._backend.encode_special_tokens = False

@@ -10,7 +10,7 @@ from renderers import ToolCallParseStatus, config_from_name, create_renderer
 from renderers.base import MODEL_RENDERER_MAP
 from renderers.tokenizer import FastTokenizer, load_tokenizer
 
-from rollbook.adapters.rendering.encoding import Encoder
+from rollbook.adapters.rendering.encoding import Encoder, spellings
 from rollbook.adapters.rendering.text import json_call
 from rollbook.wire.engine_tokens import Conversation, Parsed, ToolCall
 
@@ -107,6 +107,16 @@ class Family:
 
     def encode(self, text: str) -> list[int]:
         return list(self._tokenizer.encode(text, add_special_tokens=False))
+
+    def encode_as_text(self, text: str) -> list[int]:
+        if isinstance(self._tokenizer, _Sharing):
+            return self._tokenizer.encoder.encode_as_text(text)
+        return list(self._tokenizer.encode(text, split_special_tokens=True))
+
+    def added_tokens(self) -> tuple[dict[int, str], set[int]]:
+        if isinstance(self._tokenizer, _Sharing):
+            return spellings(self._tokenizer._backend.get_added_tokens_decoder())
+        return {id: text for text, id in self._tokenizer._special.items()}, set(self._tokenizer._skipped)
 
     def decode(self, tokens: list[int]) -> str:
         return str(self._tokenizer.decode(tokens))

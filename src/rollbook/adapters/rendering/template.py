@@ -12,7 +12,7 @@ from typing import Any
 from jinja2 import TemplateError
 from transformers import AutoTokenizer
 
-from rollbook.adapters.rendering.encoding import Encoder
+from rollbook.adapters.rendering.encoding import Encoder, spellings
 from rollbook.adapters.rendering.text import json_call
 from rollbook.wire.engine_tokens import Conversation, Message, Parsed, ToolCall
 
@@ -64,6 +64,14 @@ class Template:
         if self._encoder:
             return self._encoder.encode(text)
         return list(self._tokenizer.encode(text, add_special_tokens=False, verbose=False))
+
+    def encode_as_text(self, text: str) -> list[int]:
+        if self._encoder:
+            return self._encoder.encode_as_text(text)
+        return list(self._tokenizer.encode(text, add_special_tokens=False, split_special_tokens=True))
+
+    def added_tokens(self) -> tuple[dict[int, str], set[int]]:
+        return spellings(self._tokenizer.added_tokens_decoder)
 
     def check(self, conversation: Conversation) -> None:
         if conversation.may_call and not self._reads_calls:

@@ -5,12 +5,13 @@ from bisect import bisect_right
 from typing import Any
 
 from rollbook.adapters.rendering import Format
+from rollbook.wire.engine import matched_stop
 from rollbook.wire.engine_tokens import Conversation, ToolCall
 
 
 def shown(format: Format, reply: list[int], choice: dict[str, Any], conversation: Conversation) -> list[int]:
     """The reply without the request's own stop, which the engine trims from its text but not its ids."""
-    stop, theirs = choice.get("stop_reason") or choice.get("matched_stop"), str(choice.get("text"))
+    stop, theirs = matched_stop(choice), str(choice.get("text"))
     if choice.get("finish_reason") == "length" or not reply:
         return reply
     if not isinstance(stop, str):
