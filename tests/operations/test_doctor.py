@@ -178,6 +178,19 @@ def test_engines(harm, exits, expected):
         assert expected in said(doctor("--upstream", f"{url}/v1/", exits=exits), "engine")
 
 
+def test_a_router_is_noticed_and_its_servers_are_named():
+    async def workers(request):
+        kinds = {"http://gpu0:8000": "regular", "http://gpu1:8000": "prefill"}
+        return web.json_response({"workers": [{"url": url, "worker_type": kinds[url]} for url in kinds]})
+
+    app = make_app(Model())
+    app.router.add_get("/workers", workers)
+    with serving(app) as url:
+        assert "`rollbook engine set http://gpu0:8000/v1`" in said(
+            doctor("--upstream", url, exits=0), "router"
+        )
+
+
 def test_an_engine_that_is_down_or_misnamed(upstream):
     with port_block() as port:
         found = said(doctor("--upstream", f"http://me:hunter2@127.0.0.1:{port}/v1", exits=1), "engine")

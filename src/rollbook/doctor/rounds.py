@@ -9,7 +9,7 @@ from typing import NamedTuple
 from rollbook.client import RollbookError
 from rollbook.client.cluster import Cluster
 from rollbook.config import Config, ConfigError, Engine, load, public_url
-from rollbook.doctor import engine, etcd, machine, ports, proxy
+from rollbook.doctor import engine, etcd, machine, ports, proxy, router
 from rollbook.doctor.finding import Check, Finding
 from rollbook.host.doors import require_closed
 
@@ -48,6 +48,8 @@ async def examine(patient: Patient) -> AsyncIterator[Finding]:
         if not upstreams:
             upstreams, settings = config.upstreams, config.engine
     for url in upstreams:
+        if routed := await router.in_front(url, settings):
+            yield routed
         yield await engine.tokens(url, settings, patient.model)
     if patient.config:
         async for finding in _proxies(patient.config, patient.proxies):
