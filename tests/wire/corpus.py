@@ -15,6 +15,7 @@ from rollbook.core.errors import ApiError
 from rollbook.wire import rows
 from rollbook.wire.chat_dialect import Chat
 from rollbook.wire.messages import Messages
+from rollbook.wire.origins import AFTER_TURN
 from rollbook.wire.responses import Responses
 from rollbook.wire.transcript import Bookmarks, Place
 from tests.native import inputs
@@ -138,7 +139,12 @@ def outcome(kind, text, place):
     request, quote, steps, follows, *_ = msgspec.structs.astuple(chat.fingerprint)
     quote, mark = (each and [each.chain, each.ids, each.reasoning] for each in (quote, chat.mark(made)))
     hashes = msgspec.msgpack.encode([[request, quote, steps, follows], mark, basis]).hex()
-    return hashes, [json.dumps(json.loads(each), sort_keys=True) for each in texts]
+    return hashes, [json.dumps(as_released(json.loads(each)), sort_keys=True) for each in texts]
+
+
+def as_released(request):
+    """A prefill's row now has the turns before it too. In 0.2.0 its parent could only be its own start."""
+    return request if request.pop(AFTER_TURN, None) is None else request | {"messages": []}
 
 
 def lines(seeds):

@@ -192,7 +192,7 @@ def test_a_stop_sequence_and_cached_tokens_are_reported():
         (Responses, {"background": True}, "`background`"),
         (Responses, {"conversation": "conv_1"}, "`conversation`"),
         (Responses, {"input": []}, "`input`"),
-        (Responses, {"input": [user("Hi"), {"id": "msg_1"}]}, "`input[1]`"),
+        (Responses, {"input": [user("Hi"), {"type": "item_reference"}]}, "`input[1]`"),
         (Responses, {"input": [{"type": "web_search_call"}]}, "web_search_call"),
         (Responses, {"input": [user([{"type": "input_file", "file_id": "f"}])]}, "input_file"),
         (Responses, {"tools": TOOLS}, "`tools[0]` needs a `name`"),

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Literal, Protocol, TypeVar
 
 from msgspec import UNSET, Struct, UnsetType
+from msgspec.structs import replace
 
 STEP_BYTES = 5
 ROLES = {b"T": "tools", b"s": "system", b"u": "user", b"a": "assistant", b"t": "tool"}
@@ -34,6 +35,15 @@ class Mark(Struct, frozen=True, array_like=True, gc=False):
     """Digest of the last turn's reasoning, or empty if it has none. Harnesses may drop it."""
     size: int = 0
     """A call of token ids has only a `chain`, which is their digest, and this length of what was hashed."""
+    with_stop: bytes = b""
+    """If a stop string ended the reply, the chain with that put back. The model did write it."""
+
+    @property
+    def chains(self) -> tuple[bytes, ...]:
+        return (self.chain, self.with_stop) if self.with_stop else (self.chain,)
+
+    def ends_in(self, chain: bytes) -> bool:
+        return chain == self.chain or chain == self.with_stop
 
 
 class Link(Struct, frozen=True, gc=False):
@@ -61,11 +71,22 @@ class Fingerprint(Struct, frozen=True, array_like=True, gc=False):
     """The call that the client named as the one that it quotes."""
     unresolved: Link | None = None
     """The link of a prompt of token ids that has no `quote` and is no root."""
+    before_prefill: Mark | None = None
+    """If the model is to go on with the last assistant turn, the `quote` of the history before that."""
 
     @property
     def quoted_size(self) -> int:
         """How much of `steps` the quote covers."""
         return _quoted_size(self.steps)
+
+    def without_prefill(self) -> "Fingerprint":
+        return replace(self, quote=self.before_prefill, steps=self.steps[:-STEP_BYTES], before_prefill=None)
+
+    def steps_after(self, parent: Mark | None) -> bytes:
+        """Those that the verified parent does not have."""
+        if parent and self.before_prefill and parent.ends_in(self.before_prefill.chain):
+            return self.steps[self.without_prefill().quoted_size :]
+        return self.steps[self.quoted_size if parent else 0 :]
 
 
 class Marked(Protocol):
@@ -81,6 +102,6 @@ def best_matches(quote: Mark, calls: Sequence[M]) -> list[M]:
     matches = [
         (call, mark)
         for call in calls
-        if (mark := call.mark) and mark.chain == quote.chain and quote.reasoning in (b"", mark.reasoning)
+        if (mark := call.mark) and mark.ends_in(quote.chain) and quote.reasoning in (b"", mark.reasoning)
     ]
     return [call for call, mark in matches if mark.ids == quote.ids] or [call for call, _ in matches]

@@ -24,12 +24,14 @@ from rollbook.server.caller import HttpCaller
 from rollbook.server.intake import Intake, Seat
 from rollbook.server.order import Order
 from rollbook.server.plain import Head, PlainRequest, Refusal
+from rollbook.server.references import completions_of
 from rollbook.text import utf8
 from rollbook.wire.chat_dialect import Chat
 from rollbook.wire.completions import Completions
 from rollbook.wire.dialect import Dialect, ModelRequest, engine_error
 from rollbook.wire.fields import bad_input
 from rollbook.wire.generate import Generate
+from rollbook.wire.item_references import Unread
 from rollbook.wire.jsontext import dumps
 from rollbook.wire.messages import Messages
 from rollbook.wire.responses import Responses
@@ -120,9 +122,17 @@ def add_routes(
         kind: type[Dialect], text: bytes, rollout: str, seat: Seat
     ) -> tuple[Dialect, ModelRequest]:
         earlier: list[bytes] = []
-        while True:  # Twice for a request that names its parent: a parsed body is too large to wait.
+        completions: dict[str, bytes] = {}
+        while True:  # Again for a request that names earlier calls: a parsed body is too large to wait.
+            unread = None
             async with seat.turn():
-                dialect, chat = _parse(kind, text, earlier, Place(bookmarks, rollout))
+                try:
+                    dialect, chat = _parse(kind, text, earlier, Place(bookmarks, rollout), completions)
+                except Unread as error:
+                    unread = error.calls
+            if unread:
+                completions = await completions_of(unread, partial(worker.ancestry, rollout), seat)
+                continue
             if chat:
                 seat.grow(len(chat.for_engine))
                 if isinstance(chat, TokenRequest):
@@ -190,7 +200,7 @@ def add_routes(
         with room.seat(rollout) as seat:
             text = await intake.read(http, body_bytes, seat)
             async with seat.turn():
-                _, chat = _parse(Messages, text, [], None, max_tokens=1)
+                _, chat = _parse(Messages, text, [], None, {}, max_tokens=1)
             assert chat
             generation = await upstreams.generate(rollout, chat.for_engine)
         return web.json_response({"input_tokens": generation.prompt.count(b",")})
@@ -218,12 +228,19 @@ def add_routes(
 
 
 def _parse(
-    kind: type[Dialect], text: bytes, earlier: list[bytes], place: Place | None, **overrides: object
+    kind: type[Dialect],
+    text: bytes,
+    earlier: list[bytes],
+    place: Place | None,
+    completions: dict[str, bytes],
+    **overrides: object,
 ) -> tuple[Dialect, ModelRequest | None]:
     """There is no request yet if it needs the `earlier` rows and lacks them."""
     with bad_input():
         body = kind.read(text, place) | overrides
         dialect = kind(body)
+        if completions:
+            dialect.completions = completions
         return dialect, None if dialect.follows and not earlier else dialect.request(body, earlier, place)
 
 

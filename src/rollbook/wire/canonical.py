@@ -10,6 +10,7 @@ from hashlib import sha256
 from typing import Any
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from rollbook.core.lineage import STEP_BYTES, Fingerprint, Mark, step
 from rollbook.text import utf8
@@ -140,11 +141,20 @@ class History:
             settings += _field(b"F", utf8(follows))
         return Fingerprint(sha256(digests + settings).digest(), end._quote(), bytes(end._steps), follows)
 
-    def mark(self, reply: Turn) -> Mark:
-        """What a later request quotes if it goes on from the turns so far and `reply`."""
+    def mark(self, reply: Turn, stop: str = "") -> Mark:
+        """What a later request quotes if it goes on from the turns so far and `reply`.
+
+        `stop` is a stop string that the engine trimmed from the reply, and that a harness may put back.
+        """
         mark = self._ending_with(reply)._quote()
         assert mark is not None
-        return mark
+        if not stop:
+            return mark
+        return replace(mark, with_stop=self.mark(replace(reply, parts=(*reply.parts, stop))).chain)
+
+    def before_last_turn(self) -> Mark | None:
+        """If that is an assistant's, what the history before it quotes."""
+        return self._quote() if self._open else None
 
     def copy(self) -> "History":
         copy = History.__new__(History)

@@ -4,21 +4,22 @@ from collections.abc import Sequence
 from functools import lru_cache
 
 from msgspec import Raw
+from msgspec.structs import replace
 
 from rollbook.core import limits
 from rollbook.core.lineage import Mark
 from rollbook.wire import rows, transcript
 from rollbook.wire.bounds import too_complex, too_large
 from rollbook.wire.canonical import Tools, spelling
-from rollbook.wire.chat_turns import tools_of, turn_of
-from rollbook.wire.engine import ASK_FOR, NOT_THE_CLIENTS, Generation
+from rollbook.wire.chat_turns import tools_of, turn_of, without_billing_line
+from rollbook.wire.engine import ASK_FOR, NOT_THE_CLIENTS, Generation, keeps_stop, matched_stop
 from rollbook.wire.fields import Json, Malformed, flag, invalid, unsupported, without_blanks
 from rollbook.wire.jsontext import dumps, dumps_for_tokenizer, loads
-from rollbook.wire.origins import INSTRUCTED
+from rollbook.wire.origins import AFTER_TURN, INSTRUCTED
 from rollbook.wire.setbacks import unusable
 from rollbook.wire.transcript import Place
 
-_NOT_FOR_ENGINE = ("stream", "stream_options", INSTRUCTED, *NOT_THE_CLIENTS)
+_NOT_FOR_ENGINE = ("stream", "stream_options", INSTRUCTED, AFTER_TURN, *NOT_THE_CLIENTS)
 _IN_HISTORY = ("tools", "functions")
 _SAME_AS_ABSENT: Json = {
     "n": 1,
@@ -36,21 +37,32 @@ class ChatRequest:
     """Keeps bytes and hashes, not the parsed body: thousands of these wait on the engine at once."""
 
     def __init__(
-        self, body: Json, place: Place | None = None, *, follows: str | None = None, instructed: bool = False
+        self,
+        body: Json,
+        place: Place | None = None,
+        *,
+        follows: str | None = None,
+        instructed: bool = False,
+        shown: list[Json] | None = None,
     ) -> None:
         """Raises a 400 for what cannot be recorded faithfully.
 
         `follows` is the call that the client named as its parent. `instructed` says that the first message
-        is for this call alone, so that a call which names this one does not inherit it.
+        is for this call alone, so that a call which names this one does not inherit it. `shown` is the
+        messages that the model is to see, if they are not all of them.
         """
         body = {key: value for key, value in body.items() if key not in _NOT_FOR_ENGINE}
         self._wants_logprobs = flag(body, "logprobs")
         self._wants_token_ids = flag(body, "return_token_ids")
+        if isinstance(body.get("n"), str):
+            raise invalid('`n` must be a number, and it is text. Write 1, not "1".')
         if body.get("n") not in (None, 1):
             raise unsupported(
                 "`n` must be 1, because a call is recorded with one reply. Send a request for each sample."
             )
-        read = transcript.read(body.pop("messages", None), _tools(body), place)
+        prefilled = bool(body.get("continue_final_message"))
+        read = transcript.read(body.pop("messages", None), _tools(body), place, prefilled=prefilled)
+        self._keeps_stop = keeps_stop(body)
         self._history = read.history
         self._instructed = instructed and read.has_first
 
@@ -60,6 +72,12 @@ class ChatRequest:
         self._whole = self.for_engine = _with_messages(rest_for_engine, read.for_engine)
         if rest is not rest_for_engine or read.text is not read.for_engine:
             self._whole = _with_messages(rest, read.text)
+        if shown:
+            seen = dumps_for_tokenizer(without_billing_line(shown))[1]
+            self.for_engine = _with_messages(rest_for_engine, seen)
+        if read.after_turn is not None:
+            self.fingerprint = replace(self.fingerprint, before_prefill=self._history.before_last_turn())
+            settings[AFTER_TURN] = read.after_turn
         self._since_parent = b"" if read.unquoted is None else dumps(settings | {"messages": read.unquoted})
 
     def forget(self) -> None:
@@ -79,8 +97,10 @@ class ChatRequest:
         return reply
 
     def mark(self, generation: Generation) -> Mark:
+        choice = generation.completion["choices"][0]
+        stop = None if self._keeps_stop else matched_stop(choice)
         try:
-            return self._history.mark(turn_of(generation.completion["choices"][0]["message"]))
+            return self._history.mark(turn_of(choice["message"]), stop if isinstance(stop, str) else "")
         except Malformed as error:
             raise unusable(f"its message {error}") from None
 
@@ -104,6 +124,8 @@ def history_in(line: Sequence[bytes]) -> list[Json]:
         if "messages" not in (request := loads(text)):
             raise invalid("`previous_response_id` names a call of token ids, which has no messages.")
         reply = loads(rows.completion_of(row))["choices"][0]["message"]
+        if (turn := request.get(AFTER_TURN)) is not None:
+            del messages[transcript.turn_ends(messages)[turn] :]
         messages += *request["messages"], {"content": ""} | without_blanks(reply)
     return messages[1:] if request.get(INSTRUCTED) else messages
 

@@ -6,7 +6,7 @@ the dialects of token ids, which spell a text completion.
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, ClassVar
 
 from rollbook.core.errors import ApiError
@@ -26,6 +26,8 @@ class Dialect(ABC):
     id_prefix: ClassVar[str]
     follows: str | None = None
     """The call whose history the request names instead of repeating it."""
+    completions: Mapping[str, bytes] = {}
+    """By call, the replies that `request` has asked for by raising `Unread`."""
 
     @staticmethod
     @abstractmethod

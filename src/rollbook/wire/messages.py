@@ -5,9 +5,10 @@ from collections.abc import Iterator, Sequence
 from rollbook.core.errors import ApiError
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.dialect import Dialect, engine_error, server_sent
+from rollbook.wire.engine import matched_stop
 from rollbook.wire.fields import Json
 from rollbook.wire.jsontext import dumps, loads
-from rollbook.wire.messages_request import HISTORY, NO_THREADS, as_chat, input_of
+from rollbook.wire.messages_request import HISTORY, NO_THREADS, Expiry, as_chat, input_of
 from rollbook.wire.transcript import Place
 from rollbook.wire.translation import Reply, reply_of
 
@@ -29,7 +30,8 @@ class Messages(Dialect):
         return HISTORY.read_body(text)
 
     def request(self, body: Json, earlier: Sequence[bytes] = (), place: Place | None = None) -> ChatRequest:
-        return ChatRequest(as_chat(body), place)
+        chat = as_chat(body, expiry := Expiry())
+        return ChatRequest(chat, place, shown=expiry.shown(chat["messages"]))
 
     def reply(self, completion: bytes) -> bytes:
         return dumps(_message(reply_of(loads(completion))))
@@ -85,7 +87,7 @@ def _message(reply: Reply) -> Json:
 
 def _stop(reply: Reply) -> Json:
     finish = reply.choice.get("finish_reason")
-    matched = reply.choice.get("stop_reason") or reply.choice.get("matched_stop")  # vLLM's, SGLang's
+    matched = matched_stop(reply.choice)
     if finish == "length":
         reason = "max_tokens"
     elif reply.calls:

@@ -57,7 +57,20 @@ _CLIENT_TOOLS: dict[str, tuple[str, Json]] = {
 """Tools that the client runs, but whose schemas it leaves out because Anthropic's models know them."""
 
 
-def as_chat(body: Json) -> Json:
+class Expiry:
+    """The system messages that the client wants shown only until the user's next message."""
+
+    def __init__(self) -> None:
+        self.coming: list[Json] = []
+        self.past: list[Json] = []
+
+    def shown(self, messages: list[Json]) -> list[Json] | None:
+        """None if that is all of them."""
+        past = set(map(id, self.past))
+        return [message for message in messages if id(message) not in past] if past else None
+
+
+def as_chat(body: Json, expiry: Expiry) -> Json:
     for key in ("container", "mcp_servers"):
         if body.get(key):
             raise unsupported(f"`{key}` needs tools that run at the provider, and rollbook runs none.")
@@ -70,7 +83,7 @@ def as_chat(body: Json) -> Json:
     conversation = Conversation()
     if body.get("system"):
         conversation.say("system", [_part(block) for block in blocks(body, "system")])
-    each(body, "messages", partial(_add, conversation))
+    each(body, "messages", partial(_add, conversation, expiry))
     tools = [tool for tool in each(body, "tools", _tool) if tool]
     output = mapping(body, "output_config")
     chat = {
@@ -105,7 +118,7 @@ def _arguments(value: Json) -> str:
     return raw if isinstance(raw, str) and len(value) == 1 else dumps(value).decode()
 
 
-def _add(conversation: Conversation, message: Json) -> None:
+def _add(conversation: Conversation, expiry: Expiry, message: Json) -> None:
     role, content = string(message, "role"), blocks(message, "content")
     if role == "assistant":
         conversation.write("")
@@ -125,6 +138,11 @@ def _add(conversation: Conversation, message: Json) -> None:
         conversation.answer(string(block, "tool_use_id"), [_part(b) for b in blocks(block, "content")])
     if parts or not content:
         conversation.say(role, parts)
+        if role == "system" and message.get("clear_at") == "next_user_message":
+            expiry.coming.append(conversation.messages[-1])
+    if expiry.coming and role == "user":
+        expiry.past += expiry.coming
+        expiry.coming = []
 
 
 def _add_generated(conversation: Conversation, block: Json) -> None:

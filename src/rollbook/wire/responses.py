@@ -6,6 +6,7 @@ from rollbook.core.errors import ApiError
 from rollbook.wire.chat import ChatRequest, history_in
 from rollbook.wire.dialect import Dialect, server_sent
 from rollbook.wire.fields import Json, invalid, string
+from rollbook.wire.item_references import References, item_id
 from rollbook.wire.jsontext import dumps, loads
 from rollbook.wire.responses_request import HISTORY, as_chat, includes, sealed
 from rollbook.wire.responses_tools import Toolbox
@@ -45,9 +46,11 @@ class Responses(Dialect):
         """The response that keep-alive events have told the client of."""
 
     def request(self, body: Json, earlier: Sequence[bytes] = (), place: Place | None = None) -> ChatRequest:
-        chat, quotes = as_chat(body, self._toolbox, history_in(earlier))
+        references = References(self.completions)
+        chat, quotes = as_chat(body, self._toolbox, history_in(earlier), references)
+        self.completions = {}
         # With an assistant turn of its own, the request goes on from that turn, not from the named call.
-        follows = None if quotes else self.follows
+        follows = references.follows if quotes else self.follows
         return ChatRequest(chat, place, follows=follows, instructed=bool(body.get("instructions")))
 
     def reply(self, completion: bytes) -> bytes:
@@ -106,23 +109,22 @@ class Responses(Dialect):
         }
 
     def _output(self, reply: Reply, status: str) -> Iterator[Json]:
-        unique = reply.id.removeprefix(self.id_prefix)
         if reply.reasoning:
             content = [{"type": "reasoning_text", "text": reply.reasoning}]
-            item = {"id": f"rs_{unique}", "type": "reasoning", "summary": [], "content": content}
+            item = {"id": item_id("rs", reply.id), "type": "reasoning", "summary": [], "content": content}
             yield item | {"encrypted_content": sealed(reply.reasoning)} if self._seals else item
         if reply.text is not None:
             logprobs = (reply.choice.get("logprobs") or {}).get("content") or []
             part = {"type": "output_text", "text": reply.text, "annotations": [], "logprobs": logprobs}
             yield {
-                "id": f"msg_{unique}",
+                "id": item_id("msg", reply.id),
                 "type": "message",
                 "role": "assistant",
                 "status": status,
                 "content": [part],
             }
         for index, call in enumerate(reply.calls):
-            yield {"id": f"fc_{unique}-{index}", **self._toolbox.item(call), "status": status}
+            yield {"id": item_id("fc", reply.id, index), **self._toolbox.item(call), "status": status}
 
 
 def _begun(id: str, created: object, model: object) -> Json:

@@ -18,6 +18,7 @@ from rollbook.wire.fields import (
     unsupported,
     without_blanks,
 )
+from rollbook.wire.item_references import References
 from rollbook.wire.responses_tools import Toolbox, arguments_in, name_in
 from rollbook.wire.scanning import ListField
 from rollbook.wire.translation import Conversation, chat_body, effort, image_part, text_part
@@ -43,7 +44,7 @@ _TEXT_TYPES = ("input_text", "output_text", "text")
 _SEAL = "rollbook1:"
 
 
-def as_chat(body: Json, toolbox: Toolbox, earlier: list[Json]) -> tuple[Json, bool]:
+def as_chat(body: Json, toolbox: Toolbox, earlier: list[Json], references: References) -> tuple[Json, bool]:
     """The chat request, and whether `input` has an assistant turn. `earlier` goes before `input`."""
     for key, why in _REFUSED.items():
         if body.get(key):
@@ -54,7 +55,8 @@ def as_chat(body: Json, toolbox: Toolbox, earlier: list[Json]) -> tuple[Json, bo
     if isinstance(body.get("input"), str):
         conversation.say("user", [text_part(body["input"])])
     else:
-        each(body, "input", partial(_add, conversation, toolbox, tools))
+        each(body, "input", partial(_add, conversation, toolbox, tools, references))
+        references.close(conversation)
     instructions = string(body, "instructions")
     first = [{"role": "system", "content": instructions}] if instructions else []
     if not (messages := first + earlier + conversation.messages):
@@ -97,7 +99,9 @@ def _reasoning(item: Json) -> str:
         raise Malformed("has an `encrypted_content` that was damaged") from None
 
 
-def _add(conversation: Conversation, toolbox: Toolbox, tools: list[Json], item: Json) -> None:
+def _add(
+    conversation: Conversation, toolbox: Toolbox, tools: list[Json], references: References, item: Json
+) -> None:
     match string(item, "type") or ("message" if "role" in item else "item_reference"):
         case "message":
             _add_message(conversation, string(item, "role"), blocks(item, "content"))
@@ -110,10 +114,9 @@ def _add(conversation: Conversation, toolbox: Toolbox, tools: list[Json], item: 
         case "additional_tools":
             tools.extend(chain(*map(toolbox.functions, objects(item, "tools"))))
         case "item_reference":
-            raise Malformed(
-                "has no `role` or content of its own. Items are not looked up by id: send them whole, "
-                "as clients do with `store: false`, or use `previous_response_id`"
-            )
+            if not (id := string(item, "id")):
+                raise Malformed("has no `role`, `type` or `id`")
+            references.add(conversation, id)
         case kind:
             raise Malformed(f"has the type {kind!r}, which a chat model cannot be given")
 

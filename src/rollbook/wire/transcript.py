@@ -110,19 +110,23 @@ class Transcript(NamedTuple):
     """The messages after the last assistant turn, if there is one."""
     has_first: bool
     """The first message was more than a billing line."""
+    after_turn: int | None = None
+    """With a prefill, either of the last two assistant turns may be the parent's reply. `unquoted` then
+    starts after the earlier one, and this is its number."""
 
 
-def read(messages: Any, tools: Tools, place: Place | None) -> Transcript:
+def read(messages: Any, tools: Tools, place: Place | None, *, prefilled: bool = False) -> Transcript:
+    """With `prefilled`, the model is to go on with the last message if that is an assistant's."""
     if isinstance(messages, Scanned):
-        return _read(messages, tools, place)
+        return _read(messages, tools, place, prefilled)
     if not isinstance(messages, list) or not messages:
         raise invalid("`messages` must be a list of at least one message.")
     kept = without_billing_line(messages)
     text, for_engine = dumps_for_tokenizer(kept)
     progress = _progress(memoryview(text), place, scanned=False)
     new = kept[progress.known.messages :] if progress.known else kept
-    made = _read(Scanned(text, 0, len(text), progress, new, 0), tools, place, kept)
-    return Transcript(made.history, text, for_engine, made.unquoted, len(kept) == len(messages))
+    made = _read(Scanned(text, 0, len(text), progress, new, 0), tools, place, prefilled, kept)
+    return made._replace(text=text, for_engine=for_engine, has_first=len(kept) == len(messages))
 
 
 def _progress(text: memoryview, place: Place | None, *, scanned: bool) -> _Progress:
@@ -134,11 +138,13 @@ def _progress(text: memoryview, place: Place | None, *, scanned: bool) -> _Progr
     return _Progress(known if running.digest() == known.digest else None, running, known.size)
 
 
-def _read(scan: Scanned, tools: Tools, place: Place | None, parsed: list[Any] | None = None) -> Transcript:
+def _read(
+    scan: Scanned, tools: Tools, place: Place | None, prefilled: bool, parsed: list[Any] | None = None
+) -> Transcript:
     """`parsed` is all the messages, if the JSON is ours and not the client's."""
     body, start, end, (known, running, hashed), new, values = scan
     # The row needs every message since the last assistant turn.
-    if known and (tools.digest != known.tools or not any(map(_is_assistants, new))):
+    if known and (prefilled or tools.digest != known.tools or not any(map(_is_assistants, new))):
         known, new = None, parsed or _MESSAGES.items(body, start).items
 
     first = known.messages if known else 0
@@ -160,7 +166,16 @@ def _read(scan: Scanned, tools: Tools, place: Place | None, parsed: list[Any] | 
         digest = (running.update(text[hashed:size]) if hashed <= size else blake3(text[:size])).digest()
         bookmark = _Bookmark(size, digest, tools.digest, history, first + len(new), values)
         place.bookmarks[place.rollout, not parsed] = bookmark
+    if prefilled and history.before_last_turn():
+        *before, _ = turn_ends(new)
+        return Transcript(history, text, text, new[before[-1] :], True, len(before) - 1)
     return Transcript(history, text, text, new[quoted:] if quoted else None, True)
+
+
+def turn_ends(messages: list[Any]) -> list[int]:
+    """0, and then the position after each run of assistant messages."""
+    said = [*map(_is_assistants, messages), False]
+    return [0, *(at for at in range(1, len(said)) if said[at - 1] and not said[at])]
 
 
 def _is_assistants(message: object) -> bool:

@@ -27,6 +27,10 @@ class Conversation:
         self._texts.clear()
         return self._messages
 
+    @property
+    def count(self) -> int:
+        return len(self._messages)
+
     def say(self, role: str, parts: list[Json]) -> None:
         self.messages.append({"role": role, "content": _content(parts)})
 

@@ -34,8 +34,8 @@ class CallIndex:
         self.claimed(call)
 
     def recorded(self, call: Call) -> None:
-        if call.mark:
-            self._by_chain[call.mark.chain].append(call)
+        for chain in call.mark.chains if call.mark else ():
+            self._by_chain[chain].append(call)
 
     def claimed(self, call: Call) -> None:
         if call.claim:

@@ -27,8 +27,8 @@ def explain(fingerprint: Fingerprint, branch: Branch) -> Link:
     others = [call for call in branch.calls.values() if call.request != fingerprint.request]
     replies: dict[bytes, list[Call]] = {}
     for call in others:
-        if call.mark:
-            replies.setdefault(step("assistant", call.mark.chain), []).append(call)
+        for chain in call.mark.chains if call.mark else ():
+            replies.setdefault(step("assistant", chain), []).append(call)
     known = {own for call in others for own in _split(call.steps)}.union(replies)
     turn = next((at for at, own in enumerate(steps) if own not in known), len(steps) - 1)
     if (heads := replies.get(steps[turn - 1])) and turn and not any(call.has_child for call in heads):

@@ -41,7 +41,7 @@ def grave_of(rollout: Rollout, dormant: set[int]) -> Grave:
             deletions.append((timeline, branch.ended.ending, branch.ended.epoch, branch.deleted_in))
         for call in () if timeline in dormant else branch.calls.values():
             if call.mark and call.maybe_received:
-                echoes |= {echo(call.mark.chain), echo(call.id.encode())}
+                echoes |= {*map(echo, call.mark.chains), echo(call.id.encode())}
                 if call.mark.size:
                     echoes.add(call.mark.size.to_bytes(_ECHO_BYTES))
     return Grave(rollout.id, tuple(deletions), b"".join(sorted(echoes)))
