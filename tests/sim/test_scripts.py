@@ -426,7 +426,7 @@ async def a_fenced_worker_hears_of_a_restore_before_its_own_eviction(stage):
     assert connection.exchange.error == "worker_fenced", connection.exchange.error
 
 
-@script(Plant(Worker.ancestry, "await self._require_enrolled(session)", "pass"), "timeline_ended")
+@script(Plant(Worker._read, "await self._require_enrolled(session)", "pass"), "timeline_ended")
 async def a_fenced_worker_hears_of_a_restore_while_it_reads_a_history(stage):
     worker = stage.workers[2]
     earlier = await stage.call(worker)

@@ -13,6 +13,7 @@ from rollbook.core.lineage import Link, Mark
 from rollbook.core.saved import Place, SavedCall
 from rollbook.core.shard import frames, summary, upgrade
 from rollbook.core.shard.book import Book
+from rollbook.core.shard.roll import Hold, Roll
 from rollbook.core.shard.rollout import Branch, Rollout, from_record
 from rollbook.core.shard.shelf import Shelf
 from rollbook.core.shard.summary import Block, Summary, Timeline
@@ -140,6 +141,28 @@ RECORD_2 = Rollout(
 def test_evidence_and_graves():
     assert frames.decode(bytes.fromhex(STORED["evidence"]), 0, 100).facts == EVIDENCE_FACTS
     assert from_record(bytes.fromhex(STORED["record_2"])) == RECORD_2
+
+
+ROLL_FACTS = [
+    facts.RollOpened(epoch=1),
+    facts.RollEnded(),
+    facts.Held(rollout="r", attempts=["a"]),
+    facts.Lapsed(rollout="r"),
+    facts.RolloutCut(rollout="r", number=2, released=["a"]),
+    facts.Doubted(rollout="r", calls=["a"]),
+    facts.Dismissed(numbers=[3]),
+]
+ROLL = Roll(
+    epoch=1, uncut={2}, holds={"r": Hold(token=3, attempts=["a"])}, cuts={"s": 4}, released={"b"},
+    outside={5}, doubted={"t"}, kept={"c"}, ended=6, lapses=7,
+)  # fmt: skip
+
+
+def test_a_roll():
+    stored = "9792320191339334a17291a1619235a1729436a1720291a1619337a17291a16192389103"
+    assert msgpack.decode(bytes.fromhex(stored), type=list[facts.Fact]) == ROLL_FACTS
+    stored = "9a01910281a172920391a16181a1730491a162910591a17491a1630607"
+    assert msgpack.decode(bytes.fromhex(stored), type=Roll) == ROLL
 
 
 def test_an_index(tmp_path):

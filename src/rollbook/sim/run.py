@@ -12,7 +12,6 @@ from unittest.mock import patch
 
 from rollbook.archive import files, loader, parts
 from rollbook.core.cluster import metadata
-from rollbook.core.cluster.run import MAX_PAUSE_S
 from rollbook.core.shard import lookup, queries, summary, upkeep
 from rollbook.protocol import timing
 from rollbook.protocol.keepers import dock, election, janitor, log, reading
@@ -103,9 +102,7 @@ def play(world: World, story: Callable[[], Coroutine[Any, Any, None]], plant: Pl
             stack.enter_context(patch.object(module, name, stand_in))
         for name in _HASTENED if world.shape.hasty else ():
             stack.enter_context(patch.object(timing, name, getattr(timing, name) / 4))
-        for name in ("HOLD_LAPSE", "HELD_REPLY"):
-            sooner_s = MAX_PAUSE_S - world.shape.pause_limit_s
-            stack.enter_context(patch.object(timing, name, getattr(timing, name) - sooner_s))
+        stack.enter_context(patch.object(timing, "HOLD_LAPSE", world.shape.pause_limit_s))
         world.spawn(story())
         try:
             world.scheduler.run()

@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from rollbook.core.cluster.run import MAX_PAUSE_S, Checkpoint
+from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import Resumable, Row
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
@@ -34,9 +34,8 @@ def check_wait(world: World, exchange: Exchange, waited_s: float) -> None:
 
 
 def check_hold(world: World, exchange: Exchange, held_s: float) -> None:
-    """Most runs let holds lapse sooner than in earnest, and the limit comes down with that."""
     world.counts["call.held_to_a_lapse"] += held_s >= timing.HOLD_LAPSE
-    if held_s > timing.HOLD_LAPSE + _MAX_WAIT_S - MAX_PAUSE_S:
+    if held_s > _MAX_WAIT_S:
         world.fail("wait", f"The reply to {exchange} was held for {held_s:.2f} s.")
 
 
