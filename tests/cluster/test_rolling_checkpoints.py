@@ -99,6 +99,8 @@ def test_an_uncut_rollout_keeps_it_open_until_it_is_cut_or_named(scene):
     assert roll.kinds() == dict.fromkeys([*firsts, second], "delivered")
     assert roll.rollouts() == {fails_once.rollout: (second, [])}
     assert roll.post("hold", rollouts=[fails.rollout]).json["state"] == "committed"
+    logs = "".join(file.read_text() for file in scene.cluster.dir.glob("*/*.log"))
+    assert [each for each in ("open", "hold", "release") if f"{roll.path}/{each}" in logs] == ["open"]
 
 
 @pytest.mark.parametrize("how", ["abort", "limit"])
@@ -137,12 +139,19 @@ def test_bad_requests_change_nothing(scene):
     assert roll.show()["state"] == "rolling"
 
 
-def test_it_is_restored_from_its_archive_with_the_weights_and_the_feed_of_its_opening(own_scene, tmp_path):
+def endings(cluster, query=""):
+    *lines, end = map(json.loads, cluster.get(f"/v1/endings{query}").body.splitlines())
+    return {line["rollout"]: line["state"] for line in lines}, end["cursor"]
+
+
+def test_a_restore_and_an_archive_have_the_weights_and_the_feed_of_its_opening(own_scene, tmp_path):
     scene, cluster, archive = own_scene, own_scene.cluster, str(tmp_path / "archive")
-    waits, read_late, no_snapshot = agents = scene.agents(3)
+    waits, read_early, read_late, no_snapshot = agents = scene.agents(4)
     firsts = [agent.turn() for agent in agents]
+    read_early.tell("finish").ok()
     cluster.post("/v1/weights", version="1").ok()
     held, roll, newcomer = waits.generating(), Roll(scene), scene.agent()
+    _, saved_cursor = endings(cluster)
     cluster.post("/v1/weights", version="2").ok()
     newcomer.turn()
     for agent in read_late, newcomer:
@@ -155,7 +164,11 @@ def test_it_is_restored_from_its_archive_with_the_weights_and_the_feed_of_its_op
     roll.release(waits)
     owed = waits.take(held.answer())
     waits.turn()
+    waits.tell("finish").ok()
     roll.commit(without=[no_snapshot]).ok()
+    roll.restore().ok()
+    unread = {read_late.rollout: "finished", no_snapshot.rollout: "cancelled"}
+    assert endings(cluster, f"?cursor={saved_cursor}&timeline=2")[0] == unread
     roll.post("save", to=archive).ok()
     cluster.request("DELETE", roll.path).ok()
     loaded = roll.post("load", **{"from": archive, "whole": True}).ok()
@@ -163,9 +176,7 @@ def test_it_is_restored_from_its_archive_with_the_weights_and_the_feed_of_its_op
 
     assert (loaded["rolling"], loaded["weight_version"], loaded["newest_weight_version"]) == (True, "1", "2")
     assert cluster.get("/v1/weights").ok()["version"] == "1"
-    *lines, _ = map(json.loads, cluster.get("/v1/endings").body.splitlines())
-    endings = {line["rollout"]: line["state"] for line in lines}
-    assert endings == {read_late.rollout: "finished", no_snapshot.rollout: "cancelled"}
+    assert endings(cluster)[0] == unread | {read_early.rollout: "finished"}
     assert snapshot.fates() == {firsts[0]: "delivered", owed: "owed"}
     assert snapshot.turn(headers=RETRY) == owed
     assert newcomer.rows() == {}
