@@ -9,6 +9,8 @@ _TIMER_ERROR_S = 0.01
 
 def check_silence(evidence: Evidence, roll: Pause) -> None:
     """From the answer to `hold` until the release or a lapse, no reply reaches the rollout's clients."""
+    if roll.began_at < evidence.history.founded_at:
+        return  # The cluster that took it has judged this, by its own clocks and timers.
     for rollout, holds in roll.holds.items():
         for hold in holds:
             start, end = hold.held_at, _surely_held_until(evidence, roll, rollout, hold)
