@@ -26,6 +26,14 @@ def items(
     `null` become `make_scalar(their JSON)`.
     """
 
+def column(text: bytes, at: int, levels: int, key: bytes, /) -> tuple[bytes, int]:
+    """The rest of a JSON list of objects, from the one at `at`: a JSON list of their values for `key`, and
+    where the list ends.
+
+    It takes only strict JSON in UTF-8, with no lone surrogate. Each object has the key, has no escape in any
+    key of its own, and holds at most `levels` of lists and objects. Of a repeated key, the last counts.
+    """
+
 def packed(text: bytes, at: int, /) -> bytes:
     """Decimal integers from `at` on, each followed by a comma, as little-endian unsigned 32-bit integers."""
 

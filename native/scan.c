@@ -253,6 +253,120 @@ static PyObject *items(PyObject *module, PyObject *arguments) {
     return list ? _Py_BuildValue_SizeT("Nnn", list, (Py_ssize_t)(r.at - text), most - r.values_left) : NULL;
 }
 
+/* ---- One member of each object in a list ---- */
+
+/* These check what they pass over, and make nothing of it. They return where it ends, or NULL. */
+
+static inline const Byte *skip_space(const Byte *in, const Byte *end) {
+    while (in < end && *in <= ' ' && (*in == ' ' || *in == '\n' || *in == '\r' || *in == '\t')) in++;
+    return in;
+}
+
+static inline const Byte *skip_byte(const Byte *in, const Byte *end, Byte wanted) {
+    if (in < end && *in == wanted) return in + 1;
+    in = skip_space(in, end);
+    return in < end && *in == wanted ? in + 1 : NULL;
+}
+
+static inline const Byte *skip_digits(const Byte *in, const Byte *end) {
+    const Byte *first = in;
+    while (in < end && (unsigned)*in - '0' < 10) in++;
+    return in > first ? in : NULL;
+}
+
+static inline const Byte *skip_number(const Byte *in, const Byte *end) {
+    in += *in == '-';
+    in = in < end && *in == '0' ? in + 1 : skip_digits(in, end);
+    if (in && in < end && *in == '.') in = skip_digits(in + 1, end);
+    if (!in || in == end || (*in | 0x20) != 'e') return in;
+    in++;
+    return skip_digits(in + (in < end && (*in == '+' || *in == '-')), end);
+}
+
+/* From just after the opening quote. */
+static inline const Byte *skip_string(const Byte *in, const Byte *end) {
+    while (in < end && *in != '"') {
+        if (*in >= ' ' && *in < 0x80 && *in != '\\') {
+            in++;
+            continue;
+        }
+        Byte character[4];
+        Cursor c = {in, end, character};
+        if (!copy_character(&c)) return NULL;
+        in = c.in;
+    }
+    return in < end ? in + 1 : NULL;
+}
+
+static inline int starts_with(const Byte *in, const Byte *end, const void *word, Py_ssize_t size) {
+    return end - in >= size && !__builtin_memcmp(in, word, (size_t)size);
+}
+
+typedef struct {
+    const Byte *key, *first, *last; /* The key that is wanted, and where its value was found. */
+    Py_ssize_t key_size;
+} Member;
+
+static const Byte *skip_list(const Byte *in, const Byte *end, int levels);
+static const Byte *skip_object(const Byte *in, const Byte *end, int levels, Member *wanted);
+
+static inline const Byte *skip_value(const Byte *in, const Byte *end, int levels) {
+    if ((in = skip_space(in, end)) == end) return NULL;
+    if (*in == '-' || (unsigned)*in - '0' < 10) return skip_number(in, end);
+    if (*in == '"') return skip_string(in + 1, end);
+    if (*in == '[') return levels ? skip_list(in + 1, end, levels - 1) : NULL;
+    if (*in == '{') return levels ? skip_object(in + 1, end, levels - 1, NULL) : NULL;
+    if (starts_with(in, end, "null", 4) || starts_with(in, end, "true", 4)) return in + 4;
+    return starts_with(in, end, "false", 5) ? in + 5 : NULL;
+}
+
+static const Byte *skip_list(const Byte *in, const Byte *end, int levels) {
+    for (const Byte *next = skip_byte(in, end, ']') ? NULL : in; next; next = skip_byte(in, end, ','))
+        if (!(in = skip_value(next, end, levels))) return NULL;
+    return skip_byte(in, end, ']');
+}
+
+static const Byte *skip_object(const Byte *in, const Byte *end, int levels, Member *wanted) {
+    for (const Byte *next = skip_byte(in, end, '}') ? NULL : in; next; next = skip_byte(in, end, ',')) {
+        const Byte *key = skip_byte(next, end, '"'), *after = key ? skip_string(key, end) : NULL;
+        const Byte *value = after ? skip_byte(after, end, ':') : NULL;
+        if (!value || !(in = skip_value(value, end, levels))) return NULL;
+        if (!wanted) continue;
+        for (const Byte *at = key; at < after; at++)
+            if (*at == '\\') return NULL; /* It could be another spelling of the key. */
+        if (after - 1 - key == wanted->key_size && starts_with(key, end, wanted->key, wanted->key_size))
+            wanted->first = value, wanted->last = in;
+    }
+    return skip_byte(in, end, '}');
+}
+
+static PyObject *column(PyObject *module, PyObject *arguments) {
+    const Byte *text;
+    Py_ssize_t size, at;
+    Member wanted;
+    int levels;
+    if (!_PyArg_ParseTuple_SizeT(arguments, "y#niy#", &text, &size, &at, &levels, &wanted.key, &wanted.key_size))
+        return NULL;
+    if (at < 0 || at > size || levels < 0 || levels > DEEPEST) return refuse("an argument is out of range");
+    char *values = PyMem_Malloc((size_t)(size - at) + 1), *out = values; /* An object is longer than its value. */
+    if (!values) return PyErr_NoMemory();
+    const Byte *in = text + at, *end = text + size;
+    for (const Byte *next = in; next; next = in ? skip_byte(in, end, ',') : NULL) {
+        wanted.first = NULL;
+        in = (next = skip_byte(next, end, '{')) ? skip_object(next, end, levels, &wanted) : NULL;
+        if (!(in = wanted.first ? in : NULL)) break;
+        *out = out == values ? '[' : ',';
+        copy(out + 1, wanted.first, (size_t)(wanted.last - wanted.first));
+        out += 1 + (wanted.last - wanted.first);
+    }
+    *out++ = ']';
+    in = in ? skip_byte(in, end, ']') : NULL;
+    PyObject *result = in ? _Py_BuildValue_SizeT("y#n", values, (Py_ssize_t)(out - values), (Py_ssize_t)(in - text))
+                          : refuse("it is not a list of objects that have the key");
+    PyMem_Free(values);
+    return result;
+}
+
 /* ---- Lists of integers ---- */
 
 static PyObject *packed(PyObject *module, PyObject *arguments) {
@@ -299,6 +413,7 @@ static PyObject *spelled(PyObject *module, PyObject *arguments) {
 
 static PyMethodDef functions[] = {
     {"items", items, METH_VARARGS, NULL},
+    {"column", column, METH_VARARGS, NULL},
     {"packed", packed, METH_VARARGS, NULL},
     {"spelled", spelled, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},

@@ -11,6 +11,7 @@ PLACES = {"a": {"b": {}}, "content": {}}
 _SPACE = re.compile(rb"[ \n\r\t]*")
 _STRING = re.compile(rb'"(?:[^"\\]|\\.)*+"', re.DOTALL)
 _SCALAR = re.compile(rb"[^\x00- ,\]}]+")
+_WORD = re.compile(rb"true|false|null|-?(?:0|[1-9][0-9]*)(?:\.[0-9]+)?(?:[eE][-+]?[0-9]+)?")
 
 
 def items(text, at, levels, values, places, shortest, make_text, make_scalar):
@@ -68,6 +69,59 @@ def items(text, at, levels, values, places, shortest, make_text, make_scalar):
     return found, at, count
 
 
+def column(text, at, levels, key):
+    found = []
+
+    def take(pattern):
+        nonlocal at
+        if matched := re.compile(pattern).match(text, _SPACE.match(text, at).end()):
+            at = matched.end()
+        return matched and matched[0]
+
+    def need(pattern):
+        if not (matched := take(pattern)):
+            raise ValueError
+        return matched
+
+    def string():
+        written = need(_STRING)
+        json.loads(written.decode()).encode()
+        return written
+
+    def value(left):
+        start = at
+        if opening := take(rb"[\[{]"):
+            if not left:
+                raise ValueError
+            several(rb"\]" if opening == b"[" else rb"\}", value if opening == b"[" else member, left - 1)
+        elif not take(_WORD):
+            string()
+        return text[start:at]
+
+    def member(left):
+        name = string()
+        need(b":")
+        return name, value(left)
+
+    def several(closing, read, left):
+        if take(closing):
+            return []
+        each = [read(left)]
+        while take(b","):
+            each.append(read(left))
+        need(closing)
+        return each
+
+    while not found or take(b","):
+        need(rb"\{")
+        members = dict(several(rb"\}", member, levels))
+        if b'"%b"' % key not in members or any(b"\\" in name for name in members):
+            raise ValueError
+        found.append(members[b'"%b"' % key])
+    need(rb"\]")
+    return b"[%b]" % b",".join(found), at
+
+
 def packed(text, at):
     *numbers, rest = text[at:].split(b",")
     if rest or not all(re.fullmatch(rb"0|[1-9][0-9]{0,9}", each) and int(each) < 2**32 for each in numbers):
@@ -103,6 +157,10 @@ def compare(data):
     at = min(data[0] % 4, len(text))
     options = at, data[1] % 16, data[2], PLACES, data[3] % 80, lambda *both: both, _scalar
     assert _outcome(native.spelled, exact) == _outcome(spelled, text), data
+    for listed in text, b'{"a":%b}]' % text[:-1], b'{"a":1},{"b":[%b, "a": 2}]' % text:
+        arguments = 0, data[1] % 16, b"a"
+        whole = (ctypes.c_char * len(listed)).from_buffer_copy(listed)
+        assert _outcome(native.column, whole, *arguments) == _outcome(column, listed, *arguments), data
     taken = 0
     for ours, plain, arguments in (native.items, items, options), (native.packed, packed, (at,)):
         wanted = _outcome(plain, text, *arguments)

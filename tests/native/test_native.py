@@ -27,6 +27,22 @@ def test_every_escape_is_read_alike_at_every_place_in_a_block():
             assert reference.compare(b"\x00\x01\x01\x00" + text) == (piece in SOUND)
 
 
+def test_a_column_has_each_objects_value_as_it_was_written():
+    text = b'x[{"b":{"a":1},"a":-0.5e-3} , {"a":0,"a": [true,"\\u00e9"],"c":null}],'
+    assert native.column(text, 2, 1, b"a") == (b'[-0.5e-3, [true,"\\u00e9"]]', len(text) - 1)
+    for broken in (
+        b"]",
+        b"{}]",
+        b'{"a":01}]',
+        b'{"a":1.}]',
+        b'{"a":1,"\\u0061":2}]',
+        b'{"a":[[]]}]',
+        b'{"a":1}',
+    ):
+        with pytest.raises(ValueError, match="not a list of objects"):
+            native.column(broken, 0, 1, b"a")
+
+
 def test_integers_of_every_length_come_back_as_they_were():
     text = b"".join(each + b"," for each in NUMBERS)
     assert native.spelled(native.packed(text, 0)) == text
@@ -44,6 +60,7 @@ def test_nothing_is_leaked_whether_the_text_is_taken_or_not():
     texts = [case(rng)[4:].lstrip(b"[") for _ in range(1000)]
     calls = [
         lambda text: native.items(text, 0, 3, 20, reference.PLACES, 9, lambda *both: both, float),
+        lambda text: native.column(b'{"a":[%b}]' % text, 0, 9, b"a"),
         lambda text: native.packed(text, 0),
         native.spelled,
     ]
