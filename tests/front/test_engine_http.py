@@ -102,8 +102,22 @@ async def test_calls_that_wait_at_the_gate_get_connections_and_send_nothing():
     async with scripted(PLAIN, PLAIN) as (server, seen):
         with server.expecting(), server.expecting():
             async with asyncio.timeout(10):
-                while len(server._idle) < 2:
+                while len(server._unused) < 2:
                     await asyncio.sleep(0.01)
             assert not seen.heads
         answers = await asyncio.gather(server.exchange(b"/x", b"{}"), server.exchange(b"/x", b"{}"))
         assert ([answer.body for answer in answers], seen.connections) == ([b"reply"] * 2, 2)
+
+
+async def test_a_connection_that_waits_for_the_reopening_is_not_made_again_and_again(monkeypatch):
+    monkeypatch.setattr(engine_http, "_IDLE_S", 0)
+    monkeypatch.setattr(engine_http, "_TOP_UP_S", 0.001)
+    async with scripted(PLAIN) as (server, seen):
+        with server.expecting():
+            async with asyncio.timeout(10):
+                while not server._unused:
+                    await asyncio.sleep(0.01)
+            await asyncio.sleep(0.05)
+            assert seen.connections <= 1
+            waiting = server._unused[0]
+            assert (await server.exchange(b"/x", b"{}")).body == b"reply" and waiting.idle_since

@@ -145,6 +145,8 @@ class Server:
             lines.append(f"Authorization: Basic {b64encode(login.encode()).decode()}")
         self._headers = "\r\n".join(lines).encode()
         self._idle: list[_Connection] = []
+        self._unused: list[_Connection] = []
+        """Made during a pause. vLLM and SGLang start to count idle time only after an answer."""
         self._sweep: asyncio.TimerHandle | None = None
         self._addresses: asyncio.Future[Any] | None = None
         self._resolved_at = 0.0
@@ -165,10 +167,12 @@ class Server:
     async def _top_up(self) -> None:
         while self._expected:
             await asyncio.sleep(_TOP_UP_S)
-            self._close_older(_IDLE_S - 2 * _TOP_UP_S)
+            self._unused = [each for each in self._unused if not each.transport.is_closing()]
             with suppress(Unreached):  # The call itself will find that out, and try another server.
-                while len(self._idle) < self._expected:
-                    self._put(await self._connect())
+                while len(self._unused) < self._expected:
+                    self._unused.append(await self._connect())
+        while self._unused:
+            self._put(self._unused.pop())
 
     async def exchange(
         self,
@@ -213,26 +217,27 @@ class Server:
             self._topping_up.cancel()
         if self._sweep:
             self._sweep.cancel()
-        while self._idle:
-            self._idle.pop().abort()
+        for connections in self._idle, self._unused:
+            while connections:
+                connections.pop().abort()
 
     def _take(self) -> _Connection | None:
         oldest = asyncio.get_running_loop().time() - _IDLE_S
         while self._idle and self._idle[-1].idle_since > oldest:
             if not (connection := self._idle.pop()).transport.is_closing():
                 return connection
+        while self._unused:
+            if not (connection := self._unused.pop()).transport.is_closing():
+                return connection
         return None
 
     def _close_idle(self) -> None:
-        self._close_older(_IDLE_S)
-        self._sweep = asyncio.get_running_loop().call_later(_IDLE_S, self._close_idle) if self._idle else None
-
-    def _close_older(self, seconds: float) -> None:
-        oldest = asyncio.get_running_loop().time() - seconds
-        stale = [connection for connection in self._idle if connection.idle_since <= oldest]
+        loop = asyncio.get_running_loop()
+        stale = [connection for connection in self._idle if connection.idle_since <= loop.time() - _IDLE_S]
         del self._idle[: len(stale)]
         for connection in stale:
             connection.abort()
+        self._sweep = loop.call_later(_IDLE_S, self._close_idle) if self._idle else None
 
     async def _connect(self) -> _Connection:
         loop, host, tls = asyncio.get_running_loop(), self._url.raw_host, self._url.scheme == "https"
