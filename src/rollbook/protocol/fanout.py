@@ -4,11 +4,11 @@ A host's keeper is already connected to the asker and to its own workers, so nob
 """
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Awaitable, Iterable
 
 from rollbook.core.cluster.placement import Share, host_of, keeper_name
 from rollbook.protocol import timing
-from rollbook.protocol.messages import Broadcast, Gather, Gathered, Learn, Ping, Reply, Unanswered
+from rollbook.protocol.messages import Broadcast, Declined, Gather, Gathered, Learn, Ping, Reply, Unanswered
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import ask, every
 
@@ -24,13 +24,20 @@ class Fanout:
         # A keeper that leads no shard may be dead or frozen, and nothing else would wait for it.
         self._leads = {placement.leader: shard for shard, placement in enumerate(process.view.placements)}
         self._first: dict[str, asyncio.Task[dict[str, Reply]]] = {}
+        self._reached: set[str] = set()
         for host, members in by_host.items():
             if host in self._leads:
                 self._first |= dict.fromkeys(members, process.crew.spawn(self._gather(host, members)))
 
     async def ask(self, worker: str) -> Reply | None:
-        """The answer that its keeper got. From the second time on, the worker itself is asked."""
-        if (first := self._first.pop(worker, None)) and (reply := (await first).get(worker)):
+        """It goes through the worker's keeper until that once gets no answer, and then to the worker."""
+        gathering: Awaitable[dict[str, Reply]] | None = self._first.pop(worker, None)
+        if worker in self._reached:
+            self._reached.remove(worker)
+            gathering = self._gather(host_of(worker), [worker])
+        if gathering and (reply := (await gathering).get(worker)):
+            if not isinstance(reply, Unanswered | Declined):
+                self._reached.add(worker)
             return reply
         return await self._routes.ask(worker, self._request, self._seconds)
 
