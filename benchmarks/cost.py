@@ -187,14 +187,14 @@ def measurements(gateways: list[PassThrough], options: argparse.Namespace) -> It
 
 
 def summarise(load: str, results: list[Result], peers: list[str]) -> None:
-    """A gateway's best is the number of callers with its lowest median."""
+    """A gateway's best is its lowest time in each round, at any number of callers."""
     times: dict[str, dict[str, list[float]]] = {}
     for result in results:
         if result.load == load:
             column = f"{result.callers} callers"
             times.setdefault(result.gateway, {}).setdefault(column, []).append(result.cpu_ms)
     for row in times.values():
-        row["its best"] = min(row.values(), key=median)
+        row["its best"] = [min(each) for each in zip(*row.values(), strict=True)]
     ours = times["rollbook"]
     if peers:
         for label, against in ("peer / rollbook", None), ("peer's best / rollbook", "its best"):
