@@ -9,6 +9,7 @@ import re
 from contextlib import suppress
 from typing import Annotated, Any, NamedTuple
 
+import _rollbook_native as native
 import msgspec
 
 from rollbook.core.limits import MIB
@@ -24,7 +25,9 @@ NOT_THE_CLIENTS = ("routed_experts_start_len", "routed_experts_prompt_start")
 """A row needs every routed expert that its parent's lacks."""
 
 _PROMPT_IDS = re.compile(rb'"prompt_token_ids"\s*:\s*\[')
-_LOGPROBS_START, _LOGPROBS_END = b'"logprobs":{"content":[', b'"top_logprobs":[]}]'
+_LOGPROBS_START = b'"logprobs":{"content":['
+_ENTRY_LEVELS = 3
+"""An entry's `top_logprobs` is a list of objects, each with a list of bytes."""
 _EXPERTS_START = b'"routed_experts":"'
 _STAND_IN = 7_305_196_482_113_907
 _VLLM_MINUS_INFINITY = -9999.0
@@ -34,17 +37,13 @@ _UNCOUNTED = {"prompt_tokens": 8, "completion_tokens": 0}
 """An engine may leave the tokens that open the reply out of its count. SGLang leaves out 3 for Kimi K3."""
 
 
-class _Entry(msgspec.Struct, gc=False):
-    logprob: float
-
-
 class _Checked(msgspec.Struct, array_like=True, gc=False):
     """msgspec keeps what it has worked out about a `Struct`, but not about a bare type."""
 
     ids: TokenIds
 
 
-_decode_entries = msgspec.json.Decoder(list[_Entry]).decode
+_decode_floats = msgspec.json.Decoder(list[float]).decode
 
 
 class Generation(NamedTuple):
@@ -220,22 +219,21 @@ def _cut_prompt_ids(text: bytes) -> tuple[bytes, bytes]:
 def _without_parsing_logprobs(text: bytes) -> tuple[Any, list[float]] | None:
     """The answer with its list of logprobs left as `Raw`, and their values. None if it is spelled otherwise.
 
-    Each entry would be a dictionary and two lists. Where the list ends is a guess, which decoding it proves.
+    Each entry would be a dictionary and two lists.
     """
-    start, end = text.find(_LOGPROBS_START), text.rfind(_LOGPROBS_END)
-    if not 0 <= start < end:
+    if (start := text.find(_LOGPROBS_START)) < 0:
         return None
-    start, end = start + len(_LOGPROBS_START) - 1, end + len(_LOGPROBS_END)
-    listed = text[start:end]
+    start += len(_LOGPROBS_START) - 1
     try:
-        values = [entry.logprob for entry in _decode_entries(listed.decode())]
+        column, end = native.column(text, start + 1, _ENTRY_LEVELS, b"logprob")
+        values = _decode_floats(column)
         completion = loads(b"%b%d %b" % (text[:start], _STAND_IN, text[end:]))
         holder = completion["choices"][0]["logprobs"]
         if holder["content"] != _STAND_IN or "token_logprobs" in holder:
             return None
     except (ValueError, LookupError, TypeError):
         return None
-    holder["content"] = msgspec.Raw(listed)
+    holder["content"] = msgspec.Raw(text[start:end])
     return completion, values
 
 
