@@ -183,7 +183,12 @@ async def cut_from_some(fault, far, stage):
             Plant(Watchdog._others_agree, "in witnesses)", "in witnesses[:1])"),
             "It flaps",
         ),
-        ("undialable", "h1 h2 h4", Plant(Routes._check, "not answer.obstacle", "False"), "waited too long"),
+        (
+            "undialable",
+            "h1 h2 h4",
+            Plant(Routes._check, "not answer.obstacle", "False"),
+            "No checkpoint committed",
+        ),
         (
             "large_in",
             "h3",
