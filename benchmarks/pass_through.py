@@ -7,13 +7,17 @@ import uvloop
 from aiohttp import web
 
 
-async def make_app(upstream: str) -> web.Application:
-    session = aiohttp.ClientSession(headers={"Content-Type": "application/json"})
+async def make_app(upstream: str, *, cuts_ids: bool = False) -> web.Application:
+    unlimited = aiohttp.TCPConnector(limit=0)
+    session = aiohttp.ClientSession(headers={"Content-Type": "application/json"}, connector=unlimited)
 
     async def relay(request: web.Request) -> web.Response:
         body = (await request.read())[:-1] + b',"return_token_ids":true,"logprobs":true}'
         async with session.post(f"{upstream}/chat/completions", data=body) as answer:
-            return web.Response(body=await answer.read(), status=answer.status)
+            text = await answer.read()
+        if cuts_ids and (start := text.find(b'"prompt_token_ids":[')) >= 0:
+            text = text[:start] + b'"prompt_token_ids":[' + text[text.index(b"]", start) :]
+        return web.Response(body=text, status=answer.status)
 
     app = web.Application(client_max_size=64 << 20)
     app.router.add_post("/r/{rollout}/v1/chat/completions", relay)
