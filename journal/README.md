@@ -43,6 +43,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [A canonical form for histories, and rows as deltas](canonical-form.md)
 - [`previous_response_id`](previous-response-id.md)
 - [What real clients send](real-clients.md)
+- [Prefills, stop strings and item references](quotes.md)
 
 ## Training
 
@@ -50,6 +51,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [Reading as fast as the run makes, and a rollout's worker](reading-the-run.md)
 - [Which timeline a client speaks for](client-timeline.md)
 - [Token-in mode](token-in.md)
+- [Changing a request on its way to the engine](what-the-engine-gets.md)
 - [The parent of a prompt of token ids](token-ids.md)
 - [How a generation ended, and when to try again](endings.md)
 - [Weight versions, updates and routed experts](weight-versions.md)

@@ -1,0 +1,60 @@
+# Changing a request on its way to the engine
+
+Claude Code and Codex send no temperature and name models of their own. Codex opens with two system messages, which the templates of Qwen 3.5 refuse. And a
+tool's output that spelled `<|im_end|>` became that token. Each needs the engine to get something other than what the agent sent. All three changes are made
+after the fingerprint and the row, so links and repeats do not depend on them.
+
+## Pinned settings
+
+| Option | |
+| --- | --- |
+| Append the fields to the body's bytes | Free, but a repeated key is the parser's choice |
+| Replace only the pinned keys | An agent's `top_p` would still truncate a pinned temperature |
+| **Drop all of the agent's settings that shape the distribution** | The body's top level is decoded, and its messages are not |
+
+`max_tokens` is a ceiling, since a caller's lower limit may be all that is left of the context.
+
+## System messages
+
+| Option | |
+| --- | --- |
+| Always join them | Changes the prompt for templates that take them, and splits every rollout under way at the upgrade |
+| Recognise the refusal's words | They are each template's own |
+| Send the joined form after any 400 | A prompt just over the context would pass once joined, and teach that worker something false |
+| **After a 400, try the shortest conversation of the same shape** | Each shape is judged by itself, so every worker makes the same prompt. It costs a refusal and a probe for each worker each minute |
+
+A template that silently drops a later system message is not noticed.
+
+## Control tokens
+
+The tests had required that a join equal a full render of the template, and so required the fault. A render is one string, which does not say whose characters are whose.
+
+| Option | |
+| --- | --- |
+| Put an invisible character inside the spelling | The model would copy it into its edits |
+| Tokenise each message's text apart | Needs a change to every family and template, and the server's `/tokenize` renders first prompts |
+| **Mask each spelling with a word, render, and tokenise the stretches with such a word again** | Works on anybody's render. On SmolLM2 the tokens are those of `split_special_tokens` |
+
+Tags such as `<think>` and `<tool_call>` stay tokens in system and user text, because harnesses ask for them there. In chat mode the engine
+tokenises, and we know of no field that keeps its messages' text apart from its template's.
+
+## Costs
+
+`benchmarks/habits.py`, one run on a busy machine, in microseconds of CPU. A cluster that pins nothing, with a template that refuses nothing, reads no body for the first two.
+
+| History | 4 KB | 256 KB | 4 MB |
+| --- | --- | --- | --- |
+| Pinning | 6 | 81 | 1,255 |
+| Joining system messages | 18 | 315 | 4,358 |
+| Rendering a whole prompt, as before | 139 | 2,251 | 54,386 |
+| With the search for control tokens | 122 | 2,935 | 63,995 |
+| With one spelled in every message | 3,440 | 181,542 | 4,279,935 |
+
+The last row is `tokenizers` at its usual microsecond a byte, on the tokenizer's thread. The others have `fastokens`, whose cache suits this text of one repeated
+line. A continuation pays only for its new turns.
+
+## Routers
+
+With the real routers before a mock engine, `sglang-router` 0.3.2 dropped `return_token_ids`. An earlier run had shown `vllm-router` 0.2.0 stopping calls for 58 s after a pause of 3 s. Both list their servers at
+`/workers`, so a worker could go round them by itself. We did not build that: it would send the API key to addresses that nobody configured, and break
+a router that separates prefill from decoding. The doctor prints the command that names them.
