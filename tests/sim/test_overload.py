@@ -13,14 +13,16 @@ from rollbook.core.call import UNSENT
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol import timing
-from rollbook.protocol.keepers import dock, log
-from rollbook.protocol.keepers.dock import Dock
+from rollbook.protocol.keepers import flow_control as granting
+from rollbook.protocol.keepers import log, quorum
+from rollbook.protocol.keepers.flow_control import Credits
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.keepers.watchdog import Watchdog
 from rollbook.protocol.waiting import now
 from rollbook.protocol.workers import flow_control
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.flow_control import LedgerBusy, Window, _Quota
+from rollbook.protocol.workers.ledger import LedgerUnavailable
 from rollbook.sim import world
 from rollbook.sim.connection import Connection
 from rollbook.sim.history import NEVER, Generated
@@ -38,7 +40,8 @@ ROWS_PER_S = 50
 SIZES = [
     (flow_control, "SHARD_BYTES"),
     (flow_control, "LARGE_BYTES"),
-    (dock, "DOCK_BYTES"),
+    (granting, "LEAST_BYTES"),
+    (granting, "MOST_BYTES"),
     (log, "SENT_BYTES"),
     (timing, "BYTES_PER_SECOND"),
 ]
@@ -212,20 +215,45 @@ async def two_of_many_workers_have_all_of_a_shards_calls(stage):
 def test_a_leader_lends_its_room_to_the_workers_that_use_it(monkeypatch):
     monkeypatch.setitem(globals(), "ROWS_PER_S", 1000)
     script = two_of_many_workers_have_all_of_a_shards_calls
-    shape = SHAPE | {"shards": 1, "workers": 8, "generate_s": 0.2, "latency_s": 0.003, "sync_s": 0.01}
+    shape = SHAPE | {"shards": 1, "workers": 8, "generate_s": 0.2, "latency_s": 0.01, "sync_s": 0.01}
     assert not perform(script, 1, **shape)
     assert "one at a time" in str(
-        perform(script, 1, Plant(Dock.credit, "return credit", "return 0"), **shape)
+        perform(script, 1, Plant(Credits.share, "return share", "return 0"), **shape)
     )
 
 
+async def large_rows_come_from_workers_that_are_slow_to_answer(stage):
+    """Long round trips stand in for busy hosts. The keepers could take twice as many."""
+    connections = []
+    for _ in range(12):
+        connections += crowd(stage, 48)
+        await asyncio.sleep(0.25)
+    began = stage.world.now
+    assert await outcomes(connections) == {None: len(connections)}
+    assert stage.world.now - began < 0.9, "The window held them back."
+
+
+@pytest.mark.parametrize(
+    "narrow",
+    [None, (granting, "MOST_BYTES", 2**22 // SCALE), (quorum, "_MOST_TIMES", 1), (flow_control, "OFFERS", 1)],
+)
+def test_the_window_is_wide_enough_for_busy_hosts(monkeypatch, narrow):
+    monkeypatch.setitem(globals(), "ROWS_PER_S", 1000)
+    monkeypatch.setitem(globals(), "ROW_BYTES", 260_000 // SCALE)
+    if narrow:
+        monkeypatch.setattr(*narrow)
+    shape = SHAPE | {"shards": 1, "workers": 8, "latency_s": 0.025}
+    failure = perform(large_rows_come_from_workers_that_are_slow_to_answer, 1, **shape)
+    assert "held them back" in str(failure) if narrow else not failure
+
+
 async def test_credits_are_shared_and_never_add_up_to_more_than_the_most():
-    docked, credits = Dock(), {}
+    leader, credits = Credits(), {}
     for _ in range(3):
         for worker in "abcd":
-            credits[worker] = docked.credit(worker, "call", 100 * dock.DOCK_BYTES)
-            assert sum(credits.values()) <= dock.DOCK_BYTES
-    assert set(credits.values()) == {dock.DOCK_BYTES // 4}
+            credits[worker] = leader.share(worker, "call", 100 * granting.MOST_BYTES)
+            assert sum(credits.values()) <= granting.MOST_BYTES
+    assert set(credits.values()) == {granting.MOST_BYTES // 4}
 
 
 async def a_leader_that_is_often_late_keeps_its_lead(stage):
@@ -279,7 +307,10 @@ async def a_row_from_each_of_many_workers(stage):
     ledger, waits_s = stage.program(worker).session.ledger, []
     while not all(each.over.done() for each in connections):
         began = stage.world.now
-        await stage.start(worker, ledger.ask(0, commands.Declare("small", 1), 1))
+        try:
+            await stage.start(worker, ledger.ask(0, commands.Declare("small", 1), 1))
+        except LedgerUnavailable:
+            raise AssertionError("It was swamped.") from None
         waits_s.append(stage.world.now - began)
         await asyncio.sleep(0.1)
     assert max(waits_s) < 1.5 * timing.PEER, "It was swamped."
@@ -292,16 +323,16 @@ def test_leaders_call_in_the_rows_of_many_workers(monkeypatch):
     for rate in (ROWS_PER_S, 2 * ROWS_PER_S):
         monkeypatch.setitem(globals(), "ROWS_PER_S", rate)
         assert not perform(a_row_from_each_of_many_workers, 1, **shape)
-    undone = Plant(Dock._call_in, "self._has_room()", "True")
+    undone = Plant(Credits._grant, "self._free > 0", "True")
     assert "swamped" in str(perform(a_row_from_each_of_many_workers, 1, undone, **shape))
 
 
 async def a_client_leaves_while_its_row_waits_to_be_called_in(stage):
-    docked = stage.program(keeper_name(stage.leader)).replicas[0].leading.dock
+    credits = stage.program(keeper_name(stage.leader)).replicas[0].leading.credits
     ledger = stage.program(stage.workers[0]).session.ledger
-    await stage.start(stage.workers[0], ledger.offer(0, "ahead", dock.DOCK_BYTES, 1))
+    await stage.start(stage.workers[0], ledger.offer(0, "ahead", granting.MOST_BYTES, 1))
     leaving = stage.send(stage.workers[1])
-    await stage.until(lambda: docked._offered)
+    await stage.until(lambda: credits._offered)
     leaving.leave("close")
     await asyncio.sleep(0.2)
     done = commands.Settle("r", "ahead", UNSENT, "client_left")
@@ -313,10 +344,10 @@ async def a_client_leaves_while_its_row_waits_to_be_called_in(stage):
 
 def test_a_row_that_was_given_up_is_not_called_in(monkeypatch):
     monkeypatch.setattr(flow_control, "SHARD_BYTES", 100)
-    monkeypatch.setattr(dock, "DOCK_BYTES", 100)
+    monkeypatch.setattr(granting, "MOST_BYTES", 100)
     script, shape = a_client_leaves_while_its_row_waits_to_be_called_in, SHAPE | {"shards": 1}
     assert not perform(script, 1, **shape)
-    undone = Plant(Dock.receive, "self._offered.pop(attempt, None)", "pass")
+    undone = Plant(Credits.receive, "self._offered.pop(attempt, None)", "pass")
     assert "never came" in str(perform(script, 1, undone, **shape))
 
 

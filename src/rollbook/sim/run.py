@@ -14,7 +14,8 @@ from rollbook.archive import files, loader, parts
 from rollbook.core.cluster import metadata
 from rollbook.core.shard import lookup, queries, summary, upkeep
 from rollbook.protocol import timing
-from rollbook.protocol.keepers import dock, election, janitor, log, reading
+from rollbook.protocol.keepers import election, janitor, log, reading
+from rollbook.protocol.keepers import flow_control as granting
 from rollbook.protocol.workers import flow_control
 from rollbook.sim.bucket import Bucket
 from rollbook.sim.heir import heir_of
@@ -30,7 +31,8 @@ _SMALL_BUFFERS = (
     (log, "LONGEST_TAIL_BYTES", 1000),
     (flow_control, "SHARD_BYTES", 300),
     (flow_control, "LARGE_BYTES", 80),
-    (dock, "DOCK_BYTES", 150),
+    (granting, "LEAST_BYTES", 20),
+    (granting, "MOST_BYTES", 150),
     (log, "MAX_UNSYNCED_BYTES", 20_000),
     (queries, "PAGE_CALLS", 25),
 )

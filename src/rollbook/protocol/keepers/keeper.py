@@ -232,7 +232,7 @@ class Keeper:
         replica = self.replicas.get(request.shard)
         if isinstance(request, Offer):
             leader = replica.leading if replica else None
-            return await leader.dock.offer(request) if leader and leader.working else NotLeader()
+            return await leader.credits.offer(request) if leader and leader.working else NotLeader()
         if isinstance(request, Verifying):
             return await self._verify(request, replica) if replica else Declined()
         reply = await replica.handle(request) if replica else Declined()

@@ -11,7 +11,7 @@ from rollbook.core.errors import ensure
 from rollbook.core.shard.lookup import Wanted
 from rollbook.core.shard.rules import Decision
 from rollbook.protocol import timing
-from rollbook.protocol.keepers.dock import Dock
+from rollbook.protocol.keepers.flow_control import Credits
 from rollbook.protocol.keepers.holds import Waiters
 from rollbook.protocol.keepers.log import Log, Unreadable
 from rollbook.protocol.keepers.quorum import Deposed, Quorum
@@ -43,7 +43,7 @@ class Leader(Quorum):
 
     def __init__(self, process: Process, shard: int, term: int, log: Log) -> None:
         super().__init__(process, shard, term, log)
-        self.dock = Dock()
+        self.credits = Credits()
         self._waiters = Waiters(process, log)
         self._lost_sends = 0
         """A new leader cannot tell how long ago a send was lost, so it takes them all to be recent."""
@@ -77,7 +77,7 @@ class Leader(Quorum):
     def answer(self, asked: Ask) -> Awaitable[Reply]:
         command, reply = asked.command, self._begin(asked)
         if isinstance(command, commands.Record | commands.Settle):
-            return self.dock.receive(command.attempt, reply)
+            return self.credits.receive(command.attempt, reply)
         return reply
 
     def _begin(self, asked: Ask) -> Awaitable[Reply]:
@@ -101,7 +101,7 @@ class Leader(Quorum):
             if isinstance(command := asked.command, commands.Record) and command.draft:
                 size = len(command.draft.row)
                 assert isinstance(answer, commands.Done)
-                answer.credit = self.dock.credit(asked.sender.worker, command.attempt, size)
+                answer.credit = self.credits.share(asked.sender.worker, command.attempt, size)
             if type(answer) is commands.Withheld:
                 self._waiters.withhold(asked)
             return self._enough_for(asked, answer)

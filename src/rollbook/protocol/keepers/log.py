@@ -43,7 +43,7 @@ TAIL_BYTES = 2**20
 LONGEST_TAIL_BYTES = 2**24
 """A leader keeps up to this much for a follower, since reading it back would slow a shard that is behind."""
 SENT_BYTES = 2**21
-"""About the most in one message. Heartbeats wait behind it, and its receiver hears nothing until its end."""
+"""The usual most in one message. Heartbeats wait behind it, and its receiver hears nothing until its end."""
 MAX_UNSYNCED_BYTES = 2**27
 CACHED_BYTES = 2**22
 """About the most that a follower leaves in the kernel's cache. Only a leader's copy is read, and pages that
@@ -337,13 +337,15 @@ class Log:
 
     # Reading
 
-    async def read(self, start: int) -> bytes:
-        """Some whole frames from `start`, or none at the end of the log. Raises `Unreadable`."""
+    async def read(self, start: int, times: float = 1) -> bytes:
+        """Whole frames from `start`, up to about `times` as many as usual. Raises `Unreadable`."""
         if start < self.first:
             raise Unreadable(f"The log no longer has position {start}.")
         if start >= self.end:
             return b""
-        return self._tail.frames_from(start, SENT_BYTES) if self._tail.has(start) else await self.check(start)
+        if self._tail.has(start):
+            return self._tail.frames_from(start, int(times * SENT_BYTES))
+        return await self.check(start)
 
     async def check(self, start: int) -> bytes:
         """The same, but from the file, and only up to `durable`."""

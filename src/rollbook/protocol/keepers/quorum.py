@@ -27,6 +27,9 @@ from rollbook.protocol.waiting import Signal, fail, now, until_tick
 
 logger = logging.getLogger(__name__)
 
+_MOST_TIMES = 4
+"""A follower has one append at a time. If it takes them within a heartbeat, they grow up to so many times."""
+
 
 class Deposed(Exception):
     """The leader's term has ended. What it appended last may still be confirmed, by the next leader."""
@@ -235,13 +238,14 @@ class Quorum:
     async def _stream(self, host: str, follower: _Follower, boot: int, start: int) -> None:
         log = self._log
         goal = follower.goal = log.end
+        times = 1.0
         pacer = Pacer(self._process.pace.bytes_per_s, goal)
         while self._feeds(host, follower):
             paced = host == self.placement.learner and len(self.placement.voters) >= self._needed
             allowed = not paced or await pacer.allows(log.end)
             first, end = log.first, log.end
             try:
-                data = await log.read(start := start or first) if allowed else b""
+                data = await log.read(start := start or first, times) if allowed else b""
             except Unreadable as error:
                 self._unreadable.failed(error)
                 await asyncio.sleep(timing.HEARTBEAT)
@@ -259,6 +263,8 @@ class Quorum:
             if not isinstance(reply, Appended):
                 return
             start = follower.end = reply.end
+            spare = timing.HEARTBEAT / max(now() - sent, timing.HEARTBEAT / 2)
+            times = max(1, min(times * spare, _MOST_TIMES)) if start < end and not paced else times
             follower.durable, follower.heard = reply.durable, now()
             if sync:
                 follower.sync_s += (min(follower.heard - sent, timing.HEARTBEAT) - follower.sync_s) / 8

@@ -21,6 +21,8 @@ SHARD_BYTES = 2**20
 """What all the workers together may have on their way to a shard without having been granted more."""
 LARGE_BYTES = 2**15
 """Larger rows wait apart, so that a crowd of new rollouts does not hold up the running ones."""
+OFFERS = 4
+"""How many rows beyond its credit a worker offers at once, since each takes two round trips."""
 MAX_OVERDUE = 16
 _SHRINK, _GROW = 0.5, 0.25
 """How a quota changes with each ticket that comes back, and so by what share in one generation's time."""
@@ -63,7 +65,7 @@ class Window:
         self._granted, self._granted_until = credit, now() + timing.CREDIT
 
     def covers(self, size: int) -> bool:
-        """A row beyond the credit may go alone, once the leader has called it in."""
+        """A row beyond the credit is offered, and goes once the leader has granted it room."""
         return size <= LARGE_BYTES or size <= self.credit
 
     def ticket(self, *, first: bool) -> "Ticket":
@@ -77,12 +79,12 @@ class Window:
 class Ticket:
     """One call's way through its window. It must be given back, whichever step it got to."""
 
-    __slots__ = ("_line", "_quota", "_window", "reserved", "size")
+    __slots__ = ("_line", "_quota", "_window", "offered", "reserved", "size")
 
     def __init__(self, window: Window, quota: "_Quota") -> None:
         self._window, self._quota = window, quota
         self._line: _Line | None = None
-        self.size = 0
+        self.size, self.offered = 0, False
         self.reserved = quota.take()
 
     async def reserve(self) -> None:
@@ -93,18 +95,18 @@ class Ticket:
         """Returns whether the row may go now. Otherwise `wait`."""
         self.size, self._line = size, self._window.line(size)
         if not self._line.waiting and self._line.take(self, self._window):
-            return self._window.covers(size)
+            return not self.offered
         self._line.waiting[self] = asyncio.get_running_loop().create_future()
         return False
 
     async def wait(self, deadline: float, offer: Callable[[int, float], Awaitable[None]]) -> None:
-        """`offer` is given the row's size and the time left, and returns once the leader calls it in."""
+        """`offer` is given the row's size and the time left, and returns once the leader has room."""
         assert self._line
         self._quota.behind[self] = now()
         try:
             if turn := self._line.waiting.get(self):
                 await _unless_late(turn, deadline - now())
-            if not self._window.covers(self.size):
+            if self.offered:
                 await offer(self.size, deadline - now())
         finally:
             del self._quota.behind[self]
@@ -119,21 +121,24 @@ class Ticket:
 
 
 class _Line:
-    """Rows, in order. The first may go whatever its size."""
+    """Rows, in order. Those that go on are within the credit together, or else each has to be offered."""
 
     def __init__(self) -> None:
         self.waiting: OrderedDict[Ticket, asyncio.Future[None]] = OrderedDict()
-        self._bytes = 0
+        self._bytes = self._rows = 0
 
     def take(self, ticket: Ticket, window: Window) -> bool:
-        if self._bytes and not window.covers(self._bytes + ticket.size):
+        ticket.offered = not window.covers(ticket.size)
+        if not (self._rows < OFFERS if ticket.offered else window.covers(self._bytes + ticket.size)):
             return False
         self._bytes += ticket.size
+        self._rows += 1
         return True
 
     def leave(self, ticket: Ticket, window: Window) -> None:
         if not self.waiting.pop(ticket, None):
             self._bytes -= ticket.size
+            self._rows -= 1
         while self.waiting and self.take(next(iter(self.waiting)), window):
             resolve(self.waiting.popitem(last=False)[1])
 

@@ -1,0 +1,107 @@
+"""A shard's credit window, as its leader keeps it: about as many bytes of rows as it has lately stored.
+
+Sent all at once, rows would share the network with replication and starve it. So the leader grants its window
+to the workers. Each that sends rows gets a share on its answers, and needs no round trip to use it. A row
+beyond that share is offered, and gets a grant of its own, in order. This only paces them: a row that comes
+uninvited is stored all the same.
+"""
+
+import math
+from collections import OrderedDict
+from collections.abc import Awaitable
+from dataclasses import dataclass, field
+
+from rollbook.core.commands import Done, Wait
+from rollbook.protocol import timing
+from rollbook.protocol.messages import Offer, Reply
+from rollbook.protocol.waiting import Signal, now
+
+LEAST_BYTES = 2**19
+"""The window of a shard that has stored nothing lately."""
+MOST_BYTES = 2**24
+"""Between busy hosts a grant takes about 0.2 s to become a stored row, so this allows 80 MB a second."""
+_SHARED = 1 / 3
+"""How much of what it has lately stored may go in shares."""
+
+
+@dataclass(slots=True)
+class _Row:
+    size: int
+    expires: float = math.inf
+    """Its worker may have died or given up. It is infinite once the row has come."""
+    granted: Signal = field(default_factory=Signal)
+
+
+class Credits:
+    def __init__(self) -> None:
+        self._stored, self._at = 0.0, now()
+        """About how many bytes were confirmed in the last `WINDOW`."""
+        self._offered: dict[str, _Row] = {}
+        self._granted: dict[str, _Row] = {}
+        self._shares: OrderedDict[str, tuple[int, float]] = OrderedDict()
+        """Each worker's, and when it runs out."""
+        self._in_shares = self._in_grants = 0
+
+    @property
+    def _free(self) -> float:
+        return min(LEAST_BYTES + self._stored, MOST_BYTES) - self._in_shares - self._in_grants
+
+    def share(self, worker: str, attempt: str, size: int) -> int:
+        """For the answer to a row. While offers wait, shares keep just enough for the running rollouts."""
+        self._count(0 if attempt in self._granted else size)
+        self._in_shares -= self._shares.pop(worker, (0, 0))[0]
+        pool = min(self._stored * _SHARED, MOST_BYTES) / (4 if self._offered else 1)
+        most = min(
+            pool / (len(self._shares) + 1),
+            pool - self._in_shares,
+            MOST_BYTES if self._offered else self._free,
+        )
+        self._shares[worker] = (share := max(0, int(most))), self._at + timing.CREDIT
+        self._in_shares += share
+        return share
+
+    async def offer(self, offer: Offer) -> Reply:
+        """A row that is told to wait keeps its place if it is offered again."""
+        attempt = offer.attempt
+        if not (row := self._granted.get(attempt)):
+            row = self._offered.setdefault(attempt, _Row(offer.size))
+            row.expires = now() + timing.PEER
+            self._grant()
+        go = await row.granted.until(
+            lambda: attempt in self._granted and row.expires < math.inf, timing.PEER / 4
+        )
+        return Done() if go else Wait()
+
+    def receive(self, attempt: str, reply: Awaitable[Reply]) -> Awaitable[Reply]:
+        """The call's row or its outcome has come. One that gave up in line must get no grant later."""
+        self._offered.pop(attempt, None)
+        if attempt not in self._granted:
+            return reply
+        self._granted[attempt].expires = math.inf
+        return self._clear(attempt, reply)
+
+    async def _clear(self, attempt: str, reply: Awaitable[Reply]) -> Reply:
+        answer = await reply
+        if row := self._granted.pop(attempt, None):
+            self._grant(row.size)
+        return answer
+
+    def _count(self, stored: int) -> None:
+        moment, shares = now(), self._shares
+        self._stored = stored + self._stored * math.exp((self._at - moment) / timing.DOCK_ROUND)
+        self._at = moment
+        while shares and next(iter(shares.values()))[1] < moment:
+            self._in_shares -= shares.popitem(last=False)[1][0]
+
+    def _grant(self, stored: int = 0) -> None:
+        self._count(stored)
+        moment = self._at
+        self._granted = {attempt: row for attempt, row in self._granted.items() if row.expires > moment}
+        self._in_grants = sum(row.size for row in self._granted.values())
+        while self._offered and (self._free > 0 or not self._granted):
+            row = self._offered.pop(attempt := next(iter(self._offered)))
+            if row.expires > moment:
+                row.expires = moment + 2 * timing.PEER + row.size / timing.BYTES_PER_SECOND
+                self._granted[attempt] = row
+                self._in_grants += row.size
+                row.granted.fire()
