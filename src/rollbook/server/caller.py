@@ -17,7 +17,7 @@ from rollbook.core.request import CallRequest
 from rollbook.protocol import timing
 from rollbook.protocol.ports import Draft, Presence, Progress
 from rollbook.protocol.waiting import now
-from rollbook.server import meters
+from rollbook.server import meters, receipts
 from rollbook.server.plain import PlainRequest
 from rollbook.wire import rows
 from rollbook.wire.dialect import Dialect, ModelRequest
@@ -67,9 +67,14 @@ class HttpCaller:
             _EVENTS if dialect.stream else _JSON,
         )
         self._call: str | None = None
+        self._timeline: Callable[[], int] | None = None
         self._waits_since = reached
         self._reply = self._body = b""
         self._timer: asyncio.TimerHandle | None = None
+
+    def give_receipt(self, timeline: Callable[[], int]) -> None:
+        """Such a client watches its worker itself. It gets no keep-alives, so each failure has a status."""
+        self._timeline, self._can_chunk = timeline, False
 
     def standing_by(self) -> AbstractContextManager[None]:
         return self._upstreams.expecting(self._rollout)
@@ -155,6 +160,8 @@ class HttpCaller:
         body = self._body
         if self.socket.begun:
             return self.socket.write(_chunk(body), lease_s, _STREAM_END)
+        if self._timeline and self._call:
+            self._head += receipts.header_line(self._timeline(), self._call)
         return self.socket.write(b"%bContent-Length: %d\r\n\r\n%b" % (self._head, len(body), body), lease_s)
 
     def resume(self, lease_s: float) -> None:

@@ -18,7 +18,7 @@ from rollbook.core.request import CallRequest, checked_name
 from rollbook.protocol import timing
 from rollbook.protocol.ports import Caller
 from rollbook.protocol.waiting import now
-from rollbook.server import arrival, connection, intake, meters
+from rollbook.server import arrival, connection, intake, meters, receipts
 from rollbook.server.auth import require_rollout_key
 from rollbook.server.caller import HttpCaller
 from rollbook.server.intake import Intake, Seat
@@ -41,6 +41,7 @@ from rollbook.wire.transcript import Bookmarks, Place
 KEEP_ALIVE_S = 30.0
 """No pause and no wait for admission lasts this long, so neither costs a call its HTTP status."""
 
+BASES = "/r/{rollout:[^/]+}", "/t/{timeline}/r/{rollout:[^/]+}"
 _DIALECTS: dict[str, type[Dialect]] = {
     "v1/chat/completions": Chat,
     "v1/responses": Responses,
@@ -94,8 +95,12 @@ def add_routes(
     keep_alive_s: float = KEEP_ALIVE_S,
     room: Intake | None = None,
     body_bytes: int = limits.BODY_BYTES,
+    present: Callable[[], int] = lambda: 1,
 ) -> None:
-    """The app must run with `handler_cancellation=True`, or a client that leaves stops no generation."""
+    """The app must run with `handler_cancellation=True`, or a client that leaves stops no generation.
+
+    `present` gives the timeline that the worker is in.
+    """
     room, order, bookmarks = room or Intake(), Order(), Bookmarks()
     meters.BUFFERED.set_function(lambda: room.used.bytes)
     meters.BUFFER_LIMIT.set(room.most.bytes)
@@ -146,12 +151,15 @@ def add_routes(
         """Writes the reply, and says whether the connection may be used again."""
         key = http.headers.get("idempotency-key")
         retry = _whole_number(http.headers.get("x-stainless-retry-count", ""))
+        read = receipts.parse(header := http.headers.get(receipts.HEADER))
         with room.seat(rollout, retry=bool(retry or key)) as seat:
             dialect, chat = await take_in(kind, http, rollout, seat)
             digest = sha256(utf8(key)).digest()[:16] if key else None
-            request = CallRequest(rollout, chat.fingerprint, digest, retry, timeline, kind.id_prefix)
+            request = CallRequest(rollout, chat.fingerprint, digest, retry, timeline, kind.id_prefix, read)
             reached = arrival.current().reached
             caller = HttpCaller(http, request, dialect, chat, upstreams, seat.add, reached)
+            if header is not None:
+                caller.give_receipt(present)
             return await answer(http, request, caller, now() - reached)
 
     async def answer(http: _Http, request: CallRequest, caller: HttpCaller, waited_s: float) -> bool:
@@ -219,12 +227,14 @@ def add_routes(
         )
 
     app[connection.ROUTE] = route_plainly
-    for base in ("/r/{rollout:[^/]+}", "/t/{timeline}/r/{rollout:[^/]+}"):
+    for base in BASES:
         for path, kind in _DIALECTS.items():
-            app.router.add_post(f"{base}/{path}", _handler(partial(routed_call, kind), token, kind))
-        app.router.add_post(f"{base}/v1/messages/count_tokens", _handler(count_tokens, token, Messages))
-        app.router.add_get(f"{base}/v1/models", _handler(models, token))
-        app.router.add_route("*", base + "/{rest:.*}", _handler(unknown, token))
+            app.router.add_post(f"{base}/{path}", rollout_handler(partial(routed_call, kind), token, kind))
+        app.router.add_post(
+            f"{base}/v1/messages/count_tokens", rollout_handler(count_tokens, token, Messages)
+        )
+        app.router.add_get(f"{base}/v1/models", rollout_handler(models, token))
+        app.router.add_route("*", base + "/{rest:.*}", rollout_handler(unknown, token))
 
 
 def _parse(
@@ -244,7 +254,7 @@ def _parse(
         return dialect, None if dialect.follows and not earlier else dialect.request(body, earlier, place)
 
 
-def _handler(answer: _Answer, token: str, dialect: type[Dialect] | None = None) -> Handler:
+def rollout_handler(answer: _Answer, token: str, dialect: type[Dialect] | None = None) -> Handler:
     """`dialect` shapes the errors. For a route that has none, the client's headers say which it speaks."""
 
     async def handle(http: web.Request) -> web.StreamResponse:

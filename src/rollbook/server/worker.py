@@ -66,7 +66,9 @@ async def serve(config: Config, host: str, index: int) -> None:
         worker.scheduler = upstreams.scheduler
         upstreams.tally.count = lambda outcome: meters.ENGINE_TRIES.labels(outcome).inc()
         probes.add_routes(app, config.token)
-        model_api.add_routes(app, worker, upstreams, config.token, room=room)
+        model_api.add_routes(
+            app, worker, upstreams, config.token, room=room, present=lambda: process.view.run.timeline
+        )
         control_api.add_routes(app, worker, config)
         page_api.add_routes(app, worker, config)
         engine_list.follow(process, config.upstreams, upstreams.pool.use)

@@ -1,0 +1,56 @@
+"""The one event loop on which a process's clients do their work.
+
+It has a thread of its own, so that probes and receipts go on while the agent runs a tool, and so that the
+blocking client and the async one are the same code.
+"""
+
+import asyncio
+import atexit
+import os
+import threading
+from collections.abc import Coroutine
+from concurrent.futures import Future
+from typing import Any, TypeVar
+
+from rollbook.agent.network import Network
+from rollbook.agent.receipts import Outbox
+
+T = TypeVar("T")
+
+
+class Background:
+    def __init__(self) -> None:
+        self.loop = asyncio.SelectorEventLoop()
+        self.network = Network(self.loop)
+        self.outbox = Outbox()
+        threading.Thread(target=self.loop.run_forever, name="rollbook-agent", daemon=True).start()
+
+    def run(self, work: Coroutine[Any, Any, T]) -> Future[T]:
+        return asyncio.run_coroutine_threadsafe(work, self.loop)
+
+    async def stop(self) -> None:
+        await self.outbox.flush()
+        await self.network.close()
+
+
+_starting = threading.Lock()
+_by_process: dict[int, Background] = {}
+"""A forked child keeps its parent's, since collecting that would close the parent's connections."""
+
+
+def background() -> Background:
+    if not (found := _by_process.get(pid := os.getpid())):
+        with _starting:
+            found = _by_process[pid] = _by_process.get(pid) or Background()
+    return found
+
+
+@atexit.register
+def _stop() -> None:
+    if found := _by_process.get(os.getpid()):
+        found.run(found.stop()).result()
+
+
+os.register_at_fork(
+    before=_starting.acquire, after_in_parent=_starting.release, after_in_child=_starting.release
+)

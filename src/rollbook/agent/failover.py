@@ -1,0 +1,82 @@
+"""Trying one request on worker after worker, under one key, so that it makes at most one delivered call."""
+
+import asyncio
+import random
+import time
+from contextlib import suppress
+from dataclasses import dataclass
+
+import aiohttp
+import msgspec
+
+from rollbook.agent.network import FAILURES, Answer
+from rollbook.agent.route import Route
+
+PATIENCE_S = 30.0
+"""From a request's first failure, how long new tries may begin."""
+FIRST_BACK_OFF_S, LONGEST_BACK_OFF_S = 0.05, 1.0
+_CLUSTER_WIDE = frozenset({"upstream_unavailable", "disk_full", "ledger_busy", "rollout_busy"})
+"""Another worker would give the same 503, so the SDK's own rules for retrying apply."""
+_NOT_SENT = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError)
+
+
+class Unreachable(Exception):
+    pass
+
+
+class _Error(msgspec.Struct):
+    code: str
+
+
+class _Refusal(msgspec.Struct):
+    error: _Error
+
+
+@dataclass
+class Request:
+    method: str
+    target: str
+    headers: dict[str, str]
+    """Their names are in lower case."""
+    body: bytes
+    tries: int = 0
+    """Those that a worker may have seen. A first try that wakes up late must not displace a later one."""
+
+
+async def fail_over(route: Route, request: Request) -> Answer:
+    """Raises `Unreachable` if no worker gave an answer."""
+    deadline, back_off_s = None, FIRST_BACK_OFF_S
+    while True:
+        answer, problem = None, f"{route.origin.host} has no address"
+        if worker := await route.choose():
+            headers = request.headers | {"x-stainless-retry-count": str(request.tries)}
+            request.tries += 1
+            try:
+                answer = await route.send(
+                    worker, request.method, request.target, headers, request.body, call=bool(request.body)
+                )
+            except (aiohttp.ClientConnectorCertificateError, aiohttp.ClientConnectorSSLError) as error:
+                raise Unreachable(f"{error}. Give the cluster's ca.pem as `ca=` or ROLLBOOK_CA.") from error
+            except FAILURES as error:
+                request.tries -= isinstance(error, _NOT_SENT)
+                problem = f"The last, {worker.url}, failed: {error}"
+            else:
+                if not _another_may_serve(answer):
+                    return answer
+                worker.refused = time.monotonic()
+        deadline = deadline or time.monotonic() + PATIENCE_S
+        if time.monotonic() > deadline:
+            if answer:
+                return answer
+            raise Unreachable(f"No worker answered for {PATIENCE_S:g} s. {problem}.")
+        await asyncio.sleep(back_off_s * random.uniform(0.5, 1))
+        back_off_s = min((4 if answer else 2) * back_off_s, LONGEST_BACK_OFF_S)
+
+
+def _another_may_serve(answer: Answer) -> bool:
+    if answer.status not in (502, 503):
+        return False
+    with suppress(ValueError):
+        code = msgspec.json.decode(answer.body, type=_Refusal).error.code
+        return answer.status == 503 and code not in _CLUSTER_WIDE
+    return True  # It is a proxy's, whose worker has gone.

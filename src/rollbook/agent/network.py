@@ -1,0 +1,157 @@
+"""A process's connections to workers, and what it has lately heard from each."""
+
+import asyncio
+import math
+import socket
+import ssl
+import time
+from collections.abc import Mapping
+from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import cache, cached_property
+from typing import Any, NamedTuple
+
+import aiohttp
+from yarl import URL
+
+CONNECT_S = 3.0
+RESOLVED_S = 30.0
+AVOID_FAILED_S, AVOID_REFUSED_S = 30.0, 5.0
+_IDLE_S = 60.0
+_KEEP_ALIVE = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 20}
+"""A restored memory image learns from the first probe that its connection is gone. The count outlasts a
+pause, in which a sandbox's network may be stopped while its kernel runs."""
+FAILURES = (aiohttp.ClientError, OSError)
+
+
+class Answer(NamedTuple):
+    status: int
+    headers: Mapping[str, str]
+    body: bytes
+
+
+@dataclass(eq=False)
+class Worker:
+    """One address behind a URL."""
+
+    origin: URL
+    address: str
+    ca: str | None
+    heard: float = -math.inf
+    failed: float = -math.inf
+    refused: float = -math.inf
+    """When it last said that another should be tried."""
+    probe: asyncio.Task[bool] | None = field(default=None, repr=False)
+
+    def trouble(self, moment: float) -> float:
+        """When it last let a request down, if it is still avoided for that. Otherwise minus infinity."""
+        failed = self.failed if self.failed > max(self.heard, moment - AVOID_FAILED_S) else -math.inf
+        return max(failed, self.refused if self.refused > moment - AVOID_REFUSED_S else -math.inf)
+
+    @cached_property
+    def url(self) -> str:
+        return str(self.origin.with_host(self.address))
+
+    @cached_property
+    def options(self) -> dict[str, Any]:
+        if self.origin.scheme != "https":
+            return {}
+        return {"ssl": trusting(self.ca), "server_hostname": self.origin.raw_host}
+
+
+@cache
+def trusting(ca: str | None) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=ca)
+    except OSError as error:
+        raise ValueError(f"Cannot read a CA from {ca}: {error.strerror}.") from error
+
+
+class Network:
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._loop = loop
+        self._sessions: dict[bool, aiohttp.ClientSession] = {}
+        self._workers: dict[tuple[URL, str, str | None], Worker] = {}
+        self._addresses: dict[str, list[str]] = {}
+        self._lookups: dict[str, tuple[float, asyncio.Task[None]]] = {}
+        self.siblings: dict[URL, list[URL]] = {}
+        """The other workers of each worker's cluster, as it told."""
+        self.asked: dict[URL, float] = {}
+        """When each was last asked that."""
+        self._tasks: set[asyncio.Task[Any]] = set()
+
+    def keep(self, task: asyncio.Task[Any]) -> None:
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        while self._sessions:
+            await self._sessions.popitem()[1].close()
+
+    async def workers_at(self, origin: URL, ca: str | None) -> list[Worker]:
+        """A name keeps its last addresses while the resolver is slow or down."""
+        name, moment = origin.raw_host or "", time.monotonic()
+        began, lookup = self._lookups.get(name, (-math.inf, None))
+        if not lookup or (lookup.done() and (moment > began + RESOLVED_S or name not in self._addresses)):
+            self._lookups[name] = moment, (lookup := asyncio.create_task(self._look_up(name)))
+        if name not in self._addresses:
+            await asyncio.wait([lookup])
+        keys = [(origin, address, ca) for address in self._addresses.get(name, ())]
+        return [self._workers.get(key) or self._workers.setdefault(key, Worker(*key)) for key in keys]
+
+    async def _look_up(self, name: str) -> None:
+        with suppress(OSError, UnicodeError, RuntimeError):  # The last, because the process is exiting.
+            found = await self._loop.getaddrinfo(name, None, type=socket.SOCK_STREAM)
+            self._addresses[name] = list(dict.fromkeys(str(each[4][0]) for each in found))
+
+    async def exchange(
+        self, worker: Worker, method: str, target: str, headers: Mapping[str, str], body: bytes, *, call: bool
+    ) -> Answer:
+        """Calls have connections of their own, since a worker serves those that carry nothing else faster."""
+        session = self._sessions.get(call) or self._sessions.setdefault(call, _session())
+        async with session.request(
+            method,
+            URL(worker.url + target, encoded=True),
+            headers={**headers, "host": worker.origin.host_port_subcomponent or ""},
+            data=_Body(body) if body else None,
+            allow_redirects=False,
+            **worker.options,
+        ) as response:
+            answer = Answer(response.status, response.headers, await response.read())
+        worker.heard = time.monotonic()
+        return answer
+
+
+class _Body(aiohttp.Payload):
+    """aiohttp's own kind for bytes warns of any over 1 MiB."""
+
+    def __init__(self, value: bytes) -> None:
+        super().__init__(value, content_type="application/json")
+        self._size = len(value)
+
+    def decode(self, encoding: str = "utf-8", errors: str = "strict") -> str:
+        return str(self._value, encoding, errors)
+
+    async def write(self, writer: Any) -> None:
+        await writer.write(self._value)
+
+
+def _session() -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=_IDLE_S, socket_factory=_new_socket),
+        timeout=aiohttp.ClientTimeout(total=None, sock_connect=CONNECT_S),
+        cookie_jar=aiohttp.DummyCookieJar(),
+        skip_auto_headers=["Accept-Encoding"],
+        read_bufsize=2**20,
+    )
+
+
+def _new_socket(address: tuple[Any, ...]) -> socket.socket:
+    sock = socket.socket(*address[:3])
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for name, value in _KEEP_ALIVE.items():
+        if hasattr(socket, name):  # macOS lacks the first.
+            sock.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+    return sock

@@ -1,0 +1,169 @@
+"""Which worker a rollout's request goes to, and noticing that one has gone silent."""
+
+import asyncio
+import math
+import time
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from hashlib import blake2b
+
+import msgspec
+from yarl import URL
+
+from rollbook.agent.network import FAILURES, Answer, Network, Worker
+
+PROBE_EVERY_S = 3.0
+"""While a request waits, and nothing else has been heard from its worker."""
+PROBE_S = 2.5
+"""Two in a row take longer than the cluster waits before it fences a silent worker."""
+NEXT_PROBE_S = 0.2
+LISTING_S = 30.0
+LISTED_S = 600.0
+
+
+class Silent(ConnectionError):
+    def __init__(self) -> None:
+        super().__init__("it has gone silent")
+
+
+class _Listing(msgspec.Struct):
+    workers: list[str]
+
+
+@dataclass(frozen=True)
+class Route:
+    """One rollout's way to the cluster."""
+
+    network: Network
+    origin: URL
+    base: str
+    """The path of the rollout's URL, without `/v1`."""
+    key: tuple[tuple[str, str], ...]
+    """The headers that hold it."""
+    spares: tuple[URL, ...]
+    ca: str | None
+
+    async def choose(self) -> Worker | None:
+        """The URL's own worker unless that has failed, and otherwise the best that shows itself alive."""
+        own = self._ranked(await self.network.workers_at(self.origin, self.ca))
+        moment = time.monotonic()
+        if own and own[0].failed <= own[0].heard and own[0].trouble(moment) == -math.inf:
+            self._learn_siblings(own[0])
+            return own[0]
+        if not (everyone := sorted(await self._everyone(), key=lambda each: each.trouble(moment))):
+            return None
+        best = everyone[0]
+        if len(everyone) == 1 or best.heard > max(moment - PROBE_EVERY_S, best.failed):
+            return best
+        return await self._first_alive(everyone) or best
+
+    async def send(
+        self, worker: Worker, method: str, target: str, headers: Mapping[str, str], body: bytes, *, call: bool
+    ) -> Answer:
+        """Raises `Silent` if the worker stops answering probes. A generation or a pause may take any time."""
+        watching: asyncio.Task[None] | None = None
+
+        async def watch() -> None:
+            await self._until_silent(worker)
+            limit.reschedule(0)
+
+        def begin_watch() -> None:
+            nonlocal watching
+            watching = asyncio.create_task(watch())
+
+        timer = asyncio.get_running_loop().call_later(PROBE_EVERY_S, begin_watch)
+        try:
+            async with asyncio.timeout(None) as limit:
+                return await self.network.exchange(worker, method, target, headers, body, call=call)
+        except FAILURES:
+            worker.failed = time.monotonic()
+            if limit.expired():
+                raise Silent from None
+            raise
+        finally:
+            timer.cancel()
+            if watching:
+                watching.cancel()
+
+    async def _until_silent(self, worker: Worker) -> None:
+        """Another must answer between its two failures. Or this process may be the one that was stopped."""
+        while True:
+            await asyncio.sleep(worker.heard + PROBE_EVERY_S - time.monotonic())
+            if worker.heard + PROBE_EVERY_S > time.monotonic() or await self._answers(worker):
+                continue
+            others = [each for each in await self._everyone() if each is not worker]
+            if not await self._first_alive(others):
+                await asyncio.sleep(PROBE_EVERY_S)
+                continue
+            since = time.monotonic()
+            if worker.probe:  # Another request's may have begun earlier, and then proves nothing.
+                await asyncio.wait([worker.probe])
+            if worker.heard < since and not await self._answers(worker) and worker.heard < since:
+                return
+
+    async def _everyone(self) -> list[Worker]:
+        origins = dict.fromkeys([self.origin, *self.spares, *self.network.siblings.get(self.origin, ())])
+        own, *others = await asyncio.gather(*(self.network.workers_at(each, self.ca) for each in origins))
+        return self._ranked(own) + self._ranked([worker for each in others for worker in each])
+
+    def _ranked(self, workers: list[Worker]) -> list[Worker]:
+        """Differently for each rollout, so that a lost host's agents spread over all the others."""
+        if len(workers) == 1:
+            return workers
+        return sorted(workers, key=lambda each: blake2b(f"{self.base} {each.url}".encode()).digest())
+
+    async def _first_alive(self, workers: Sequence[Worker]) -> Worker | None:
+        """Asks them in turn, and does not wait for a slow one before it asks the next."""
+        unasked, asked = list(reversed(workers)), dict[asyncio.Task[bool], Worker]()
+        while unasked or asked:
+            if unasked:
+                asked[self._probe(unasked[-1])] = unasked[-1]
+                unasked.pop()
+            done, _ = await asyncio.wait(asked, timeout=NEXT_PROBE_S, return_when=asyncio.FIRST_COMPLETED)
+            for probe in done:
+                if (worker := asked.pop(probe)) and probe.result():
+                    return worker
+        return None
+
+    async def _answers(self, worker: Worker) -> bool:
+        return await asyncio.shield(self._probe(worker))
+
+    def _probe(self, worker: Worker) -> asyncio.Task[bool]:
+        """All of a process's requests share it. Any answer is a sign of life."""
+
+        async def probe() -> bool:
+            try:
+                async with asyncio.timeout(PROBE_S):
+                    await self._ask(worker, "POST", "receipts")
+            except FAILURES:
+                worker.failed = time.monotonic()
+                return False
+            return True
+
+        if not worker.probe or worker.probe.done():
+            self.network.keep(task := asyncio.create_task(probe()))
+            worker.probe = task
+        return worker.probe
+
+    def _learn_siblings(self, worker: Worker) -> None:
+        """Beside the first request, so that they are known before a long generation ends."""
+        network, origin = self.network, self.origin
+
+        async def learn() -> None:
+            with suppress(*FAILURES, ValueError):
+                async with asyncio.timeout(LISTING_S):
+                    answer = await self._ask(worker, "GET", "workers")
+                urls = [URL(url) for url in msgspec.json.decode(answer.body, type=_Listing).workers]
+                # Behind a proxy or a translated address, those URLs may mean other machines, or none.
+                network.siblings[origin] = urls if origin in urls else []
+
+        again_s = LISTED_S if origin in network.siblings else PROBE_EVERY_S
+        if time.monotonic() > network.asked.get(origin, -math.inf) + again_s:
+            network.asked[origin] = time.monotonic()
+            network.keep(asyncio.create_task(learn()))
+
+    async def _ask(self, worker: Worker, method: str, what: str) -> Answer:
+        return await self.network.exchange(
+            worker, method, f"{self.base}/v1/{what}", dict(self.key), b"", call=False
+        )

@@ -1,0 +1,158 @@
+"""What the SDKs' HTTP library sees: it gives a request, and gets a response or one of its own errors."""
+
+import asyncio
+import os
+import re
+import uuid
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from functools import lru_cache, partial
+from hashlib import blake2b
+
+import httpx2
+from yarl import URL
+
+from rollbook.agent.background import Background, background
+from rollbook.agent.failover import Request, Unreachable, fail_over
+from rollbook.agent.network import Answer, trusting
+from rollbook.agent.receipts import RECEIPT, RECEIPTS, spelled
+from rollbook.agent.route import Route
+
+_BASE = re.compile(r".*?/r/[^/?]+")
+_STREAMS = re.compile(rb'"stream"\s*:\s*true')
+_KEY, _COUNT = "idempotency-key", "x-stainless-retry-count"
+_OF_ONE_CONNECTION = ("host", "connection", "content-length", "transfer-encoding", "accept-encoding")
+_KEEP_ALIVE_S = 30.0
+"""A stream's keep-alive events would come this often, so a longer timeout never ends one."""
+_REMEMBERED = 1024
+
+
+class Transport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
+    def __init__(self, workers: str | Iterable[str] | None, ca: str | os.PathLike[str] | None) -> None:
+        workers = os.environ.get("ROLLBOOK_URL", "") if workers is None else workers
+        listed = workers.split(",") if isinstance(workers, str) else workers
+        self._spares = tuple(_origin(url.strip()) for url in listed if url.strip())
+        self._ca = os.fspath(ca) if ca else os.environ.get("ROLLBOOK_CA") or None
+        if self._ca:
+            trusting(self._ca)
+        self._routes: dict[Route, None] = {}
+        self._unanswered: list[tuple[bytes, str, int]] = []
+        """The digest, key and tries of each request that failed, for the SDK's own retry to go on with."""
+
+    def handle_request(self, request: httpx2.Request) -> httpx2.Response:
+        request.read()
+        answering = (where := background()).run(self._answer(where, request))
+        try:
+            return answering.result()
+        finally:
+            answering.cancel()  # After Ctrl-C, so that the worker sees the agent leave.
+
+    async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
+        await request.aread()
+        return await asyncio.wrap_future((where := background()).run(self._answer(where, request)))
+
+    def close(self) -> None:
+        if self._routes:
+            (where := background()).run(where.outbox.flush(self._routes)).result()
+
+    async def aclose(self) -> None:
+        if self._routes:
+            await asyncio.wrap_future((where := background()).run(where.outbox.flush(self._routes)))
+
+    async def _answer(self, where: Background, given: httpx2.Request) -> httpx2.Response:
+        headers = {name: value for name, value in given.headers.items() if name not in _OF_ONE_CONNECTION}
+        request = Request(given.method, given.url.raw_path.decode(), headers, given.content)
+        route = self._route(where, given.url, request)
+        self._give_key(request)
+        carried = where.outbox.take(route)
+        headers[RECEIPTS] = spelled(carried)
+        answer = None
+        try:
+            answer = await _within(given.extensions.get("timeout", {}).get("read"), route, request)
+        except Unreachable as error:
+            raise httpx2.ConnectError(str(error)) from error
+        except TimeoutError:
+            raise httpx2.ReadTimeout("The call took longer than its timeout.") from None
+        finally:
+            if not answer or RECEIPT not in answer.headers:
+                where.outbox.add(route, carried)
+            if not answer or answer.status >= 500:
+                self._unanswered.append((_digest(request), headers[_KEY], request.tries))
+                del self._unanswered[:-_REMEMBERED]
+        receipts = [answer.headers[RECEIPT]] if RECEIPT in answer.headers else []
+        read = partial(where.loop.call_soon_threadsafe, where.outbox.add, route, receipts)
+        kept = [(name, value) for name, value in answer.headers.items() if name.lower() != "content-encoding"]
+        return httpx2.Response(answer.status, headers=kept, stream=_Reply(answer.body, read))
+
+    def _route(self, where: Background, url: httpx2.URL, request: Request) -> Route:
+        if not (base := _BASE.match(request.target)):
+            raise httpx2.UnsupportedProtocol(
+                "This client is for a rollout's URL, which has /r/ROLLOUT in it."
+            )
+        key = tuple(each for each in request.headers.items() if each[0] in ("authorization", "x-api-key"))
+        origin = _origin(f"{url.scheme}://{url.netloc.decode()}")
+        spares = tuple(each for each in self._spares if each.scheme == origin.scheme)
+        self._routes[route := Route(where.network, origin, base[0], key, spares, self._ca)] = None
+        if len(self._routes) > _REMEMBERED:
+            del self._routes[next(iter(self._routes))]
+        return route
+
+    def _give_key(self, request: Request) -> None:
+        count = request.headers.get(_COUNT, "")
+        request.tries = int(count) if count.isdecimal() else 0
+        own = request.headers.get(_KEY)
+        digest = _digest(request) if request.tries else None
+        for earlier in reversed(self._unanswered if digest else ()):
+            if earlier[0] == digest and own in (None, earlier[1]):
+                self._unanswered.remove(earlier)
+                own, request.tries = earlier[1], max(request.tries, earlier[2])
+                break
+        request.headers[_KEY] = own or uuid.uuid4().hex
+
+
+async def _within(timeout_s: float | None, route: Route, request: Request) -> Answer:
+    def expire() -> None:
+        if (timeout_s or 0) <= _KEEP_ALIVE_S or not _STREAMS.search(request.body):
+            limit.reschedule(0)
+
+    timer = asyncio.get_running_loop().call_later(timeout_s, expire) if timeout_s is not None else None
+    try:
+        async with asyncio.timeout(None) as limit:
+            return await fail_over(route, request)
+    finally:
+        if timer:
+            timer.cancel()
+
+
+class _Reply(httpx2.SyncByteStream, httpx2.AsyncByteStream):
+    """It counts as read when the SDK asks for its end, which for a stream is the last event."""
+
+    def __init__(self, body: bytes, read: Callable[[], object]) -> None:
+        self._body = body
+        self._read = read
+
+    def __iter__(self) -> Iterator[bytes]:
+        body = self._body
+        last = body.rfind(b"\n\n", 0, -2) + 2 if body.endswith(b"\n\n") else 0
+        if last > 1:
+            yield body[:last]
+            body = body[last:]
+        self._read()
+        yield body
+
+    async def __aiter__(self) -> AsyncIterator[bytes]:
+        for piece in self:
+            yield piece
+
+
+def _digest(request: Request) -> bytes:
+    digest = blake2b(request.target.encode(), digest_size=16)
+    digest.update(request.body)
+    return digest.digest()
+
+
+@lru_cache(4096)
+def _origin(text: str) -> URL:
+    url = URL(text if "://" in text else f"http://{text}")
+    if url.scheme not in ("http", "https") or not url.host:
+        raise ValueError("A worker's URL looks like http://host:8400.")
+    return url.origin()

@@ -1,0 +1,233 @@
+"""Against stand-ins for workers, which can fail in any way at any moment."""
+
+import asyncio
+import json
+import multiprocessing
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
+import openai
+import pytest
+from aiohttp import web
+
+from rollbook.agent import AsyncHttpClient, HttpClient, failover, receipts, route
+from tests.support.threaded import serving
+from tests.support.waiting import PATIENCE_S, until
+
+ASK = {"model": "m", "messages": [{"role": "user", "content": "Hi"}]}
+EVENTS = b'data: {"id": "c", "choices": []}\n\n' * 3 + b"data: [DONE]\n\n"
+
+
+class Worker:
+    def __init__(self, stack):
+        self.calls, self.receipts, self.probes, self.left = [], [], 0, 0
+        self.listing, self.frozen, self.generating, self.refusals = None, False, False, []
+        app = web.Application(client_max_size=2**24)
+        app.router.add_route("*", "/r/{rollout}/v1/{what:.*}", self.handle)
+        self.url = stack.enter_context(serving(app))
+        stack.callback(self.__dict__.update, frozen=False, generating=False)
+
+    async def handle(self, request):
+        what, given = request.match_info["what"], request.headers.get("rollbook-receipts", "none")
+        if is_call := what == "chat/completions":
+            self.calls.append(request.headers)
+            body = await request.json()
+        try:
+            while self.frozen or (is_call and self.generating):
+                await asyncio.sleep(0.01)
+        except asyncio.CancelledError:
+            self.left += is_call
+            raise
+        if what == "workers":
+            return web.json_response({"workers": self.listing or []})
+        if self.refusals and (is_call or given != "none"):
+            status, code = self.refusals.pop(0)
+            return web.json_response(
+                {"error": {"code": code}}, status=status, headers={"Retry-After": "0.01"}
+            )
+        self.receipts += [(what, each) for each in given.split(",") if each != "none"]
+        if not is_call:
+            self.probes += given == "none"
+            return web.Response(status=204)
+        headers = {"Rollbook-Receipt": f"1:c{len(self.calls)}"}
+        if body.get("stream"):
+            return web.Response(body=EVENTS, headers=headers, content_type="text/event-stream")
+        return web.json_response({"id": self.url, "choices": []}, headers=headers)
+
+
+@pytest.fixture
+def workers(monkeypatch):
+    monkeypatch.setattr(route, "PROBE_EVERY_S", 0.02)
+    monkeypatch.setattr("rollbook.agent.background._by_process", started := {})
+    with ExitStack() as stack:
+        made = [Worker(stack) for _ in range(2)]
+        for worker in made:
+            worker.listing = [each.url for each in made]
+        yield made
+        for each in started.values():
+            each.run(each.network.close()).result()
+            each.loop.call_soon_threadsafe(each.loop.stop)
+
+
+@pytest.fixture
+def pool():
+    with ThreadPoolExecutor() as threads:
+        yield threads
+
+
+@pytest.fixture
+def refusing():
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        yield f"http://127.0.0.1:{closed.getsockname()[1]}"
+
+
+def sdk(url, spares=(), max_retries=0, **options):
+    http = HttpClient(spares)
+    return openai.OpenAI(
+        base_url=f"{url}/r/r/v1", api_key="k", http_client=http, max_retries=max_retries, **options
+    )
+
+
+def tries(*workers):
+    return [
+        (call["idempotency-key"], call["x-stainless-retry-count"]) for each in workers for call in each.calls
+    ]
+
+
+def test_a_call_stays_through_a_long_generation_and_leaves_once_its_worker_is_silent(workers, pool):
+    own, other = workers
+    own.generating = True
+    reply = pool.submit((client := sdk(own.url)).chat.completions.create, **ASK)
+    until(lambda: own.probes > 5, "probes")
+    assert not other.calls and not other.probes
+    own.frozen = True
+    assert reply.result(PATIENCE_S).id == other.url
+    key = own.calls[0]["idempotency-key"]
+    assert tries(own, other) == [(key, "0"), (key, "1")]
+    until(lambda: own.left, "the first try to be closed")
+    assert client.chat.completions.create(**ASK).id == other.url and tries(other)[1][0] != key
+
+
+def test_it_stays_while_no_worker_answers_since_its_own_network_may_be_stopped(workers, pool, monkeypatch):
+    own, other = workers
+    own.generating = True
+    reply = pool.submit(sdk(own.url, [other.url]).chat.completions.create, **ASK)
+    until(lambda: own.probes, "a probe")
+    asked, real = [], route.Route._ask
+
+    async def unless_stopped(self, worker, *more):
+        if len(asked) < 9:
+            asked.append(worker)
+            raise TimeoutError
+        return await real(self, worker, *more)
+
+    monkeypatch.setattr(route.Route, "_ask", unless_stopped)
+    until(lambda: len(asked) == 9, "probes to fail")
+    probes = own.probes
+    until(lambda: own.probes > probes + 2, "probes to be answered")
+    own.generating = False
+    assert reply.result(PATIENCE_S).id == own.url and not other.calls
+
+
+def test_a_worker_that_is_dead_from_the_start_needs_spares(workers, refusing, monkeypatch):
+    assert sdk(refusing, [workers[1].url]).chat.completions.create(**ASK).id == workers[1].url
+    assert tries(workers[1])[0][1] == "0"
+    monkeypatch.setattr(failover, "PATIENCE_S", 0)
+    with pytest.raises(openai.APIConnectionError):
+        sdk(refusing).chat.completions.create(**ASK)
+
+
+def test_a_list_that_lacks_the_urls_own_worker_is_not_believed(workers):
+    """It came through a proxy, and its addresses may be anybody's here."""
+    own, other = workers
+    own.listing, own.refusals = [other.url], [(503, "worker_busy")] * 3
+    assert sdk(own.url).chat.completions.create(**ASK).id == own.url
+    assert not other.calls and not other.probes
+
+
+@pytest.mark.parametrize(
+    ("status", "code", "moves"),
+    [
+        (503, "worker_stopping", True),
+        (503, "upstream_unavailable", False),
+        (502, "no_token_ids", False),
+        (410, "rollout_ended", False),
+    ],
+)
+def test_only_a_refusal_that_is_one_workers_own_is_tried_elsewhere(workers, status, code, moves):
+    own, other = workers
+    own.refusals = [(status, code)]
+    create = sdk(own.url, [other.url]).chat.completions.create
+    if moves:
+        assert create(**ASK).id == other.url
+    else:
+        with pytest.raises(openai.APIStatusError) as raised:
+            create(**ASK)
+        assert raised.value.code == code and not other.calls
+
+
+def test_the_sdks_own_retry_keeps_the_key_and_goes_on_counting(workers):
+    own, _ = workers
+    own.listing, own.refusals = [], [(503, "worker_busy"), (503, "worker_busy"), (503, "ledger_busy")]
+    create = sdk(own.url, max_retries=1).chat.completions.create
+    create(**ASK)
+    create(**ASK, extra_headers={"Idempotency-Key": "mine"})
+    key = tries(own)[0][0]
+    assert tries(own) == [(key, "0"), (key, "1"), (key, "2"), (key, "3"), ("mine", "0")]
+
+
+async def test_a_timeout_or_a_cancel_closes_the_connection(workers):
+    own, _ = workers
+    own.generating = True
+    options = {"base_url": f"{own.url}/r/r/v1", "api_key": "k", "max_retries": 0}
+    async with openai.AsyncOpenAI(**options, http_client=AsyncHttpClient()) as client:
+        asking = asyncio.create_task(client.chat.completions.create(**ASK))
+        await asyncio.to_thread(until, lambda: own.calls, "the call")
+        asking.cancel()
+        await asyncio.to_thread(until, lambda: own.left == 1, "it to be closed")
+        with pytest.raises(openai.APITimeoutError):
+            await client.chat.completions.create(**ASK, timeout=0.2)
+    until(lambda: own.left == len(own.calls), "the second to be closed")
+    assert not own.receipts
+
+
+def test_a_receipt_rides_on_the_next_call_that_is_served_and_goes_alone_at_the_close(workers, monkeypatch):
+    monkeypatch.setattr(receipts, "WAIT_S", 3600)
+    own, other = workers
+    with sdk(own.url, [other.url]) as client:
+        client.chat.completions.create(**ASK)
+        own.refusals = [(400, "invalid_request")]
+        with pytest.raises(openai.BadRequestError):
+            client.chat.completions.create(**ASK)
+        client.chat.completions.create(**ASK | {"user": "x" * 2**21})
+        own.refusals = [(503, "worker_fenced")]
+    assert (own.receipts, other.receipts) == ([("chat/completions", "1:c1")], [("receipts", "1:c3")])
+
+
+def test_a_stream_has_a_receipt_only_if_it_is_read_to_its_end(workers):
+    own, _ = workers
+    with sdk(own.url) as client:
+        client.chat.completions.create(**ASK, stream=True).close()
+        with client.chat.completions.create(**ASK, stream=True) as stream:
+            next(stream), next(stream)
+        assert len(list(client.chat.completions.create(**ASK, stream=True))) == 3
+        until(lambda: own.receipts, "a receipt that goes by itself")
+    assert own.receipts == [("receipts", "1:c3")]
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_forked_child_can_use_its_parents_client(workers):
+    create = sdk(workers[0].url).chat.completions.create
+    create(**ASK)
+    child = multiprocessing.get_context("fork").Process(target=create, kwargs=ASK)
+    child.start()
+    child.join(PATIENCE_S)
+    create(**ASK)
+    assert child.exitcode == 0 and len({key for key, _ in tries(workers[0])}) == 3
+
+
+def test_it_is_for_rollouts_only(workers):
+    with HttpClient() as http, pytest.raises(Exception, match="rollout's URL"):
+        http.post(f"{workers[0].url}/v1/chat/completions", content=json.dumps(ASK))
