@@ -23,7 +23,9 @@ _LONGEST_CANCEL_S = 15
 
 
 def check(history: History) -> Verdict:
-    verdict = Verdict("Exact", needs="held rows")
+    rolling = history.record.start.settings.get("rolling")
+    none_can_stay = rolling and rolling["dropping"] == 1 and not rolling["running"]
+    verdict = Verdict("Exact", needs="silent holds" if none_can_stay else "held rows")
     for pause in history.record.pauses:
         (rolls.check_silence if pause.rolling else _check_silence)(history, pause, verdict)
     for pause in history.committed:
