@@ -106,6 +106,16 @@ groups:
           summary: "The latest checkpoint came close to the pause limit of 28 s."
           description: "Make the sandbox snapshots quicker, or lower `drain_s`."
 
+      - alert: RollbookRollNearLimit
+        expr: |
+          max by (job) (rollbook_cluster_rolling) == 1
+          and max by (job) (rollbook_cluster_roll_remaining_seconds) < 60
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "A rolling checkpoint will be refused within a minute, unless it commits."
+          description: "`rollbook checkpoint uncut NAME` lists whom it waits for. Take more snapshots at once, or raise `limit_s`."
+
       - alert: RollbookArchiveBehind
         expr: max by (job) (rollbook_cluster_checkpoints_unsaved) > 0
         for: 20m

@@ -188,6 +188,21 @@ tests:
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 40m15s, exp_samples: []}
 
+  - name: RollbookRollNearLimit fires
+    interval: 1m
+    input_series:
+      - {series: 'rollbook_cluster_rolling{job="rollbook", instance="a"}', values: 1x60}
+      - {series: 'rollbook_cluster_roll_remaining_seconds{job="rollbook", instance="a"}', values: 2450-60x40}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 40m15s, exp_samples: [{value: 1, labels: 'ALERTS{alertname="RollbookRollNearLimit", alertstate="firing", job="rollbook", severity="warning"}'}]}
+  - name: RollbookRollNearLimit stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'rollbook_cluster_rolling{job="rollbook", instance="a"}', values: 1x38 0x21}
+      - {series: 'rollbook_cluster_roll_remaining_seconds{job="rollbook", instance="a"}', values: 2450-60x38 0x21}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 40m15s, exp_samples: []}
+
   - name: RollbookArchiveBehind fires
     interval: 1m
     input_series:

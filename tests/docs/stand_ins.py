@@ -28,6 +28,7 @@ def functions():
     return {
         "start_sandbox": start_sandbox,
         "snapshot_sandboxes": sandboxes.copy,
+        "snapshot_sandbox": str.upper,
         "stop_sandboxes": lambda: sandboxes.clear() or [],
         "resume_sandbox": sandboxes.__setitem__,
         "wait_for_agents": lambda: [(*sandboxes.popitem(), 1.0)],

@@ -5,6 +5,7 @@ import shutil
 import pytest
 from playwright.async_api import async_playwright, expect
 
+from rollbook import Rollbook
 from tests.support.http import bearer, fetch
 from tests.support.waiting import PATIENCE_S
 
@@ -150,3 +151,21 @@ async def test_a_doubt_a_lost_host_and_a_lost_page_server(page, own_scene):
     await expect(page.locator("#hosts tbody tr").first).to_contain_text("free")
     scene.cluster.hosts[0].kill()
     await expect(page.locator("#verdict")).to_contain_text("This worker does not answer")
+
+
+async def test_it_shows_how_far_a_roll_has_got_and_for_whom_it_waits(page, own_scene):
+    cut, held, waiting = agents = own_scene.agents(3)
+    for agent in agents:
+        agent.turn()
+    await visit(page, own_scene)
+    with Rollbook.from_dir(own_scene.cluster.dir).rolling("step-1") as roll:
+        roll.release(roll.hold([cut.rollout]))
+        roll.hold([held.rollout])
+        await expect(page.locator("#roll")).to_contain_text("1 cut · 0 ended · 2 uncut, of which 1 held")
+        await expect(page.locator("#roll .flow > span")).to_have_text(
+            [f"{held.rollout}held", waiting.rollout]
+        )
+        await expect(page.locator("#checkpoints tbody tr")).to_contain_text("step-1rolling")
+        roll.each(str)
+    await expect(page.locator("#roll")).to_be_hidden()
+    await expect(page.locator("#checkpoints tbody tr")).to_contain_text("step-1committedrolled")

@@ -108,6 +108,7 @@ def list_saved(location: Location, as_json: Json = False) -> None:
         saved = datetime.fromtimestamp(manifest.saved_at, UTC).isoformat(timespec="seconds")
         calls = checkpoint.counts.delivered + checkpoint.counts.held
         rows.append([checkpoint.name, saved, checkpoint.timeline, checkpoint.epoch, calls, _megabytes(size)])
+        rows[-1] += ["rolling" if checkpoint.rolling else "pause", checkpoint.counts.without]
         if as_json:
             with opened(location, None) as archive:
                 checkpoint = asyncio.run(archive.checkpoint(manifest))
@@ -115,7 +116,7 @@ def list_saved(location: Location, as_json: Json = False) -> None:
                 json.decode(json.encode(checkpoint_json(checkpoint))) | {"saved_at": saved, "bytes": size}
             )
     if rows and not as_json:
-        print_table(["NAME", "SAVED", "TIMELINE", "EPOCH", "CALLS", "SIZE"], rows)
+        print_table(["NAME", "SAVED", "TIMELINE", "EPOCH", "CALLS", "SIZE", "KIND", "WITHOUT"], rows)
     elif not as_json:
         print(f"There are no checkpoints in {plain(archive.location)}.")
 

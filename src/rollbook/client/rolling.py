@@ -89,6 +89,7 @@ class Roll(Attempt):
             raise ValueError(f"at_once must be 1 or more and over_s 0 or more, not {at_once} and {over_s}.")
         given_up, room = set(self.without), asyncio.Semaphore(at_once)
         rollouts = [each for each in await self.uncut() if each not in given_up and (not only or only(each))]
+        rollouts.sort()  # They are listed shard by shard, and one shard would get every hold for a while.
         began = time.monotonic()
         try:
             async with _awaitable(snapshot, at_once) as take, asyncio.TaskGroup() as tasks:

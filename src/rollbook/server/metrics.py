@@ -13,6 +13,7 @@ from itertools import product
 from typing import Any, get_args
 
 from aiohttp import web
+from msgspec import to_builtins
 from msgspec.structs import asdict
 from prometheus_client import CONTENT_TYPE_LATEST, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoMetricFamily, Metric
@@ -22,6 +23,7 @@ from rollbook.config import Config
 from rollbook.core.call import Event
 from rollbook.core.cluster.placement import host_of
 from rollbook.core.cluster.run import Checkpoint, Reason, Run
+from rollbook.core.commands import Progress
 from rollbook.core.worker.engines import State
 from rollbook.core.worker.gate import Phase
 from rollbook.protocol import timing
@@ -125,6 +127,7 @@ def _cluster(status: dict[str, Any], run: Run) -> Iterator[Metric]:
     yield _gauge("cluster_epoch", "The run's epoch.", status["epoch"])
     yield _gauge("cluster_timeline", "The run's timeline.", status["timeline"])
     yield _gauge("cluster_paused", "Whether a checkpoint has the gate closed.", bool(status["pause"]))
+    yield from _roll(status["roll"])
     workers = Counter(worker["state"] for worker in status["workers"])
     states = {state: workers[state] for state in ("open", "closed", "missing")}
     yield _gauges("cluster_workers", "Workers in each state.", "state", states)
@@ -156,6 +159,16 @@ def _cluster(status: dict[str, Any], run: Run) -> Iterator[Metric]:
         "Calls that would refuse a checkpoint.",
         sum(doubt["refuses"] for doubt in status["in_doubt"]),
     )
+
+
+def _roll(roll: dict[str, Any] | None) -> Iterator[Metric]:
+    """All are 0 with no roll open. Its progress is absent while a shard does not answer."""
+    yield _gauge("cluster_rolling", "Whether a rolling checkpoint is open.", bool(roll))
+    if (left_s := roll["ends_in_s"] if roll else 0) is not None:
+        yield _gauge("cluster_roll_remaining_seconds", "Until its limit.", max(0, left_s))
+    if progress := to_builtins(roll["progress"] if roll else Progress()):
+        yield _gauge("cluster_roll_lapses", "Its holds that ended with no cut.", progress.pop("lapses"))
+        yield _gauges("cluster_roll_rollouts", "Its rollouts in each state.", "state", progress)
 
 
 def _checkpoints(decided: list[Checkpoint], run: Run, archived: bool) -> Iterator[Metric]:

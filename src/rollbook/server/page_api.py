@@ -7,6 +7,7 @@ from importlib.resources import files
 from typing import Any
 
 from aiohttp import web
+from msgspec import to_builtins
 
 from rollbook.client.records import Status
 from rollbook.config import Config
@@ -62,7 +63,7 @@ class _Feed:
             if now() >= self._stale_at:
                 process = self._worker.process
                 status = await cluster_status(self._worker, self._workers_per_host, HISTORY_S)
-                judged = Status.from_json(status)  # So that the page and `rollbook status` agree.
+                judged = Status.from_json(to_builtins(status))  # So that it agrees with `rollbook status`.
                 self._status = status | {
                     "problems": judged.problems(),
                     "warnings": judged.warnings(),

@@ -8,7 +8,16 @@ export const signedIn = () => sessionStorage.getItem(KEY) !== null;
 export const signIn = (token) => sessionStorage.setItem(KEY, token);
 export const signOut = () => sessionStorage.removeItem(KEY);
 
-export async function get(path) {
+export const get = async (path) => (await ask(path)).json();
+
+// A listing's rows. It fails unless the last line shows that they all came.
+export async function lines(path) {
+  const rows = (await (await ask(path)).text()).trim().split("\n").map((line) => JSON.parse(line));
+  if (rows.pop().count !== rows.length) throw new Error("The list broke off.");
+  return rows;
+}
+
+async function ask(path) {
   const response = await fetch(path, {
     headers: { Authorization: `Bearer ${sessionStorage.getItem(KEY)}` },
     cache: "no-store",
@@ -16,7 +25,7 @@ export async function get(path) {
   }).catch(() => {
     throw new Error("This worker does not answer. Every worker serves this page, so try another.");
   });
-  if (response.ok) return response.json();
+  if (response.ok) return response;
   const { error } = await response.json().catch(() => ({}));
   const message = error?.message ?? `The answer was HTTP ${response.status}.`;
   throw Object.assign(new Error(message), { status: response.status });

@@ -6,6 +6,11 @@ import { $, button, chip, count, duration, fill, html, link, note, span, table }
 const PAGE = 10;
 const DOUBTED_SHOWN = 8;
 const HEADERS = ["Name", "State", "Closed#", "Prepare#", "Commit#", "Delivered#", "Held#", "Abandoned#", "Carried#", "Unconfirmed#"];
+const UNEXPLAINED = {
+  aborted: "The trainer aborted it.",
+  preparing: "The workers are reporting.",
+  rolling: "The trainer is snapshotting its rollouts one by one.",
+};
 let checkpoints = [];
 let version = null;
 let shown = PAGE;
@@ -37,16 +42,16 @@ function show() {
     found.length > shown && note(`The newest ${count(shown)} of ${count(found.length)} `, button("Show more", more)));
 }
 
-function rows({ name, state, epoch, timeline, stall, counts, reason, detail, doubted }) {
+function rows({ name, state, epoch, timeline, stall, counts, reason, detail, doubted, rolling }) {
   const start = [html("span", { class: "id name", title: `${name}: epoch ${epoch} of timeline ${timeline}` }, name), chip(state)];
   if (state === "committed" || state === "prepared") {
-    const times = [stall.closed_s, stall.prepare_s, stall.commit_s].map(duration);
+    const times = [rolling ? "rolled" : duration(stall.closed_s), duration(stall.prepare_s), duration(stall.commit_s)];
     const settled = [counts.held, counts.abandoned, counts.carried, counts.unconfirmed].map((calls) => (state === "committed" ? count(calls) : "–"));
     return [[...start, ...times, count(counts.delivered), ...settled]];
   }
   const why = [
     reason && span("id bad", `${reason} `),
-    detail ?? (state === "aborted" ? "The trainer aborted it." : "The workers are reporting."),
+    detail ?? UNEXPLAINED[state],
     doubted.slice(0, DOUBTED_SHOWN).map((rollout) => [" ", link({ rollout }, rollout)]),
   ];
   return [html("tr", {}, start.map((cell) => html("td", {}, cell)), html("td", { colspan: 8, class: "why" }, why))];

@@ -2,6 +2,7 @@
 
 import { $, count, duration, fill, heading, html, link, note, rate, several, shortId, span, sum, svg, table } from "./dom.js";
 import { showHosts } from "./hosts.js";
+import { showRoll } from "./roll.js";
 
 const PROBLEMS_SHOWN = 6;
 const DOUBTS_SHOWN = 20;
@@ -40,6 +41,7 @@ export function showOverview(status) {
   const { p50, p90, p99 } = traffic.latency_s;
   const phases = PHASES.map((phase) => [phase, sum(workers, (worker) => worker[phase])]);
   showGate(status);
+  showRoll(status.roll);
   tile("#rate", "Delivered", [rate(traffic.delivered_per_s), unit("calls/s")],
     note(`${rate(traffic.undelivered_per_s)}/s ended undelivered`));
   tile("#latency", "Latency, last minute", [duration(p50), unit("median")],

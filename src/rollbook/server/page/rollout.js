@@ -74,7 +74,7 @@ function draw(first) {
   fill($("#tree"),
     heading([span("id", rollout), " ", chip(state)], button("Refresh", refresh)),
     note(`${several(calls.length, "call")}: `, fates.map(([fate, all]) => `${count(all.length)} ${words(fate)}`).join(", "), ".",
-      cuts.size > 0 && " The calls above a checkpoint's line arrived before its gate closed."),
+      cuts.size > 0 && " The calls above a checkpoint's line arrived before its gate closed, or in a roll before the rollout was cut."),
     first > 0 && note(button(`${count(first)} earlier calls`, () => draw(first - PAGE))),
     html("div", { class: "scrolls" }, drawing),
     first + PAGE < calls.length && note(button(`${count(calls.length - first - PAGE)} later calls`, () => draw(first + PAGE))));

@@ -1,0 +1,186 @@
+"""Rolling checkpoints through the Python clients and the commands."""
+
+import asyncio
+import json
+import subprocess
+import threading
+from collections import Counter
+
+import pytest
+
+from rollbook import AsyncRollbook, CheckpointRefused, Rollbook
+from rollbook.client import Hold, Roll, rolling
+from tests.operations.test_metrics import scrape, total
+from tests.support.cluster import ROLLBOOK
+from tests.support.waiting import PATIENCE_S, until
+
+
+@pytest.fixture
+def book(scene, monkeypatch):
+    """With no live rollout of an earlier test, for which a roll would wait."""
+    monkeypatch.setattr(rolling, "RETRY_S", 0.01)
+    book = Rollbook.from_dir(scene.cluster.dir)
+    book.open(name := scene.checkpoint().name)
+    for each in book.uncut(name):
+        book.cancel(each.rollout)
+    book.abort(name)
+    yield book
+    if roll := book.status().roll:
+        book.abort(roll.name)
+
+
+def begun(scene, count):
+    agents = scene.agents(count)
+    for agent in agents:
+        agent.turn()
+    return agents
+
+
+def test_each_rollout_is_released_while_anothers_snapshot_still_runs(scene, book):
+    (quick, slow), checkpoint = begun(scene, 2), scene.checkpoint()
+    exchanges = {agent.rollout: agent.generating() for agent in (quick, slow)}
+    both_held, quick_went_on = threading.Barrier(2, timeout=PATIENCE_S), []
+
+    def snapshot(rollout):
+        agent = quick if rollout == quick.rollout else slow
+        agent.let_generate()
+        scene.cluster.wait_for_calls("held", 2)
+        both_held.wait()
+        if agent is slow:
+            quick.take(exchanges[quick.rollout].answer())
+            quick_went_on.append(quick.turn())
+            assert not exchanges[slow.rollout].has_bytes(0)
+        return f"snap-{rollout}"
+
+    with book.rolling(checkpoint.name) as roll:
+        roll.metadata = {"cursor": 7}
+        roll.each(snapshot)
+    assert not roll.failures and quick_went_on[0] not in checkpoint.kinds()
+    assert Counter(checkpoint.kinds().values()) == {"delivered": 2, "held": 2}
+    found = book.get_checkpoint(checkpoint.name)
+    assert (found.metadata, found.rolling, found.progress.cut) == ({"cursor": 7}, True, 2)
+    assert found.snapshots == {agent.rollout: f"snap-{agent.rollout}" for agent in (quick, slow)}
+
+
+def test_a_snapshot_has_three_tries_and_only_the_one_that_counted_is_kept(scene, book, caplog):
+    (fails, flaky, lapses, ends, named), checkpoint, tries = begun(scene, 5), scene.checkpoint(), Counter()
+
+    def snapshot(rollout):
+        tries[rollout] += 1
+        if rollout == ends.rollout:
+            book.cancel(rollout)
+        if rollout in (fails.rollout, ends.rollout) or (rollout == flaky.rollout and tries[rollout] < 3):
+            raise OSError("no space")
+        if rollout == lapses.rollout and tries[rollout] == 1:
+            book.release(checkpoint.name, book.hold(checkpoint.name, [rollout]), ok=False)
+        return f"try-{tries[rollout]}"
+
+    with book.rolling(checkpoint.name, metadata="a/path") as roll:
+        roll.without.append(named.rollout)
+        roll.each(snapshot, at_once=2)
+    assert tries == {fails.rollout: 3, flaky.rollout: 3, lapses.rollout: 2, ends.rollout: 1}
+    assert roll.without == [named.rollout, fails.rollout] and roll.committed.counts.without == 2
+    assert "no space" in roll.failures[fails.rollout] and "no space" in caplog.text
+    assert checkpoint.rollouts().keys() == {flaky.rollout, lapses.rollout}
+    found = book.get_checkpoint(checkpoint.name)
+    assert (found.metadata, found.snapshots) == ("a/path", {flaky.rollout: "try-3", lapses.rollout: "try-2"})
+
+
+@pytest.mark.parametrize("state", ["sending", "in_doubt"])
+async def test_a_rollout_that_cannot_be_held_yet_uses_up_no_try(state, scene, book, monkeypatch):
+    (late, never), refusals = begun(scene, 2), Counter()
+
+    async def hold(self, rollouts):
+        refusals[rollouts[0]] += 1
+        if self.snapshots:
+            monkeypatch.setattr(rolling, "UNSETTLED_S", 0)
+        unsettled = rollouts == [never.rollout] or refusals[late.rollout] <= 2 * rolling.TRIES
+        return [Hold(rollouts[0], state)] if unsettled else await real(self, rollouts)
+
+    real = Roll.hold
+    monkeypatch.setattr(Roll, "hold", hold)
+    async with AsyncRollbook.from_dir(scene.cluster.dir).rolling(scene.checkpoint().name) as roll:
+        await roll.each(lambda rollout: asyncio.sleep(0, "awaited"))
+    assert roll.snapshots == {late.rollout: "awaited"}
+    assert roll.without == [never.rollout] and state in roll.failures[never.rollout]
+
+
+async def test_no_more_snapshots_run_at_once_than_asked_and_processes_can_share_them(scene, book):
+    agents, name, running, most = begun(scene, 6), scene.checkpoint().name, set(), []
+    theirs = {agent.rollout for agent in agents[:2]}
+
+    async def snapshot(rollout):
+        running.add(rollout)
+        most.append(len(running))
+        await asyncio.sleep(0.05)
+        running.remove(rollout)
+
+    async with AsyncRollbook.from_dir(scene.cluster.dir).rolling(name) as roll:
+        (other := book.join(name)).each(str.upper, only=theirs.__contains__)
+        assert other.snapshots.keys() == theirs and len(await roll.uncut()) == 4
+        await roll.each(snapshot, at_once=2)
+        roll.snapshots |= other.snapshots
+    assert len(most) == 4 and max(most) <= 2
+    assert book.get_checkpoint(name).snapshots == {rollout: rollout.upper() for rollout in theirs}
+    with pytest.raises(CheckpointRefused, match="already committed"):
+        book.join(name)
+
+
+def test_a_block_that_raises_or_leaves_rollouts_uncut_aborts_and_frees_their_replies(scene, book):
+    (agent,), checkpoint = begun(scene, 1), scene.checkpoint()
+    exchange = agent.generating()
+    with pytest.raises(ZeroDivisionError), book.rolling(checkpoint.name) as roll:
+        assert [hold.state for hold in roll.hold([agent.rollout])] == ["held"]
+        agent.let_generate()
+        scene.cluster.wait_for_calls("held", 1)
+        raise ZeroDivisionError
+    assert checkpoint.show()["state"] == "aborted" and exchange.answer().status == 200
+
+    with pytest.raises(CheckpointRefused, match=agent.rollout) as refusal, book.rolling(checkpoint.name):
+        pass
+    assert (refusal.value.reason, checkpoint.show()["state"]) == ("uncut", "aborted")
+
+
+def test_each_stops_with_the_reason_when_its_roll_is_over(scene, book):
+    _, name = begun(scene, 3), scene.checkpoint().name
+    with pytest.raises(CheckpointRefused, match="aborted"), book.rolling(name) as roll:
+        roll.each(lambda rollout: book.abort(name), at_once=1)
+    assert not roll.snapshots and not roll.without
+    with pytest.raises(CheckpointRefused, match="aborted"):
+        book.uncut(name)
+
+
+def command(scene, *arguments, status=0):
+    done = subprocess.run([ROLLBOOK, *arguments, "--dir", scene.cluster.dir], capture_output=True, text=True)
+    assert done.returncode == status, done.stderr
+    return done.stdout
+
+
+def test_the_roll_command_runs_a_script_for_each_rollout(scene, book, tmp_path):
+    (good, bad), name = begun(scene, 2), scene.checkpoint().name
+    command(scene, "checkpoint", "roll", name, "--snapshot", "false", status=1)
+    assert book.get_checkpoint(name).state == "aborted"
+    script = f'echo working; echo "snap-$1"; test "$1" != {bad.rollout}'
+    printed = command(scene, "checkpoint", "roll", name, "--snapshot", script, "--first", "echo [7]")
+    assert "committed" in printed and "1 cut" in printed and book.get_checkpoint(name).metadata == [7]
+    (line,) = command(scene, "checkpoint", "rollouts", name, "--snapshots").splitlines()
+    assert line.split("\t")[::3] == [good.rollout, f"snap-{good.rollout}"]
+    book.save(name, tmp_path)
+    listed = subprocess.check_output([ROLLBOOK, "archive", "list", tmp_path], text=True)
+    assert listed.split()[-2:] == ["rolling", "1"]
+
+
+def test_the_commands_for_single_steps(scene, book):
+    (agent,), name = begun(scene, 1), scene.checkpoint().name
+    command(scene, "checkpoint", "open", name)
+    token = command(scene, "checkpoint", "hold", name, agent.rollout).strip()
+    assert command(scene, "checkpoint", "uncut", name) == f"{agent.rollout}\theld\n"
+    status = [ROLLBOOK, "status", "--dir", scene.cluster.dir]
+    shown = f"rolling  {name}: 0 cut, 0 ended, 1 uncut (1 held)"
+    until(lambda: shown in subprocess.run(status, capture_output=True, text=True).stdout, "its progress")
+    until(lambda: total(scrape(scene.cluster), "rollbook_cluster_roll_rollouts", state="held") == 1, "it")
+    assert json.loads(command(scene, "checkpoint", "commit", name, "--json", status=3))["reason"] == "uncut"
+    command(scene, "checkpoint", "release", name, agent.rollout, str(int(token) + 1), status=3)
+    assert command(scene, "checkpoint", "release", name, agent.rollout, token) == "cut\n"
+    command(scene, "checkpoint", "hold", name, agent.rollout, status=3)
+    command(scene, "checkpoint", "commit", name)
