@@ -53,6 +53,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [Token-in mode](token-in.md)
 - [Changing a request on its way to the engine](what-the-engine-gets.md)
 - [The parent of a prompt of token ids](token-ids.md)
+- [Going on after an abort](after-an-abort.md)
 - [How a generation ended, and when to try again](endings.md)
 - [Weight versions, updates and routed experts](weight-versions.md)
 

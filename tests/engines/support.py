@@ -43,9 +43,11 @@ class Served:
         self.name, self.root, self.gpu = name, None, Gpu()
         self.requests = defaultdict(list)
         self.stalled = set()
+        self.asked_if_paused = 0
 
     @web.middleware
     async def watch(self, request, handler):
+        self.asked_if_paused += request.path in ("/is_paused", "/ready")
         if not request.path.endswith("completions"):
             return await handler(request)
         body = await request.json()

@@ -8,6 +8,7 @@ from rollbook.stub import routed_experts
 from rollbook.stub.vocabulary import Real
 from tests.engines.support import ENGINES, SMOL, experts, running_scene, samples
 from tests.engines.test_formats import TOOLS
+from tests.support.waiting import until
 
 TURNS = 8
 
@@ -146,3 +147,23 @@ def test_another_dialect_streamed_is_one_sample_too(scene):
                 reply = {"role": "assistant", "content": stream.get_final_message().content}
             agent.messages += [reply, {"role": "user", "content": "Go on."}]
     assert [len(sample.calls) for sample in samples(agent)] == [3]
+
+
+def test_an_aborted_reply_goes_on_and_the_rollout_is_still_one_sample(scene):
+    agent, engine = scene.agent(stub={"reasoning": True}), scene.upstream
+    first = agent.turn()
+    engine.gpu.endless = True
+    started, exchange = engine.gpu.started, agent.send()
+    until(lambda: engine.gpu.started > started, "the generation")
+    engine.pause()
+    engine.gpu.endless = False
+    engine.resume()
+    answer = exchange.answer()
+    calls = [first, agent.take(answer), agent.turn()]
+    asked, *_, rest = engine.requests[agent.rollout][1:-1]
+    row = rows_of(agent)[1]
+    assert rest["prompt"] == asked["prompt"] + row["token_ids"][:1]
+    assert experts(row["routed_experts"]) == routed_experts(asked["prompt"] + row["token_ids"])
+    assert answer.message["reasoning_content"] and "think>" not in answer.message["content"]
+    [sample] = samples(agent)
+    assert (sample.calls, sample.spans[1]["restarts"]) == (calls, 0)

@@ -24,6 +24,9 @@ def scene(shared):
     shared.leave_cluster_idle()
 
 
+TOOLS = [{"type": "function", "function": {"name": "run", "parameters": {"type": "object"}}}]
+
+
 def publish(scene, version, **body):
     return scene.cluster.post("/v1/weights", version=version, **body).ok()["version"]
 
@@ -100,9 +103,9 @@ def test_a_restore_brings_the_checkpoints_version_back(scene):
     assert version_of(agent, agent.delivered()) == agent.rows()[before]["weight_version"] == "saved"
 
 
-def test_an_update_costs_no_call_and_its_retry_has_the_new_version(scene):
-    agent, engine = scene.agent(), scene.upstream
-    publish(scene, "before")
+def test_an_update_costs_no_token_and_those_after_it_have_the_new_version(scene):
+    agent, engine = scene.agent(stub={"tokens": 10}), scene.upstream
+    engine.label("before")
     engine.gpu.endless = True
     exchange = start_generating(agent)
     engine.pause()
@@ -113,8 +116,39 @@ def test_an_update_costs_no_call_and_its_retry_has_the_new_version(scene):
     engine.resume()
     answer = exchange.answer()
     assert answer.ok()["choices"][0]["finish_reason"] == "stop"
-    assert version_of(agent, answer) == "after"
+    assert version_of(agent, answer) == "before"
     agent.wait_for_fates("delivered")
+    assert agent.rows("?include=tokens")[answer.id]["weight_versions"] == [
+        {"version": "before", "start": 0, "end": 1},
+        {"version": "after", "start": 1, "end": 10},
+    ]
+
+
+def test_an_aborted_reply_goes_on_under_a_version_set_late_in_the_pause(scene):
+    agent, engine = scene.agent(tools=TOOLS, stub={"reasoning": True, "tool_calls": 2}), scene.upstream
+    engine.label("default")
+    scene.cluster.post("/v1/weights", version="old").ok()
+    whole = agent.delivered()
+    engine.gpu.endless = True
+    started, exchange = engine.gpu.started, agent.send()
+    until(lambda: engine.gpu.started > started, "the generation")
+    engine.pause()
+    engine.gpu.endless = False
+    asked = engine.asked_if_paused
+    until(lambda: engine.asked_if_paused > asked + 5, "the worker to wait")
+    scene.cluster.post("/v1/weights", version="new").ok()
+    engine.resume()
+    answer = exchange.answer()
+    agent.wait_for_fate(answer.id, "delivered")
+
+    before, after = (agent.rows("?include=tokens")[each.id] for each in (whole, answer))
+    assert (after["token_ids"], after["logprobs"]) == (before["token_ids"], before["logprobs"])
+    assert [(span["version"], span["start"]) for span in after["weight_versions"]] == [("old", 0), ("new", 1)]
+    said = [[call["function"] for call in each.message["tool_calls"]] for each in (whole, answer)]
+    assert said[0] == said[1] and answer.message["content"] == whole.message["content"]
+    assert agent.link(agent.take(answer) and agent.turn()) == ("verified", answer.id)
+    scrapes = [scene.cluster.get("/metrics", at=worker).body for worker in scene.cluster.workers]
+    assert any(b'rollbook_aborted_replies_total{outcome="continued"}' in scrape for scrape in scrapes)
 
 
 def test_spans_say_what_was_restarted_cut_and_shown_an_image(scene):

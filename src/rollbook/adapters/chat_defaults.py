@@ -35,8 +35,6 @@ _SWITCHES: list[Json] = [
     {"medium_effort": True},
 ]
 """The options of templates that change how a reply is opened."""
-_SLACK_TOKENS = 32
-"""SGLang keeps a few tokens of the context for itself, and refuses a request that would need them."""
 
 
 class _Rendered(msgspec.Struct):
@@ -111,14 +109,14 @@ class ChatDefaults:
         own = {key: config[key] for key in unset if config.get(key) is not None}
         if not own or source == "model":
             return own
-        return {} if source or _is_vllm(await self._card(rollout, conversation.model)) else own
+        return {} if source or questions.is_vllm(await self._card(rollout, conversation.model)) else own
 
     async def limit(self, rollout: str, model: Any, used: int) -> int:
         """A chat completion with no limit may fill the context. A text completion has to say so."""
         if not (card := await self._card(rollout, model)):
             raise invalid("Set `max_tokens`: the model server does not list its `max_model_len`.")
-        room: int = card["max_model_len"] - used - (0 if _is_vllm(card) else _SLACK_TOKENS)
-        if _is_vllm(card) and (self._config or {}).get("max_new_tokens"):
+        room = questions.room_for_reply(card, used)
+        if questions.is_vllm(card) and (self._config or {}).get("max_new_tokens"):
             question = partial(questions.reply_limit, model=model, asked=None)
             most = await self._remembered(rollout, ("limit", str(model)), question)
             room = min(room, most or room)
@@ -169,10 +167,6 @@ async def _models(server: Server) -> Any:
 async def _sglangs_defaults(server: Server) -> Any:
     found = await questions.look_up(server, b"/server_info", root=True)
     return found.get("sampling_defaults") if isinstance(found, dict) else None
-
-
-def _is_vllm(card: Json | None) -> bool:
-    return bool(card and card.get("owned_by") == "vllm")
 
 
 def _tokens(answer: Any) -> list[int] | None:

@@ -7,12 +7,14 @@ from typing import Any
 from rollbook.adapters.engine_http import Server, Unfinished
 from rollbook.wire.engine import ASK_FOR, read_generation
 from rollbook.wire.jsontext import dumps, loads
-from rollbook.wire.setbacks import Dropped, error_in, failure
+from rollbook.wire.setbacks import Dropped, Failed, error_in, failure
 
 KNOWN_S = 60
 """How long an answer is relied on, since a server can be started again with other settings."""
 GREETING = [{"role": "user", "content": "Say hello."}]
 _NOT_IMPLEMENTED = 501
+_SLACK_TOKENS = 32
+"""SGLang keeps a few tokens of the context for itself, and refuses a request that would need them."""
 _LIMIT = re.compile(r"max_tokens=(\d+)")
 
 
@@ -47,6 +49,23 @@ def model_card(listing: Any, model: Any) -> dict[str, Any] | None:
             cards = [card for card in listed if isinstance(card, dict)]
             cards = [card for card in cards if isinstance(card.get("max_model_len"), int)]
             return min(cards, key=lambda card: (card.get("id") != model, card["max_model_len"]), default=None)
+    return None
+
+
+def is_vllm(card: dict[str, Any] | None) -> bool:
+    return bool(card and card.get("owned_by") == "vllm")
+
+
+def room_for_reply(card: dict[str, Any], used: int) -> int:
+    """What a prompt of `used` tokens leaves of the model's context."""
+    return int(card["max_model_len"]) - used - (0 if is_vllm(card) else _SLACK_TOKENS)
+
+
+async def text_of(server: Server, tokens: list[int], fields: dict[str, Any]) -> str | None:
+    with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
+        match await look_up(server, b"/detokenize", fields | {"tokens": tokens}, root=True):
+            case {"prompt": str(text)} | {"text": str(text)}:
+                return text
     return None
 
 

@@ -13,7 +13,7 @@ from cachetools import TTLCache
 from rollbook.adapters import engine_questions as questions
 from rollbook.adapters.engine_http import Server
 from rollbook.core.errors import ApiError
-from rollbook.wire.engine import Generation, token_limit
+from rollbook.wire.engine import Generation, Interrupted, token_limit
 from rollbook.wire.jsontext import loads
 from rollbook.wire.setbacks import Aborted, Paused, Setback, unusable
 
@@ -42,8 +42,9 @@ class HiddenEndings:
                 choice["finish_reason"] = "length"
                 return
         except Paused:
-            pass  # An update is under way, which nearly always is what ended it.
-        raise Aborted
+            raise Aborted from None  # That is nearly always what ended it, but it may be whole.
+        choice["finish_reason"] = "abort"
+        raise Interrupted(made)
 
     async def hides(self, server: Server, made: Generation) -> bool:
         version = _FINGERPRINT.match(str(made.completion.get("system_fingerprint")))

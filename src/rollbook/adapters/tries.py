@@ -8,12 +8,19 @@ from cachetools import TTLCache
 
 from rollbook.adapters.engine_http import Unreached
 from rollbook.core.errors import ApiError
-from rollbook.wire.setbacks import Paused, Setback
+from rollbook.wire.setbacks import Aborted, Setback
 
 log = logging.getLogger(__name__)
 
 _QUIET_S = 10
 """A weight update aborts thousands of calls at once, so a server's outcome is logged once in this long."""
+_WHY_NOT = {
+    "grammar": "the engine cannot take up a grammar part way through an aborted reply",
+    "media": "token ids cannot carry the images in the prompt of an aborted reply",
+    "sampling": "a setting such as `presence_penalty` depends on where an aborted reply began",
+    "no_parser": "the server parses no continued reply. Give vLLM --enable-scale-out, or use token-in mode",
+    "unsupported": "the server gave no tokens to go on from, or did not take them back",
+}
 
 
 class Tally:
@@ -21,10 +28,18 @@ class Tally:
 
     def __init__(self) -> None:
         self.count: Callable[[str], None] = lambda outcome: None
+        self.count_abort: Callable[[str], None] = lambda outcome: None
         self._logged: TTLCache[tuple[str, str], bool] = TTLCache(1024, _QUIET_S)
 
     def failed(self, server: str, rollout: str, outcome: str, what: object) -> None:
         self.count(outcome)
+        self._log(server, rollout, outcome, what)
+
+    def restarted(self, server: str, rollout: str, why: str) -> None:
+        self.count_abort(why)
+        self._log(server, rollout, f"a restart ({why})", _WHY_NOT[why])
+
+    def _log(self, server: str, rollout: str, outcome: str, what: object) -> None:
         if (server, outcome) not in self._logged:
             self._logged[server, outcome] = True
             log.warning(
@@ -37,20 +52,27 @@ class Tries:
 
     def __init__(self, tally: Tally, rollout: str) -> None:
         self._tally, self._rollout = tally, rollout
-        self._begun = 0
+        self.restarts = 0
+        """How many of them may have lost tokens."""
+
+    def restart(self, server: str, why: str) -> None:
+        """An aborted reply's tokens are thrown away."""
+        self.restarts += 1
+        self._tally.restarted(server, self._rollout, why)
 
     @contextmanager
-    def at(self, server: str) -> Iterator[int]:
-        """Goes around a try, and gives the number of earlier ones that may have lost a generation."""
-        self._begun += 1
+    def at(self, server: str) -> Iterator[None]:
+        """Goes around a try."""
         try:
-            yield self._begun - 1
+            yield
         except Unreached:
-            self._begun -= 1
             self._tally.count("unreached")
             raise
         except Setback as setback:
-            self._begun -= isinstance(setback, Paused)
+            if isinstance(setback, Aborted) and setback.loses_tokens:
+                self.restart(server, "unsupported")
+            else:
+                self.restarts += setback.loses_tokens
             self._tally.failed(server, self._rollout, setback.outcome, setback)
             raise
         except ApiError as error:

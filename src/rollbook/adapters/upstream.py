@@ -9,7 +9,9 @@ from contextlib import AbstractContextManager
 from functools import lru_cache, partial
 from typing import Self, TypeVar
 
+from rollbook.adapters.continuation import CannotContinue, Continuation
 from rollbook.adapters.engine_http import Unfinished, Unreached
+from rollbook.adapters.engine_pauses import Pauses
 from rollbook.adapters.engine_pool import Pool
 from rollbook.adapters.hidden_endings import HiddenEndings
 from rollbook.adapters.template_limits import TemplateLimits
@@ -17,7 +19,7 @@ from rollbook.adapters.tries import Tally, Tries
 from rollbook.config import Engine, public_url
 from rollbook.core.errors import ApiError
 from rollbook.protocol.workers.scheduler import Scheduler
-from rollbook.wire.engine import Generation, asking_for_experts, read_generation
+from rollbook.wire.engine import Generation, Interrupted, asking_for_experts, read_generation
 from rollbook.wire.pins import Pins, noting
 from rollbook.wire.setbacks import Dropped, Setback, failure
 
@@ -60,6 +62,7 @@ class Upstreams:
         self.scheduler = Scheduler(time.monotonic)
         self.tally = Tally()
         self._endings = HiddenEndings()
+        self._pauses = Pauses()
         self._pins = Pins(settings.model, settings.sampling.given())
         self._template = TemplateLimits()
 
@@ -90,25 +93,66 @@ class Upstreams:
     ) -> Generation:
         return await self._generate(rollout, body, chat=True)
 
+    async def complete(self, rollout: str, body: bytes) -> Generation:
+        """As `generate`, for a text completion of token ids."""
+        body, pinned = self._pins.on_completion(body)
+        return noting(await self._generate(rollout, body, chat=False), pinned)
+
     async def _generate(self, rollout: str, body: bytes, *, chat: bool, skip_experts: int = 0) -> Generation:
-        path = b"/chat/completions" if chat else b"/completions"
+        tries = Tries(self.tally, rollout)
+        aborted: Continuation | None = None
+        may_be_paused = False
+
+        async def piece(url: str, body: bytes, chat: bool, skip_more: int) -> Generation:
+            return await self._piece(url, body, chat, skip_experts + skip_more)
+
+        async def reply(url: str) -> Generation:
+            nonlocal aborted
+            if aborted:
+                try:
+                    made = await aborted.finish(self.pool.members[url].server, partial(piece, url))
+                    self.tally.count_abort("continued")
+                    return made
+                except CannotContinue as why:
+                    aborted = None
+                    tries.restart(_public(url), str(why))
+            try:
+                return await self._piece(url, body, chat, skip_experts)
+            except Interrupted as interrupted:
+                aborted = Continuation(body, interrupted.made, chat=chat)
+                raise
+
+        async def once(url: str) -> Generation:
+            nonlocal may_be_paused
+            if may_be_paused:  # A request that it held would get the new weights under the old label.
+                await self._pauses.wait_out(self.pool.members[url].probe, self._settings.update_patience_s)
+                may_be_paused = False
+            try:
+                with tries.at(_public(url)):
+                    return (await reply(url))._replace(restarts=tries.restarts)
+            except Interrupted as interrupted:
+                may_be_paused = not interrupted.named_version
+                raise
+
+        return await self._ask(rollout, once)
+
+    async def _piece(self, url: str, body: bytes, chat: bool, skip_experts: int) -> Generation:
+        """One request's tokens, which are a whole reply unless there has been an abort."""
         experts_from = skip_experts if self._settings.routed_experts else None
         if experts_from is not None:
             body = asking_for_experts(body, experts_from)
-        tries = Tries(self.tally, rollout)
-
-        async def once(url: str) -> Generation:
-            # Read before each try: a carried call keeps the old version, and a retried one starts afresh.
-            version = self._weight_version()
-            with tries.at(_public(url)) as restarts:
-                answer = await self._exchange(url, path, body)
-                await self.scheduler.for_reply()
-                made = read_generation(answer, chat=chat, experts_from=experts_from)
-                if chat:
-                    await self._endings.reveal(self.pool.members[url].server, body, made)
-            return made.labelled(version)._replace(restarts=restarts)
-
-        return await self._ask(rollout, once)
+        # Read before each request: a carried call keeps the old version, and later tokens get the new one.
+        version = self._weight_version()
+        answer = await self._exchange(url, b"/chat/completions" if chat else b"/completions", body)
+        await self.scheduler.for_reply()
+        try:
+            made = read_generation(answer, chat=chat, experts_from=experts_from)
+            if chat:
+                await self._endings.reveal(self.pool.members[url].server, body, made)
+        except Interrupted as interrupted:
+            interrupted.made = interrupted.made.labelled(version)
+            raise
+        return made.labelled(version)
 
     async def models(self, rollout: str) -> bytes:
         return await self._ask(rollout, lambda url: self._exchange(url, b"/models", None))
@@ -124,6 +168,7 @@ class Upstreams:
                 await asyncio.sleep(delay)
                 waited += delay
             tries[url] += 1
+            began = time.monotonic()
             try:
                 return await once(url)
             except Unreached as error:
@@ -132,6 +177,8 @@ class Upstreams:
             except Setback as setback:
                 problem, unreached = str(setback), 0
                 failures += not setback.passing
+                if isinstance(setback, Interrupted):  # A long reply may last through any number of updates.
+                    waited = max(0.0, waited - (time.monotonic() - began))
             impatient = waited >= self._settings.update_patience_s
             if failures > _RETRIES or unreached >= len(self.pool.members) + _RETRIES or impatient:
                 what = f"No model server gave a reply in {sum(tries.values())} tries."

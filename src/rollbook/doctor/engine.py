@@ -6,6 +6,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from rollbook.adapters import reply_parsers
 from rollbook.adapters.engine_http import Server, Unreached
 from rollbook.adapters.engine_questions import ends_a_reply
 from rollbook.adapters.hidden_endings import HiddenEndings, cannot_tell
@@ -86,6 +87,7 @@ async def _converse(check: Check, engine: Upstreams, model: str, url: str, setti
     if settings.tokenizer:  # The worker builds the next prompt from these very tokens.
         return await _compare(check, engine, model, question, first, found)
     await _check_endings(url, settings, model, first)
+    found += await _about_aborts(url, settings, model, first)
     if loads(b"[%b]" % second.prompt[:-1])[: len(before)] != before:
         return check.warn(
             f"{found} But the next turn's prompt did not start with them, so samples will be split.",
@@ -100,6 +102,15 @@ async def _check_endings(url: str, settings: Engine, model: str, made: Generatio
         hides = made.token_ids and await HiddenEndings().hides(server, made)
         if hides and await ends_a_reply(server, model, made.token_ids[-1]) is None:
             raise cannot_tell()
+
+
+async def _about_aborts(url: str, settings: Engine, model: str, made: Generation) -> str:
+    if not str(made.completion.get("system_fingerprint")).startswith("vllm-") or not made.token_ids:
+        return ""
+    with closing(Server(url, settings.api_key)) as server, suppress(Setback):
+        if await reply_parsers.vllms(server, {"model": model}, made):
+            return ""
+    return " Without --enable-scale-out, an aborted reply with tools or reasoning starts again."
 
 
 async def _compare(

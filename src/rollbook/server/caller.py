@@ -84,7 +84,7 @@ class HttpCaller:
         self._lap(meters.ADMISSION_WAIT)
         with reaching_by(self._deadline, self._retry):
             if isinstance(self._chat, TokenRequest):
-                generation = await self._upstreams._generate(self._rollout, self._chat.for_engine, chat=False)
+                generation = await self._upstreams.complete(self._rollout, self._chat.for_engine)
             else:
                 generation = await self._upstreams.generate(self._rollout, self._chat.for_engine, call, basis)
         self._lap(meters.GENERATION)

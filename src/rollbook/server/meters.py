@@ -32,5 +32,11 @@ ERRORS = Counter(
 ENGINE_TRIES = Counter(
     "rollbook_engine_tries", "Tries at a generation, by how they ended.", ["outcome"], registry=REGISTRY
 )
+ABORTED_REPLIES = Counter(
+    "rollbook_aborted_replies",
+    "Replies that an engine aborted: continued, or else why they started again.",
+    ["outcome"],
+    registry=REGISTRY,
+)
 BUFFERED = Gauge("rollbook_buffered_bytes", "The requests and replies in this worker.", registry=REGISTRY)
 BUFFER_LIMIT = Gauge("rollbook_buffer_limit_bytes", "Past this, new calls get 503.", registry=REGISTRY)

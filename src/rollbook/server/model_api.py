@@ -104,6 +104,7 @@ def add_routes(
     room, order, bookmarks = room or Intake(), Order(), Bookmarks()
     meters.BUFFERED.set_function(lambda: room.used.bytes)
     meters.BUFFER_LIMIT.set(room.most.bytes)
+    upstreams.tally.count_abort = lambda outcome: meters.ABORTED_REPLIES.labels(outcome).inc()
 
     async def take_in(
         kind: type[Dialect], http: _Http, rollout: str, seat: Seat

@@ -89,7 +89,9 @@ class Engine:
         return answer
 
     def _message(self, request: Request, sampled: Sampled) -> dict[str, Any]:
-        message = dict(sampled.message)
+        message = (
+            {"role": "assistant", "content": sampled.text} if request.input_ids else dict(sampled.message)
+        )
         if self.sglang:
             message |= {
                 "content": message["content"] or "",
@@ -103,7 +105,8 @@ class Engine:
             for entry, token in zip(entries, sampled.token_ids, strict=True):
                 entry.token = f"token_id:{token}"
         logprobs = {"content": entries} if request.logprobs else None
-        return {"message": message, "logprobs": logprobs, "finish_reason": sampled.finish_reason}
+        ending = _plain_ending(sampled) if request.input_ids else sampled.finish_reason
+        return {"message": message, "logprobs": logprobs, "finish_reason": ending}
 
 
 class _Logprob(msgspec.Struct, gc=False):
@@ -123,8 +126,12 @@ def _text(request: Request, sampled: Sampled) -> dict[str, Any]:
     return {
         "text": sampled.text,
         "logprobs": None if request.logprobs is None else logprobs,
-        "finish_reason": "stop" if sampled.finish_reason == "tool_calls" else sampled.finish_reason,
+        "finish_reason": _plain_ending(sampled),
     }
+
+
+def _plain_ending(sampled: Sampled) -> str:
+    return "stop" if sampled.finish_reason == "tool_calls" else sampled.finish_reason
 
 
 def _experts(sampled: Sampled, start: int) -> list[int]:

@@ -42,6 +42,8 @@ class Request(Struct):
 
     messages: list[Message] = []
     prompt: Annotated[list[Annotated[int, Meta(ge=0)]], Meta(min_length=1)] | None = None
+    input_ids: Annotated[list[Annotated[int, Meta(ge=0)]], Meta(min_length=1)] | None = None
+    """SGLang's chat endpoint takes these in place of the messages."""
     model: str = "stub"
     tools: list[dict[str, Any]] | None = None
     tool_choice: str | dict[str, Any] | None = None

@@ -14,8 +14,10 @@ import msgspec
 import uvloop
 from aiohttp import web
 
+from rollbook.stub import markup
 from rollbook.stub.answers import CONTEXT_TOKENS, Engine
 from rollbook.stub.model import Model, Request
+from rollbook.stub.partial import Rest, Rests
 from rollbook.stub.updates import Updates
 
 MAX_BODY_BYTES = 64 << 20
@@ -45,17 +47,18 @@ def make_app(
     counters: Counters | None = None,
     engine: Engine | None = None,
     updates: Updates | None = None,
+    rests: Rests | None = None,
 ) -> web.Application:
     """Run it with `handler_cancellation=True`, or it will not notice a client leaving."""
     counts, engine, updates = counters or Counters(), engine or Engine(), updates or Updates()
-    turn = asyncio.Lock()
+    turn, rests = asyncio.Lock(), rests or Rests(engine.vocabulary)
 
     async def complete(http: web.Request) -> web.Response:
         counts.add("requests")
         counts.add("in_flight")
         outcome = "failed"
         try:
-            response = await _answer(model, engine, updates, http, turn)
+            response = await _answer(model, engine, updates, rests, http, turn)
             if response.status == 200:
                 outcome = "completed"
             return response
@@ -84,11 +87,12 @@ def make_app(
     app.router.add_get("/health", health)
     app.router.add_get("/health_generate", health)
     updates.add_routes(app, sglang=engine.sglang)
+    markup.add_routes(app, engine.vocabulary, sglang=engine.sglang)
     return app
 
 
 async def _answer(
-    model: Model, engine: Engine, updates: Updates, http: web.Request, turn: asyncio.Lock
+    model: Model, engine: Engine, updates: Updates, rests: Rests, http: web.Request, turn: asyncio.Lock
 ) -> web.Response:
     def error(status: int, message: str) -> web.Response:
         return _json(engine.error(status, message), status)
@@ -116,15 +120,27 @@ async def _answer(
     if not await updates.admit():
         return error(503, "Generation is paused.")
 
-    version, generation = updates.version, model.generate(request)
-    sampled = engine.vocabulary.sample(request, generation)  # Now, while the prompt is in the CPU's cache.
-    finished = await updates.generate(generation.latency_s)
+    version, (sampled, latency_s) = updates.version, _sample(model, engine, rests, request)
+    began = time.monotonic()
+    finished = await updates.generate(latency_s)
     if request.stub and request.stub.status != 200:
         return error(request.stub.status, f"The request asked the stub for status {request.stub.status}.")
     if not finished:
-        sampled = sampled._replace(finish_reason="abort")
-    late_s = max(0.0, time.monotonic() - received - generation.latency_s)
-    return _json(engine.answer(request, sampled, (version, updates.version), late_s))
+        tokens = len(sampled.token_ids)
+        reached = int(tokens * (time.monotonic() - began) / latency_s) if latency_s else 0
+        sampled = rests.cut(sampled, latency_s, min(max(1, reached), tokens - 1), "abort")
+    late_s = max(0.0, time.monotonic() - received - latency_s)
+    return _json(engine.answer(request, sampled, (version, updates.version if finished else version), late_s))
+
+
+def _sample(model: Model, engine: Engine, rests: Rests, request: Request) -> Rest:
+    """It is done at once, while the prompt is in the CPU's cache."""
+    if request.input_ids:
+        request = msgspec.structs.replace(request, messages=[], prompt=request.input_ids)
+    if request.prompt and (rest := rests.after(request.prompt, request.max_tokens)):
+        return rest
+    generation = model.generate(request)
+    return Rest(engine.vocabulary.sample(request, generation), generation.latency_s)
 
 
 def _unread_s(http: web.Request) -> float:
@@ -144,14 +160,14 @@ def serve(model: Model, engine: Engine, listen: str, port: int, processes: int) 
     family = socket.AF_INET6 if ":" in listen else socket.AF_INET
     # Our processes share the port. Without this check, they would share it with another stub too.
     socket.create_server((listen, port), family=family).close()
-    counters, updates = Counters(processes), Updates()
+    counters, updates, rests = Counters(processes), Updates(), Rests(engine.vocabulary)
 
     def run(row: int) -> None:
         if row:
             os.setsid()  # Linux shares a busy machine between sessions, so one would starve them all.
         counters.row = row
         listener = socket.create_server((listen, port), family=family, reuse_port=processes > 1)
-        uvloop.run(_serve_until_stopped(make_app(model, counters, engine, updates), listener))
+        uvloop.run(_serve_until_stopped(make_app(model, counters, engine, updates, rests), listener))
 
     fork = multiprocessing.get_context("fork")
     for row in range(1, processes):

@@ -25,8 +25,14 @@ class Sampled(NamedTuple):
 class Vocabulary(Protocol):
     def sample(self, request: Request, generation: Generation) -> Sampled: ...
 
+    def decode(self, tokens: list[int]) -> str:
+        """Without the token that ends a turn."""
+
 
 class Toy:
+    def decode(self, tokens: list[int]) -> str:
+        return template.decode(tokens).removesuffix(template.END.decode())
+
     def sample(self, request: Request, generation: Generation) -> Sampled:
         chat, tokens = request.prompt is None, generation.token_ids
         return Sampled(
@@ -35,7 +41,7 @@ class Toy:
             tokens,
             generation.logprobs,
             template.pieces(generation.rendered_reply),
-            "" if chat else template.decode(tokens).removesuffix(template.END.decode()),
+            "" if chat else self.decode(tokens),
             generation.message,
             generation.finish_reason,
         )
@@ -66,6 +72,11 @@ class Real:
         pieces = [self._tokenizer.decode([token]).encode() for token in tokens]
         prompt, logprobs = self._prompt(request), draw_logprobs(rng, len(tokens))
         return Sampled(_json(prompt), len(prompt), tokens, logprobs, pieces, text, message, finish_reason)
+
+    def decode(self, tokens: list[int]) -> str:
+        return str(
+            self._tokenizer.decode([token for token in tokens if token != self._tokenizer.eos_token_id])
+        )
 
     def _prompt(self, request: Request) -> list[int]:
         if request.prompt is not None:

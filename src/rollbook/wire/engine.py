@@ -12,10 +12,11 @@ from typing import Annotated, Any, NamedTuple
 import _rollbook_native as native
 import msgspec
 
+from rollbook.core.errors import ApiError
 from rollbook.core.limits import MIB
 from rollbook.wire.engine_extras import Experts, Span, take_experts, take_spans
 from rollbook.wire.jsontext import dumps, loads, number
-from rollbook.wire.setbacks import check_ending, unusable
+from rollbook.wire.setbacks import Aborted, Unstarted, check_ending, unusable
 
 TokenIds = list[Annotated[int, msgspec.Meta(ge=0, lt=2**32)]]
 
@@ -77,6 +78,18 @@ class Generation(NamedTuple):
         return self._replace(spans=spans if any(span.version for span in spans) else ())
 
 
+class Interrupted(Aborted):
+    """An abort that left tokens to go on from."""
+
+    loses_tokens = False
+
+    def __init__(self, made: Generation) -> None:
+        super().__init__()
+        self.made = made
+        self.named_version = any(span.version for span in made.spans)
+        """The engine says itself which weights it has."""
+
+
 def token_limit(request: dict[str, Any]) -> Any:
     """A chat completion's own limit on its reply, or None."""
     limit = request.get("max_completion_tokens")
@@ -116,7 +129,33 @@ def read_generation(text: bytes, *, chat: bool = True, experts_from: int | None 
         raise unusable("it is not JSON") from None
     match completion:
         case {"choices": [dict() as choice]}:
-            check_ending(choice)
+            try:
+                check_ending(choice)
+            except Aborted:
+                raise _aborted(completion, cut, logprobs, chat, experts_from) from None
+    made = _read(completion, cut, logprobs, chat, experts_from)
+    if experts_from is not None and not made.experts:
+        raise unusable(
+            "it has no routed experts. Start the server with --enable-return-routed-experts",
+            "no_routed_experts",
+        )
+    return made
+
+
+def _aborted(completion: Any, *rest: Any) -> Aborted:
+    """The engines may leave the routed experts out of it, and the prompt's ids if it never left the queue."""
+    choice = completion["choices"][0]
+    if [] in (choice.get("token_ids"), choice.get("response_token_ids")):
+        return Unstarted()
+    try:
+        return Interrupted(_read(completion, *rest))
+    except ApiError:
+        return Aborted()
+
+
+def _read(
+    completion: Any, cut: bytes, logprobs: list[float] | None, chat: bool, experts_from: int | None
+) -> Generation:
     match completion:
         case {"choices": [dict() as choice]} if not chat:
             pass
@@ -153,11 +192,6 @@ def read_generation(text: bytes, *, chat: bool = True, experts_from: int | None 
         )
     except ValueError as error:
         raise unusable(str(error)) from None
-    if experts_from is not None and not experts:
-        raise unusable(
-            "it has no routed experts. Start the server with --enable-return-routed-experts",
-            "no_routed_experts",
-        )
     return Generation(completion, cut, token_ids, logprobs, spans, experts)
 
 

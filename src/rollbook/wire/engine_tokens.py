@@ -151,7 +151,7 @@ class Conversation:
             message["tool_calls"] = [_wire_call(each, call, index) for index, each in enumerate(calls)]
             if choice.get("finish_reason") == "stop":
                 choice["finish_reason"] = "tool_calls"
-        entries = _entries(choice.get("logprobs") or {}, self._body.get("top_logprobs") or 0)
+        entries = chat_logprobs(choice.get("logprobs") or {}, self._body.get("top_logprobs") or 0)
         choice |= {"message": message, "logprobs": {"content": entries}}
         completion = generation.completion | {"object": "chat.completion", "choices": [choice]}
         return generation._replace(completion=completion)
@@ -198,7 +198,7 @@ def _wire_call(tool_call: ToolCall, call: str, index: int) -> dict[str, Any]:
     return {"id": id, "type": "function", "function": {"name": name, "arguments": text}}
 
 
-def _entries(logprobs: dict[str, Any], most: int) -> list[dict[str, Any]]:
+def chat_logprobs(logprobs: dict[str, Any], most: int) -> list[dict[str, Any]]:
     """The text endpoint lists the sampled token among the likeliest even if that makes one too many."""
     tokens, values = logprobs.get("tokens") or (), logprobs.get("token_logprobs") or ()
     tops = logprobs.get("top_logprobs") or [None] * len(tokens)

@@ -29,6 +29,7 @@ class Setback(Exception):
     outcome: str
     passing = False
     """It lasts as long as a weight update does, so time limits the tries and their number does not."""
+    loses_tokens = True
 
 
 class Aborted(Setback):
@@ -38,8 +39,14 @@ class Aborted(Setback):
         super().__init__("aborted the generation")
 
 
+class Unstarted(Aborted):
+    """It was aborted before its first token."""
+
+    loses_tokens = False
+
+
 class Paused(Setback):
-    outcome, passing = "paused", True
+    outcome, passing, loses_tokens = "paused", True, False
 
 
 class Failed(Setback):

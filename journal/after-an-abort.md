@@ -1,0 +1,50 @@
+# Going on after an abort
+
+`abort` is both engines' default for a weight update, and a worker used to start each aborted reply again. Long replies are the likeliest to be hit, so that wasted
+their tokens and kept the short ones. The aim was under 1% for each, with updates at ten times the median reply.
+
+From `benchmarks/aborts.py`, with 3,000 calls a run against the stub, old and new in turn on a busy machine. "Before" is 0.2.0.
+
+| Calls | Engine time wasted, before | After | Mean length, before | After |
+| --- | --- | --- | --- | --- |
+| Chat, as vLLM, three runs | 19.7%, 19.2%, 19.3% | 0.03%, 0.02%, 0.03% | -21.8%, -21.5%, -21.2% | 0.00% |
+| Chat with tools, as vLLM | 20.2% | 0.03% | -21.0% | 0.00% |
+| Chat with tools, as SGLang | 18.3% | 0.03% | -20.3% | 0.00% |
+| Token-in mode | 15.1% | 0.03% | -17.7% | 0.00% |
+| Token ids | | 0.02% | | 0.00% |
+
+Of the 17 to 30 replies a run that were longer than the interval, none was delivered before, and all are now. What is still wasted is the part of a token that was under way.
+The stub takes no time over a prompt, so the figures leave out reading it again, which an engine must do under new weights in either case. The stub also finishes the very reply
+that it began, so the change in length is exactly 0 unless a reply starts again.
+
+`tests/engines/real_aborts.py` aborted greedy replies of SmolLM2 on vLLM 0.32 up to eight times each, in chat mode, in token-in mode and as token ids. It has limits, a stop string and
+characters across joins, and aborts inside and after tool calls. Each had the same tokens, text, calls and usage as one that was left alone, with logprobs within 0.00002, and the
+engine's own counter showed no token made twice. No real SGLang was run, nor a model that reasons.
+
+## Chat mode
+
+Getting the remaining tokens is easy. The trouble is that a chat endpoint parses only its own output, and an abort may fall inside a thought or a tool call.
+
+| Option | Verdict |
+| --- | --- |
+| `continue_final_message` with the partial text | The text is tokenised again, so the model would not go on from the tokens that it sampled |
+| Chat with a prompt of ids, and join the parsed messages | Half a tool call parses in neither piece |
+| Make the server write the whole text again under a grammar, to have it parsed | It costs as much as a restart |
+| Parse `<think>` and `<tool_call>` in the worker | It is wrong for any other notation. Token-in mode does this, since there the user names the format |
+| **The server's own parser, on its own route** | vLLM has `derender`, but only with `--enable-scale-out`. SGLang has two routes |
+
+SGLang's route is not told whether the prompt opened the reasoning. So it is first tried on the aborted text, and used only if it finds what the chat endpoint found.
+The rest is asked of vLLM's text endpoint, which has the same sampling defaults as its chat endpoint. SGLang's has not, but its chat endpoint takes `input_ids`.
+
+## Stop strings across the join
+
+The engine does not see a stop string that began before the abort. Dropping the suspect tokens and sampling them again would make stops less likely than the model does.
+Cutting afterwards wastes all that was generated past the stop, and needs each token's text. Asking for one token at a time, while the text ends with the start of a stop string, is exact.
+The same steps get past half a character. They rely on the engine reporting an end token as `stop` when it is also the last that was allowed, as vLLM 0.32 and SGLang 1.0.1 do.
+
+## What we got wrong
+
+We meant to send `max_tokens: null` for a reply with no limit, but vLLM's text endpoint turns that into 16. The worker now works out the chat endpoint's limit.
+
+The first version sent the continuation a quarter of a second after the abort. vLLM 0.32 and SGLang hold such a request through the pause, so its tokens got the
+trainer's old version unless the new one had been set at once. The worker now waits for the server to resume, unless the engine names its versions itself.

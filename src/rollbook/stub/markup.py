@@ -1,0 +1,80 @@
+"""Reading reasoning and tool calls in a reply's text, and the routes on which the engines offer that."""
+
+import json
+import re
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from aiohttp import web
+
+from rollbook.stub.vocabulary import Vocabulary
+
+Json = dict[str, Any]
+
+_CALL = re.compile(
+    r'<call>([^{<]*)(.*?)</call>|\n?<tool_call>\n\{"name": "(.*?)", "arguments": (.*?)\}\n</tool_call>',
+    re.DOTALL,
+)
+"""In the toy template, and in that of Qwen and Hermes models."""
+
+
+def parse(text: str) -> Json:
+    reasoning, text = _split_reasoning(text)
+    content, calls = _split_calls(text)
+    message: Json = {"role": "assistant", "content": content or None}
+    if calls:
+        message["tool_calls"] = [
+            {"id": f"call-{at}", "type": "function", "function": {"name": name, "arguments": arguments}}
+            for at, (name, arguments) in enumerate(calls)
+        ]
+    return message | ({"reasoning": reasoning} if reasoning else {})
+
+
+def _split_reasoning(text: str) -> tuple[str, str]:
+    if not text.startswith("<think>"):
+        return "", text
+    reasoning, _, rest = text.removeprefix("<think>").partition("</think>")
+    return reasoning.strip("\n"), rest.lstrip("\n")
+
+
+def _split_calls(text: str) -> tuple[str, list[tuple[str, str]]]:
+    found = list(_CALL.finditer(text))
+    calls = [(each[1] or each[3], each[2] or each[4]) for each in found]
+    return text[: found[0].start()] if found else text, calls
+
+
+def add_routes(app: web.Application, vocabulary: Vocabulary, *, sglang: bool) -> None:
+    def detokenize(body: Json) -> Json:
+        return {"text" if sglang else "prompt": vocabulary.decode(body["tokens"])}
+
+    def derender(body: Json) -> Json:
+        text = vocabulary.decode(body["generate_response"]["choices"][0]["token_ids"])
+        return {"object": "chat.completion", "choices": [{"index": 0, "message": parse(text)}]}
+
+    def separate_reasoning(body: Json) -> Json:
+        return dict(zip(("reasoning_text", "text"), _split_reasoning(body["text"]), strict=True))
+
+    def parse_function_call(body: Json) -> Json:
+        text, calls = _split_calls(body["text"])
+        return {"normal_text": text, "calls": [{"name": name, "parameters": given} for name, given in calls]}
+
+    async def server_info(_: web.Request) -> web.Response:
+        return web.json_response({"reasoning_parser": "stub", "tool_call_parser": "stub"})
+
+    app.router.add_post("/detokenize", _handler(detokenize))
+    if sglang:
+        app.router.add_get("/server_info", server_info)
+        app.router.add_post("/separate_reasoning", _handler(separate_reasoning))
+        app.router.add_post("/parse_function_call", _handler(parse_function_call))
+    else:
+        app.router.add_post("/v1/chat/completions/derender", _handler(derender))
+
+
+def _handler(answer: Callable[[Json], Json]) -> Callable[[web.Request], Awaitable[web.Response]]:
+    async def handle(http: web.Request) -> web.Response:
+        try:
+            return web.json_response(answer(json.loads(await http.read())))
+        except (ValueError, LookupError, TypeError, AttributeError) as error:
+            raise web.HTTPBadRequest(text=f"The stub cannot read this request: {error!r}") from None
+
+    return handle

@@ -1,0 +1,247 @@
+"""An aborted reply goes on, and wherever the abort falls it ends as if there had been none."""
+
+import itertools
+import json
+import struct
+from base64 import b64encode
+from collections import Counter
+from types import SimpleNamespace
+
+import pytest
+from aiohttp import web
+
+from rollbook.config import Sampling
+from rollbook.stub import markup
+from rollbook.wire.engine import ASK_FOR
+from rollbook.wire.engine_extras import Span
+from rollbook.wire.jsontext import dumps, loads
+from tests.engines.support import ENGINES
+from tests.engines.test_setbacks import asking
+from tests.support.threaded import serving
+from tests.wire.samples import answer as answer_of
+
+PROMPT, END, CONTEXT = [1, 2, 3], 0, 2000
+PROSE = "Go é☃ on.\n\nObserve: x\nObs: y"
+WORK = '<think>Hm ☃</think>Run.<call>sh{"a":"é"}</call>'
+TOOLS = [{"type": "function", "function": {"name": "sh"}}]
+
+either_engine = pytest.mark.parametrize("name", ENGINES)
+
+
+class Reciter:
+    """It always writes `text`, two bytes to a token. It finds stop strings in its own output only."""
+
+    def __init__(self, name, text, *, parses=True):
+        self.sglang, self.parses = name == "sglang", parses
+        data = text.encode()
+        self.pieces = {END: b""} | {10 + at: data[at : at + 2] for at in range(0, len(data), 2)}
+        self.tokens = [*list(self.pieces)[1:], END]
+        self.aborts, self.requests, self.generated = [], [], 0
+        self.release = None
+        """One up to 0.32 says `tool_calls` once a call has parsed, whatever ended the reply."""
+        self.version, self.context = 0, CONTEXT
+
+    def decode(self, tokens):
+        return b"".join(self.pieces[token] for token in tokens).decode(errors="replace")
+
+    def serve(self):
+        async def models(_):
+            return web.json_response(
+                {"data": [{"id": "m", "owned_by": "vllm", "max_model_len": self.context}]}
+            )
+
+        app = web.Application()
+        app.router.add_get("/v1/models", models)
+        app.router.add_post("/v1/completions", self.complete)
+        app.router.add_post("/v1/chat/completions", self.complete)
+        if self.parses:
+            markup.add_routes(app, self, sglang=self.sglang)
+        return serving(app)
+
+    def sample(self, body, start):
+        made, stops = [], body.get("stop", ())
+        while True:
+            if self.aborts[:1] == [start + len(made)]:
+                del self.aborts[0]
+                return made, self.decode(made), "abort", None
+            made.append(self.tokens[start + len(made)])
+            text = self.decode(made)
+            for stop in stops if len(made) > body.get("min_tokens", 0) else ():
+                if (at := text.find(stop, max(0, len(self.decode(made[:-1])) - len(stop)))) >= 0:
+                    keep = body.get("no_stop_trim" if self.sglang else "include_stop_str_in_output", 0)
+                    return made, text[: at + len(stop) * keep], "stop", stop
+            if made[-1] == END:
+                return made, text, "stop", None
+            if len(made) == body.get("max_tokens") or len(PROMPT) + start + len(made) == self.context:
+                return made, text, "length", None
+
+    async def complete(self, request):
+        body, chat = await request.json(), "chat" in request.path
+        if body.get("min_tokens", 0) > (body.get("max_tokens") or CONTEXT):
+            return web.json_response({"error": {"message": "No."}}, status=400)
+        if forced := body.get("allowed_token_ids"):
+            reply = answer_of(tokens=forced, finish_reason="stop" if forced == [END] else "length")
+            return web.json_response(reply)
+        self.requests.append(body)
+        prompt = body.get("prompt") or body.get("input_ids") or PROMPT
+        made, text, reason, stop = self.sample(body, len(prompt) - len(PROMPT))
+        self.generated += len(made)
+        self.version += reason == "abort"
+        choice = {"index": 0, "finish_reason": reason, "matched_stop" if self.sglang else "stop_reason": stop}
+        values, names = [-token / 64 for token in made], [f"t{token}" for token in made]
+        if chat:
+            raw = body.get("separate_reasoning") is False or not self.parses
+            choice["message"] = {"role": "assistant", "content": text} if raw else markup.parse(text)
+            if "tool_calls" in choice["message"] and (reason == "stop" or self.release):
+                choice["finish_reason"] = "tool_calls"
+            entries = [
+                {"token": n, "logprob": v, "bytes": [*n.encode()]} for n, v in zip(names, values, strict=True)
+            ]
+            choice["logprobs"] = {"content": [entry | {"top_logprobs": []} for entry in entries]}
+        else:
+            offsets = [sum(map(len, names[:at])) for at in range(len(names))]
+            choice |= {
+                "text": text,
+                "logprobs": {"tokens": names, "token_logprobs": values, "text_offset": offsets},
+            }
+        answer = {"choices": [choice | {"token_ids": made, "prompt_token_ids": prompt}]}
+        if body.get("return_routed_experts") and (self.sglang or reason != "abort"):
+            rows = [*prompt, *made][body["routed_experts_start_len"] : -1]
+            answer["sglext"] = {"routed_experts": b64encode(struct.pack(f"<{len(rows)}i", *rows)).decode()}
+        answer["system_fingerprint"] = self.release
+        counts = {"prompt_tokens": len(prompt), "completion_tokens": len(made)}
+        return web.json_response(answer | {"usage": counts | {"total_tokens": sum(counts.values())}})
+
+
+@pytest.fixture(autouse=True)
+def no_back_off(monkeypatch):
+    monkeypatch.setattr("rollbook.adapters.upstream._BACK_OFF_S", 0)
+
+
+async def ask(upstreams, route, fields):
+    if route == "chat":
+        body = {"model": "m", "messages": [{"role": "user", "content": "Hi"}]} | ASK_FOR | fields
+        return await upstreams.generate("r", json.dumps(body).encode())
+    return await upstreams.complete("r", dumps({"prompt": PROMPT, "max_tokens": 99, "logprobs": 0} | fields))
+
+
+def seen(made):
+    """All that a client or a trainer can tell."""
+    completion = loads(dumps(made.completion))
+    choice, message = completion["choices"][0], completion["choices"][0].pop("message", {})
+    said = [message.get("content") or "", message.get("reasoning") or message.get("reasoning_content")]
+    said += [call["function"] for call in message.get("tool_calls", ())]
+    usage = {key: value for key, value in completion["usage"].items() if value}
+    return made.prompt, made.token_ids, made.logprobs, made.experts, made.restarts, choice, said, usage
+
+
+STOPS = {"stop": ["\nObs:", "never"]}
+KEPT = {"stop": ["☃ o"], "no_stop_trim": True, "include_stop_str_in_output": True}
+
+
+@either_engine
+@pytest.mark.parametrize(
+    "route, text, fields",
+    [
+        *(
+            (route, PROSE, fields)
+            for route in ("chat", "ids")
+            for fields in ({}, {"max_tokens": 9}, STOPS, KEPT)
+        ),
+        ("ids", PROSE, {"stop": ["Obs"], "min_tokens": 11}),
+        ("chat", WORK, {"tools": TOOLS}),
+        ("chat", WORK, {"tools": TOOLS, "max_tokens": 20}),
+        ("chat", WORK, {"stop": ["un."]}),
+    ],
+)
+async def test_an_abort_anywhere_changes_nothing_and_wastes_no_token(name, route, text, fields):
+    engine = Reciter(name, text)
+    async with asking(engine.serve(), routed_experts=True) as upstreams:
+        whole = await ask(upstreams, route, fields)
+        places = range(len(whole.token_ids))
+        for aborts in (*([at] for at in places), list(places)):
+            engine.aborts, engine.generated = list(aborts), 0
+            assert seen(await ask(upstreams, route, fields)) == seen(whole), aborts
+            assert (engine.aborts, engine.generated) == ([], len(places))
+
+
+async def test_an_abort_behind_a_tool_call_goes_on_too():
+    engine = Reciter("vllm", "<call>sh{}</call><call>sh{}</call>")
+    engine.aborts, engine.release = [12], "vllm-0.32.0"
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", {"tools": TOOLS})
+    assert (made.token_ids, engine.generated) == (engine.tokens, len(engine.tokens))
+    assert len(made.completion["choices"][0]["message"]["tool_calls"]) == 2
+
+
+async def test_time_spent_generating_pays_for_the_waits_between_updates(monkeypatch):
+    engine, clock = Reciter("vllm", "Plain text, and some more of it."), itertools.count(step=10)
+    engine.aborts = [1, 2, 3, 4, 5, 6]
+    monkeypatch.setattr("rollbook.adapters.upstream._BACK_OFF_S", 0.002)
+    monkeypatch.setattr("rollbook.adapters.upstream.time", SimpleNamespace(monotonic=lambda: next(clock)))
+    async with asking(engine.serve(), update_patience_s=0.005) as upstreams:
+        assert (await ask(upstreams, "ids", {})).token_ids == engine.tokens
+
+
+@either_engine
+async def test_each_piece_has_the_trainers_version_of_its_time(name):
+    engine = Reciter(name, PROSE)
+    engine.aborts = [2, 2, 9]
+    async with asking(engine.serve()) as upstreams:
+        upstreams._weight_version = lambda: engine.version and str(engine.version)
+        made = await ask(upstreams, "chat", {})
+    assert made.spans == (Span(None, 0, 2), Span("2", 2, 9), Span("3", 9, len(engine.tokens)))
+
+
+async def test_a_reply_with_no_limit_still_ends_with_the_context():
+    engine = Reciter("vllm", PROSE)
+    engine.aborts, engine.context = [1], len(PROMPT) + 12
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", {})
+    assert made.token_ids == engine.tokens[:12] and engine.requests[-1]["max_tokens"] == 11
+
+
+@pytest.mark.parametrize("name, seeds", [("vllm", 2), ("sglang", 1)])
+async def test_a_seed_does_not_give_the_same_random_numbers_twice(name, seeds):
+    engine = Reciter(name, "Plain text.")
+    engine.aborts = [2]
+    async with asking(engine.serve()) as upstreams:
+        await ask(upstreams, "ids", {"seed": 7})
+    assert len({request["seed"] for request in engine.requests}) == seeds
+
+
+IMAGE = [{"role": "user", "content": [{"type": "image_url", "image_url": {"url": "data:,"}}]}]
+
+
+@either_engine
+@pytest.mark.parametrize(
+    "fields, parses, outcome",
+    [
+        ({}, False, "continued"),
+        ({"tools": TOOLS}, False, "no_parser"),
+        ({"tools": TOOLS, "tool_choice": "required"}, True, "grammar"),
+        ({"response_format": {"type": "json_object"}}, True, "grammar"),
+        ({"presence_penalty": 1.5}, True, "sampling"),
+        ({"presence_penalty": 0}, True, "continued"),
+        ({"messages": IMAGE}, True, "media"),
+    ],
+)
+async def test_what_cannot_go_on_starts_again_and_is_counted(name, fields, parses, outcome):
+    engine, counted = Reciter(name, "Plain text."), Counter()
+    engine.aborts, engine.parses = [3], parses
+    async with asking(engine.serve()) as upstreams:
+        upstreams.tally.count_abort = lambda why: counted.update([why])
+        made = await ask(upstreams, "chat", fields)
+    assert (made.token_ids, made.completion["choices"][0]["message"]["content"]) == (
+        engine.tokens,
+        "Plain text.",
+    )
+    assert (made.restarts, counted) == (outcome != "continued", {outcome: 1})
+    assert engine.generated == len(engine.tokens) + 3 * made.restarts
+
+
+async def test_a_pinned_limit_counts_the_whole_reply_to_token_ids():
+    engine = Reciter("vllm", "Plain text.")
+    engine.aborts = [1]
+    async with asking(engine.serve(), sampling=Sampling(max_tokens=3)) as upstreams:
+        assert (await ask(upstreams, "ids", {})).token_ids == engine.tokens[:3]
