@@ -166,7 +166,7 @@ class Roll:
             if world.tends("abort", 0.15):
                 return await self._requests.abort(roll.name, roll.epoch)
             await self._redo_a_cut()
-            if (checkpoint := await roll.commit(self._without)).state == "rolling":
+            if (checkpoint := await roll.commit(self._without)).reason == "uncut":
                 world.fail("uncut", f"Every rollout was dealt with, and yet: {checkpoint.detail}")
             return self._concluded(checkpoint)
         except Over as over:

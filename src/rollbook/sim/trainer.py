@@ -220,7 +220,7 @@ class Trainer:
         world, timeline = self._world, self._fleet.timeline
 
         def start(rollout: str) -> None:
-            if self._busy and self._requests.timeline == timeline:
+            if self._busy and self._fleet.agents and self._requests.timeline == timeline:
                 self._fleet.reuse(rollout)
 
         for rollout in rollouts:
