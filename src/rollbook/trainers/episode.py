@@ -1,0 +1,48 @@
+"""What an agent is given, what it returns, and what its trainer gets."""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+from typing import Any
+
+from msgspec import Struct
+
+from rollbook.client import RollbookError, Sample
+
+
+@dataclass
+class Episode:
+    """One rollout, as its agent sees it."""
+
+    rollout: str
+    task: Any
+    base_url: str
+    """It names the timeline, so an agent that outlives a killed job gets 410 once that job has resumed."""
+    key: str = field(repr=False)
+    sampling: dict[str, Any]
+    """The trainer's settings, by their Chat Completions names. Its loss assumes that the agent sends them."""
+    restored: Any = None
+    """What `snapshot` returned, if this rollout goes on from a checkpoint."""
+    snapshot: Callable[[str], Awaitable[Any]] | None = None
+    """Set by the agent. It gets a checkpoint's name while no reply can arrive, and returns JSON other than
+    null. Without it, a resumed job starts this task again under a new rollout id."""
+
+
+class Outcome(Struct, frozen=True):
+    reward: float | None
+    """None leaves it to the trainer's own reward functions."""
+    last_call: str | None
+    """The `id` of the last reply that the agent read."""
+
+
+Agent = Callable[[Episode], Awaitable[Outcome]]
+
+
+@dataclass(frozen=True)
+class Result:
+    rollout: str
+    reward: float | None
+    samples: list[Sample]
+
+
+class AgentFailed(RollbookError):
+    """Every try at a task raised an error. The last is its cause."""

@@ -1,0 +1,45 @@
+"""A sample in the shape that trainers share: a prompt, and a response that opens with a trained token."""
+
+from dataclasses import dataclass
+
+from rollbook.client import RollbookError
+from rollbook.trainers.episode import Result
+
+
+@dataclass(frozen=True)
+class Sequence:
+    prompt_ids: list[int]
+    response_ids: list[int]
+    mask: list[int]
+    logprobs: list[float]
+    """This and the mask are as long as the response."""
+    calls: int
+    truncated: bool
+    versions: list[str]
+    """Of the weights that generated its trained tokens."""
+
+
+def sequences(result: Result) -> list[Sequence]:
+    found = []
+    for sample in result.samples:
+        trained = [span for span in sample.spans if span.trained and span.end > span.start]
+        if not trained:
+            continue
+        if any(span.media for span in sample.spans):
+            raise RollbookError(
+                f"{result.rollout} has an image or the like, and adapters hand over only text."
+            )
+        start, ids = trained[0].start, sample.token_ids
+        ranges = [each for each in sample.weight_versions if each.end > start]
+        found.append(
+            Sequence(
+                prompt_ids=ids[:start].tolist(),
+                response_ids=ids[start:].tolist(),
+                mask=sample.loss_mask[start:].tolist(),
+                logprobs=sample.logprobs[start:].tolist(),
+                calls=len(sample.spans),
+                truncated=trained[-1].finish_reason == "length",
+                versions=[each.version for each in ranges if each.version is not None],
+            )
+        )
+    return found

@@ -1,0 +1,128 @@
+"""Functions for slime, which make its rollouts with agents that call the model through rollbook.
+
+--custom-generate-function-path rollbook.trainers.slime.generate
+--custom-reward-post-process-path rollbook.trainers.slime.normalise_rewards
+--custom-config-path rollbook.yaml      # It holds `rollbook: {cluster: ..., agent: module.function}`.
+"""
+
+import asyncio
+import pkgutil
+import statistics
+from collections import defaultdict
+from collections.abc import Callable
+from copy import copy
+from typing import Any
+from uuid import uuid4
+
+from slime.rollout.sglang_rollout import GenerateState
+from slime.utils.http_utils import get
+
+from rollbook.trainers.episode import Result
+from rollbook.trainers.runner import Runner
+from rollbook.trainers.sequences import Sequence, sequences
+
+ABORT_POLL_S = 0.2
+"""slime gives up the rollouts that it no longer needs by setting a flag."""
+BASELINE = "reinforce_plus_plus_baseline"
+CHAT_NAMES = {
+    "temperature": "temperature",
+    "top_p": "top_p",
+    "top_k": "top_k",
+    "max_new_tokens": "max_tokens",
+    "stop": "stop",
+    "stop_token_ids": "stop_token_ids",
+    "sampling_seed": "seed",
+}
+NOTHING = Sequence([0], [0], [0], [0.0], calls=0, truncated=False, versions=[])
+"""For a rollout with no sample, whose reward still counts in its group."""
+
+
+async def generate(args: Any, sample: Any, sampling_params: dict[str, Any], evaluation: bool = False) -> Any:
+    """One of slime's samples for each of the rollout's. For an evaluation, only the last."""
+    state = GenerateState(args)
+    if not hasattr(state, "rollbook"):
+        state.rollbook = _Agents(args)
+    task = {"prompt": sample.prompt, "label": sample.label, "metadata": sample.metadata}
+    given = {name: value for name, value in sampling_params.items() if value is not None}
+    sampling = {chat_name: given[name] for name, chat_name in CHAT_NAMES.items() if name in given}
+    result = await state.rollbook.run(task, sampling, lambda: state.aborted)
+    if result is None:
+        sample.status = sample.Status.ABORTED
+        return [sample]
+    made = _samples(sample, result, state.tokenizer)
+    return made[-1:] if evaluation else made
+
+
+def normalise_rewards(args: Any, samples: list[Any]) -> tuple[list[float], list[float]]:
+    """As slime's own, which takes the whole batch for one group once a rollout has several samples."""
+    raw = [sample.get_reward_value(args) for sample in samples]
+    scaled = args.advantage_estimator in ("grpo", "gspo", "cispo")
+    if not args.rewards_normalization or not (scaled or args.advantage_estimator == BASELINE):
+        return raw, raw
+    groups: dict[int, dict[int, float]] = defaultdict(dict)
+    for sample, reward in zip(samples, raw, strict=True):
+        groups[sample.group_index][sample.index] = reward
+    means = {group: statistics.fmean(rewards.values()) for group, rewards in groups.items()}
+    spreads = {
+        group: statistics.stdev(rewards.values()) + 1e-6
+        for group, rewards in groups.items()
+        if scaled and args.grpo_std_normalization and len(rewards) > 1
+    }
+    return raw, [
+        (groups[each.group_index][each.index] - means[each.group_index]) / spreads.get(each.group_index, 1)
+        for each in samples
+    ]
+
+
+class _Agents:
+    """There is one in a process, kept in slime's own state."""
+
+    def __init__(self, args: Any) -> None:
+        options = dict(getattr(args, "rollbook", {}))
+        if not {"cluster", "agent"} <= options.keys():
+            raise ValueError("The file of --custom-config-path needs `rollbook: {cluster: ..., agent: ...}`.")
+        if args.rollout_top_p != 1.0 or args.use_rollout_routing_replay:
+            raise ValueError("The adapter cannot give slime the replay data of top-p sampling or of routing.")
+        if args.partial_rollout:
+            raise ValueError("slime's --partial-rollout cannot keep a rollout that has several samples.")
+        agent = pkgutil.resolve_name(options.pop("agent"))
+        self._runner = Runner(agent=agent, directory=args.save or ".", **options)
+        self._router = f"http://{args.sglang_router_ip}:{args.sglang_router_port}"
+        self._under_way = 0
+
+    async def run(self, task: Any, sampling: dict[str, Any], aborted: Callable[[], bool]) -> Result | None:
+        if not self._under_way:  # slime may have replaced an engine since the last batch.
+            self._engines_set = asyncio.create_task(self._set_engines())
+        self._under_way += 1
+        key = uuid4().hex
+        try:
+            await asyncio.shield(self._engines_set)
+            result = asyncio.wrap_future(self._runner.start(key, task, sampling))
+            while not (result.done() or aborted()):
+                await asyncio.wait([result], timeout=ABORT_POLL_S)
+            return result.result() if result.done() else None
+        finally:
+            self._under_way -= 1
+            await asyncio.to_thread(self._runner.release, [key])
+
+    async def _set_engines(self) -> None:
+        """Those behind the router, which would drop the request for token ids."""
+        workers = (await get(f"{self._router}/workers"))["workers"]
+        await asyncio.to_thread(self._runner.set_engines, [f"{worker['url']}/v1" for worker in workers])
+
+
+def _samples(asked: Any, result: Result, tokenizer: Any) -> list[Any]:
+    made = []
+    for sequence in sequences(result) or [NOTHING]:
+        sample = copy(asked)
+        sample.rollout_id = asked.index  # So that slime averages the loss over the whole rollout.
+        sample.tokens = sequence.prompt_ids + sequence.response_ids
+        sample.response = tokenizer.decode(sequence.response_ids)
+        sample.response_length = len(sequence.response_ids)
+        sample.loss_mask, sample.rollout_log_probs = sequence.mask, sequence.logprobs
+        sample.weight_versions = sequence.versions
+        sample.reward = result.reward
+        sample.status = asked.Status.TRUNCATED if sequence.truncated else asked.Status.COMPLETED
+        sample.metadata = (asked.metadata or {}) | {"rollout": result.rollout}
+        made.append(sample)
+    return made

@@ -1,0 +1,35 @@
+"""The Ray actor that runs the agents for all of verl's workers."""
+
+import asyncio
+import pkgutil
+from typing import Any
+
+from rollbook.client import RollbookError
+from rollbook.trainers.episode import Result
+from rollbook.trainers.runner import Runner
+
+ACTOR = "rollbook-runner"
+
+
+class RunnerActor:
+    def __init__(self, agent: str, **options: Any) -> None:
+        self._runner = Runner(agent=pkgutil.resolve_name(agent), **options)
+        self._failure: str | None = None
+
+    async def run(self, key: str, task: Any, sampling: dict[str, Any]) -> Result:
+        return await asyncio.wrap_future(self._runner.start(key, task, sampling))
+
+    async def report(self, failure: str) -> None:
+        self._failure = self._failure or failure
+
+    async def check(self) -> None:
+        if self._failure:
+            raise RollbookError(
+                f"A prompt has no rollout, so the job stops. Resuming tries it again.\n{self._failure}"
+            )
+
+    async def keep_only(self, prompts: set[str]) -> None:
+        await self.call("release", lambda key: key.rpartition("_")[0] not in prompts)
+
+    async def call(self, method: str, *arguments: Any) -> None:
+        await asyncio.to_thread(getattr(self._runner, method), *arguments)

@@ -1,0 +1,66 @@
+"""verl's agent loop. It asks the runner's actor for a rollout, and gives its samples in verl's form."""
+
+import asyncio
+import time
+import traceback
+from functools import cache
+from typing import Any
+
+import ray
+from verl.experimental.agent_loop.agent_loop import AgentLoopBase, AgentLoopMetrics, AgentLoopOutput
+
+from rollbook.trainers.episode import Result
+from rollbook.trainers.sequences import sequences
+from rollbook.trainers.verl_actor import ACTOR
+
+NAME = "rollbook"
+VERLS_OWN = ("uid", "session_id", "global_steps", "dummy_tensor")
+"""Fields that are no part of a task. A resumed job gives a task another `global_steps`."""
+
+
+class AgentLoop(AgentLoopBase):
+    async def run(self, sampling_params: dict[str, Any], **row: Any) -> list[AgentLoopOutput]:
+        try:
+            return await self._roll_out(sampling_params, row)
+        except Exception:
+            # verl would just drop the prompt. It stays running, in checkpoints too, until the job stops.
+            await _runner().report.remote(traceback.format_exc())
+            await asyncio.Event().wait()
+            raise
+
+    async def _roll_out(self, sampling_params: dict[str, Any], row: dict[str, Any]) -> list[AgentLoopOutput]:
+        began = time.monotonic()
+        key = f"{row['uid']}_{row['session_id']}"
+        task = {name: value for name, value in row.items() if name not in VERLS_OWN}
+        sampling = {name: value for name, value in sampling_params.items() if name != "logprobs"}
+        sampling["max_tokens"] = self.rollout_config.response_length
+        if self.apply_chat_template_kwargs:
+            sampling["chat_template_kwargs"] = dict(self.apply_chat_template_kwargs)
+        result = await _runner().run.remote(key, task, sampling)
+        return outputs(result, row["global_steps"] - 1, time.monotonic() - began)
+
+
+@cache
+def _runner() -> Any:
+    return ray.get_actor(ACTOR)
+
+
+def outputs(result: Result, step: int, seconds: float) -> list[AgentLoopOutput]:
+    """One for each sample. verl counts the rollout's reward once in its group, and trains on them all."""
+    found = []
+    for sequence in sequences(result):
+        steps = [int(version) for version in sequence.versions if version.isdecimal()] or [step]
+        extra = {"min_global_steps": min(steps), "max_global_steps": max(steps), "rollout": result.rollout}
+        found.append(
+            AgentLoopOutput(
+                prompt_ids=sequence.prompt_ids,
+                response_ids=sequence.response_ids,
+                response_mask=sequence.mask,
+                response_logprobs=sequence.logprobs,
+                reward_score=result.reward,
+                num_turns=2 * sequence.calls,
+                metrics=AgentLoopMetrics(generate_sequences=seconds),
+                extra_fields=extra | {"reward_extra_info": {}},
+            )
+        )
+    return found

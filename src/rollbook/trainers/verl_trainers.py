@@ -1,0 +1,113 @@
+"""verl's trainers, with hooks that tell the runner of their engines, weights, checkpoints and prompts."""
+
+from pathlib import Path
+from typing import Any
+
+import ray
+import transfer_queue
+from verl.trainer.main_ppo import TaskRunnerV1
+from verl.trainer.ppo.v1.trainer_base import TRAINER_REGISTRY, PPOTrainer
+from verl.trainer.ppo.v1.trainer_colocate_async import PPOTrainerColocateAsync
+from verl.trainer.ppo.v1.trainer_sync import PPOTrainerSync
+from verl.utils import tensordict_utils
+
+from rollbook.trainers.verl_actor import ACTOR, RunnerActor
+
+
+class _WithRunner(PPOTrainer):
+    def __init__(self, config: Any) -> None:
+        super().__init__(config)
+        self._directory = Path(config.trainer.default_local_dir)
+        here = ray.util.scheduling_strategies.NodeAffinitySchedulingStrategy(
+            ray.get_runtime_context().get_node_id(), soft=False
+        )
+        actor = ray.remote(RunnerActor).options(
+            name=ACTOR, num_cpus=0, max_concurrency=1_000_000, scheduling_strategy=here
+        )
+        self._runner = actor.remote(directory=self._directory, **config.rollbook)
+        self._fetched = 0
+        """Prompts, in this step."""
+        self._forget_finished()  # A mistake in the settings shows now, before any model is loaded.
+
+    def _build_replay_buffer(self) -> Any:
+        buffer = super()._build_replay_buffer()
+        wait = buffer._wait_for_next_poll
+
+        def check_and_wait(*arguments: Any) -> Any:
+            ray.get(self._runner.check.remote())
+            return wait(*arguments)
+
+        buffer._wait_for_next_poll = check_and_wait
+        return buffer
+
+    def _tell(self, method: str, *arguments: Any) -> None:
+        ray.get(self._runner.call.remote(method, *arguments))
+
+    def _forget_finished(self) -> None:
+        """Once a prompt's samples are in verl's queue, its own checkpoints have them."""
+        tags = (transfer_queue.kv_list("train") or {}).get("train", {})
+        waiting = {key for key, tag in tags.items() if tag.get("status") in ("pending", "running")}
+        ray.get(self._runner.keep_only.remote(waiting))
+
+    def _folder(self) -> Path:
+        return self._directory / f"global_step_{self.global_steps}"
+
+    def _load_checkpoint(self) -> None:
+        super()._load_checkpoint()
+        if self.global_steps:
+            settings = self.config.trainer
+            folder = settings.resume_from_path if settings.resume_mode == "resume_path" else self._folder()
+            self._tell("restore", Path(folder).absolute(), self.global_steps)
+
+    def _save_checkpoint(self) -> None:
+        # First, so that it has every prompt that is still running when verl saves its queue.
+        self._forget_finished()
+        self._tell("save", self._folder(), self.global_steps)
+        super()._save_checkpoint()
+
+    def _fetch_one_gen_batch(self) -> Any:
+        """verl names prompts at random. These names come back after a resume, and find their rollouts."""
+        batch = super()._fetch_one_gen_batch()
+        names = [f"step{self.global_steps}-{self._fetched + index}" for index in range(len(batch))]
+        tensordict_utils.assign_non_tensor_stack(batch, "uid", names)
+        self._fetched += len(batch)
+        return batch
+
+    def on_init_end(self) -> None:
+        super().on_init_end()
+        self._tell("set_engines", [f"http://{each}/v1" for each in self.llm_server_manager.get_addresses()])
+        self._tell("set_weights", self.global_steps)
+
+    def on_step_end(self) -> None:
+        super().on_step_end()
+        self._fetched = 0
+        ray.get(self._runner.check.remote())
+        self._forget_finished()
+
+    def on_train_end(self) -> None:
+        super().on_train_end()
+        ray.get(self._runner.keep_only.remote(set()))
+
+
+class _Sync(_WithRunner, PPOTrainerSync):
+    def on_step_end(self) -> None:
+        self._tell("set_weights", self.global_steps)
+        super().on_step_end()
+
+
+class _ColocateAsync(_WithRunner, PPOTrainerColocateAsync):
+    def on_sample_end(self) -> None:
+        # A paused engine queues calls, and will run them on this step's weights.
+        self.checkpoint_manager.abort_replicas()
+        self._tell("set_weights", self.global_steps)
+        super().on_sample_end()
+
+
+TRAINERS = {"sync": _Sync, "colocate_async": _ColocateAsync}
+_VerlsTaskRunner: Any = TaskRunnerV1.__ray_actor_class__
+
+
+class TaskRunner(_VerlsTaskRunner):
+    def run(self, config: Any) -> None:
+        TRAINER_REGISTRY.update(TRAINERS)  # verl looks at the mode's name in many places, so those stay.
+        super().run(config)

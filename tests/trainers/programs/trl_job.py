@@ -1,0 +1,87 @@
+"""Trains with TRL, and notes each sample as it reaches the loss."""
+
+import json
+import os
+import signal
+import sys
+
+import torch
+from datasets import Dataset
+from reload_weights import reload_weights
+from transformers import TrainerCallback
+from trl import GRPOConfig
+from watched_agent import agent, note
+
+from rollbook.trainers.trl import RollbookGRPOTrainer
+from rollbook.trainers.trl_rows import BREAK
+
+
+class Watched(RollbookGRPOTrainer):
+    def _calculate_rewards(self, inputs, *rest):
+        rewards = super()._calculate_rewards(inputs, *rest)
+        self.rollouts = [row["rollout"] for row in inputs]
+        self.rewards = rewards.flatten().tolist()[self.accelerator.process_index * len(inputs) :]
+        return rewards
+
+    def _generate_and_score_completions(self, inputs):
+        return super()._generate_and_score_completions(inputs) | {"row": torch.arange(len(inputs))}
+
+    def _get_per_token_logps_and_entropies(self, *arguments, **options):
+        scores = super()._get_per_token_logps_and_entropies(*arguments, **options)
+        self.scores = scores[0].detach()
+        return scores
+
+    def _compute_loss(self, model, inputs):
+        loss = super()._compute_loss(model, inputs)
+        for at, row in enumerate(inputs["row"].tolist()) if model.training else ():
+            kept = inputs["completion_mask"][at].bool()
+            prompt = inputs["prompt_ids"][at][inputs["prompt_mask"][at].bool()].tolist()
+            columns = inputs["completion_ids"], inputs["tool_mask"], inputs["sampling_per_token_logps"]
+            pieces = [[(token, 0, 0.0, 0.0) for token in prompt]]
+            breaks = 0
+            for token in zip(*(each[at][kept].tolist() for each in (*columns, self.scores)), strict=True):
+                breaks += token[0] == BREAK
+                if token[0] != BREAK:
+                    pieces[-1].append(token)
+                elif breaks % 2:
+                    pieces.append([])
+            for piece in pieces:
+                ids, mask, logprobs, scores = map(list, zip(*piece, strict=True))
+                with torch.no_grad():
+                    logits = self.model(torch.tensor([ids])).logits[0, :-1]
+                alone = [0.0, *logits.log_softmax(-1)[range(len(ids) - 1), ids[1:]].tolist()]
+                sample = {"ids": ids, "mask": mask, "logprobs": logprobs, "scores": scores, "alone": alone}
+                about = {"rollout": self.rollouts[row], "reward": self.rewards[row]}
+                note(f"trained-{os.getpid()}", step=self.state.global_step + 1, **about, **sample)
+        return loss
+
+
+class Hang(TrainerCallback):
+    def on_step_end(self, args, state, control, **_):
+        if state.global_step == int(os.environ.get("HANG_IN_STEP", 0)):
+            os.makedirs(f"{args.output_dir}/checkpoint-{state.global_step}", exist_ok=True)  # Half written.
+            note("hung")
+            signal.pause()
+
+
+cluster, model, prompts, settings = sys.argv[1:]
+usual = {"use_cpu": True, "bf16": False, "num_train_epochs": 1, "num_generations": 2, "save_steps": 1}
+usual |= {"max_completion_length": 24, "shuffle_dataset": False, "learning_rate": 1e-4, "save_total_limit": 2}
+with open(prompts) as lines:
+    dataset = Dataset.from_list(list(map(json.loads, lines)))
+trainer = Watched(
+    model,
+    args=GRPOConfig("checkpoints", **usual | json.loads(settings)),
+    train_dataset=dataset,
+    eval_dataset=dataset.select([0]),
+    callbacks=[Hang()],
+    cluster=cluster,
+    agent=agent,
+    sync_weights=lambda trainer: (
+        trainer.accelerator.is_main_process
+        and reload_weights(os.environ["MODEL_SERVER"], trainer.model.state_dict().items())
+    ),
+    save_every_s=0.5,
+    keep_rollouts=True,
+)
+trainer.train(resume_from_checkpoint=True)

@@ -1,0 +1,107 @@
+"""slime is not on PyPI, so this has stand-ins for what the adapter uses."""
+
+import asyncio
+import enum
+import importlib
+import sys
+from types import SimpleNamespace
+
+import pytest
+
+from rollbook.trainers import Outcome
+from tests.support.waiting import PATIENCE_S
+from tests.trainers.agents import ask
+
+
+class Sample(SimpleNamespace):
+    Status = enum.Enum("Status", "COMPLETED TRUNCATED ABORTED")
+
+    def get_reward_value(self, _):
+        return self.reward
+
+
+async def agent(episode):
+    if episode.task["prompt"] == "endless":
+        await asyncio.Event().wait()
+    messages = [{"role": "user", "content": episode.task["prompt"]}]
+    _, reply = await ask(episode, messages)
+    await ask(episode, [{"role": "user", "content": "A side call."}])
+    call, _ = await ask(episode, [*messages, reply, {"role": "user", "content": "Go on."}])
+    return Outcome(float(episode.task["label"]), call)
+
+
+@pytest.fixture
+def slime(monkeypatch, small_cluster, book, tmp_path):
+    async def get(url):
+        assert url == "http://router:1/workers"
+        return {"workers": [{"url": engine.removesuffix("/v1")}]}
+
+    (engine,) = book().engines().upstreams
+    monkeypatch.setitem(sys.modules, "slime.utils.http_utils", SimpleNamespace(get=get))
+    state = SimpleNamespace(aborted=False, tokenizer=SimpleNamespace(decode=str))
+    monkeypatch.setitem(
+        sys.modules, "slime.rollout.sglang_rollout", SimpleNamespace(GenerateState=lambda _: state)
+    )
+    monkeypatch.setitem(sys.modules, "slime_agent", SimpleNamespace(agent=agent))
+    monkeypatch.delitem(sys.modules, "rollbook.trainers.slime", raising=False)
+    args = SimpleNamespace(
+        rollbook={"cluster": small_cluster.dir, "agent": "slime_agent.agent", "keep_rollouts": True},
+        save=tmp_path,
+        sglang_router_ip="router",
+        sglang_router_port=1,
+        rollout_top_p=1.0,
+        use_rollout_routing_replay=False,
+        partial_rollout=False,
+        rewards_normalization=True,
+        advantage_estimator="grpo",
+        grpo_std_normalization=True,
+    )
+    yield importlib.import_module("rollbook.trainers.slime"), args, state
+    if hasattr(state, "rollbook"):
+        state.rollbook._runner.close()
+
+
+def prompt(text="Hello"):
+    return Sample(index=5, prompt=text, label="2", metadata={"mine": 1})
+
+
+async def test_each_sample_of_a_rollout_becomes_one_of_slimes(slime, book):
+    adapter, args, _ = slime
+    made = await adapter.generate(args, prompt(), {"max_new_tokens": 500, "stop": None, "no_stop_trim": True})
+
+    recorded = book().samples(made[0].metadata["rollout"])
+    assert len(made) == len(recorded) == 2
+    for ours, theirs in zip(recorded, made, strict=True):
+        before = len(theirs.tokens) - theirs.response_length
+        assert theirs.tokens == ours.token_ids.tolist()
+        assert [0] * before + theirs.loss_mask == ours.loss_mask.tolist()
+        assert [0] * before + theirs.rollout_log_probs == ours.logprobs.tolist()
+        assert (theirs.rollout_id, theirs.reward, theirs.status) == (5, 2, Sample.Status.COMPLETED)
+        assert theirs.loss_mask[0] == theirs.metadata["mine"] == 1
+        assert ours.spans[0].sampling == {"max_tokens": 500}
+    (scored,) = await adapter.generate(args, prompt(), {"max_new_tokens": 1}, evaluation=True)
+    assert scored.status == Sample.Status.TRUNCATED
+
+
+async def test_an_abort_stops_the_agent(slime):
+    adapter, args, state = slime
+    state.aborted = True
+    (sample,) = await asyncio.wait_for(adapter.generate(args, prompt("endless"), {}), PATIENCE_S)
+    assert sample.status == Sample.Status.ABORTED
+
+
+def test_a_rollout_counts_once_in_its_own_group(slime):
+    adapter, args, _ = slime
+    rows = [(0, 0, 1.0), (0, 0, 1.0), (0, 0, 1.0), (0, 1, 0.0), (1, 2, 9.0), (1, 3, 9.0)]
+    samples = [Sample(group_index=group, index=index, reward=reward) for group, index, reward in rows]
+    raw, normalised = adapter.normalise_rewards(args, samples)
+    assert raw == [1, 1, 1, 0, 9, 9]
+    assert normalised == pytest.approx([0.7071] * 3 + [-0.7071, 0, 0], abs=1e-4)
+
+
+@pytest.mark.parametrize("setting", [{"rollout_top_p": 0.9}, {"partial_rollout": True}, {"rollbook": {}}])
+async def test_a_setting_that_cannot_work_is_refused(slime, setting):
+    adapter, args, _ = slime
+    vars(args).update(setting)
+    with pytest.raises(ValueError, match=r"cannot|needs"):
+        await adapter.generate(args, prompt(), {})
