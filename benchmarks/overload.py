@@ -151,6 +151,8 @@ async def measure(load: Load, book: AsyncRollbook, options: argparse.Namespace) 
         spare_s = (kept / kept_per_cpu_s - kept / capacity) * (eased - before[0])
         print(f"Refusals  {1000 * spare_s / refusals:.2f} ms of CPU each, and a call {1000 / capacity:.2f}")
     last = max((each.sent for each in load.tries if each.error or each.took_s > NORMAL_S), default=0)
+    for start in range(0, round(options.seconds + options.after), 5) if options.timeline else ():
+        print(f"{start:5} s   {load.describe(before[0] + start, before[0] + start + 5)}")
     print(f"Recovery  {max(0, last - eased):.1f} s, of {options.after:g} watched")
 
 
@@ -181,6 +183,7 @@ if __name__ == "__main__":
     parser.add_argument("--burst", type=float, default=10, help="The seconds of work that come within two.")
     parser.add_argument("--retries", type=int, default=2, help="Of a call that gets a 503.")
     parser.add_argument("--hold", type=float, default=0, help="Pause for this long, early in the overload.")
+    parser.add_argument("--timeline", action="store_true", help="Describe the tries sent in each 5 s.")
     parser.add_argument("--kb", type=int, default=128, help="The size of a request.")
     parser.add_argument("--stubs", type=int, default=4, help="The stub's processes.")
     with tempfile.TemporaryDirectory(prefix="rollbook-overload-") as folder:

@@ -20,6 +20,10 @@ def ailing(cluster):
     return {(shard["shard"], host) for shard in cluster.status()["shards"] for host in shard["ailing"]}
 
 
+def metrics(cluster):
+    return (cluster.get("/metrics", at=worker).body for worker in cluster.workers)
+
+
 def test_their_number_changes_at_a_restart_and_each_fails_alone(upstream, tmp_path):
     with running_cluster(tmp_path / "run", workers=1, upstreams=[upstream.url]) as cluster:
         scene, agents = Scene(cluster, upstream), {}
@@ -40,6 +44,7 @@ def test_their_number_changes_at_a_restart_and_each_fails_alone(upstream, tmp_pa
                 calls[agent].append(persistent_turn(agent).id)
             lost = {(shard, "h0") for shard in shards}
             until(lambda lost=lost: ailing(cluster) == lost, lambda: ailing(cluster))
+            until(lambda: any(b'keeper_up{host="h0"} 0' in page for page in metrics(cluster)), "the metric")
             take_when_possible(scene.checkpoint())
             os.kill(victim, signal.SIGKILL)
         cluster.wait_until_healthy()

@@ -335,3 +335,24 @@ async def test_a_client_that_reads_no_answers_is_served_no_further_until_it_does
             await asyncio.sleep(0)
         assert served.worker.served < 30
         assert statuses(responses_in(await reader.read())) == [400] * 40 + [200]
+
+
+@pytest.mark.parametrize("run", [uvloop.run, asyncio.run])
+def test_the_bodies_of_a_run_of_refused_calls_are_dropped_unread(run, monkeypatch):
+    read, received = [], connection.Connection.data_received
+    monkeypatch.setattr(
+        connection.Connection,
+        "data_received",
+        lambda self, data: read.append(len(data)) or received(self, data),
+    )
+
+    async def main():
+        async with site() as served, connected(served) as (reader, writer):
+            for size in 2, 30_000, 30_000, 30_000:
+                writer.write(post(key="wrong", body=body_of(size)))
+                assert statuses(responses_in(await reader.readuntil(b"}}"))) == [401]
+            assert sum(read) < 30_000
+            writer.write(post(key="wrong", body=bytes(MOST)) + post(body=body_of(30_000)) + LAST)
+            assert statuses(responses_in(await reader.read())) == [401, 200, 200]
+
+    run(main())

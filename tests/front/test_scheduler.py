@@ -5,6 +5,7 @@ from functools import partial
 
 import pytest
 
+from rollbook.core import limits
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
 from rollbook.protocol.workers import scheduler
@@ -216,3 +217,26 @@ async def test_earlier_waits_shorten_the_wait_for_a_named_parent(front, monkeypa
         front.http.post("/r/r/v1/responses", json=body, headers=headers) as answer,
     ):
         assert (answer.status, (await answer.json())["error"]["code"]) == (503, "not_admitted")
+
+
+async def test_a_costly_rollout_rests_as_long_again_and_then_waits_behind_a_reopening():
+    moment, parsed = 0, []
+    shared = Scheduler(lambda: moment, lambda: moment)
+
+    async def parse(rollout):
+        async with shared.parsing(rollout):
+            parsed.append(rollout)
+
+    async with shared.parsing("costly"):
+        moment += 2 * limits.COSTLY_S
+    resting = asyncio.create_task(parse("costly"))
+    await asyncio.sleep(0)
+    await parse("other")
+    shared.reopen([held := asyncio.get_running_loop().create_future()], [])
+    moment *= 2
+    while not shared._retries and not resting.done():
+        await asyncio.sleep(0.001)
+    assert parsed == ["other"]
+    held.set_result(None)
+    await resting
+    assert parsed == ["other", "costly"]

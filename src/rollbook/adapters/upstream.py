@@ -59,7 +59,7 @@ class Upstreams:
         self._settings = settings
         self._weight_version = weight_version
         self.pool = Pool(urls, settings)
-        self.scheduler = Scheduler(time.monotonic)
+        self.scheduler = Scheduler(time.monotonic, time.thread_time)
         self.tally = Tally()
         self._endings = HiddenEndings()
         self._pauses = Pauses()

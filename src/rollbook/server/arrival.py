@@ -18,6 +18,7 @@ from typing import Any, cast
 from aiohttp import web
 
 from rollbook.adapters.client_tls import ClientTls
+from rollbook.server.plain import HEAD_BYTES
 
 TICK_S = 0.01
 """The kernel counts in ticks, which are at most this long."""
@@ -31,6 +32,8 @@ _info = (ctypes.c_uint32 * 14)()  # Linux's `struct tcp_info`, as far as tcpi_la
 _info_size = ctypes.pointer(ctypes.c_uint(ctypes.sizeof(_info)))
 _received = memoryview(bytearray(2**18))
 """Shared, since what is read into it is copied at once."""
+_head = _received[:HEAD_BYTES]
+_DISCARD = int(socket.MSG_TRUNC | socket.MSG_DONTWAIT)
 Newcomers = asyncio.Future[None] | None
 _current: ContextVar["Arrival"] = ContextVar("arrival")
 
@@ -85,8 +88,16 @@ class Timed(asyncio.BufferedProtocol):
         self._now = asyncio.get_running_loop().time
         self._descriptor = -1
         self._read_at = -math.inf
-        self._unread_s = self._kept_back_s = 0.0
+        self._unread_s: float | None = None
+        self._kept_back_s, self._dropped = 0.0, False
         self.reached = self._now()
+        self.wary: Callable[[], object] = bool
+        """Whether what comes next may well be refused, so that only enough for a head should be read."""
+
+    def drop(self, most: int) -> int:
+        """Has the kernel discard that much of what has come, with no copy. Returns how much there was."""
+        self._dropped = True
+        return max(0, int(_libc.recv(self._descriptor, None, min(most, 2**30), _DISCARD)))
 
     @property
     def flowing(self) -> bool:
@@ -99,13 +110,17 @@ class Timed(asyncio.BufferedProtocol):
         return self.reached
 
     def get_buffer(self, sizehint: int) -> memoryview:
+        # The read that follows a drop seldom finds anything.
+        self._unread_s, self._dropped = None if self._dropped else self._idle_s(), False
+        return _head if self.wary() else _received
+
+    def _idle_s(self) -> float:
         failed = _libc.getsockopt(self._descriptor, socket.IPPROTO_TCP, socket.TCP_INFO, _info, _info_size)
-        self._unread_s = 0.0 if failed else _info[-1] / 1000  # The read will fail too.
-        return _received
+        return 0.0 if failed else float(_info[-1] / 1000)  # The read will fail too.
 
     def buffer_updated(self, nbytes: int) -> None:
         now = self._now()
-        came = max(now - self._unread_s, self._read_at)
+        came = max(now - (self._idle_s() if self._unread_s is None else self._unread_s), self._read_at)
         if came > self._read_at + _SENDER_IDLE_S:
             self._kept_back_s = 0.0
         self._kept_back_s += now - came
@@ -120,7 +135,7 @@ class Timed(asyncio.BufferedProtocol):
         return self._above.eof_received()
 
     def connection_lost(self, error: Exception | None) -> None:
-        self._descriptor = -1
+        self._descriptor, self.wary = -1, bool
         self._above.connection_lost(error)
 
     def pause_writing(self) -> None:

@@ -13,6 +13,7 @@ from typing import cast
 
 from aiohttp import web
 
+from rollbook.adapters.client_tls import ClientTls
 from rollbook.server import arrival
 from rollbook.server.plain import Head, PlainRequest, Refusal, read_head
 
@@ -24,6 +25,8 @@ LINGER_S = 10.0
 """How long the rest of a refused body is read, so that its sender gets as far as reading the refusal."""
 BACKLOG_BYTES = 2**19
 """Reading stops while a connection holds more than this that no handler has asked for."""
+_WARY_HEADS = 16
+"""After a request is refused on its head, so many of the next have their heads read before their bodies."""
 _BUG = Refusal(
     500,
     {"Content-Type": "text/plain; charset=utf-8"},
@@ -46,6 +49,7 @@ class Site:
     newcomers: Callable[[], arrival.Newcomers]
     connections: set["Connection"] = field(default_factory=set)
     """Those that aiohttp does not have."""
+    wary_heads: int = 0
 
 
 class Connection(asyncio.Protocol):
@@ -57,6 +61,7 @@ class Connection(asyncio.Protocol):
         self._app: asyncio.Protocol | None = None
         self._request: PlainRequest | None = None
         """Until it has been answered, and all of its body has come."""
+        self._unencrypted: arrival.Timed | None = None
         self._arrival: arrival.Arrival | None = None
         self._task: asyncio.Task[None] | None = None
         self._later = bytearray()
@@ -71,8 +76,15 @@ class Connection(asyncio.Protocol):
         if self._site.route:
             self._site.connections.add(self)
             self._close_when_due()
+            if not isinstance(transport, ClientTls):
+                self._unencrypted = cast(arrival.Timed, transport.get_protocol())
+                self._unencrypted.wary = self._wary
         else:
             self._hand_over()
+
+    def _wary(self) -> bool:
+        """An overloaded worker refuses several requests for each that it serves, so it leaves them unread."""
+        return self._site.wary_heads > 0 and not self._task and not self._app
 
     def data_received(self, data: bytes | memoryview) -> None:
         """A view is valid only until this returns."""
@@ -82,16 +94,19 @@ class Connection(asyncio.Protocol):
             assert self._site.route
             if not (head := read_head(data)) or not (handler := self._site.route(head)):
                 return self._hand_over().data_received(bytes(data))
-            self._request, data = PlainRequest(head, self.transport), memoryview(data)[head.size :]
+            data = memoryview(data)[head.size :]
             if isinstance(handler, Refusal):
-                self._arrival = arrival.begin(self.transport, None)  # Or its wait would count for the next.
-                self._refuse(handler, keep_alive=head.keep_alive)
-                self._linger(self._request)
+                if not (data := self._refuse_head(head, handler, data)) and not self._request:
+                    return None
             else:
+                self._site.wary_heads -= 1
+                self._request = PlainRequest(head, self.transport)
                 self._task = self._loop.create_task(self._serve(handler, self._request))
         if (request := self._request) and (missing := request.missing):
             request.add(data[:missing])
             data = data[missing:]
+            if request.missing and not self._task and self._unencrypted and not self._later:
+                request.missing -= self._unencrypted.drop(request.missing)
             if self._arrival and not request.missing:
                 self._arrival.end()
         self._later += data
@@ -101,6 +116,23 @@ class Connection(asyncio.Protocol):
             self._loop.call_soon(self._go_on)
             return None
         return self._go_on()
+
+    def _refuse_head(self, head: Head, refusal: Refusal, data: memoryview) -> memoryview:
+        """Returns what is left of `data`. If all of the body has come, nothing is kept of the request."""
+        self._site.wary_heads, missing = _WARY_HEADS, head.length
+        self._refuse(refusal, keep_alive=head.keep_alive)
+        if self._unencrypted and missing > len(data):
+            missing -= len(data) + self._unencrypted.drop(missing - len(data))
+            data = data[:0]
+            if not missing and self._reusable:
+                self._unencrypted.end_request()
+                self._closes_at = self._loop.time() + IDLE_S
+                return data
+        self._request = PlainRequest(head, self.transport)
+        self._request.missing = missing
+        self._arrival = arrival.begin(self.transport, None)  # Or its wait would count for the next.
+        self._linger(self._request)
+        return data
 
     async def _serve(self, handler: Handler, request: PlainRequest) -> None:
         self._arrival = arrival.begin(self.transport, self._site.newcomers())

@@ -6,7 +6,6 @@ what it sent. It keeps that room while it is queued, generating or held, so one 
 
 import asyncio
 import resource
-import time
 from contextlib import nullcontext
 from dataclasses import dataclass
 from io import BytesIO
@@ -17,6 +16,7 @@ from aiohttp.http import HttpProcessingError
 
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
+from rollbook.protocol.workers.scheduler import Parsing
 from rollbook.wire.bounds import too_large
 from rollbook.wire.codings import DECODERS, UNDECODABLE
 
@@ -34,7 +34,6 @@ def default_bytes() -> int:
 class Usage:
     requests: int = 0
     bytes: int = 0
-    resting_until: float = 0.0
 
 
 class Intake:
@@ -72,7 +71,6 @@ class Seat:
         """A rollout with no more requests than this is not held to its share."""
         self._bytes = 0
         self._given_up = False
-        self._rested_s = 0.0
 
     def __enter__(self) -> Self:
         return self
@@ -84,10 +82,6 @@ class Seat:
         self._intake.used.requests -= 1
         if not self._rollout.requests:
             del self._intake._rollouts[self._name]
-
-    def turn(self) -> "_Turn":
-        """Goes around parsing, which must not `await`. A rollout gets at most half of the loop's time."""
-        return _Turn(self)
 
     def check(self, size: int) -> None:
         """Raises a 503 unless this request may hold `size` bytes in all."""
@@ -111,25 +105,6 @@ class Seat:
             self._intake.used.bytes += size
 
 
-class _Turn:
-    def __init__(self, seat: Seat) -> None:
-        self._seat = seat
-
-    async def __aenter__(self) -> None:
-        seat = self._seat
-        while (rest := seat._rollout.resting_until - (asked := time.monotonic())) > 0:
-            if seat._rested_s + rest > limits.TURN_PATIENCE_S:
-                raise _rollout_busy("requests waiting to be parsed")
-            await asyncio.sleep(max(rest, 0.001))
-            seat._rested_s += time.monotonic() - asked
-        self._asked, self._started = asked, time.thread_time()
-
-    async def __aexit__(self, *_: object) -> None:
-        ended = time.monotonic()  # Unlike the thread's clock, it needs no system call.
-        if ended - self._asked > limits.COSTLY_S and time.thread_time() - self._started > limits.COSTLY_S:
-            self._seat._rollout.resting_until = 2 * ended - self._asked
-
-
 def _rollout_busy(limit: str) -> ApiError:
     return ApiError(503, "rollout_busy", f"This rollout is at its limit of {limit}. Let some finish.")
 
@@ -138,7 +113,9 @@ def _worker_busy(limit: str) -> ApiError:
     return ApiError(503, "worker_busy", f"This worker is at its limit of {limit}. Try again, or try another.")
 
 
-async def read(http: web.Request, limit: int, seat: Seat | None = None) -> bytes:
+async def read(
+    http: web.Request, limit: int, seat: Seat | None = None, parsing: Parsing | None = None
+) -> bytes:
     """The decoded body. Unlike `http.read()`, this leaves no copy with the request."""
     coding = http.headers.get("Content-Encoding", "").strip().lower() or "identity"
     if coding != "identity" and coding not in DECODERS:
@@ -152,7 +129,7 @@ async def read(http: web.Request, limit: int, seat: Seat | None = None) -> bytes
     try:
         body = await _receive(http, limit, seat)
         if coding != "identity":
-            async with seat.turn() if seat else nullcontext():
+            async with parsing or nullcontext():
                 body = DECODERS[coding](body, limit + 1)
         if len(body) > limit:
             raise too_large("The request's body, once decompressed,", limit)

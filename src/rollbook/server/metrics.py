@@ -27,6 +27,7 @@ from rollbook.core.commands import Progress
 from rollbook.core.worker.engines import State
 from rollbook.core.worker.gate import Phase
 from rollbook.protocol import timing
+from rollbook.protocol.control.inspection import NO_ANSWER
 from rollbook.protocol.control.status import cluster_status
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.trouble import Trouble
@@ -131,8 +132,9 @@ def _cluster(status: dict[str, Any], run: Run) -> Iterator[Metric]:
     workers = Counter(worker["state"] for worker in status["workers"])
     states = {state: workers[state] for state in ("open", "closed", "missing")}
     yield _gauges("cluster_workers", "Workers in each state.", "state", states)
-    answering = {host: host not in status["silent_hosts"] for host in run.hosts}
-    yield _gauges("cluster_keeper_up", "Whether a host's keeper answers.", "host", answering)
+    silent = {host for shard in status["shards"] for host, why in shard["ailing"].items() if why == NO_ANSWER}
+    answering = {host: host not in silent and host not in status["silent_hosts"] for host in run.hosts}
+    yield _gauges("cluster_keeper_up", "Whether a host's keepers answer.", "host", answering)
     cut = {host_of(process) for process in status["cut_off"]}
     cut_off = {host: host in cut for host in run.hosts}
     yield _gauges(

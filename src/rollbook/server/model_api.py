@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Awaitable, Callable, Mapping
-from functools import partial
+from functools import cache, partial
 from hashlib import sha256
 from typing import Protocol
 
@@ -18,6 +18,7 @@ from rollbook.core.request import CallRequest, checked_name
 from rollbook.protocol import timing
 from rollbook.protocol.ports import Caller
 from rollbook.protocol.waiting import now
+from rollbook.protocol.workers.scheduler import Parsing
 from rollbook.server import arrival, connection, intake, meters, receipts
 from rollbook.server.auth import require_rollout_key
 from rollbook.server.caller import HttpCaller
@@ -109,15 +110,17 @@ def add_routes(
     async def take_in(
         kind: type[Dialect], http: _Http, rollout: str, seat: Seat
     ) -> tuple[Dialect, ModelRequest]:
-        came = arrival.current()
+        came, parsing = arrival.current(), upstreams.scheduler.parsing(rollout)
         with order.place(rollout, came) as place:
             text = await (
-                http.read(seat) if isinstance(http, PlainRequest) else intake.read(http, body_bytes, seat)
+                http.read(seat)
+                if isinstance(http, PlainRequest)
+                else intake.read(http, body_bytes, seat, parsing)
             )
             try:
                 with TimeLimit(came.reached + timing.INTAKE):
                     await upstreams.scheduler.for_request(retry=seat.retry, waited_s=now() - came.reached)
-                    understood = await understand(kind, text, rollout, seat)
+                    understood = await understand(kind, text, rollout, seat, parsing)
                     del text
                     await place.wait()
             except TimeoutError:
@@ -125,19 +128,19 @@ def add_routes(
         return understood
 
     async def understand(
-        kind: type[Dialect], text: bytes, rollout: str, seat: Seat
+        kind: type[Dialect], text: bytes, rollout: str, seat: Seat, parsing: Parsing
     ) -> tuple[Dialect, ModelRequest]:
         earlier: list[bytes] = []
         completions: dict[str, bytes] = {}
         while True:  # Again for a request that names earlier calls: a parsed body is too large to wait.
             unread = None
-            async with seat.turn():
+            async with parsing:
                 try:
                     dialect, chat = _parse(kind, text, earlier, Place(bookmarks, rollout), completions)
                 except Unread as error:
                     unread = error.calls
             if unread:
-                completions = await completions_of(unread, partial(worker.ancestry, rollout), seat)
+                completions = await completions_of(unread, partial(worker.ancestry, rollout), seat, parsing)
                 continue
             if chat:
                 seat.grow(len(chat.for_engine))
@@ -201,14 +204,17 @@ def add_routes(
         except ApiError as error:
             return _refusal(kind, error)
         if not upstreams.scheduler.admits():
-            return _refusal(kind, WorkerBehind())
+            refusal, count = _behind(kind)
+            count()
+            return refusal
         return partial(plain_call, kind, found[1], found[2])
 
     async def count_tokens(http: web.Request, rollout: str, timeline: int | None) -> web.StreamResponse:
         """Only the engine knows its template, and every engine reports the prompt of a one-token reply."""
         with room.seat(rollout) as seat:
-            text = await intake.read(http, body_bytes, seat)
-            async with seat.turn():
+            parsing = upstreams.scheduler.parsing(rollout)
+            text = await intake.read(http, body_bytes, seat, parsing)
+            async with parsing:
                 _, chat = _parse(Messages, text, [], None, {}, max_tokens=1)
             assert chat
             generation = await upstreams.generate(rollout, chat.for_engine)
@@ -264,8 +270,8 @@ def rollout_handler(answer: _Answer, token: str, dialect: type[Dialect] | None =
             _authorize(http.headers, token, rollout := http.match_info["rollout"])
             return await answer(http, rollout, _timeline(http.match_info.get("timeline")))
         except ApiError as error:
-            status, headers, body = _refusal(kind, error)
-            return web.Response(status=status, headers=headers, body=body)
+            refusal = _refusal(kind, error)
+            return web.Response(status=refusal.status, headers=refusal.headers, body=refusal.body)
 
     return handle
 
@@ -274,8 +280,19 @@ def _authorize(headers: Mapping[str, str], token: str, rollout: str) -> None:
     require_rollout_key(headers, token, checked_name("rollout", rollout))
 
 
+@cache
+def _behind(kind: type[Dialect]) -> tuple[Refusal, Callable[[], None]]:
+    """An overloaded worker gives this thousands of times a second."""
+    error = WorkerBehind()
+    return _worded(kind, error), meters.ERRORS.labels(error.status, error.code).inc
+
+
 def _refusal(kind: type[Dialect], error: ApiError) -> Refusal:
     meters.ERRORS.labels(error.status, error.code).inc()
+    return _worded(kind, error)
+
+
+def _worded(kind: type[Dialect], error: ApiError) -> Refusal:
     json = {"Content-Type": "application/json"}
     if isinstance(error, Rejected):
         body = kind.rejection(error.status, error.body)

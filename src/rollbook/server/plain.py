@@ -8,6 +8,7 @@ import asyncio
 import re
 import time
 from collections.abc import Mapping
+from dataclasses import dataclass
 from email.utils import formatdate
 from functools import lru_cache
 from http.client import responses
@@ -66,26 +67,28 @@ def read_head(data: bytes | memoryview) -> Head | None:
     return Head(len(text), start[1].decode(), headers, int(length), parser.should_keep_alive())
 
 
-@lru_cache(1)
-def _date(second: int) -> str:
-    return formatdate(second, usegmt=True)
-
-
-class Refusal(NamedTuple):
+@dataclass(frozen=True, eq=False)
+class Refusal:
     status: int
     headers: Mapping[str, str]
     body: bytes
 
     def spelled(self, *, keep_alive: bool) -> bytes:
         """As aiohttp spells it."""
-        headers = {**self.headers, "Content-Length": len(self.body)}
-        headers |= {"Date": _date(int(time.time())), "Server": SERVER_SOFTWARE}
-        if self.body:
-            headers.setdefault("Content-Type", "application/octet-stream")
-        if not keep_alive:
-            headers["Connection"] = "close"
-        lines = "".join([f"{name}: {value}\r\n" for name, value in headers.items()])
-        return f"HTTP/1.1 {self.status} {responses.get(self.status, '')}\r\n{lines}\r\n".encode() + self.body
+        return _spelled(self, keep_alive, int(time.time()))
+
+
+@lru_cache(8)
+def _spelled(refusal: Refusal, keep_alive: bool, second: int) -> bytes:
+    headers = {**refusal.headers, "Content-Length": len(refusal.body)}
+    headers |= {"Date": formatdate(second, usegmt=True), "Server": SERVER_SOFTWARE}
+    if refusal.body:
+        headers.setdefault("Content-Type", "application/octet-stream")
+    if not keep_alive:
+        headers["Connection"] = "close"
+    start = f"HTTP/1.1 {refusal.status} {responses.get(refusal.status, '')}\r\n"
+    lines = "".join([f"{name}: {value}\r\n" for name, value in headers.items()])
+    return f"{start}{lines}\r\n".encode() + refusal.body
 
 
 class PlainRequest:

@@ -8,6 +8,8 @@ from rollbook.protocol.messages import CopyState, Inspect, KeeperState
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import ask, every
 
+NO_ANSWER = "no answer"
+
 
 class HostState(NamedTuple):
     copies: list[CopyState]
@@ -23,7 +25,7 @@ async def inspect(process: Process, host: str, seconds: float) -> HostState | No
     if not (states := [reply for reply in replies if isinstance(reply, KeeperState)]):
         return None
     copies = [
-        reply.copy if isinstance(reply, KeeperState) else CopyState(shard, False, "no answer", 0, {})
+        reply.copy if isinstance(reply, KeeperState) else CopyState(shard, False, NO_ANSWER, 0, {})
         for shard, reply in zip(shards, replies[1:], strict=True)
     ]
     cut_off = {name: why for state in states for name, why in state.cut_off.items()}

@@ -4,7 +4,7 @@ A loop runs all that is ready before it reads a socket again. With a crowd to pa
 no ping for seconds, and be taken for lost. So each turn takes only so much, and the rest waits here.
 
 Replies go before requests, so that a worker starts only as many calls as it finishes. Retries are next, since
-each may have an earlier try to call off.
+each may have an earlier try to call off. A rollout whose requests are costly to parse gets half of the time.
 """
 
 import asyncio
@@ -15,7 +15,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from itertools import count
 
-from rollbook.core.errors import WorkerBehind
+from rollbook.core import limits
+from rollbook.core.errors import ApiError, WorkerBehind
 from rollbook.protocol import timing
 from rollbook.protocol.waiting import fail, now, resolve
 
@@ -87,9 +88,11 @@ class Backlog:
 
 
 class Scheduler:
-    def __init__(self, clock: Callable[[], float] = now) -> None:
-        """A real loop needs a `clock` that also runs within a turn."""
-        self._clock = clock
+    def __init__(self, clock: Callable[[], float] = now, cpu_s: Callable[[], float] = float) -> None:
+        """A real loop needs a `clock` that also runs within a turn, and the CPU time of its thread."""
+        self._clock, self._cpu_s = clock, cpu_s
+        self._resting: dict[str, float] = {}
+        """Until when each rollout that was costly must leave the loop to others."""
         self._began: float | None = None
         self._planned: asyncio.Handle | None = None
         self._passed, self._places = 0, count()
@@ -167,6 +170,9 @@ class Scheduler:
             raise WorkerBehind
         self._backlog.served()
 
+    def parsing(self, rollout: str) -> "Parsing":
+        return Parsing(self, rollout)
+
     async def _wait(self, queue: _Queue, asked: float) -> None:
         place = next(self._places)
         while True:
@@ -229,3 +235,34 @@ class Scheduler:
             turn = self._first.popleft()[-1]
             places -= not turn.done()
             resolve(turn)
+
+
+class Parsing:
+    """Goes around each step of parsing one request. A step must not `await`."""
+
+    __slots__ = ("_began", "_rested_s", "_rollout", "_scheduler", "_spent_s")
+
+    def __init__(self, scheduler: Scheduler, rollout: str) -> None:
+        self._scheduler, self._rollout, self._rested_s = scheduler, rollout, 0.0
+
+    async def __aenter__(self) -> None:
+        scheduler = self._scheduler
+        while (rest_s := scheduler._resting.get(self._rollout, 0) - (asked := scheduler._clock())) > 0:
+            if self._rested_s + rest_s > limits.TURN_PATIENCE_S:
+                raise ApiError(
+                    503,
+                    "rollout_busy",
+                    "This rollout is at its limit of requests waiting to be parsed. Let some finish.",
+                )
+            await asyncio.sleep(max(rest_s, 0.001))
+            self._rested_s += scheduler._clock() - asked
+            if scheduler._is_full():  # It has had its turn once, but others may need this one more.
+                await scheduler._wait(scheduler._retries, asked)
+        self._began, self._spent_s = asked, scheduler._cpu_s()
+
+    async def __aexit__(self, *_: object) -> None:
+        scheduler = self._scheduler
+        ended = scheduler._clock()  # Unlike the thread's clock, it needs no system call.
+        if ended - self._began > limits.COSTLY_S and scheduler._cpu_s() - self._spent_s > limits.COSTLY_S:
+            resting = {rollout: until for rollout, until in scheduler._resting.items() if until > ended}
+            scheduler._resting = resting | {self._rollout: 2 * ended - self._began}
