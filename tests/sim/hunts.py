@@ -20,6 +20,7 @@ from rollbook.sim.history import NEVER, Start
 from rollbook.sim.plants import PLANTS
 from rollbook.sim.run import simulate
 from tests.sim.stage import QUIET, perform
+from tests.sim.test_adoption import Client
 from tests.sim.test_retention import stale_after_two_restores
 from tests.sim.test_rolling import (
     a_commit_follows_a_release_whose_wake_up_is_lost,
@@ -205,6 +206,24 @@ async def a_first_try_is_sent_to_its_shard_again(stage):
     await asyncio.sleep(20)
 
 
+async def dropped_call(stage):
+    await (client := Client(stage)).reaches_model(generate_s=5)
+    await client.snapshot()
+    return client
+
+
+async def a_dropped_call_is_abandoned_and_then_retried(stage):
+    client = await dropped_call(stage)
+    await stage.requests.declare("abandon", client.prompt.rollout)
+    await asyncio.sleep(0.1)
+    await client.send().over
+
+
+async def a_dropped_call_is_never_retried(stage):
+    await dropped_call(stage)
+    await asyncio.sleep(40)
+
+
 HUNTS = {
     "send_before_fsync": Hunt("durable"),
     "ack_before_fsync": leaning("durable", faults=("slow_disk",)),
@@ -286,6 +305,15 @@ HUNTS = {
     "equal_counts_evict": leaning("error", habits=("parallel",)),
     "replaced_try_gets_410": leaning("error", habits=("parallel", "close")),
     "stale_twin_absorbs_retry": Hunt("abandoned", {"generate_s": 30}, a_retry_has_an_older_abandoned_twin),
+    "adopted_twice": leaning("adoption", habits=("drops", "parallel", "unmarked"), generate_s=0.3),
+    "adopted_after_abandon": Hunt(
+        "adoption", {"generate_s": 1}, a_dropped_call_is_abandoned_and_then_retried
+    ),
+    "adopted_with_no_checkpoint": leaning("adoption", habits=("close",), duration_s=14, generate_s=0.3),
+    "evicted_not_adopted": leaning(
+        "adoption", weather="calm", pause_limit_s=28, habits=("drops",), generate_s=0.5
+    ),
+    "orphan_never_expires": Hunt("adoption", {"weather": "calm"}, a_dropped_call_is_never_retried),
     "reset_means_unread": leaning("exact", habits=("reads_and_resets",)),
     "silence_refuses": leaning("refusal", weather="calm", pause_limit_s=28, habits=("vanishes",)),
     "unconfirmed_not_restored": leaning("exact", habits=("reads_and_resets", "restore")),

@@ -454,7 +454,8 @@ async def the_calls_that_a_restore_ends_share_one_read(stage):
 
 
 @script(
-    Plant(Attempt.run, "isinstance(self._error, TurnedAway)", 'cause == "rollout_busy"'), "abandoned 2 calls"
+    Plant(Attempt._settle, "isinstance(self._error, TurnedAway)", 'cause == "rollout_busy"'),
+    "abandoned 2 calls",
 )
 async def only_the_ledger_says_that_no_call_was_made(stage):
     async def fail_in_the_pause(call, basis):

@@ -50,6 +50,7 @@ def test_a_few_seeds_reach_every_kind_of_trouble():
         *("book.compared_after_snapshot", "book.compared_from_the_middle"),
         *("archive.loaded_whole", "archive.loaded_live_first", "archive.compared", "archive.inherited"),
         *("archive.restored", "archive.saved_a_loaded_one", "verify.ended"),
+        *("habit.drops", "adoption.adopted", "adoption.unclaimed"),
         *("roll.committed", "roll.held_rows", "roll.restored"),
         *("hold.outside", "hold.ended", "release.lapsed"),
     ]

@@ -147,6 +147,21 @@ class Claim(Struct, array_like=True, gc=False):
     """The SDK's retry count."""
 
 
+class Adoption(Struct, frozen=True, array_like=True, gc=False):
+    """A call's part in handing a generation from an abandoned call to a new one."""
+
+    source: str | None = None
+    """The abandoned call whose generation it took."""
+    orphaned: bool = False
+    """It was abandoned, and its worker keeps its generation for an equal request that has yet to come."""
+    adopter: str | None = None
+    """The call that its own generation was then given to."""
+    given_up: bool = False
+    """The trainer's word has ruled that out."""
+    queued: bool = False
+    """It arrived in a pause, which its epoch does not show."""
+
+
 class Call(Struct, array_like=True, gc=False):
     """Field order is a stored format, here and in `Claim`. Add fields at the end, with defaults."""
 
@@ -195,6 +210,7 @@ class Call(Struct, array_like=True, gc=False):
     """It came from a checkpoint, and nothing at or under it has been quoted or replayed since."""
     read_in: int = 0
     """The epoch in which its agent sent a receipt for it, unless that came with a quote."""
+    adoption: Adoption | None = None
 
     def note(self, sighting: Sighting) -> None:
         self.trail = (*self.trail[:_TRAIL_ENDS], *(*self.trail[_TRAIL_ENDS:], sighting)[-_TRAIL_ENDS:])

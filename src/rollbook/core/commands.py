@@ -5,7 +5,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from rollbook.core.call import Event, Proof, Sighting, Stamp, State, Stored
+from rollbook.core.call import Adoption, Event, Proof, Sighting, Stamp, State, Stored
 from rollbook.core.epochs import Flag
 from rollbook.core.errors import ApiError, TurnedAway
 from rollbook.core.facts import Ended, Ending, Piece, SavedRollout
@@ -47,6 +47,7 @@ DISPLACED = Refused(
     "A retry of an equal request took this call's place. If that was another client's, try again.",
     made_call=True,
 )
+UNWANTED = Refused(410, "unwanted", "No request can adopt this call's generation any more.")
 DISCARDED_HISTORY = Refused(
     410,
     "discarded_history",
@@ -66,15 +67,26 @@ class Arrive(Message):
     attempt: str
     request: CallRequest
     epoch: int
+    after_pause: bool = False
+    """It came in a pause or soon after one, so the try before it may have lost its connection there."""
+    in_pause: bool = False
 
     @property
     def rollout(self) -> str:
         return self.request.rollout
 
 
+class Orphan(Struct, frozen=True, array_like=True, gc=False):
+    """An abandoned call whose worker may still have its generation."""
+
+    call: str
+    worker: str
+
+
 class Generate(Message):
     basis: bytes | None
     unresolved: Link | None = None
+    adopts: Orphan | None = None
 
 
 class Replay(Message):
@@ -109,11 +121,24 @@ class Record(Message):
     """What the draft's arrival was told."""
 
 
+Interruption = Literal["pause", "hold", "roll"]
+"""In a `roll`, the worker does not know whether the rollout has been held."""
+
+
 class Settle(Message):
     rollout: str
     attempt: str
     event: Event
     cause: str
+    orphaned: Interruption | None = None
+    """The worker has kept the generation, since this may be why the client left. `Keep` confirms that."""
+
+
+class Keep(Message):
+    """An equal request may adopt the generation, or has."""
+
+    held: bool = False
+    """A rolling checkpoint still holds the rollout."""
 
 
 # The trainer's word on a rollout
@@ -561,6 +586,7 @@ class Seen(Struct, array_like=True, gc=False):
     sending: bool
     trail: tuple[Sighting, ...]
     unconfirmed: Flag = ()
+    adoption: Adoption | None = None
     withheld: bool = False
     """Its reply is stored, and a rolling checkpoint holds its rollout."""
 
@@ -608,6 +634,7 @@ Answer = (
     | Refused
     | (Withheld | Holds | Unsettled | UncutPage | RollReport)
     | Generate
+    | Keep
     | Replay
     | Wait
     | Declared

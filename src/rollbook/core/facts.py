@@ -313,6 +313,26 @@ class Excluded(RolloutFact, frozen=True, tag=33):
     epoch: int
 
 
+class Queued(RolloutFact, frozen=True, tag=62):
+    """The call arrived in a pause."""
+
+    call: str
+
+
+class Orphaned(RolloutFact, frozen=True, tag=60):
+    """Whether an equal request may have this abandoned call's generation."""
+
+    call: str
+    on: bool = True
+
+
+class Adopted(RolloutFact, frozen=True, tag=61):
+    """The call is given the generation of `source`. With None, that was lost and it generated its own."""
+
+    call: str
+    source: str | None
+
+
 class Grave(Struct, frozen=True, array_like=True, gc=False):
     rollout: str
     deletions: tuple[tuple[int, Ending, int, int], ...]
@@ -414,6 +434,7 @@ Fact = (
     (Elected | Aligned | Restored | Sealed | Imported | Stowed | Expected | Frozen)
     | (Arrived | Claimed | Recorded | Permitted | Moved | Acked | Withdrawn | Ended | Obeyed | Deleted)
     | (Began | Unconfirmed | LeftBehind | Used | Counted | Displaced | Excluded)
+    | (Queued | Orphaned | Adopted)
     | (Buried | Exhumed | Reburied)
     | (Attached | Detached)
     | (RollOpened | RollEnded | RollFact)

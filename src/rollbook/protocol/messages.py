@@ -8,7 +8,7 @@ from rollbook.core.call import Incarnation
 from rollbook.core.cluster.placement import Placement
 from rollbook.core.cluster.run import Run
 from rollbook.core.cluster.space import Room
-from rollbook.core.commands import Answer, Command, Message, Refused
+from rollbook.core.commands import Answer, Command, Draft, Message, Refused
 from rollbook.core.shard.census import Kind, Sealed
 from rollbook.core.shard.takeover import Standing, Terms
 from rollbook.core.worker.engines import Health, Sighting
@@ -305,6 +305,27 @@ class Wake(Message):
     """A commit waits for them, so a slow reader gets no more time than it would in a pause."""
 
 
+class Adopt(Message):
+    """The ledger gave `adopter` the generation of `call`. Answered by one of the next two, or `Declined`."""
+
+    call: str
+    adopter: str
+    keyed: bool
+    """Which error `call` gets, if its worker has yet to hear that it was replaced."""
+    wait_s: float
+    transfer_s: float
+    """How long the asker allows for the row to travel."""
+
+
+class Generated(Message):
+    draft: Draft
+
+
+class Unfinished(Message):
+    transfer_s: float = 0.0
+    """Or else it has finished, and its row needs this long."""
+
+
 class Observe(Message):
     """Act on this record now, without waiting for the control store's hint. Answered by `WorkerState`."""
 
@@ -384,7 +405,7 @@ class Gather(Message):
     seconds: float
 
 
-Relayed = Ask | Offer | Broadcast | Gather
+Relayed = Ask | Offer | Adopt | Broadcast | Gather
 
 
 class Relay(Message):
@@ -408,7 +429,7 @@ Replication = Survey | Fetch | Peek | Follow | Append
 KeeperRequest = (
     Ask | Offer | Inspect | Learn | CallBack | Listen | Enrol | Gather | Relay | Replication | Verifying
 )
-WorkerRequest = Ping | Evict | Wake | Observe | Look | Sighted | Poll | Errand
+WorkerRequest = Ping | Evict | Adopt | Wake | Observe | Look | Sighted | Poll | Errand
 Request = KeeperRequest | WorkerRequest
 Reply = (
     Answer
@@ -428,6 +449,8 @@ Reply = (
     | Declined
     | Unanswered
     | Alive
+    | Generated
+    | Unfinished
     | WorkerState
     | Vitals
     | Verdicts

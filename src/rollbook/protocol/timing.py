@@ -102,6 +102,12 @@ OVERLOADED = 20.0
 """When a worker that is behind gives up on a call that it may not get to the model by then."""
 INTAKE = ADMISSION - CONTROL_PATIENCE - JOIN_PATIENCE
 """The most of it that may pass before the call starts, since starting can take those two waits."""
+ADOPTION = 10.0
+"""How long an orphaned generation is kept after the reopening, the release or its adopter's last request."""
+ADOPTION_POLL = 1.0
+"""How long a worker that is asked for one waits for it to end, before it says that it is still there."""
+ADOPTION_SILENCE = 5.0
+"""An adopter that has had no such answer for this long generates afresh."""
 PROBE = 1.3
 """Long enough for a second keep-alive probe, in case the first was lost."""
 CLIENT_SILENCE = 3.0

@@ -83,6 +83,18 @@ class Fleet:
     def snapshot(self) -> list[Prompt]:
         return [agent.prompt for agent in self.agents]
 
+    def drop_connections(self, rollouts: list[str] | None = None) -> None:
+        """As some platforms do when they take a snapshot. A reply that a kernel has is in the snapshot."""
+        for connection in self._connections:
+            exchange = connection.exchange
+            is_open = not connection.over.done() and exchange.taken_at == NEVER
+            if (
+                is_open
+                and (rollouts is None or exchange.prompt.rollout in rollouts)
+                and self._world.tends("drops", 0.8)
+            ):
+                connection.drop(self._world.random.choice(("close", "reset", "hidden")))
+
     def freeze(self, rollouts: list[str] | None = None) -> Callable[[], object]:
         """Stop every process, or these rollouts', with the sockets open. Returns how to let them go on."""
         loops = [each.loop for each in self.agents if rollouts is None or each.prompt.rollout in rollouts]

@@ -47,6 +47,8 @@ class Connection:
         """For this long its buffer is full, so that the end of the reply cannot leave the worker."""
         self.lost_s = 0.0
         """For this long, each packet to it is lost."""
+        self.generate_s: float | None = None
+        """How long the model takes over it, if a script says."""
         self._life: Life | None = None
         self._handler: asyncio.Task[None] | None = None
         self._waiting_since: float | None = None
@@ -75,6 +77,14 @@ class Connection:
         self._note("leaves: %s", how)
         resolve(self.over)
         self._hang_up(how)
+
+    def drop(self, how: str) -> None:
+        """A snapshot takes the connection. If that is `hidden`, the worker's next probe gets a reset."""
+        self.exchange.dropped_at = self._world.now
+        self.leave(how)
+        if how == "hidden":
+            self._after(self._world.about(_KEEP_ALIVE_S), self._hear_close, True)
+            self._closed = True
 
     def _hang_up(self, how: str) -> None:
         if how == "silent":
@@ -193,13 +203,41 @@ class Connection:
     async def generate(self, call: str, basis: bytes | None) -> Draft:
         world = self._world
         self._admit(call, replay=False)
+        self.exchange.basis, self.exchange.generated = basis, True
         made = world.history.calls[call] = engine.generate(world, self.exchange, call, basis)
         live.check_basis(world, self.exchange, basis)
-        await asyncio.sleep(world.about(world.shape.generate_s))
+        await asyncio.sleep(self.generate_s or world.about(world.shape.generate_s))
         if world.tends("model_errors", 0.05):
             raise ApiError(503, "model_failed", "The engine failed.")
         self._note_reply()
         return Draft(made.mark, call.encode(), made.row)
+
+    def adopting(self, call: str) -> None:
+        self._admit(call, replay=False)
+        self._world.history.calls[call] = engine.generate(
+            self._world, self.exchange, call, None
+        )  # Until then.
+
+    async def adopt(self, call: str, draft: Draft) -> Draft:
+        world = self._world
+        await asyncio.sleep(world.latency())
+        source = world.history.calls[engine.call_of(draft.row)]
+        world.counts["adoption.adopted"] += 1
+        self.exchange.adopted_from, self.exchange.basis = source.exchange, source.exchange.basis
+        made = world.history.calls[call] = engine.rename(source, self.exchange, call)
+        live.check_basis(world, self.exchange, self.exchange.basis)
+        self._note_reply()
+        return Draft(made.mark, call.encode(), made.row)
+
+    def outlast(self) -> Callable[[bool], None]:
+        self.exchange.orphaned_at = self._world.now
+        self._note("leaves an orphan")
+
+        def release(unclaimed: bool) -> None:
+            self.exchange.discarded_at = self._world.now
+            self._world.counts["adoption.unclaimed"] += unclaimed
+
+        return release
 
     def recall(self, row: bytes) -> None:
         self._admit(engine.call_of(row), replay=True)

@@ -14,8 +14,7 @@ def generate(world: World, exchange: Exchange, call: str, basis: bytes | None) -
     """Its row has only the tokens that the call named by `basis` lacks, as a real one does."""
     prompt, calls, name = exchange.prompt, world.history.calls, call.encode()
     equal = "equal_replies" in world.habits and prompt.digest[0] % 2
-    ids = digest(prompt.quote.ids if prompt.quote else b"", b"" if prompt.digest[1] % 2 else name)
-    mark = Mark(digest(prompt.digest, b"" if equal else name), ids, b"")
+    mark = Mark(digest(prompt.digest, b"" if equal else name), _ids(prompt, name), b"")
     asked, reply = _render(prompt, calls), mark.chain[:TOKEN_BYTES] * (1 + mark.chain[-1] % 2)
     base = calls.get(basis.decode()) if basis else None
     known = base.prompt + base.reply if base else b""
@@ -26,6 +25,18 @@ def generate(world: World, exchange: Exchange, call: str, basis: bytes | None) -
     padding = world.random.randbytes(world.random.randrange(32))
     row = b"<%b>" % name + _SIZES.pack(shared, len(rest), len(reply)) + rest + reply + padding
     return Generated(exchange, mark, row, asked, reply)
+
+
+def rename(source: Generated, exchange: Exchange, call: str) -> Generated:
+    """The same tokens, for another request."""
+    mark = Mark(source.mark.chain, _ids(exchange.prompt, call.encode()), b"")
+    return source._replace(
+        exchange=exchange, mark=mark, row=b"<%b>%b" % (call.encode(), source.row.partition(b">")[2])
+    )
+
+
+def _ids(prompt: Prompt, name: bytes) -> bytes:
+    return digest(prompt.quote.ids if prompt.quote else b"", b"" if prompt.digest[1] % 2 else name)
 
 
 def _render(prompt: Prompt, calls: dict[str, Generated]) -> bytes:

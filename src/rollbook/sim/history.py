@@ -43,6 +43,16 @@ class Exchange:
     call: str = ""
     replay: bool = False
     generated_at: float = NEVER
+    basis: bytes | None = None
+    generated: bool = False
+    """The model was asked for it."""
+    adopted_from: "Exchange | None" = None
+    """The abandoned request whose tokens it got instead."""
+    dropped_at: float = NEVER
+    """When its sandbox's snapshot dropped its connection."""
+    orphaned_at: float = NEVER
+    discarded_at: float = NEVER
+    """From and until when its worker kept its generation for a retry."""
     ready_at: float = NEVER
     """When the worker had the reply, and went on to hold or send it."""
     sender: Incarnation | None = None

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 from rollbook.archive.archivist import Archivist
 from rollbook.core.cluster import retention, run
 from rollbook.core.saved import SavedCall
-from rollbook.core.shard import evidence, queries, repeats, rolling, takeover, transfer, upkeep
+from rollbook.core.shard import adoption, evidence, queries, repeats, rolling, takeover, transfer, upkeep
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.lookup import Lookup
 from rollbook.core.shard.roll import Roll
@@ -36,6 +36,7 @@ from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.workers import tries
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.hold import Hold
+from rollbook.protocol.workers.orphans import Orphans
 from rollbook.protocol.workers.session import Session
 from rollbook.protocol.workers.worker import Worker
 
@@ -102,6 +103,22 @@ PLANTS = {
     "retry_evicts_nothing": Plant(
         Decision._arrive, "if action is not Action.NEW:", "if action is Action.REPLAY:"
     ),
+    # Adoption
+    "adopted_twice": Plant(
+        Branch.note_adoption,
+        "orphaned=False",
+        "orphaned=True",
+        Plant(Orphans.hand_over, "orphan.adopter not in (None, asked.adopter)", "False"),
+    ),
+    "adopted_after_abandon": Plant(adoption.give_up, "call.adoption and call.adoption.orphaned", "False"),
+    "adopted_with_no_checkpoint": Plant(
+        Orphans.interruption,
+        "self._gate.closed or (",
+        "True or (",
+        Plant(Orphans.keep, "self._reopened_at", "now()"),
+    ),
+    "evicted_not_adopted": Plant(adoption.choose, "(evicted and", "(False and"),
+    "orphan_never_expires": Plant(Orphans.observe, "timing.ADOPTION", "3 * timing.ADOPTION"),
     # The barrier
     "replies_not_held": Plant(Gate.ready, "if self.closed:", "if False:"),
     "admission_not_closed": Plant(Gate.enter, "if self.closed", "if False"),
@@ -199,11 +216,11 @@ PLANTS = {
         Branch.restored, "left_behind=call.left_behind and", "left_behind=() and"
     ),
     "counts_not_saved": Plant(SavedCall.revived, "tries=self.tries", "tries=()"),
-    "later_proof_counts": Plant(evidence._proofs, "0 < since <= (epoch or since)", "0 < since"),
+    "later_proof_counts": Plant(evidence._by_then, "0 < since <= (epoch or since)", "0 < since"),
     "quote_dated_late": Plant(
         Attempt._arrive,
-        "self._epoch)",
-        "self._gate.open_epoch)",
+        "self._epoch,",
+        "self._gate.open_epoch,",
         Plant(evidence._proofs, " or call.id in parents", ""),
     ),
     "shared_turns_trained_twice": Plant(samples._sample, "split is None,", "True,"),

@@ -218,6 +218,7 @@ class Roll:
         await asyncio.sleep(self._moment_s())
         thaw = self._fleet.freeze(rollouts if world.tends("freezes", 0.6) else [])
         taken = self._fleet.snapshot()
+        self._fleet.drop_connections(rollouts)
         late = world.tends("late_snapshots", 0.15)
         await asyncio.sleep(
             min(1.5 * timing.HOLD_LAPSE, 2 * world.shape.duration_s) if late else self._moment_s()

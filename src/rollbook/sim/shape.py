@@ -115,6 +115,8 @@ class Shape:
         )
         shape = shape._with_changing_hosts(Random(duration_s))._with_upkeep(Random(duration_s + 1))
         shape = shape._with_rolls(Random(duration_s + 5))
+        if Random(duration_s + 6).random() < 0.45:
+            shape = replace(shape, habits=(*shape.habits, "drops"))
         several = shape.shards > 1 and Random(duration_s + 0.5).random() < 0.3
         return replace(shape, keepers=3) if several else shape
 

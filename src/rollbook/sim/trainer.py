@@ -139,6 +139,7 @@ class Trainer:
         world, shape = self._world, self._world.shape
         await asyncio.sleep(min(world.about(shape.generate_s / 2), 10) if self._busy else 0)
         taken = self._fleet.snapshot()
+        self._fleet.drop_connections()
         failed = [prompt.rollout for prompt in taken if world.tends("without", 0.15)]
         failed += [word.rollout for word in world.history.words[-1:] if world.tends("without", 0.2)]
         self._snapshots[prepared.epoch] = [each for each in taken if each.rollout not in failed]

@@ -334,6 +334,8 @@ class Book(Lookup):
                 branch.note_attempt(fact.attempt, call.id)
                 if branch.index:
                     branch.index.claimed(call)
+            case facts.Queued() | facts.Orphaned() | facts.Adopted():
+                branch.note_adoption(fact)
             case facts.Acked():
                 branch.calls[fact.call].acked_in = fact.epoch
             case facts.Withdrawn():

@@ -14,7 +14,18 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from rollbook.core import facts, limits
-from rollbook.core.call import CUT_OFF, DELIVERED, OWED, RESTORED, UNCONFIRMED, Call, Stamp, State, Stored
+from rollbook.core.call import (
+    CUT_OFF,
+    DELIVERED,
+    OWED,
+    RESTORED,
+    UNCONFIRMED,
+    Adoption,
+    Call,
+    Stamp,
+    State,
+    Stored,
+)
 from rollbook.core.epochs import counts_as_of, flag_as_of
 from rollbook.core.request import CallRequest
 from rollbook.core.shard.call_index import SCANNED_CALLS, CallIndex
@@ -71,6 +82,22 @@ class Branch:
             over = (each for each in self.other_attempts if each != attempt and not self.claimed_by(each))
             if oldest := next(over, None):
                 del self.other_attempts[oldest]
+
+    def note_adoption(self, fact: facts.Queued | facts.Orphaned | facts.Adopted) -> None:
+        def change(id: str, **parts: object) -> None:
+            self.calls[id].adoption = replace(self.calls[id].adoption or Adoption(), **parts)
+
+        match fact:
+            case facts.Queued():
+                change(fact.call, queued=True)
+            case facts.Orphaned():
+                change(fact.call, orphaned=fact.on, given_up=not fact.on)
+            case facts.Adopted():
+                if (own := self.calls[fact.call].adoption) and own.source:
+                    change(own.source, adopter=None)
+                change(fact.call, source=fact.source)
+                if fact.source:
+                    change(fact.source, orphaned=False, adopter=fact.call)
 
     def claimed_by(self, attempt: str) -> Call | None:
         """The call that `attempt` has the claim on, unless it has lost it."""

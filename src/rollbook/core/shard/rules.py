@@ -27,7 +27,7 @@ from rollbook.core.call import (
 from rollbook.core.cluster.run import Run
 from rollbook.core.commands import ABANDONED, DISCARDED_HISTORY, Answer, Done, Refused
 from rollbook.core.lineage import Fingerprint, Link, best_matches
-from rollbook.core.shard import evidence, pieces, queries, rolling, tracing, transfer, upkeep
+from rollbook.core.shard import adoption, evidence, pieces, queries, rolling, tracing, transfer, upkeep
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.divergence import explain, explainable
 from rollbook.core.shard.entry import Entry
@@ -117,7 +117,7 @@ class Decision(Entry):
         if isinstance(parent, Refused):
             return parent
 
-        replaces = None
+        replaces, evicted = None, False
         index, equal = branch.indexed(), branch.equal_to(request)
         roll = self.book.summary.roll
         arrived_in = rolling.epoch_of_arrival(self.book, roll, request.rollout) if roll else command.epoch
@@ -132,6 +132,7 @@ class Decision(Entry):
             if action is Action.OVERTAKEN:
                 return _OVERTAKEN
             if action is not Action.NEW:
+                evicted = bool(earlier.claim) and adoption.was_interrupted(self.book, earlier, command)
                 self._evict(earlier, "retried", ABANDONED if request.key else commands.DISPLACED)
             if action is Action.REPLACE:
                 replaces = earlier.id
@@ -170,6 +171,10 @@ class Decision(Entry):
         )
         branch = self.book.branch(request.rollout)  # A new rollout has only now got one.
         evidence.note_new_call(self, branch, branch.calls[attempt], equal)
+        if command.in_pause:
+            self.add(facts.Queued(request.rollout, attempt))
+        if equal and (orphan := adoption.choose(equal, parent, replaces, evicted=evicted)):
+            self.add(facts.Adopted(request.rollout, attempt, orphan.id))
         return self._next_step(request.rollout, attempt)
 
     def _parent(self, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
@@ -211,9 +216,9 @@ class Decision(Entry):
             return self._unclaimed(rollout, attempt)
         if call.stored:
             return commands.Replay(call.stored)
-        if call.parent.link == "unresolved":
-            return commands.Generate(None, unresolved=call.parent)
-        return commands.Generate(self._basis(call))
+        unresolved = call.parent if call.parent.link == "unresolved" else None
+        adopts = adoption.source(self.book, call) if call.adoption else None
+        return commands.Generate(self._basis(call), unresolved, adopts)
 
     def _basis(self, call: Call) -> bytes | None:
         return self.book.branch(call.rollout).calls[call.parent.id].basis if call.parent.id else None
@@ -235,6 +240,8 @@ class Decision(Entry):
             return _LOST if lost else self._unclaimed(command.rollout, command.attempt)
         if (told := command.built_on) and (call.id, told.basis) != (command.attempt, self._basis(call)):
             return _LOST  # The arrival was lost, and a late copy of it has been judged otherwise.
+        if told and (told.adopts or call.adoption) and not adoption.confirm(self, call, told.adopts):
+            return _LOST
         if (draft := command.draft) and not call.stored:
             (_, size, crc), version = self.attach(draft.row), draft.weight_version
             self.add(facts.Recorded(call.rollout, call.id, draft.mark, draft.basis, size, crc, version))
@@ -257,9 +264,11 @@ class Decision(Entry):
                 self._end_claim(call, command.event, command.cause)
             else:  # `rollbook recover` lost the permission.
                 self._end_claim(call, UNSENT, "ledger_lost")
+            if command.orphaned:
+                adoption.leave_orphan(self, call, command.orphaned)
         elif not self._knows(command.rollout, command.attempt):
             self.add(facts.Withdrawn(command.rollout, command.attempt))
-        return Done()
+        return adoption.verdict(self.book, command) if command.orphaned else Done()
 
     def _declare(self, command: commands.Declare) -> Answer:
         book, rollout = self.book, command.rollout
@@ -287,6 +296,8 @@ class Decision(Entry):
             cause = command.ending or "abandoned_by_trainer"
             for call in branch.calls.values():
                 self._evict(call, cause)
+                if (call.claim or call.adoption) and adoption.give_up(self, call):
+                    self.evicted.append((call.worker, call.id, commands.UNWANTED))
                 if call.state is OWED and command.ending:
                     self._move(call, DENIED, cause)
                 # An abandon says what has happened, like an ack. An ending in a pause is undone by a restore.

@@ -57,5 +57,6 @@ def _seen(call: Call, rollout_is_held: bool) -> Seen:
         sending=call.sending is not None,
         trail=call.trail,
         unconfirmed=call.unconfirmed,
+        adoption=call.adoption,
         withheld=rollout_is_held and bool(call.claim and call.stored and not call.sending),
     )

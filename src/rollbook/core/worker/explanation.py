@@ -21,6 +21,7 @@ from rollbook.core.call import (
     UNKNOWN,
     UNSENT,
     WORKER_LOST,
+    Adoption,
     Sighting,
 )
 from rollbook.core.cluster.run import Checkpoint
@@ -127,9 +128,17 @@ def sightings(call: Seen) -> list[Told]:
     """An ordinary delivery leaves no trail, and is told from the call itself."""
     epoch = f" for epoch {call.arrived_in}" if call.arrived_in else ", in the cluster that it was loaded from"
     told = [Told(call.worker, "arrived", f"Took the request in{epoch}.")]
+    adoption = call.adoption or Adoption()
+    if adoption.source:
+        text = f"Took over the generation of {adoption.source}, which a checkpoint had interrupted."
+        told.append(Told(call.worker, "adopted", text))
     if call.arrived_in and call.state is not OPEN and not (call.trail and call.trail[0].event):
         told.append(_told(Sighting(TAKEN, "taken", call.worker, 0, None if call.trail else call.stamp)))
-    return told + [_told(sighting) for sighting in call.trail]
+    told += map(_told, call.trail)
+    if adoption.adopter or adoption.orphaned:
+        came = f"It went to {adoption.adopter}" if adoption.adopter else "None has come"
+        told.append(Told(call.worker, "orphaned", f"Kept its generation for an equal request. {came}."))
+    return told
 
 
 def _told(sighting: Sighting) -> Told:

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import cached_property, partial
 
@@ -14,11 +14,13 @@ from rollbook.core.lineage import Link
 from rollbook.core.request import CallRequest
 from rollbook.core.worker.gate import Gate, Phase
 from rollbook.protocol import timing
-from rollbook.protocol.ports import Caller, Presence
+from rollbook.protocol.ports import Adopter, Caller, Presence
 from rollbook.protocol.waiting import Signal, fail, now, resolve
+from rollbook.protocol.workers.adoption import Adoption
 from rollbook.protocol.workers.flow_control import Ticket
 from rollbook.protocol.workers.hold import Hold
 from rollbook.protocol.workers.ledger import Fenced, Ledger, TimelineEnded
+from rollbook.protocol.workers.orphans import Orphans
 from rollbook.protocol.workers.tries import Tries
 
 logger = logging.getLogger(__name__)
@@ -35,6 +37,14 @@ class ClientLeft(ApiError):
 class Attempt:
     _hurried = False
     """A rolling checkpoint's commit waits for its send."""
+    arrived = 0.0
+    _adoption: Adoption | None = None
+    _generating = _was_held = False
+    _draft: commands.Draft | None = None
+    """From the end of its generation until its first byte is sent."""
+    _orphaned: commands.Interruption | None = None
+    _unfinished: asyncio.Future[commands.Draft | None] | None = None
+    """The orphan that its task goes on generating for, while another task settles the call."""
 
     def __init__(
         self,
@@ -46,6 +56,8 @@ class Attempt:
         tries: Tries,
         timeline: int,
         progressed: Signal,
+        orphans: Orphans,
+        leave: Callable[["Attempt", Event | None], None],
     ) -> None:
         self.id = id
         self.timeline = timeline
@@ -60,6 +72,8 @@ class Attempt:
         self._epoch = gate.open_epoch
         """As it enters the gate. The gate may close before its task first runs."""
         self._progressed = progressed
+        self._orphans = orphans
+        self._leave = leave
         self._ledger = ledger
         self._tries = tries
         self._shard = ledger.shard_of(request.rollout)
@@ -78,16 +92,36 @@ class Attempt:
             return
         self._error = error
         fail(self.answered, error)
-        if self._interruptible:
+        if (self._draft or self._generating or self._adoption) and isinstance(self._caller, Adopter):
+            self._orphaned = self._orphans.interruption(error, self.arrived, held=self._was_held)
+        if self._orphaned:
+            assert isinstance(self._caller, Adopter)
+            self._orphans.keep(self.id, self._generation(), self._caller)
+        elif self._adoption:
+            self._adoption.draft.cancel()
+        if self._unfinished:
+            self._orphans.crew.spawn(self._settle())
+        elif self._interruptible:
             self._interruptible.cancel()
+
+    def _generation(self) -> asyncio.Future[commands.Draft | None]:
+        """For an orphan. Cancelling it stops the engine."""
+        if self._adoption and not self._draft:
+            return self._adoption.draft
+        draft: asyncio.Future[commands.Draft | None] = asyncio.get_running_loop().create_future()
+        if self._draft:
+            draft.set_result(self._draft)
+        elif task := self._interruptible:
+            self._unfinished = draft
+            draft.add_done_callback(lambda _: task.cancel())
+        return draft
 
     def wake(self, *, hurry: bool) -> None:
         self._hurried |= hurry
         self._hold.wake()
 
-    async def run(self, arrived: float) -> Event | None:
-        """Returns the outcome, or None if the request never became a call."""
-        self._interruptible = asyncio.current_task()
+    async def run(self, arrived: float) -> None:
+        self.arrived, self._interruptible = arrived, asyncio.current_task()
         try:
             if not self._error:
                 await self._write_reply(arrived)
@@ -98,6 +132,12 @@ class Attempt:
             self._interruptible = None
             self.stop(error)
         self._interruptible = None
+        if not self._unfinished:
+            await self._settle()
+        elif not self._unfinished.done():
+            self._unfinished.set_result(self._draft)
+
+    async def _settle(self) -> None:
         self._give_back_ticket()
         outcome = await self._outcome() if self._written else UNSENT
         cause = self._error.code if self._error else _CAUSES[outcome]
@@ -108,14 +148,19 @@ class Attempt:
         if outcome is TAKEN:
             self._gate.taken(self.id)
             self._progressed.fire()
-        settle = commands.Settle(self._request.rollout, self.id, outcome, cause)
+        settle = commands.Settle(self._request.rollout, self.id, outcome, cause, self._orphaned)
         with suppress(Fenced, TimelineEnded):  # The shard settles it then, without us.
-            await self._ledger.insist(self._shard, settle, self.timeline)
-        return None if isinstance(self._error, TurnedAway) else outcome
+            answer = await self._ledger.insist(self._shard, settle, self.timeline)
+            if self._orphaned:
+                self._orphans.settled(settle, answer, self.timeline)
+        self._leave(self, None if isinstance(self._error, TurnedAway) else outcome)
 
     async def _write_reply(self, arrived: float) -> None:
         step = await self._admission(arrived)
         draft, ready_at = await self._reply(step), now()
+        self._draft = draft
+        if self._unfinished:
+            return
         await self._check_presence()
         if draft:
             await self._turn(len(draft.row))
@@ -131,13 +176,14 @@ class Attempt:
         # Nothing may come between a fresh permission and the write.
         if not self._caller.write(self._lease_s):
             raise ClientLeft
-        self._written = True
+        self._written, self._draft = True, None
 
     @cached_property
     def _hold(self) -> Hold:
         return Hold(self._ledger, self.timeline, self._request.rollout, self.id)
 
     async def _sit_out_hold(self, ready_at: float) -> None:
+        self._was_held = True
         with self._hold.keeping(self._gate, ready_at, self.stop):
             while True:
                 await self._hold.lifted()
@@ -153,6 +199,8 @@ class Attempt:
                 step = await self._arrive()
             if isinstance(step, commands.Generate):
                 self.unresolved, self._told = step.unresolved, commands.Generate(step.basis)
+                if step.adopts:
+                    await self._claim(step.adopts)
                 await self._reserve(first=not step.basis)
             if self._gate.phase(self.id) is Phase.QUEUED:
                 await self._wait_at_gate(arrived)
@@ -165,7 +213,9 @@ class Attempt:
     async def _arrive(self) -> commands.Answer:
         if self._caller.presence() is Presence.GONE:
             raise ClientLeft  # It waited in a stalled worker's socket, and must not displace its own retry.
-        arrive = commands.Arrive(self.id, self._request, self._epoch)
+        arrive = commands.Arrive(
+            self.id, self._request, self._epoch, self._orphans.after_pause, self._gate.closed
+        )
         while isinstance(step := await self._ask(arrive), commands.Wait):
             await asyncio.sleep(0.02)
         return step
@@ -191,6 +241,29 @@ class Attempt:
             self._delayed_s = now() - began
             self._gate.enter(self.id)
 
+    async def _claim(self, orphan: commands.Orphan) -> None:
+        """In a pause too, or the orphan could expire. It steps out of the gate's way, as `_reserve` does."""
+        self._adoption = self._orphans.adopt(orphan, self.id, keyed=bool(self._request.key))
+        self._gate.start(self.id)
+        self._progressed.fire()
+        if not await self._adoption.granted():
+            self._adoption = None
+        self._gate.enter(self.id)
+
+    async def _adopt(self, adoption: Adoption, step: commands.Generate) -> commands.Draft | None:
+        """Returns None, once the gate has admitted it again, if that generation is lost."""
+        assert isinstance(self._caller, Adopter)
+        self._caller.adopting(self.id)
+        if draft := await asyncio.shield(adoption.draft):
+            self._told = commands.Generate(step.basis, adopts=step.adopts)
+            return await self._caller.adopt(self.id, draft)
+        self._adoption = None
+        self._gate.enter(self.id)
+        await self._wait_at_gate(now())
+        self._gate.start(self.id)
+        self._progressed.fire()
+        return None
+
     async def _turn(self, size: int) -> None:
         assert self._ticket
         if self._ticket.board(size):
@@ -215,6 +288,9 @@ class Attempt:
                 self._caller.recall(step.row)
                 return None
             assert isinstance(step, commands.Generate)
+            if self._adoption and (adopted := await self._adopt(self._adoption, step)):
+                return adopted
+            self._generating = True
             return await self._caller.generate(self.id, step.basis)
         except ApiError:
             raise
@@ -222,6 +298,8 @@ class Attempt:
             # Odd input from a client or an engine must fail this call alone.
             logger.exception("Call %s failed.", self.id)
             raise ApiError(500, "internal_error", "The call failed. The worker's log says why.") from error
+        finally:
+            self._generating = False
 
     async def _check_presence(self) -> None:
         """Sending to a client that has vanished would leave the call in doubt, so find out first."""

@@ -113,14 +113,14 @@ class Ledger:
             if failed and isinstance(command, Record) and not self.windows[shard].covers(size):
                 await self.offer(shard, command.attempt, size, began + patience - now())
 
-    async def insist(self, shard: int, command: Command, timeline: int) -> None:
+    async def insist(self, shard: int, command: Command, timeline: int) -> Answer:
         """Like `ask`, for as long as it takes."""
         try:
-            await self.ask(shard, command, timeline)
+            return await self.ask(shard, command, timeline)
         except LedgerUnavailable:
             self.windows[shard].overdue += 1
             try:
-                await self.ask(shard, command, timeline, math.inf)
+                return await self.ask(shard, command, timeline, math.inf)
             finally:
                 self.windows[shard].overdue -= 1
 

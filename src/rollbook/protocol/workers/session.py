@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections import Counter, deque
 
-from rollbook.core.call import TAKEN, Incarnation
+from rollbook.core.call import TAKEN, Event, Incarnation
 from rollbook.core.cluster import run as barrier
 from rollbook.core.cluster.placement import rollout_digest
 from rollbook.core.cluster.space import require_space
@@ -20,6 +20,7 @@ from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.waiting import Signal, now
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.ledger import CutOff, Fenced, Ledger, TimelineEnded
+from rollbook.protocol.workers.orphans import Orphans
 from rollbook.protocol.workers.scheduler import Scheduler
 from rollbook.protocol.workers.tries import Tries
 
@@ -39,6 +40,7 @@ class Session:
         self.timeline = process.view.run.timeline
         self._tries = Tries()
         self.attempts: dict[str, Attempt] = {}
+        self.orphans = Orphans(process, self.gate, self.ledger)
         self.settled = Signal()
         self.unresolved: Counter[tuple[str, str]] = Counter()
         """Ended calls whose link was unresolved, by its reason and detail."""
@@ -77,6 +79,7 @@ class Session:
             self.gate.reopens_by = now() + run.pause.limit_s
             self._start_timer(run.epoch, run.pause.limit_s)
         self.gate.rolling = run.rolling is not None
+        self.orphans.observe()
         if run.rolling and not self.fenced and self._roll < run.epoch:
             self._roll = run.epoch
             self._start_timer(run.epoch, run.rolling.limit_s)
@@ -89,6 +92,7 @@ class Session:
     def stop_all(self, error: ApiError) -> None:
         for attempt in self.attempts.values():
             attempt.stop(error)
+        self.orphans.drop_all()
 
     def start(self, request: CallRequest, caller: Caller, arrived: float) -> Attempt:
         if request.timeline is not None and request.timeline != self.timeline:
@@ -103,18 +107,27 @@ class Session:
         # The random part keeps ids apart across clusters. With the digest, an id alone finds its call.
         id = f"{request.id_prefix}{self._process.random.getrandbits(64):016x}-{unique}"
         attempt = self.attempts[id] = Attempt(
-            id, request, caller, self.gate, self.ledger, self._tries, self.timeline, self.settled
+            id,
+            request,
+            caller,
+            self.gate,
+            self.ledger,
+            self._tries,
+            self.timeline,
+            self.settled,
+            self.orphans,
+            self._leave,
         )
         self.gate.enter(id)
         self._last_rollouts.append(request.rollout)
-        self._process.crew.spawn(self._carry(attempt, arrived))
+        self._process.crew.spawn(attempt.run(arrived))
         return attempt
 
-    async def _carry(self, attempt: Attempt, arrived: float) -> None:
-        outcome = await attempt.run(arrived)
+    def _leave(self, attempt: Attempt, outcome: Event | None) -> None:
+        """There is no outcome if the request never became a call."""
         self.gate.leave(attempt.id, outcome)
         if outcome:
-            self._pulse.ended(ended := now(), ended - arrived, delivered=outcome is TAKEN)
+            self._pulse.ended(ended := now(), ended - attempt.arrived, delivered=outcome is TAKEN)
         if link := attempt.unresolved:
             self.unresolved[why := (link.reason or "", link.detail or "")] += 1
             self._last_unresolved[why] = attempt.id
@@ -148,6 +161,7 @@ class Session:
         self._wake(self.gate.reopen(epoch, why))
         if reopened := self.gate.epoch > before:
             self._opened_at = now()
+            self.orphans.observe()
         return reopened
 
     def _wake(self, attempts: list[str]) -> None:

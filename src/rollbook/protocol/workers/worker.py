@@ -6,12 +6,22 @@ import math
 from collections.abc import Awaitable, Callable
 
 from rollbook.core.cluster import run as barrier
-from rollbook.core.commands import Answer, CallPage, ListReplies, ReadAncestry, Replies
+from rollbook.core.commands import (
+    ABANDONED,
+    DISPLACED,
+    UNWANTED,
+    Answer,
+    CallPage,
+    ListReplies,
+    ReadAncestry,
+    Replies,
+)
 from rollbook.core.errors import ApiError
 from rollbook.core.request import CallRequest
 from rollbook.protocol import timing
 from rollbook.protocol.enrolment import enrol
 from rollbook.protocol.messages import (
+    Adopt,
     Alive,
     Declined,
     Errand,
@@ -179,7 +189,9 @@ class Worker:
         self.draining = True
         logger.info("Draining %d calls.", len(self.session.attempts) if self.session else 0)
         deadline, pause = now() + seconds, None
-        while (session := self.session) and (session.attempts or self.process.view.run.pause):
+        while (session := self.session) and (
+            session.attempts or session.orphans or self.process.view.run.pause
+        ):
             if now() >= deadline:
                 pause = pause or self.process.view.run.epoch
                 if not self.process.view.run.pause_in(pause) or now() >= deadline + timing.DRAIN_IN_PAUSE:
@@ -216,7 +228,7 @@ class Worker:
     async def handle(self, request: WorkerRequest) -> Reply:
         if isinstance(request, Sighted):
             return self.lookout.hear(request) if self.lookout else Declined()
-        if not isinstance(request, Ping | Evict | Wake | Look):
+        if not isinstance(request, Ping | Evict | Wake | Look | Adopt):
             self.process.view.learn(request.run)
         session = self.session
         if not session:
@@ -228,8 +240,14 @@ class Worker:
             for woken in filter(None, map(session.attempts.get, request.attempts)):
                 woken.wake(hurry=request.hurry)
             return Alive(number)
+        if isinstance(request, Adopt):
+            if attempt := session.attempts.get(request.call):  # The shard's `Evict` may be late, or lost.
+                attempt.stop((ABANDONED if request.keyed else DISPLACED).error())
+            return await session.orphans.hand_over(request)
         if isinstance(request, Ping | Evict):
-            if isinstance(request, Evict) and (attempt := session.attempts.get(request.attempt)):
+            if isinstance(request, Evict) and request.answer == UNWANTED:
+                session.orphans.drop(request.attempt)
+            elif isinstance(request, Evict) and (attempt := session.attempts.get(request.attempt)):
                 attempt.stop(request.answer.error())
             return Alive(number, self.process.reach.hopeless)
         if isinstance(request, Observe):

@@ -1,6 +1,6 @@
 """Every check of a finished history."""
 
-from rollbook.sim.oracle import calls, checkpoints, deletions, rolls, samples
+from rollbook.sim.oracle import adoption, calls, checkpoints, deletions, rolls, samples
 from rollbook.sim.oracle.evidence import Evidence, Violation
 from rollbook.sim.world import World
 
@@ -24,6 +24,7 @@ def judge(world: World) -> None:
         calls.check_restores(evidence)
         calls.check_evictions(evidence)
         calls.check_final(evidence)
+        adoption.check_adoptions(evidence)
         deletions.check_omissions(evidence)
         deletions.check_late_calls(evidence)
         deletions.check_endings(evidence)

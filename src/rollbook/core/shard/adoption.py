@@ -1,0 +1,85 @@
+"""Which new call gets the generation of which abandoned one.
+
+A sandbox's snapshot may drop its connections. The abandoned call's worker then keeps the generation, as an
+*orphan*, and the shard names it to one equal request. The tokens go from worker to worker. The shard has no
+clock, so it may name an orphan that has expired, and the new call then generates afresh.
+"""
+
+from collections.abc import Sequence
+
+from rollbook.core import commands, facts
+from rollbook.core.call import DROPPED, OPEN, Call
+from rollbook.core.commands import Answer, Interruption, Orphan
+from rollbook.core.lineage import Link
+from rollbook.core.shard.book import Book
+from rollbook.core.shard.entry import Entry
+
+LEFT = ("client_left", "client_silent")
+"""Apart from a retry, the only causes that leave an orphan."""
+
+
+def was_held(book: Book, call: Call) -> bool:
+    """A rolling checkpoint holds its rollout, or has cut it since the call arrived."""
+    roll = book.summary.roll
+    return bool(roll and call.arrived_in <= roll.epoch and call.rollout in roll.cuts) or book.is_held(
+        call.rollout
+    )
+
+
+def was_interrupted(book: Book, call: Call, retry: commands.Arrive) -> bool:
+    """Whether a snapshot may be why this open call is retried, though its worker has yet to notice."""
+    met_pause = call.arrived_in < retry.epoch or bool(call.adoption and call.adoption.queued)
+    return (retry.after_pause and met_pause) or was_held(book, call)
+
+
+def leave_orphan(entry: Entry, call: Call, interruption: Interruption) -> None:
+    """Only in the entry that abandons the call, so that a late copy cannot undo the trainer's word."""
+    left = call.state is DROPPED and call.cause in LEFT and not (call.adoption and call.adoption.given_up)
+    if left and (interruption != "roll" or was_held(entry.book, call)):
+        entry.add(facts.Orphaned(call.rollout, call.id))
+
+
+def give_up(entry: Entry, call: Call) -> bool:
+    """For the trainer's abandon or ending. Returns whether the call had left an orphan.
+
+    One that has permission to send is beyond that word, but its client may yet leave with nothing sent.
+    """
+    orphaned = bool(call.adoption and call.adoption.orphaned)
+    if orphaned or (call.state is OPEN and call.sending):
+        entry.add(facts.Orphaned(call.rollout, call.id, on=False))
+    return orphaned
+
+
+def verdict(book: Book, outcome: commands.Settle) -> Answer:
+    """For the worker that has the abandoned call's generation."""
+    call = book.branch(outcome.rollout).calls.get(outcome.attempt)
+    if call and call.adoption and (call.adoption.orphaned or call.adoption.adopter):
+        return commands.Keep(book.is_held(call.rollout))
+    return commands.Done()
+
+
+def choose(equal: Sequence[Call], parent: Link, replaced: str | None, *, evicted: bool) -> Call | None:
+    """For a new call: the orphan of the one that it replaced, or else the latest.
+
+    `evicted` says that the replaced call was still open, and that a snapshot may have dropped its connection.
+    """
+    orphans = [
+        call
+        for call in reversed(equal)
+        if ((call.adoption and call.adoption.orphaned) or (evicted and call.id == replaced))
+        and (call.parent.link, call.parent.id) == (parent.link, parent.id)
+    ]
+    return max(orphans, key=lambda call: call.id == replaced, default=None)
+
+
+def source(book: Book, call: Call) -> Orphan | None:
+    id = call.adoption and call.adoption.source
+    return Orphan(id, book.branch(call.rollout).calls[id].worker) if id else None
+
+
+def confirm(entry: Entry, call: Call, adopted: Orphan | None) -> bool:
+    """The call's row has come, with the tokens of `adopted`. Returns whether it had the right to those."""
+    given = source(entry.book, call)
+    if given and not adopted:
+        entry.add(facts.Adopted(call.rollout, call.id, None))
+    return adopted in (None, given)

@@ -1,0 +1,53 @@
+"""A new call's wait for an abandoned call's generation, which any worker may have."""
+
+import asyncio
+
+from rollbook.core import commands
+from rollbook.core.commands import Draft, Orphan
+from rollbook.protocol import timing
+from rollbook.protocol.messages import Adopt, Evict, Generated, Unfinished
+from rollbook.protocol.process import Process
+from rollbook.protocol.waiting import ask, now, resolve
+
+_TRANSFER_S = 0.2
+"""What an answer is allowed before its size is known."""
+
+
+class Adoption:
+    def __init__(self, process: Process, orphan: Orphan, call: str, *, keyed: bool) -> None:
+        self._process, self._orphan = process, orphan
+        self._answered: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._granted = False
+        self.draft = process.crew.spawn(self._collect(call, keyed=keyed))
+        """As the abandoned call would have recorded it, or None if it is lost. Cancelling this stops it."""
+        self.draft.add_done_callback(self._end)
+
+    async def granted(self) -> bool:
+        """Whether that worker still had the generation."""
+        await self._answered
+        return self._granted
+
+    async def _collect(self, call: str, *, keyed: bool) -> Draft | None:
+        process, source, worker = self._process, self._orphan.call, self._orphan.worker
+        heard, transfer_s = now(), _TRANSFER_S
+        while worker in process.view.run.roster and now() - heard < timing.ADOPTION_SILENCE:
+            wait_s = timing.ADOPTION_POLL if self._granted else 0
+            asked = Adopt(source, call, keyed, wait_s, transfer_s)
+            reply = await process.routes.ask(worker, asked, timing.PEER + wait_s + transfer_s)
+            if reply is None:
+                await asyncio.sleep(timing.HEARTBEAT)
+                continue
+            if not isinstance(reply, Generated | Unfinished):
+                break
+            heard, self._granted = now(), True
+            resolve(self._answered)
+            if isinstance(reply, Generated):
+                return reply.draft
+            transfer_s = max(transfer_s, reply.transfer_s)
+        return None
+
+    def _end(self, _: object) -> None:
+        """Telling that worker only saves time, since an orphan that nobody asks for expires."""
+        resolve(self._answered)
+        process, source, worker = self._process, self._orphan.call, self._orphan.worker
+        process.crew.spawn(ask(process.network, worker, Evict(source, commands.UNWANTED), timing.PEER))

@@ -1,0 +1,105 @@
+"""Which abandoned call's generation a shard names to a new one."""
+
+import pytest
+
+from rollbook.core import commands
+from rollbook.core.call import CUT, TAKEN, UNSENT, Stamp
+from rollbook.core.lineage import Fingerprint, Mark
+from rollbook.core.request import CallRequest
+from tests.core.story import Story
+
+QUOTE = Mark(b"chain", b"", b"")
+
+
+class Shard(Story):
+    def arrive(self, id, *, retry=0, key=None, quote=None, request=b"equal", epoch=1, **when):
+        """Returns the call that it adopts from."""
+        asked = CallRequest("r", Fingerprint(request, quote), key, retry)
+        adopts = self.ask(commands.Arrive(id, asked, epoch, **when)).adopts
+        return adopts and adopts.call
+
+    def permit(self, id, told=None):
+        return self.ask(commands.Record("r", id, commands.Draft(QUOTE, b"", b"row"), Stamp(1), told))
+
+    def leave(self, id, interruption="pause", event=UNSENT, cause="client_left"):
+        """Returns whether its worker is to keep the generation."""
+        return isinstance(self.ask(commands.Settle("r", id, event, cause, interruption)), commands.Keep)
+
+    def abandon(self):
+        self.ask(commands.Declare("r", 1, abandon=True))
+
+
+@pytest.fixture
+def shard():
+    return Shard()
+
+
+def test_each_retry_gets_its_own_calls_generation_and_a_repeat_gets_any_other(shard):
+    for id in "abc":
+        shard.arrive(id, key=id.encode())
+    assert all(map(shard.leave, "abc"))
+    shard.shelve()
+    assert shard.arrive("retry", key=b"a") == shard.arrive("retry", key=b"a") == "a"
+    assert [shard.arrive(id) for id in "xyz"] == ["c", "b", None]
+
+
+@pytest.mark.parametrize(
+    ("first", "after_pause", "adopts"),
+    [
+        ({"epoch": 1}, True, "a"),
+        ({"epoch": 2, "in_pause": True}, True, "a"),
+        ({"epoch": 2}, True, None),
+        ({"epoch": 1}, False, None),
+    ],
+)
+def test_a_retry_takes_an_open_calls_generation_only_soon_after_a_pause_met_it(
+    shard, first, after_pause, adopts
+):
+    shard.arrive("a", **first)
+    assert shard.arrive("b", retry=1, epoch=2, after_pause=after_pause) == adopts
+    assert shard.leave("a", cause="call_replaced") == bool(adopts)
+
+
+def test_a_roll_that_never_held_the_rollout_leaves_no_orphan(shard):
+    shard.arrive("a")
+    assert not shard.leave("a", "roll")
+    assert shard.arrive("b", retry=1) is None
+
+
+def test_a_request_that_has_since_found_its_parent_generates_afresh(shard):
+    shard.arrive("a", quote=QUOTE)
+    assert shard.leave("a")
+    shard.arrive("parent", request=b"first")
+    shard.permit("parent")
+    shard.leave("parent", None, TAKEN, "taken")
+    assert shard.arrive("b", quote=QUOTE) is None
+
+
+@pytest.mark.parametrize("permitted", [False, True])
+def test_an_abandon_covers_a_call_whose_client_leaves_after_it(shard, permitted):
+    shard.arrive("a")
+    if permitted:
+        shard.permit("a")
+    shard.abandon()
+    assert not shard.leave("a")
+    assert shard.arrive("b", retry=1) is None
+
+
+def test_a_late_copy_of_the_outcome_does_not_undo_an_abandon(shard):
+    shard.arrive("a")
+    assert shard.leave("a")
+    shard.abandon()
+    assert not shard.leave("a")
+    assert shard.arrive("b") is None
+
+
+def test_a_reply_that_was_partly_sent_is_no_orphan(shard):
+    shard.arrive("a")
+    shard.permit("a")
+    assert not shard.leave("a", event=CUT)
+
+
+def test_a_row_is_refused_if_its_call_was_never_given_those_tokens(shard):
+    shard.arrive("b")
+    told = commands.Generate(None, adopts=commands.Orphan("a", "h0/w0"))
+    assert shard.permit("b", told).code == "ledger_lost"

@@ -1,0 +1,153 @@
+"""Adoption's times and its faults. Each script must fail in the way named once its bug is planted."""
+
+import asyncio
+
+import pytest
+
+from rollbook.protocol import timing
+from rollbook.protocol.workers.adoption import Adoption
+from rollbook.protocol.workers.attempt import Attempt
+from rollbook.protocol.workers.orphans import Orphans
+from rollbook.sim.history import NEVER
+from rollbook.sim.plants import Plant
+from tests.sim.stage import perform
+
+SCRIPTS = []
+
+
+def script(undone, symptom, **shape):
+    def register(function):
+        SCRIPTS.append(pytest.param(function, undone, symptom, shape, id=function.__name__))
+        return function
+
+    return register
+
+
+class Client:
+    """One call's tries, which go to the workers in turn."""
+
+    def __init__(self, stage):
+        self.stage, self.prompt, self.tries = stage, stage.fleet.first_prompt(), []
+
+    def send(self, generate_s=None):
+        stage, count = self.stage, len(self.tries)
+        worker = stage.workers[count % len(stage.workers)]
+        sent = stage.fleet.send(self.prompt, 1, worker, marked=bool(count), pinned=False, count=count)
+        sent.generate_s = generate_s
+        self.tries.append(sent)
+        return sent
+
+    async def reaches_model(self, generate_s=None):
+        sent = self.send(generate_s)
+        await self.stage.until(lambda: sent.exchange.admitted_at < NEVER)
+        return sent
+
+    async def snapshot(self, pause_s=1, *, retries=False):
+        name = f"c{len(self.tries)}"
+        prepared = await self.stage.requests.prepare(name, 0, 28, "refuse")
+        self.tries[-1].drop("reset")
+        if retries:
+            await asyncio.sleep(0.5)
+            self.send()
+        await asyncio.sleep(pause_s)
+        assert (await self.stage.requests.commit(name, prepared.epoch)).state == "committed"
+
+    async def generations(self):
+        await (last := self.tries[-1]).over
+        assert last.exchange.read, f"The call failed: {last.exchange.error}"
+        return sum(each.exchange.generated for each in self.tries)
+
+
+@script(Plant(Orphans.hand_over, "orphan.expire_in(timing.ADOPTION + asked.transfer_s)", "pass"), "again")
+async def a_generation_lasts_through_many_snapshots(stage):
+    await (client := Client(stage)).reaches_model(generate_s=120)
+    for _ in range(5):
+        await client.snapshot(retries=True)
+        await asyncio.sleep(20)
+    assert await client.generations() == 1, "It was generated again."
+
+
+@script(Plant(Orphans.keep, "math.inf if self._gate.closed", "now() if self._gate.closed"), "again")
+async def a_retry_comes_nine_seconds_after_a_long_pause(stage):
+    await (client := Client(stage)).reaches_model(generate_s=3)
+    await client.snapshot(pause_s=25)
+    await asyncio.sleep(9)
+    client.send()
+    assert await client.generations() == 1, "It was generated again."
+
+
+@script(Plant(Orphans.observe, "timing.ADOPTION", "60"), "went on")
+async def nobody_comes_for_a_generation(stage):
+    first = await (client := Client(stage)).reaches_model(generate_s=100)
+    await client.snapshot()
+    await asyncio.sleep(10.5)
+    assert first.exchange.discarded_at < NEVER, "It went on."
+    assert stage.world.counts["adoption.unclaimed"] == 1
+    client.send()
+    assert await client.generations() == 2
+
+
+@script(Plant(Orphans.interruption, "arrived <= self._reopened_at", "True"), "went on")
+async def a_call_that_no_pause_met_is_not_kept(stage):
+    await (client := Client(stage)).reaches_model(generate_s=100)
+    await client.snapshot()
+    first = await Client(stage).reaches_model(generate_s=100)
+    first.leave("close")
+    await asyncio.sleep(1)
+    assert first.exchange.orphaned_at == NEVER, "It went on."
+
+
+@script(Plant(Adoption._end, "commands.UNWANTED", "commands.ABANDONED"), "went on")
+async def an_adopter_leaves_long_after_the_pause(stage):
+    first = await (client := Client(stage)).reaches_model(generate_s=100)
+    await client.snapshot(retries=True)
+    await asyncio.sleep(20)
+    client.tries[-1].leave("close")
+    await asyncio.sleep(1)
+    assert first.exchange.discarded_at < NEVER, "It went on."
+
+
+@script(Plant(Attempt._adopt, "self._gate.enter(self.id)", "self._gate._unstarted.add(self.id)"), "while c")
+async def a_generation_fails_in_a_later_pause(stage):
+    first = await (client := Client(stage)).reaches_model(generate_s=100)
+    await client.snapshot(retries=True)
+    await asyncio.sleep(40)
+    prepared = await stage.requests.prepare("c", 0, 28, "refuse")
+    stage.program(first.exchange.worker).session.orphans.drop_all()
+    await asyncio.sleep(20)
+    await stage.requests.commit("c", prepared.epoch)
+    assert await client.generations() == 2
+
+
+@script(Plant(Adoption._collect, "now() - heard < timing.ADOPTION_SILENCE", "True"), "waited")
+async def the_generating_worker_cannot_be_asked(stage):
+    first = await (client := Client(stage)).reaches_model(generate_s=100)
+    await client.snapshot()
+
+    async def never(_):
+        await asyncio.sleep(100)
+
+    stage.program(first.exchange.worker).session.orphans.hand_over = never
+    retry = client.send()
+    await asyncio.sleep(timing.ADOPTION_SILENCE + 5)
+    assert retry.exchange.generated, "It waited."
+
+
+@script(Plant(Adoption._collect, "max(transfer_s, reply.transfer_s)", "transfer_s"), "never ended")
+async def a_large_row_is_given_time(stage):
+    first = await (client := Client(stage)).reaches_model(generate_s=2)
+    await client.snapshot(pause_s=3)
+    draft = stage.program(first.exchange.worker).session.orphans._kept[first.exchange.call].draft.result()
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(timing, "BYTES_PER_SECOND", len(draft.row))
+        client.send()
+        assert await client.generations() == 1
+
+
+@pytest.mark.parametrize(("function", "undone", "symptom", "shape"), SCRIPTS)
+def test_a_script_passes_only_without_its_bug(function, undone, symptom, shape):
+    shape = {"clock_skew": 0} | shape
+    for seed in range(1, 3):
+        assert perform(function, seed, **shape) is None, f"seed {seed}"
+    failure = perform(function, 1, undone, **shape)
+    assert failure and symptom in failure.message
