@@ -291,7 +291,7 @@ HUNTS = {
     "excluded_rollouts_run_on": Hunt("progress", {}, a_rollout_in_without_is_never_idle),
     "cut_redone": rolling("exact", "without"),
     "uncut_rollouts_committed": rolling("rollouts", "hasty_commits"),
-    "hold_never_lapses": Hunt("exception", {"pause_limit_s": 28}, a_snapshot_takes_40_s),
+    "hold_never_lapses": Hunt("exception", {"pause_limit_s": 28, "clock_skew": 0}, a_snapshot_takes_40_s),
     "no_owed_replay": leaning("owed", habits=("restore",), generate_s=0.3),
     "restore_keeps_later_calls": leaning("error", habits=("restore",)),
     "parent_guessed": leaning("parent", habits=("equal_replies", "forks", "unmarked", "reset", "hidden")),
