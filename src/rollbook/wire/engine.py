@@ -172,7 +172,8 @@ def _read(
         cut = dumps(prompt)[1:-1] + b","  # What was cut belonged to some other object.
     if prompt is None or token_ids is None or not cut:
         raise unusable(
-            "it has no token ids. The server must honour `return_token_ids`, as recent vLLM and SGLang do",
+            "it has no token ids. The server must honour `return_token_ids`, as recent vLLM and SGLang do. "
+            "sglang-router drops it, so name the servers behind that",
             "no_token_ids",
         )
     try:
