@@ -5,6 +5,7 @@ import json
 import shutil
 from concurrent.futures import CancelledError
 from contextlib import ExitStack
+from functools import partial
 
 import numpy as np
 import pytest
@@ -22,6 +23,11 @@ def launch(small_cluster, tmp_path):
         yield lambda agent, **options: stack.enter_context(
             Runner(small_cluster.dir, agent, tmp_path, **options)
         )
+
+
+@pytest.fixture(params=[None, 2], ids=["in one pause", "rolling"])
+def either(request, launch):
+    return partial(launch, snapshots_at_once=request.param)
 
 
 def start(runner, name, **options):
@@ -65,9 +71,9 @@ def test_a_result_has_the_reward_and_the_samples_under_the_trainers_version_and_
     assert sample.spans[-1].proof == "acked"
 
 
-def test_a_resumed_job_keeps_what_had_finished_and_goes_on_with_the_rest(launch, book, tmp_path):
+def test_a_resumed_job_keeps_what_had_finished_and_goes_on_with_the_rest(either, book, tmp_path):
     old = Chatter(stuck=["slow", "later"])
-    runner = launch(old)
+    runner = either(old)
     get_stuck(runner, old, "slow")
     done = run(runner, "done")
     runner.save(tmp_path / "1", 1)
@@ -78,7 +84,7 @@ def test_a_resumed_job_keeps_what_had_finished_and_goes_on_with_the_rest(launch,
     runner.close()
 
     new = Chatter()
-    runner = launch(new)
+    runner = either(new)
     runner.restore(tmp_path / "1", 1)
     again, slow, later = (run(runner, name) for name in ("done", "slow", "later"))
 
@@ -103,17 +109,17 @@ class Broken(Chatter):
 
 
 def test_a_task_with_no_snapshot_starts_again_under_a_new_id_and_costs_no_other(
-    launch, book, tmp_path, monkeypatch
+    either, book, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr("rollbook.trainers.runner.SNAPSHOT_LIMIT_S", 0.05)
+    monkeypatch.setattr("rollbook.trainers.cuts.SNAPSHOT_LIMIT_S", 0.05)
     names = "raises", "hangs", "no JSON", "sound"
     old = Broken(stuck=names)
-    runner = launch(old)
+    runner = either(old)
     get_stuck(runner, old, *names)
     runner.save(tmp_path / "1", 1)
     runner.close()
 
-    runner = launch(new := Chatter())
+    runner = either(new := Chatter())
     runner.restore(tmp_path / "1", 1)
     for name in names:
         result, before = run(runner, name), old.episodes[name][0].rollout
@@ -121,7 +127,7 @@ def test_a_task_with_no_snapshot_starts_again_under_a_new_id_and_costs_no_other(
         assert (result.rollout == before) == known(book, before) == (name == "sound")
 
 
-def test_an_agent_that_ends_in_the_pause_is_not_run_again(launch, book, tmp_path):
+def test_an_agent_that_ends_in_the_pause_is_not_run_again(either, book, tmp_path):
     paused, ended = asyncio.Event(), []
 
     async def agent(episode):
@@ -139,17 +145,49 @@ def test_an_agent_that_ends_in_the_pause_is_not_run_again(launch, book, tmp_path
         await paused.wait()
         return Outcome(1, call)
 
-    runner = launch(agent)
+    runner = either(agent)
     start(runner, "a")
     until(lambda: ended, "the reply")
     runner.save(tmp_path / "1", 1)
     runner.close()
 
-    runner = launch(agent)
+    runner = either(agent)
     runner.restore(tmp_path / "1", 1)
     result = run(runner, "a")
     assert calls_of(result) == ended
     assert result.samples[0].state == "finished"
+
+
+def test_a_roll_keeps_a_rollout_that_ends_before_its_turn_and_not_one_that_begins_after_it(launch, tmp_path):
+    class Meanwhile(Chatter):
+        async def snapshot(self, name, state):
+            (self.other,) = self.stuck - {name}
+            self.stuck.remove(self.other)
+            await asyncio.gather(*(asyncio.wrap_future(start(runner, each)) for each in (self.other, "late")))
+            return state
+
+    runner = launch(old := Meanwhile(stuck="ab"), snapshots_at_once=1)
+    get_stuck(runner, old, "a", "b")
+    runner.save(tmp_path / "1", 1)
+    runner.close()
+
+    resumed = launch(new := Chatter())
+    resumed.restore(tmp_path / "1", 1)
+    assert calls_of(run(resumed, old.other)) == old.calls[old.other]
+    assert calls_of(run(resumed, "late")) == new.calls["late"]
+    (held,) = old.stuck
+    assert calls_of(run(resumed, held))[0] == old.calls[held][0]
+
+
+@pytest.mark.parametrize("begin", ["prepare", "open"])
+def test_a_checkpoint_that_a_killed_job_left_open_is_in_nobodys_way(launch, book, tmp_path, begin):
+    runner = launch(Chatter())
+    runner.save(tmp_path / "1", 1)
+    getattr(book(), begin)(saved(tmp_path / "1")["checkpoint"] + "-next")
+    runner.close()
+
+    launch(Chatter()).save(tmp_path / "2", 2)
+    assert book().get_checkpoint(saved(tmp_path / "2")["checkpoint"]).state == "committed"
 
 
 def test_a_checkpoint_gains_the_rollouts_of_its_own_weights_and_no_later_ones(launch, tmp_path):
@@ -178,13 +216,13 @@ def test_a_batch_is_saved_as_soon_as_it_is_complete(launch, tmp_path):
     assert saved(tmp_path / "1")["tasks"]["a"]["outcome"]["reward"] == 1
 
 
-def test_a_task_that_was_not_asked_for_yet_lasts_through_another_crash(launch, tmp_path):
-    runner = launch(first := Chatter(stuck=["slow"]))
+def test_a_task_that_was_not_asked_for_yet_lasts_through_another_crash(either, tmp_path):
+    runner = either(first := Chatter(stuck=["slow"]))
     get_stuck(runner, first, "slow")
     runner.save(tmp_path / "1", 1)
     for step in 1, 2:
         runner.close()
-        runner = launch(Chatter())
+        runner = either(Chatter())
         runner.restore(tmp_path / str(step), step)
         runner.save(tmp_path / str(step + 1), step + 1)
     assert calls_of(run(runner, "slow"))[0] == first.calls["slow"][0]
@@ -237,12 +275,12 @@ def test_a_refused_checkpoint_leaves_the_last_good_one_in_its_place(launch, book
     assert calls_of(run(runner, "slow"))[0] == old.calls["slow"][0]
 
 
-def test_a_job_that_outlives_its_successors_restore_cannot_overwrite_the_checkpoint(launch, tmp_path):
-    old = launch(agent := Chatter(stuck=["slow"]))
+def test_a_job_that_outlives_its_successors_restore_cannot_overwrite_the_checkpoint(either, tmp_path):
+    old = either(agent := Chatter(stuck=["slow"]))
     (slow,) = get_stuck(old, agent, "slow")
     old.save(tmp_path / "1", 1)
     before = saved(tmp_path / "1")
-    launch(Chatter()).restore(tmp_path / "1", 1)
+    either(Chatter()).restore(tmp_path / "1", 1)
 
     with pytest.raises(TimelineEnded):
         old.save(tmp_path / "1", 1)

@@ -16,7 +16,7 @@ from typing import Any, Self, TypeVar
 
 from rollbook.client import AsyncRollbook, RequestRejected, RollbookError, TimelineEnded
 from rollbook.client.threads import private_loop
-from rollbook.trainers import saved
+from rollbook.trainers import cuts, saved
 from rollbook.trainers.episode import Agent, Result
 from rollbook.trainers.saved import Progress, Saved
 from rollbook.trainers.tasks import REQUESTS_AT_ONCE, Job, Task
@@ -25,8 +25,6 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 Location = str | os.PathLike[str]
-SNAPSHOT_LIMIT_S = 20.0
-"""A slower snapshot is given up, so that it cannot take the pause to its limit and lose the others."""
 
 
 class Runner:
@@ -44,10 +42,13 @@ class Runner:
         *,
         tries: int = 3,
         save_every_s: float = 600.0,
+        snapshots_at_once: int | None = None,
         keep_rollouts: bool = False,
     ) -> None:
         if tries < 1 or not save_every_s > 0:
             raise ValueError(f"`tries` and `save_every_s` must be above 0, not {tries} and {save_every_s}.")
+        if snapshots_at_once is not None and snapshots_at_once < 1:
+            raise ValueError(f"`snapshots_at_once` must be above 0, not {snapshots_at_once}.")
         if not callable(agent):
             raise TypeError(f"The agent must be an async function, not {agent!r}.")
         self._book = cluster if isinstance(cluster, AsyncRollbook) else _connect(Path(cluster))
@@ -55,6 +56,8 @@ class Runner:
         prefix = f"job-{saved.digest(os.fsencode(self._directory))[:8]}."
         self._job = Job(self._book, agent, tries, prefix, asyncio.Semaphore(REQUESTS_AT_ONCE))
         self._save_every_s, self._keep_rollouts = save_every_s, keep_rollouts
+        # Unset, all snapshots share one short pause. A roll takes any number, but the trainer waits for it.
+        self._snapshots_at_once = snapshots_at_once
         self._tasks: dict[str, Task] = {}
         self._unfinished = 0
         self._all_finished = asyncio.Event()
@@ -194,13 +197,15 @@ class Runner:
             log.warning("Old checkpoints and rollouts are left until the next save. %s", error)
 
     async def _checkpoint(self) -> Saved:
-        name, timeline = self._job.new_name(), await self._book.timeline()
-        async with self._book.checkpoint(name, on_doubt="keep") as attempt:
-            if attempt.prepared.timeline != timeline:
-                raise TimelineEnded(410, "timeline_ended", "Another job has restored this run.")
-            tasks = dict(self._tasks)
-            cuts = await asyncio.gather(*(task.cut(name, SNAPSHOT_LIMIT_S) for task in tasks.values()))
-        return Saved(1, name, {key: cut for key, cut in zip(tasks, cuts, strict=True) if cut})
+        book, name = self._book, self._job.new_name()
+        # A killed job may have left one open, and this one would be refused until that reached its limit.
+        for left in [each async for each in book.checkpoints(metadata=False)]:
+            ours = left.name.startswith(self._job.prefix) and left.timeline == await book.timeline()
+            if ours and left.state in ("preparing", "prepared", "rolling"):
+                await book.abort(left.name, epoch=left.epoch)
+        if self._snapshots_at_once:
+            return Saved(1, name, await cuts.rolling(book, name, self._tasks, self._snapshots_at_once))
+        return Saved(1, name, await cuts.in_one_pause(book, name, self._tasks))
 
     async def _tidy(self, checkpoint: str) -> None:
         """Drop the checkpoints that no folder names, and the rollouts of failed tries and of killed jobs."""

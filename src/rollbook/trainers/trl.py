@@ -19,7 +19,7 @@ from rollbook.trainers.episode import Agent, Result
 from rollbook.trainers.runner import Location, Runner
 from rollbook.trainers.sequences import sequences
 
-RUNNER_OPTIONS = ("tries", "save_every_s", "keep_rollouts")
+RUNNER_OPTIONS = ("tries", "save_every_s", "snapshots_at_once", "keep_rollouts")
 
 
 def agent_reward(agent_reward: list[float | None], **_: Any) -> list[float | None]:
