@@ -8,11 +8,13 @@ end every reply must be a delivered row and every delivered row a reply, and no 
 import argparse
 import asyncio
 import json
+import os
 import random
 import tempfile
 import time
 from collections import Counter
 from itertools import count
+from operator import truediv
 from pathlib import Path
 from typing import NamedTuple
 
@@ -104,6 +106,12 @@ class Load:
         cpu_s = next(each.cpu_s for each in processes.running() if each.pid == self._pid)
         return time.time(), cpu_s, len(self.replies)
 
+    def stub_share(self, since: tuple[float, float] = (0, 0)) -> tuple[float, float]:
+        """The stub's CPU and the worker's. Their ratio follows goodput at any speed of the machine."""
+        family = processes.family(os.getpid())
+        stub_s = sum(each.cpu_s for each in family if each.kind == "stub")
+        return stub_s - since[0], next(each.cpu_s for each in family if each.pid == self._pid) - since[1]
+
     def goodput(self, since: tuple[float, float, int]) -> tuple[float, float]:
         """For each second, and for each of the worker's CPU."""
         seconds, cpu_s, replies = (late - early for early, late in zip(since, self.reading(), strict=True))
@@ -127,8 +135,9 @@ async def checkpoint(book: AsyncRollbook, hold_s: float) -> None:
 
 async def measure(load: Load, book: AsyncRollbook, options: argparse.Namespace) -> None:
     await load.begin(options.kb)
-    before = load.reading()
+    before, spent = load.reading(), load.stub_share()
     await asyncio.gather(*(load.keep_calling(before[0] + 6) for _ in range(CALLERS)))
+    usual = truediv(*load.stub_share(spent))
     served, capacity = load.goodput(before)  # By its CPU, since these callers may not keep it busy.
     print(f"Capacity  {capacity:.0f} calls/s on a whole core, from {served:.0f} calls/s", flush=True)
 
@@ -138,14 +147,18 @@ async def measure(load: Load, book: AsyncRollbook, options: argparse.Namespace) 
     print(f"Burst     {load.describe(began, time.time())}", flush=True)
 
     async with asyncio.TaskGroup() as group:
-        before = load.reading()
+        before, spent = load.reading(), load.stub_share()
         if options.hold:
             group.create_task(checkpoint(book, options.hold))
         await load.offer(group, capacity * options.times, options.seconds)
         (kept, kept_per_cpu_s), eased = load.goodput(before), time.time()
+        by_stub = truediv(*load.stub_share(spent)) / usual
         await load.offer(group, capacity * EASY, options.after)
     print(f"Overload  {load.describe(before[0], eased)}")
-    print(f"Goodput   {kept / capacity:.0%}, and {kept_per_cpu_s / capacity:.0%} for a second of CPU")
+    by_cpu = kept_per_cpu_s / capacity
+    print(
+        f"Goodput   {kept / capacity:.0%}, {by_cpu:.0%} for a second of CPU, {by_stub:.0%} by the stub's CPU"
+    )
     refusals = sum(bool(each.error) and before[0] <= each.ended < eased for each in load.tries)
     if refusals > len(load.replies):
         spare_s = (kept / kept_per_cpu_s - kept / capacity) * (eased - before[0])

@@ -26,6 +26,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [A keeper's tasks, timers and threads](keeper-wake-ups.md)
 - [Snapshots in slices](sliced-snapshots.md)
 - [Compaction gives way to calls](compaction-pace.md)
+- [Several keepers on a host](several-keepers.md)
 - [Overload](overload.md)
 - [One scheduler, and a window for each shard](flow-control.md)
 - [The control store](control-store.md)

@@ -48,6 +48,12 @@ In the whole drill at its defaults, at a load of 15 to 30, with added latency in
 | `0f3e9b8`; the last with logging | 349, 432, 256 | 817, 669, 453 | 174, 166, 196 |
 | Now, with that day's other changes too | 143, 87, 81 | 214, 120, 128 | 267, 156, 86 |
 
+## The floor
+
+The slowest call cannot be faster during compaction than before it. In the last three drills that was 267, 156 and 86 ms, and during compaction it was 214, 120 and 128, so **what compaction adds is now within the noise**.
+Its work has a floor too. When a third of a log is waste, freeing a byte means moving two, on each of three copies. A row of 150 KB [costs each copy 0.9 ms](keeper-wake-ups.md#each-change), so moving 20 MB/s takes 0.12 of a core for each
+copy, and six copies take 0.7 (calculated). We saw a keeper rise by 0.5 of a core for 60 MB/s, where that rate predicts 0.36. The index is 45 ms of CPU for each copy. Pacing cannot remove this work, and only keeps it from coming all at once.
+
 ## Wrong guesses
 
 - That there was no regression. Three runs with two workers on a host, or on a crowded machine, gave only 0.19 to 0.27 s, and we built the rest first. The convoy probably needs idle cores

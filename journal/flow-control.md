@@ -88,10 +88,53 @@ refused 4 of 100 calls and 22 of 300 that came just after a stall of 2.2 s, thou
 
 The window was not timed on real processes. A jam's first refusals still take 12 s, since one worker sees too few of a shard's calls to judge their growth.
 
+## One window, wide enough
+
+The leader kept two accounts, one of credit that it lent and one of rows that it called in. `keepers/flow_control.py` now grants both from one window.
+
+That window also limited a crowd of first calls. A window can pass only its own size in each round trip, and between busy hosts a grant takes several late turns of several loops to become a stored row.
+In the simulator, one shard got 1,250 rows of 260 KB from 63 workers in 6.4 s, which is 51 MB/s and its part of the tenfold load. Figures are a call's p99 in seconds, from one seed, and each row adds to the one before.
+
+| | Round trips of 60 ms, keepers of 260 MB/s | 40 ms, 260 MB/s | 20 ms, 78 MB/s |
+| --- | --- | --- | --- |
+| Two accounts, of up to 4 MiB each | 8.5 | 4.2 | 3.9 |
+| One window of up to 4 MiB | 11.2 | 6.8 | 4.5 |
+| Up to 16 MiB | 6.7 | 3.2 | 2.9 |
+| Appends grow from 2 to 8 MiB while a follower takes them within a heartbeat | 1.7 | 0.96 | 1.0 |
+| A worker offers four rows at once, and not one | **0.91** | **0.63** | **0.60** |
+| The last two with a window of 4 MiB | 10.8 | 5.7 | 4.2 |
+
+The window is still no more than what the shard stored in 0.6 s, so a slow shard gets no more than before. With 180 workers and keepers that store 50 rows a second, small commands waited under 3 s in all of 12 seeds, where [one of 12 had failed](overload.md#a-smaller-floor-for-the-dock).
+
+## A cheaper refusal
+
+After a refusal, the worker reads only the first 8,000 bytes of the next requests. If it refuses one, it has the kernel discard the rest, and sends bytes that were spelled once in that second.
+`benchmarks/refusals.py` ran old and new in turn, at a load of 60 to 80.
+
+| CPU for a refusal of 128 KB, µs | | | |
+| --- | --- | --- | --- |
+| Before | 95 | 107 | 115 |
+| After | 57 | 47 | 56 |
+| A bare loop that parses nothing, beside each | 23, 26 | 25, 22 | 22, 23 |
+
+We first peeked at the head before the event loop's read, which gave no fewer system calls. It was dropped, since closing a connection at that point is not safe in libuv.
+
+A standing queue also overshot. It counted only the requests that had been read, and one long turn of the loop can admit thousands on their heads. In a run at a load of 60, calls were then served after 16 s, and whole spans of 5 s admitted none.
+
+## The floor
+
+**Goodput.** At 2.5 times capacity with two retries, keeping 90% means 5.6 refusals for each unit of capacity. They must fit in the other 10%, so each may cost 1.8% of a call. At that load a call took 2.3 ms. So the bare loop's 23 µs is 1.0%, which would keep 94%,
+and ours is 2.3%, which keeps 86% (calculated). Of the 30 µs between them, about half is parsing the head and checking its key, and the rest is the event loop's callbacks. Over HTTPS the body must be decrypted too. A cheaper call makes the share worse.
+
+**A shard's jam.** The window cannot pass more than the keepers store. In the simulator's runs it passes 15.3 rows a second of about 15, and the crowd of 1,250 above is served within 0.9 s at p99 where its round trips alone take 0.3 s.
+
+**A reopening.** A worker with 300 held and 300 queued calls needs 122 to 156 ms of CPU, of which the replies' writes and the engines' requests, about a third, cannot be done earlier. Their bytes, 75 MB, take 60 ms at 10 Gbit/s. The stalls of 0.9 to 2.3 s above
+are of 667 rollouts for each worker on a machine that was short of cores, and we did not divide them further.
+
 ## What stays
 
-The shares of a rollout in `server/intake.py` keep one rollout from taking a worker. `workers/slack.py` spaces a busy worker's rounds, and refuses nothing.
-The limit on calls that wait for a dead shard is now part of the window, unchanged.
+A worker now has one budget of bytes (`server/intake.py`), one scheduler, and one window for each shard. A rollout whose requests are costly to parse rests in the scheduler, and then rejoins its queue, which it used to pass.
+A window shuts while 16 of its calls wait for a dead shard. Charging those to the budget instead would let one dead shard take the room of all the others. `workers/slack.py` spaces a busy worker's rounds, and refuses nothing.
 
 ## Wrong guesses
 

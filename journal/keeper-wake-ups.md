@@ -38,16 +38,12 @@ These were one-line changes, against 5.63, 5.42 and 5.23 ms.
 We guessed that the hand-offs to threads were a quarter of the cost, because they are 40% of the context switches. The checks of [reachability](partial-cuts.md) are as they were:
 failover times rest on them, and their system calls were under 0.3% of the profile.
 
-## One keeper for each host
+## The floor
 
-It is still one. A row of 150 KB costs each copy 0.9 ms when rounds are shared, so a keeper can store about 1,100 a second. With 2,500 rollouts for each host, a crowd of such first calls
-is 7,500 copies, or about 7 s (calculated). That is near the p99 of 7.1 s that 16 separate hosts showed, and which two keepers on each machine cut to 2.6 s. Of that CPU, moving bytes is about a sixth, the kernel's writes
-a seventh and checksums a twelfth, so no single pass would remove the limit.
+A call must be on two disks before its reply leaves, and on a third soon after. At 100 calls/s nothing can be shared, and the three keepers made about 4 synced writes for each call. Alone, a synced write of 10 KB
+[takes 0.24 ms of CPU](overload.md#a-keepers-capacity), so those are 1.0 ms, and the three that the copies need are 0.7. Deciding a call and folding it twice take 0.06 ms in a tight loop. That is a floor of
+about **0.8 ms and the messages, against 5.2 to 5.7**. Three idle keepers [spend 63 ms a second](keeper-cost.md), which is another 0.6 ms a call at this rate. The hand-offs to threads are 0.5 ms, by the row above. The remaining
+3 ms or so, by subtraction, is the interpreter and the sockets, woken cold 39 times a call. The same code takes 0.9 ms at 3,000 calls/s, where a call has 0.55 syncs and the floor is 0.2 ms.
+So only fewer rounds, or native code for a whole round, can close the gap.
 
-The design, which is not built:
-
-- A host runs K keepers, and shard S lives in keeper S mod K of each of its hosts. Files are already one set for each shard, so K can change at a restart and no format changes.
-- `keeper_name(host)` takes the shard for `Ask`, `Offer` and the replication requests. Each keeper needs a peer port, and K must be in the host's site record so that the others can find it.
-- Keeper 0 alone enrols and watches workers, passes on news, polls and relays, and measures the disk. The others listen to it for news, as workers do, but keep their own access to the control store for takeovers.
-  Each needs its own boot record and its own reachability check, and `Inspect` must gather from all.
-- A host leads two shards and follows four, so K should be 2 or 3. It cost a third more keeper CPU at a steady load, since fewer messages share a write.
+A host now runs [several keepers](several-keepers.md).

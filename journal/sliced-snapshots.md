@@ -36,6 +36,12 @@ on a 32-core machine that others kept at a load of 30 to 80. Figures are a call'
 The third run of the old code lasted 3 s and the others about 20, so compare the maxima. Staggering was not measured by itself, and neither was a checkpoint
 that meets a snapshot. Segments grew from 12 to 14 snapshots' length, so that ending early leaves the share of snapshots in the log as it was.
 
+## The floor
+
+At best a snapshot delays a call by one slice. A slice has about 400 calls, which is 25 of these rollouts, or a fiftieth of a shard of 1,250. Packing all of them took 35 ms for 7.2 MiB, so a slice stops the leader for 0.7 ms and
+puts 150 KB ahead of a call. [Such a row](keeper-wake-ups.md#each-change) costs each copy 0.9 ms. The floor is therefore about 2 ms above a call's usual wait (calculated), and the whole snapshot cannot cost a leader less than those 35 ms.
+The p99 of 40 to 79 ms is far above that, but so is a wait with no snapshot on that machine: [41 ms at p99](several-keepers.md#what-a-first-call-costs) with rows of a slice's size. We did not measure the same run without snapshots, so we cannot say how much of the rest is theirs.
+
 ## What went wrong
 
 - After the last slice, the leader waited for a confirmation that had already come. With followers, the next heartbeat ended that wait. On one host only the next

@@ -119,6 +119,16 @@ def test_a_standing_queue_is_kept_short_and_leaves_no_trace():
     assert not any(refused[601:]) and not waits_s[620]
 
 
+def test_a_standing_queue_counts_the_requests_whose_bodies_are_still_to_be_read():
+    backlog = Backlog()
+    for second in range(scheduler.GROWING_S + 1):
+        admitted = backlog.admits(second, second * 10_000)
+        backlog.joined()
+    assert not admitted
+    assert sum(backlog.admits(second, 0) for _ in range(5000)) == scheduler.MOST_PER_TURN + 1
+    assert backlog.admits(second + 1, 0), "Those that never came must be forgotten."
+
+
 async def test_once_the_queue_stands_only_those_who_have_waited_long_keep_their_places():
     moment, waiting = 0.0, []
     shared = Scheduler(lambda: moment)

@@ -78,8 +78,8 @@ DRAIN_IN_PAUSE = 30.0
 # Calls
 JOIN_PATIENCE = 1.0
 LEDGER_PATIENCE = 12.0
-DOCK_ROUND = 0.6
-"""A leader calls in about as many large rows as it stores in this long. Its other commands wait for them."""
+WINDOW = 0.6
+"""A shard's credit window is about what it stores in this long. Its other commands wait behind those rows."""
 CREDIT = 1.0
 """How long the credit on a leader's answer lasts."""
 BEHIND = 2.0

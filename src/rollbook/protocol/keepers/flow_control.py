@@ -88,7 +88,7 @@ class Credits:
 
     def _count(self, stored: int) -> None:
         moment, shares = now(), self._shares
-        self._stored = stored + self._stored * math.exp((self._at - moment) / timing.DOCK_ROUND)
+        self._stored = stored + self._stored * math.exp((self._at - moment) / timing.WINDOW)
         self._at = moment
         while shares and next(iter(shares.values()))[1] < moment:
             self._in_shares -= shares.popitem(last=False)[1][0]

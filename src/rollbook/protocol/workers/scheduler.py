@@ -54,11 +54,14 @@ class Backlog:
     def __init__(self) -> None:
         self._second = self._refused = -math.inf
         self._joined = self._served = self._replies = 0
+        self._coming = 0
+        """Those that were admitted on their heads and have not joined. One turn may bring thousands."""
         self._growing = 0
         self._per_s = 0.0
 
     def joined(self) -> None:
         self._joined += 1
+        self._coming = max(0, self._coming - 1)
 
     def served(self) -> None:
         self._served += 1
@@ -78,13 +81,20 @@ class Backlog:
             self._growing = self._growing + 1 if grew else 0
             self._per_s = (self._per_s + calls / span_s) / 2
             self._second, self._joined, self._served, self._replies = moment, 0, 0, 0
-        stands = self.stands(moment)
-        if not stands and (self._growing < GROWING_S or waiting < STANDING_REQUESTS):
-            return True
-        if waiting <= max((SHORT_S if stands else STANDING_S) * self._per_s, MOST_PER_TURN):
-            return True
-        self._refused = moment
-        return False
+            self._coming //= 2  # Some never join.
+        if self.stands(moment):
+            room = waiting + self._coming <= max(SHORT_S * self._per_s, MOST_PER_TURN)
+        else:
+            room = (
+                self._growing < GROWING_S
+                or waiting < STANDING_REQUESTS
+                or waiting <= STANDING_S * self._per_s
+            )
+        if room:
+            self._coming += 1
+        else:
+            self._refused = moment
+        return room
 
 
 class Scheduler:
