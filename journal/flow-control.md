@@ -117,14 +117,14 @@ After a refusal, the worker reads only the first 8,000 bytes of the next request
 | After | 57 | 47 | 56 |
 | A bare loop that parses nothing, beside each | 23, 26 | 25, 22 | 22, 23 |
 
-We first peeked at the head before the event loop's read, which gave no fewer system calls. It was dropped, since closing a connection at that point is not safe in libuv.
+We first peeked at the head before the event loop's read. That saves a system call, but we dropped it, since answering may close the connection, and the loop then goes on to read it.
 
 A standing queue also overshot. It counted only the requests that had been read, and one long turn of the loop can admit thousands on their heads. In a run at a load of 60, calls were then served after 16 s, and whole spans of 5 s admitted none.
 
 ## The floor
 
 **Goodput.** At 2.5 times capacity with two retries, keeping 90% means 5.6 refusals for each unit of capacity. They must fit in the other 10%, so each may cost 1.8% of a call. At that load a call took 2.3 ms. So the bare loop's 23 µs is 1.0%, which would keep 94%,
-and ours is 2.3%, which keeps 86% (calculated). Of the 30 µs between them, about half is parsing the head and checking its key, and the rest is the event loop's callbacks. Over HTTPS the body must be decrypted too. A cheaper call makes the share worse.
+and ours is 2.3%, which keeps 87% (calculated). Of the 30 µs between them, we estimate that half is parsing the head and checking its key, and the rest is the event loop's callbacks. Over HTTPS the body must be decrypted too. A cheaper call makes the share worse.
 
 **A shard's jam.** The window cannot pass more than the keepers store. In the simulator's runs it passes 15.3 rows a second of about 15, and the crowd of 1,250 above is served within 0.9 s at p99 where its round trips alone take 0.3 s.
 
