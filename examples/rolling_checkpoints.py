@@ -6,19 +6,21 @@
 
 Give the second run a new cluster in place of `run`, and it goes on from the archive under `work`.
 
-Each agent is shell_agent.py in a directory of its own. A snapshot freezes it, drops its connection and copies
-that directory. In place of training, each sample is compared with what its agent's own files show.
+Each agent is shell_agent.py in a directory of its own. A snapshot freezes it and copies that directory, and
+every other one drops its connection. In place of training, each sample is compared with its agent's files.
 """
 
 import argparse
 import asyncio
 import contextlib
+import itertools
 import json
 import os
 import shutil
 import signal
 import subprocess
 import sys
+import time
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from uuid import uuid4
@@ -26,6 +28,8 @@ from uuid import uuid4
 from rollbook import AsyncRollbook, stub
 
 AGENT = Path(__file__).with_name("shell_agent.py")
+SNAPSHOT_S = 0.1
+"""A real one takes longer than a copy. Replies that become ready meanwhile are held."""
 NOTE = {"name": "note", "parameters": {"type": "object", "properties": {"text": {"type": "string"}}}}
 
 
@@ -48,16 +52,21 @@ class Sandbox:
         command = [sys.executable, "-IS", AGENT]
         self.process = subprocess.Popen(command, cwd=directory, env=environment, process_group=0)
 
-    def copy_to(self, snapshot: Path):
+    def copy_to(self, snapshot: Path, *, drop: bool):
         try:
             with contextlib.suppress(ChildProcessError):  # It has exited, so its files are still.
-                self.process.send_signal(signal.SIGUSR1)
+                self.process.send_signal(signal.SIGUSR1 if drop else signal.SIGSTOP)
                 os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            self.signal_all(signal.SIGSTOP)  # Its tool comes second, or it could never finish starting one.
             shutil.copytree(self.directory, snapshot)
+            time.sleep(SNAPSHOT_S)
         finally:
-            if self.process.returncode is None:
-                with contextlib.suppress(ProcessLookupError):
-                    os.killpg(self.process.pid, signal.SIGCONT)
+            self.signal_all(signal.SIGCONT)
+
+    def signal_all(self, number):
+        if self.process.returncode is None:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self.process.pid, number)
 
 
 class Trainer:
@@ -68,6 +77,7 @@ class Trainer:
         self.state = State(waiting=list(range(2 * agents)))
         self.sandboxes: dict[str, Sandbox] = {}
         self.has_learned = asyncio.Event()
+        self.drops = itertools.cycle([True, False])
 
     async def run(self):
         async with asyncio.TaskGroup() as self.jobs:
@@ -76,6 +86,7 @@ class Trainer:
             self.timeline = await self.book.timeline()
             rolling = self.jobs.create_task(self.keep_rolling())
             await self.learn()
+            self.has_learned.set()
             if not self.crash:
                 rolling.cancel()
         assert sorted(self.state.learned) == list(range(2 * self.agents))
@@ -91,7 +102,7 @@ class Trainer:
     async def roll(self, crash=False):
         def snapshot(rollout):
             path = self.work / "snapshots" / uuid4().hex  # Each try has its own, and only one counts.
-            self.sandboxes[rollout].copy_to(path)
+            self.sandboxes[rollout].copy_to(path, drop=next(self.drops))
             if crash:
                 die()  # With rollouts held and sandboxes frozen.
             return path.name

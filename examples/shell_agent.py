@@ -1,7 +1,7 @@
 """An agent with a shell tool, which keeps all that it knows in its working directory.
 
-So a copy of the directory is its snapshot. SIGUSR1 stands for a sandbox platform: it drops the agent's
-connection and freezes its processes, until SIGCONT. rolling_checkpoints.py starts these agents.
+So a copy of the directory is its snapshot. SIGUSR1 stands for a platform whose snapshots drop connections:
+it drops the agent's, and stops it until SIGCONT. rolling_checkpoints.py starts these agents.
 """
 
 import contextlib
@@ -29,7 +29,7 @@ def freeze(*_):
     if connection.sock:
         with contextlib.suppress(OSError):
             connection.sock.shutdown(socket.SHUT_RDWR)
-    os.killpg(0, signal.SIGSTOP)
+    signal.raise_signal(signal.SIGSTOP)
 
 
 def ask(request):
@@ -42,7 +42,7 @@ def ask(request):
             answer = connection.getresponse()
             if answer.status == 200:
                 return json.loads(answer.read())
-            if answer.status != 503:
+            if answer.status != 503 and os.getppid() == trainer:
                 sys.exit(answer.read().decode())
         time.sleep(0.01 * retries)
         retries += 1
