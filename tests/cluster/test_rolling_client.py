@@ -5,6 +5,7 @@ import json
 import subprocess
 import threading
 from collections import Counter
+from pathlib import Path
 
 import pytest
 
@@ -69,11 +70,13 @@ def test_a_snapshot_has_three_tries_and_only_the_one_that_counted_is_kept(scene,
         tries[rollout] += 1
         if rollout == ends.rollout:
             book.cancel(rollout)
-        if rollout in (fails.rollout, ends.rollout) or (rollout == flaky.rollout and tries[rollout] < 3):
+        if rollout in (fails.rollout, ends.rollout):
             raise OSError("no space")
+        if rollout == flaky.rollout and tries[rollout] < 3:
+            next(iter(()))
         if rollout == lapses.rollout and tries[rollout] == 1:
             book.release(checkpoint.name, book.hold(checkpoint.name, [rollout]), ok=False)
-        return f"try-{tries[rollout]}"
+        return Path(f"try-{tries[rollout]}")
 
     with book.rolling(checkpoint.name, metadata="a/path") as roll:
         roll.without.append(named.rollout)
@@ -148,6 +151,15 @@ def test_each_stops_with_the_reason_when_its_roll_is_over(scene, book):
     assert not roll.snapshots and not roll.without
     with pytest.raises(CheckpointRefused, match="aborted"):
         book.uncut(name)
+
+
+@pytest.mark.parametrize(
+    "options", [{"at_once": 0}, {"over_s": -1}, {"over_s": 600}, {"snapshot": "a script"}]
+)
+async def test_options_that_could_never_work_are_refused_before_any_request(options):
+    roll = AsyncRollbook("http://127.0.0.1:1", "x" * 16).rolling("step-1")
+    with pytest.raises((ValueError, TypeError), match=r"at_once|limit_s|function"):
+        await roll.each(**{"snapshot": str, **options})
 
 
 def command(scene, *arguments, status=0):

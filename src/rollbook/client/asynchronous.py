@@ -6,6 +6,7 @@ import os
 import uuid
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping
 from contextlib import aclosing, asynccontextmanager
+from copy import copy
 from functools import cached_property
 from typing import Any, Literal
 from urllib.parse import quote
@@ -60,6 +61,14 @@ class AsyncRollbook(ClientBase):
     def _every_worker(self) -> list[Transport]:
         """A roll makes two requests for every rollout, which no one worker should have to serve."""
         return self._transport.abreast(len(self._cluster.urls))
+
+    @asynccontextmanager
+    async def _kept_open(self) -> AsyncIterator["AsyncRollbook"]:
+        """A copy that reuses its connections, since making them is most of what a hold costs the trainer."""
+        kept = copy(self)
+        async with self._transport.kept_open() as transport:
+            kept._every_worker = transport.abreast(len(self._cluster.urls))
+            yield kept
 
     def checkpoint(
         self,

@@ -3,11 +3,15 @@
 import asyncio
 import inspect
 import logging
+import math
+import os
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager
-from typing import TYPE_CHECKING, Any
+from copy import copy
+from typing import TYPE_CHECKING, Any, Self
+from uuid import UUID
 
 import msgspec
 
@@ -25,6 +29,7 @@ TRIES = 3
 UNSETTLED_S = 30.0
 """How long a rollout may go on answering `sending` or `in_doubt`. Its agent's next request settles either."""
 RETRY_S = 0.5
+FAILURES_LOGGED = 20
 Snapshot = Callable[[str], Any]
 """Takes a rollout's id and returns its snapshot's, or None. It raises if the snapshot failed."""
 
@@ -42,7 +47,9 @@ class Roll(Attempt):
         on_doubt: "OnDoubt" = "refuse",
         opened: Checkpoint | None = None,
     ) -> None:
-        super().__init__(book, name, {} if metadata is None else metadata, {"limit_s": limit_s})
+        super().__init__(
+            book, name, {} if metadata is None else metadata, {"limit_s": math.inf if opened else limit_s}
+        )
         self._on_doubt: OnDoubt = on_doubt
         self.snapshots: dict[str, str | None] = {}
         """Each rollout that `each` has cut, with the id of the snapshot that counts. They are committed."""
@@ -87,18 +94,26 @@ class Roll(Attempt):
             raise TypeError(f"Give a function that takes a rollout's id, not {snapshot!r}.")
         if at_once < 1 or not over_s >= 0:
             raise ValueError(f"at_once must be 1 or more and over_s 0 or more, not {at_once} and {over_s}.")
+        if over_s >= self._options["limit_s"]:
+            raise ValueError(f"Snapshots over {over_s:g} s would outlast the roll. Give it a longer limit_s.")
         given_up, room = set(self.without), asyncio.Semaphore(at_once)
         rollouts = [each for each in await self.uncut() if each not in given_up and (not only or only(each))]
         rollouts.sort()  # They are listed shard by shard, and one shard would get every hold for a while.
         began = time.monotonic()
         try:
-            async with _awaitable(snapshot, at_once) as take, asyncio.TaskGroup() as tasks:
+            async with (
+                self._busy() as roll,
+                _awaitable(snapshot, at_once) as take,
+                asyncio.TaskGroup() as tasks,
+            ):
                 for number, rollout in enumerate(rollouts):
                     await asyncio.sleep(began + over_s * number / len(rollouts) - time.monotonic())
                     await room.acquire()
-                    tasks.create_task(self._cut(rollout, take, room))
+                    tasks.create_task(roll._cut(rollout, take, room))
         except BaseExceptionGroup as errors:  # When the roll ends early, every request fails alike.
             raise errors.exceptions[0] from errors.exceptions[0].__cause__
+        if len(self.failures) > FAILURES_LOGGED:
+            logger.warning("Checkpoint %r goes without %d rollouts in all.", self.name, len(self.failures))
 
     async def uncut(self) -> list[str]:
         """The live rollouts that still need a snapshot."""
@@ -112,6 +127,13 @@ class Roll(Attempt):
         """Send their held replies. Without `ok` the snapshots failed, and the rollouts stay uncut."""
         return await self._book.release(self.name, holds, epoch=self.opened.epoch, ok=ok)
 
+    @asynccontextmanager
+    async def _busy(self) -> AsyncIterator[Self]:
+        """A copy for many requests on this event loop. Its results go in this one's lists."""
+        busy = copy(self)
+        async with self._book._kept_open() as busy._book:
+            yield busy
+
     async def _cut(
         self, rollout: str, take: Callable[[str], Awaitable[Any]], room: asyncio.Semaphore
     ) -> None:
@@ -123,7 +145,8 @@ class Roll(Attempt):
         if failure:
             self.without.append(rollout)
             self.failures[rollout] = failure
-            logger.warning("Checkpoint %r goes without rollout %r: %s", self.name, rollout, failure)
+            if len(self.failures) <= FAILURES_LOGGED:
+                logger.warning("Checkpoint %r goes without rollout %r: %s", self.name, rollout, failure)
 
     async def _try_thrice(self, rollout: str, take: Callable[[str], Awaitable[Any]]) -> str | None:
         """Returns why it has no snapshot, if it needs one."""
@@ -151,8 +174,15 @@ class Roll(Attempt):
             return None if released.state == "ended" else f"raised {error!r}"
         (released,) = await self.release([hold])
         if released.state == "cut":
-            self.snapshots[hold.rollout] = taken if isinstance(taken, str) else None
+            self.snapshots[hold.rollout] = _as_id(taken)
         return "took so long that its hold lapsed" if released.state == "lapsed" else None
+
+
+def _as_id(taken: Any) -> str | None:
+    """Anything else is what a function happened to return, such as a finished process."""
+    if isinstance(taken, os.PathLike):
+        return os.fsdecode(taken)
+    return str(taken) if isinstance(taken, str | UUID) or type(taken) is int else None
 
 
 @asynccontextmanager
@@ -162,8 +192,14 @@ async def _awaitable(snapshot: Snapshot, threads: int) -> AsyncIterator[Callable
         yield snapshot
         return
 
+    def in_thread(rollout: str) -> Any:
+        try:
+            return snapshot(rollout)
+        except StopIteration as error:  # A future cannot carry it, and would never be done.
+            raise RuntimeError("StopIteration") from error
+
     async def take(rollout: str) -> Any:
-        taken = await asyncio.get_running_loop().run_in_executor(pool, snapshot, rollout)
+        taken = await asyncio.get_running_loop().run_in_executor(pool, in_thread, rollout)
         return (
             await taken if inspect.isawaitable(taken) else taken
         )  # A lambda may only have made a coroutine.

@@ -1,7 +1,7 @@
 """Sending a control request to whichever worker will answer it.
 
-Each request has its own connection. So a client holds nothing between requests: it needs no closing, and
-it may move between event loops, threads and processes.
+Each request has its own connection, except within `kept_open`. So a client holds nothing between requests:
+it needs no closing, and it may move between event loops, threads and processes.
 """
 
 import asyncio
@@ -10,7 +10,7 @@ import struct
 import time
 from abc import ABC, abstractmethod
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import aclosing
+from contextlib import aclosing, asynccontextmanager, nullcontext
 from copy import copy
 from typing import Any, Generic, Protocol, Self, TypeVar
 
@@ -65,6 +65,14 @@ class Transport:
         self._cluster = cluster
         self._timeout_s = timeout_s
         self._preferred = 0
+        self._kept: aiohttp.ClientSession | None = None
+
+    @asynccontextmanager
+    async def kept_open(self) -> AsyncIterator[Self]:
+        """A copy whose `request`s share connections, for a burst of them on this event loop."""
+        kept = copy(self)
+        async with _session(self._cluster, keep_alive=True) as kept._kept:
+            yield kept
 
     def abreast(self, count: int) -> list[Self]:
         """Itself, and others that start at the workers after its own. Each then fails over by itself."""
@@ -88,7 +96,9 @@ class Transport:
             async with await self._send(session, method, worker + path, data) as response:
                 return response.status, await _read_answer(response)
 
-        async with _session(self._cluster, answer_limit_s) as session:
+        async with (
+            nullcontext(self._kept) if self._kept else _session(self._cluster, answer_limit_s) as session
+        ):
             return await self._fail_over(session, f"{method} {path}", ask)
 
     async def whole(self, path: str, row: type[R]) -> tuple[list[R], dict[str, Any]]:
@@ -197,9 +207,11 @@ def parse(record: type[R], value: Any) -> R:
         raise RollbookError(f"The answer is not a {record.__name__}: {error}") from error
 
 
-def _session(cluster: Cluster, answer_limit_s: float = ANSWER_LIMIT_S) -> aiohttp.ClientSession:
+def _session(
+    cluster: Cluster, answer_limit_s: float = ANSWER_LIMIT_S, *, keep_alive: bool = False
+) -> aiohttp.ClientSession:
     limits = aiohttp.ClientTimeout(total=None, sock_read=answer_limit_s)
-    connector = aiohttp.TCPConnector(force_close=True, ssl=cluster.trust())
+    connector = aiohttp.TCPConnector(force_close=not keep_alive, limit=0, ssl=cluster.trust())
     return aiohttp.ClientSession(timeout=limits, connector=connector, read_bufsize=2**20)
 
 
