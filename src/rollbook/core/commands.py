@@ -134,6 +134,19 @@ class Settle(Message):
     """The worker has kept the generation, since this may be why the client left. `Keep` confirms that."""
 
 
+OF_A_CALL = Arrive, Record, Settle
+
+
+class Batch(Message):
+    """Commands of one kind, which are decided in order and share a log entry. Answered by `Answers`."""
+
+    commands: list[Arrive | Record | Settle]
+
+
+class Answers(Message):
+    answers: list["Answer"]
+
+
 class Keep(Message):
     """An equal request may adopt the generation, or has."""
 
@@ -627,7 +640,7 @@ Query = (
     | ReadBlock
 )
 Page = CallPage | RolloutPage | OutlinePage
-Change = Arrive | Record | Settle | Declare | Delete | Exclude | Seal | Import | Expect | Freeze
+Change = Arrive | Record | Settle | Batch | Declare | Delete | Exclude | Seal | Import | Expect | Freeze
 Command = Change | Rolling | Query | Inquiry | Attach | ReadPiece
 Answer = (
     Done
@@ -636,6 +649,7 @@ Answer = (
     | Generate
     | Keep
     | Replay
+    | Answers
     | Wait
     | Declared
     | Doubts

@@ -88,6 +88,8 @@ class Recorded(RolloutFact, frozen=True, tag=7):
     size: int
     crc: int
     weight_version: str | None = None
+    offset: int = 0
+    """The size of the rows that come before it in that entry."""
 
 
 class Permitted(RolloutFact, frozen=True, tag=8):

@@ -55,11 +55,11 @@ class Routes:
             else self._network.call(peer, request)
         )
 
-    async def wait(self, peer: str, answer: asyncio.Future[Any], seconds: float) -> Reply | None:
-        """The answer to `send`, or None if none came in time."""
+    async def wait(self, peer: str, answer: asyncio.Future[Any], seconds: float | None) -> Reply | None:
+        """The answer to `send`, or None if none came in time. With no `seconds`, it has a limit already."""
         asked = now()
         try:
-            reply: Reply = await within(seconds, answer)
+            reply: Reply = await (answer if seconds is None else within(seconds, answer))
             if not isinstance(reply, Unanswered):
                 self._answered[peer] = now()
                 return reply

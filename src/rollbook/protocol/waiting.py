@@ -34,8 +34,12 @@ async def promised(answer: T | Awaitable[T]) -> T:
     return cast(T, await answer if isinstance(answer, Awaitable) else answer)
 
 
+def give_up_after(seconds: float, answer: asyncio.Future[Any]) -> asyncio.TimerHandle:
+    return answer.get_loop().call_later(seconds, lambda: fail(answer, Unreachable("no answer in time")))
+
+
 async def within(seconds: float, answer: asyncio.Future[T]) -> T:
-    timer = answer.get_loop().call_later(seconds, lambda: fail(answer, Unreachable("no answer in time")))
+    timer = give_up_after(seconds, answer)
     try:
         return await answer
     finally:

@@ -13,6 +13,7 @@ from typing import Any, Literal, NamedTuple
 from msgspec import msgpack
 
 from rollbook.core.cluster.placement import Share, host_of, keeper_name
+from rollbook.core.commands import Batch
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Append, Ask, CallBack, Errand, Listen, Ping, Reply, Request
 from rollbook.protocol.ports import Obstacle, Unreachable
@@ -192,9 +193,12 @@ class Network:
     ) -> None:
         world = self._world
         subject = request.command if type(request) is Ask else request
+        kind = type(subject.commands[0] if type(subject) is Batch else subject).__name__
+        if type(subject) is Batch:
+            world.counts[f"batch.{kind}"] += 1
         routine = type(request) in (Ping, Listen, CallBack) or (type(request) is Append and not request.data)
         if not routine:
-            world.moment(type(subject).__name__, target.name)
+            world.moment(kind, target.name)
             if world.tracing:
                 world.note(target.name, "from %s: %s", source.name, _brief(subject))
         try:
@@ -204,7 +208,7 @@ class Network:
             return
         target.serving.pop(answer, None)
         if not routine:
-            world.moment(f"{type(subject).__name__} answered", source.name)
+            world.moment(f"{kind} answered", source.name)
             if world.tracing:
                 world.note(
                     target.name, "to %s, for %s: %s", source.name, type(subject).__name__, _brief(reply)

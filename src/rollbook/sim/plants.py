@@ -60,9 +60,7 @@ PLANTS = {
         "durable(host) for host in counted])[-needed]",
         "durable(host) for host in counted])[-1]",
     ),
-    "reply_on_a_sighting": Plant(
-        Leader._enough_for, "type(answer) is commands.Generate", "kind is commands.Record"
-    ),
+    "reply_on_a_sighting": Plant(Leader._enough_for, "kind is commands.Arrive", "kind is commands.Record"),
     "no_term_fence": Plant(Replica.fence, "if self.leader:", "if False:"),
     "trusted_old_disk": Plant(Replica.__init__, "self.current = term == 0", "self.current = True"),
     "trusted_empty_disks": Plant(takeover.choose_log, "if placement.floor and", "if False and"),

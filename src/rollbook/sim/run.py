@@ -16,7 +16,7 @@ from rollbook.core.shard import lookup, queries, summary, upkeep
 from rollbook.protocol import timing
 from rollbook.protocol.keepers import election, janitor, log, reading
 from rollbook.protocol.keepers import flow_control as granting
-from rollbook.protocol.workers import flow_control
+from rollbook.protocol.workers import batching, flow_control
 from rollbook.sim.bucket import Bucket
 from rollbook.sim.heir import heir_of
 from rollbook.sim.plants import PLANTS, Plant, planted
@@ -104,6 +104,7 @@ def play(world: World, story: Callable[[], Coroutine[Any, Any, None]], plant: Pl
             stack.enter_context(patch.object(module, name, stand_in))
         for name in _HASTENED if world.shape.hasty else ():
             stack.enter_context(patch.object(timing, name, getattr(timing, name) / 4))
+        stack.enter_context(patch.object(batching, "REST_OF_TURN_S", 0.03 * world.shape.long_turns))
         stack.enter_context(patch.object(timing, "HOLD_LAPSE", world.shape.pause_limit_s))
         world.spawn(story())
         try:

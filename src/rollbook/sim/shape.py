@@ -64,6 +64,8 @@ class Shape:
     """After healing, one host is lost for good, and the rest must carry on."""
     keepers: int = 1
     """On each host."""
+    long_turns: bool = False
+    """A worker's commands of 30 ms share a batch, as in a crowd."""
     changes_hosts: bool = False
     """An operator adds, drains and removes hosts."""
     spares: int = 0
@@ -117,6 +119,7 @@ class Shape:
         shape = shape._with_rolls(Random(duration_s + 5))
         if Random(duration_s + 6).random() < 0.45:
             shape = replace(shape, habits=(*shape.habits, "drops"))
+        shape = replace(shape, long_turns=Random(duration_s + 7).random() < 0.25)
         several = shape.shards > 1 and Random(duration_s + 0.5).random() < 0.3
         return replace(shape, keepers=3) if several else shape
 

@@ -310,7 +310,7 @@ class Book(Lookup):
             case facts.Recorded():
                 call = branch.calls[fact.call]
                 call.mark, call.basis = fact.mark, fact.basis
-                call.stored = Stored(position, fact.size, fact.crc)
+                call.stored = Stored(position + fact.offset, fact.size, fact.crc)
                 call.weight_version = fact.weight_version and sys.intern(fact.weight_version)
                 self._add_row(rollout, call.stored)
                 if branch.index:

@@ -72,6 +72,9 @@ class Decision(Entry):
     def answer(self, command: commands.Command, sender: Incarnation) -> Answer:
         """Raises `Wanted`, if it does, before changing anything."""
         self._witness = sender.worker
+        if isinstance(command, commands.Batch):
+            self.book.require([each.rollout for each in command.commands])
+            return commands.Answers([self.answer(each, sender) for each in command.commands])
         if isinstance(command, commands.Attach | commands.ReadPiece):
             return pieces.answer(self, command)
         if (base := self.book.unfinished_base) and (early := transfer.too_early(self.book, base, command)):
@@ -243,8 +246,9 @@ class Decision(Entry):
         if told and (told.adopts or call.adoption) and not adoption.confirm(self, call, told.adopts):
             return _LOST
         if (draft := command.draft) and not call.stored:
-            (_, size, crc), version = self.attach(draft.row), draft.weight_version
-            self.add(facts.Recorded(call.rollout, call.id, draft.mark, draft.basis, size, crc, version))
+            (start, size, crc), version = self.attach(draft.row), draft.weight_version
+            row = size, crc, version, start - self._position
+            self.add(facts.Recorded(call.rollout, call.id, draft.mark, draft.basis, *row))
         if not call.stored:  # `rollbook recover` lost the row.
             self._end_claim(call, UNSENT, "ledger_lost")
             return _LOST

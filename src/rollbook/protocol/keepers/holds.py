@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from rollbook.core import commands, facts
 from rollbook.protocol import timing
 from rollbook.protocol.keepers.log import Log
-from rollbook.protocol.messages import Ask, Wake
+from rollbook.protocol.messages import Wake
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import Signal, ask, now
 
@@ -24,11 +24,10 @@ class Waiters:
         """For each call that a hold waits for."""
         self.waiting = False
 
-    def withhold(self, asked: Ask) -> None:
-        command = asked.command
+    def withhold(self, command: commands.Command, worker: str) -> None:
         assert isinstance(command, commands.Record | commands.FindHold)
         if command.attempt:
-            self._replies.setdefault(command.rollout, {})[command.attempt] = asked.sender.worker
+            self._replies.setdefault(command.rollout, {})[command.attempt] = worker
             self.waiting = True
 
     def note(self, added: list[facts.Fact]) -> None:

@@ -1,9 +1,9 @@
 """Leading a shard for one term: deciding commands, and answering once the decision is on a quorum."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
-from typing import TypeVar
+from typing import TypeVar, get_args
 
 from rollbook.core import commands, facts
 from rollbook.core.call import TAKEN, Stored
@@ -28,9 +28,17 @@ from rollbook.protocol.waiting import ask, now
 
 T = TypeVar("T")
 
-_OF_A_CALL = (commands.Arrive, commands.Record, commands.Settle)
-_PATIENT = (*_OF_A_CALL, commands.Declare, commands.FindHold)
+_PATIENT = (*commands.OF_A_CALL, commands.Batch, commands.Declare, commands.FindHold)
 _USUAL = (commands.Generate, commands.Done, commands.Withheld)
+_ANSWERS = frozenset(get_args(commands.Answer))
+
+
+def _parts(command: commands.Command) -> Sequence[commands.Command]:
+    return command.commands if type(command) is commands.Batch else (command,)
+
+
+def _answers(answer: Reply) -> Sequence[Reply]:
+    return answer.answers if type(answer) is commands.Answers else (answer,)
 
 
 def _ready(reply: Reply) -> asyncio.Future[Reply]:
@@ -75,16 +83,18 @@ class Leader(Quorum):
             self.confirm_by(now())
 
     def answer(self, asked: Ask) -> Awaitable[Reply]:
-        command, reply = asked.command, self._begin(asked)
-        if isinstance(command, commands.Record | commands.Settle):
-            return self.credits.receive(command.attempt, reply)
+        reply = self._begin(asked)
+        for command in _parts(asked.command):
+            if type(command) is commands.Record or type(command) is commands.Settle:
+                reply = self.credits.receive(command.attempt, reply)
         return reply
 
     def _begin(self, asked: Ask) -> Awaitable[Reply]:
         """A call's usual commands are decided here and now, and get a future, so that they need no task."""
-        command, book = asked.command, self._log.book
-        if self.deposed or not isinstance(command, _OF_A_CALL) or command.rollout not in book.rollouts:
-            return self._answer_slowly(asked)
+        book = self._log.book
+        for each in _parts(asked.command):
+            if self.deposed or not isinstance(each, commands.OF_A_CALL) or each.rollout not in book.rollouts:
+                return self._answer_slowly(asked)
         decision = Decision(book, self._log.end)
         return self._carry_out(asked, decision, self._answer(asked, decision))
 
@@ -96,18 +106,18 @@ class Leader(Quorum):
         return await self._carry_out(asked, decision, answer)
 
     def _carry_out(self, asked: Ask, decision: Decision, answer: Reply) -> Awaitable[Reply]:
-        if type(answer) in _USUAL and not decision.evicted:
-            self.append(decision)
-            if isinstance(command := asked.command, commands.Record) and command.draft:
-                size = len(command.draft.row)
-                assert isinstance(answer, commands.Done)
-                answer.credit = self.credits.share(asked.sender.worker, command.attempt, size)
-            if type(answer) is commands.Withheld:
-                self._waiters.withhold(asked)
-            return self._enough_for(asked, answer)
-        if not isinstance(answer, commands.Answer) or isinstance(answer, commands.Wait):
+        if type(answer) not in _ANSWERS or type(answer) is commands.Wait:
             return _ready(answer)
         self.append(decision)
+        usual, worker = not decision.evicted, asked.sender.worker
+        for command, each in zip(_parts(asked.command), _answers(answer), strict=True):
+            usual = usual and type(each) in _USUAL
+            if type(each) is commands.Withheld:
+                self._waiters.withhold(command, worker)
+            if type(command) is commands.Record and command.draft and isinstance(each, commands.Done):
+                each.credit = self.credits.share(worker, command.attempt, len(command.draft.row))
+        if usual:
+            return self._enough_for(asked, answer)
         # Only the seal decides what a checkpoint holds. A prepare needs no more on disk than the fences.
         unsynced = isinstance(asked.command, commands.ListDoubts) and self.confirmed >= self._fenced_at
         once = self._once_seen if unsynced else self._once_confirmed
@@ -115,11 +125,12 @@ class Leader(Quorum):
 
     def _enough_for(self, asked: Ask, answer: Reply) -> Awaitable[Reply]:
         """If an arrival is lost, its row is refused and nothing is sent. So it need not be on disk yet."""
-        gap_s, kind = self._gap_s(asked), type(asked.command)
-        if type(answer) is commands.Generate or kind is commands.FindHold:
+        gap_s, parts = self._gap_s(asked), _parts(asked.command)
+        kind = type(parts[0])
+        if kind is commands.Arrive or kind is commands.FindHold:
             return self._once_seen(answer, gap_s)
         # No checkpoint waits for the answer about a reply that was taken. Its own round confirms that.
-        taken = isinstance(asked.command, commands.Settle) and asked.command.event is TAKEN
+        taken = kind is commands.Settle and all(getattr(each, "event", None) is TAKEN for each in parts)
         if self._process.view.run.pause and not taken:
             return self._once_confirmed(answer)
         if kind is commands.Settle:
@@ -144,8 +155,9 @@ class Leader(Quorum):
                     await self._waiters.settled(answer)
             elif isinstance(command, commands.ListDoubts) and isinstance(answer, commands.Doubts):
                 answer.straggling_s = max(0.0, self._straggling_until - now())
-            if isinstance(answer, commands.Replay):
-                (answer.row,) = await self._rows([answer.stored])
+            if replays := [each for each in _answers(answer) if isinstance(each, commands.Replay)]:
+                for replay, data in zip(replays, await self._rows([r.stored for r in replays]), strict=True):
+                    replay.row = data
             elif isinstance(answer, commands.PieceData) and answer.stored:
                 (answer.data,) = await self._rows([answer.stored])
             elif isinstance(answer, commands.CallPage):

@@ -6,13 +6,14 @@ from typing import Any
 
 from rollbook.core.call import Incarnation
 from rollbook.core.cluster.placement import keeper_name, shard_of
-from rollbook.core.commands import Answer, Command, Done, Record, Refused, Wait
+from rollbook.core.commands import OF_A_CALL, Answer, Command, Done, Record, Refused, Wait
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Ask, Declined, NotLeader, Offer, Outdated, Reply, Superseded
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import now
-from rollbook.protocol.workers.flow_control import LedgerBusy, Window
+from rollbook.protocol.workers.batching import Batcher
+from rollbook.protocol.workers.flow_control import LARGE_BYTES, LedgerBusy, Window
 from rollbook.protocol.workers.slack import Slack
 
 
@@ -56,6 +57,7 @@ class Ledger:
         self._in_flight: list[dict[asyncio.Future[Any], None]] = [{} for _ in self._terms]
         self.windows = [Window(self._workers) for _ in self._terms]
         self._slack = Slack(process.cpu_s)
+        self._batcher = Batcher(process.routes)
 
     @property
     def shards(self) -> range:
@@ -82,6 +84,7 @@ class Ledger:
         view = self._process.view
         began, backoff, with_run = now(), 0.002, False
         size = len(command.draft.row) if isinstance(command, Record) and command.draft else 0
+        shares = isinstance(command, OF_A_CALL) and size <= LARGE_BYTES
         while True:
             term, host, run = self._terms[shard], self._targets[shard], view.run
             if not run.enrols(self._sender):
@@ -94,7 +97,8 @@ class Ledger:
                 require_reach(self._process)
             told, gap_s = run if with_run else None, self._slack.gap_s()
             asked = Ask(shard, self._sender, timeline, run.serial, command, told, gap_s)
-            reply = await self._try(host, asked, size)
+            reply = await self._try(host, asked, size, shares=shares)
+            shares = False  # What failed its batch may have been another command.
             if size:
                 self.windows[shard].grant(reply.credit if isinstance(reply, Done) else 0)
             if isinstance(reply, Refused):
@@ -165,14 +169,17 @@ class Ledger:
         if host == self._targets[shard]:
             self._targets[shard] = self._after(shard, host)
 
-    async def _try(self, host: str, asked: Ask | Offer, size: int = 0) -> Reply | None:
+    async def _try(
+        self, host: str, asked: Ask | Offer, size: int = 0, *, shares: bool = False
+    ) -> Reply | None:
         # Other workers' rows may be ahead of it, and sending it again would only add to those.
         ahead = min(size * self._workers() / timing.BYTES_PER_SECOND, timing.PEER)
         transfer = max(size / timing.BYTES_PER_SECOND, ahead)
         routes, keeper, seconds = self._process.routes, keeper_name(host), timing.PEER + transfer
-        answer = routes.send(keeper, asked, seconds)
+        batched = self._batcher.join(keeper, asked, seconds) if shares and type(asked) is Ask else None
+        answer = batched or routes.send(keeper, asked, seconds)
         self._in_flight[asked.shard][answer] = None
         try:
-            return await routes.wait(keeper, answer, seconds)
+            return await routes.wait(keeper, answer, None if batched else seconds)
         finally:
             del self._in_flight[asked.shard][answer]
