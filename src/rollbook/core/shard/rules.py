@@ -27,7 +27,17 @@ from rollbook.core.call import (
 from rollbook.core.cluster.run import Run
 from rollbook.core.commands import ABANDONED, DISCARDED_HISTORY, Answer, Done, Refused
 from rollbook.core.lineage import Fingerprint, Link, best_matches
-from rollbook.core.shard import adoption, evidence, pieces, queries, rolling, tracing, transfer, upkeep
+from rollbook.core.shard import (
+    adoption,
+    evidence,
+    pieces,
+    prefills,
+    queries,
+    rolling,
+    tracing,
+    transfer,
+    upkeep,
+)
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.divergence import explain, explainable
 from rollbook.core.shard.entry import Entry
@@ -156,7 +166,7 @@ class Decision(Entry):
             self._prove(branch.calls[quoted], "quoted")
         if not 0 < branch.begun_in <= epoch:
             self.add(facts.Began(request.rollout, epoch))
-        steps = fingerprint.steps[fingerprint.quoted_size if parent.id else 0 :]
+        steps = fingerprint.steps_after(branch.calls[parent.id].mark if parent.id else None)
         self.add(
             facts.Arrived(
                 request.rollout,
@@ -181,6 +191,14 @@ class Decision(Entry):
         return self._next_step(request.rollout, attempt)
 
     def _parent(self, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
+        link = self._quoted(rollout, fingerprint)
+        if not fingerprint.before_prefill or isinstance(link, Refused) or link.reason != "no_match":
+            return link
+        before, branch = self._quoted(rollout, fingerprint.without_prefill()), self.book.branch(rollout)
+        found = branch.calls[before.id] if isinstance(before, Link) and before.id else None
+        return link if found and prefills.may_be_a_reply(fingerprint, found, branch) else before
+
+    def _quoted(self, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
         if not fingerprint.quote:
             return fingerprint.unresolved or Link("root")
         branch, chain = self.book.branch(rollout), fingerprint.quote.chain
@@ -193,7 +211,7 @@ class Decision(Entry):
         elif len(equal := branch.candidates(chain)) > limits.EQUAL_CALLS:
             return Link("unresolved", reason="ambiguous")
         else:
-            candidates = [c for c in equal if c.mark and c.mark.chain == chain and c.maybe_received]
+            candidates = [c for c in equal if c.mark and c.mark.ends_in(chain) and c.maybe_received]
             candidates += self.book.discarded(rollout, chain)
         matches = best_matches(fingerprint.quote, candidates)
         if not matches:
