@@ -15,6 +15,8 @@ from tests.support.sdks import ERRORS, sdk_for
 from tests.wire.samples import answer, assistant, call, user
 
 REPLY = assistant("Secret text.", call("secret-id", arguments='{"secret": 1}'), reasoning="Secret thought.")
+IMPATIENT_S = 15
+"""An SDK with a longer timeout gets no keep-alive event for a while."""
 
 
 @pytest.fixture
@@ -67,7 +69,7 @@ async def test_keep_alives_are_events_that_say_nothing_of_the_reply(front, diale
 
 @every_dialect
 async def test_an_sdk_assembles_the_reply_that_follows_them(front, dialect):
-    async with sdk_for(dialect, f"{front.url}/r/a", front.token) as sdk:
+    async with sdk_for(dialect, f"{front.url}/r/a", front.token, timeout=IMPATIENT_S) as sdk:
         asking = asyncio.create_task(sdk.ask([user("Hi")], True))
         await kept_alive(front)
         front.worker.gate.set()
@@ -90,7 +92,7 @@ async def test_an_sdk_assembles_the_reply_that_follows_them(front, dialect):
 )
 async def test_an_error_after_the_headers_makes_the_sdk_raise(front, dialect, error):
     front.worker.late_error = error
-    async with sdk_for(dialect, f"{front.url}/r/a", front.token) as sdk:
+    async with sdk_for(dialect, f"{front.url}/r/a", front.token, timeout=IMPATIENT_S) as sdk:
         asking = asyncio.create_task(sdk.ask([user("Hi")], True))
         await kept_alive(front)
         front.worker.gate.set()
@@ -145,3 +147,18 @@ async def test_a_call_that_is_not_streamed_keeps_its_status(front, dialect):
         front.worker.gate.set()
         await client.read_until(bool)
     assert client.got.startswith(b"HTTP/1.1 503")
+
+
+@every_dialect
+async def test_an_sdk_gets_no_headers_while_it_can_wait_and_so_still_retries(front, dialect):
+    front.worker.late_error = ApiError(503, "x", "Why not.")
+    async with sdk_for(dialect, f"{front.url}/r/a", front.token, max_retries=0) as sdk:
+        asking = asyncio.create_task(sdk.ask([user("Hi")], streamed=True))
+        await until(lambda: front.worker.caller)
+        other = Client(front, dialect)
+        with other.sock:
+            await other.read_until(lambda got: got.count(b"data: ") >= 3)
+        front.worker.gate.set()
+        with pytest.raises(ERRORS) as raised:
+            await asking
+    assert raised.value.status_code == 503

@@ -4,9 +4,10 @@ import asyncio
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, ExitStack
 
 from aiohttp import HttpVersion11, web
+from msgspec.structs import replace
 from prometheus_client import Histogram
 
 from rollbook.adapters.client_socket import ClientSocket
@@ -18,6 +19,7 @@ from rollbook.protocol import timing
 from rollbook.protocol.ports import Draft, Presence, Progress
 from rollbook.protocol.waiting import now
 from rollbook.server import meters, receipts
+from rollbook.server.intake import Seat
 from rollbook.server.plain import PlainRequest
 from rollbook.wire import rows
 from rollbook.wire.dialect import Dialect, ModelRequest
@@ -39,6 +41,10 @@ def _chunk(data: bytes) -> bytes:
 
 
 class HttpCaller:
+    _adopting = False
+    _users = 1
+    """The request, and perhaps a generation that outlasts it."""
+
     def __init__(
         self,
         http: web.Request | PlainRequest,
@@ -46,15 +52,12 @@ class HttpCaller:
         dialect: Dialect,
         chat: ModelRequest,
         upstreams: Upstreams,
-        holding: Callable[[int], None],
+        seat: Seat,
         reached: float,
     ) -> None:
-        """`holding` is told how many bytes the reply takes while it waits here.
-
-        `reached` is when the request reached this host.
-        """
+        """`reached` is when the request reached this host."""
         self._deadline = reached + timing.ADMISSION
-        self._holding = holding
+        self._seat = seat
         self.socket = ClientSocket(http.transport)
         self._rollout, self._retry = request.rollout, request.retry or 0
         self._dialect = dialect
@@ -80,14 +83,20 @@ class HttpCaller:
         return self._upstreams.expecting(self._rollout)
 
     async def generate(self, call: str, basis: bytes | None) -> Draft:
-        self._call = call
-        self._lap(meters.ADMISSION_WAIT)
+        if self._adopting:
+            meters.ADOPTIONS.labels("lost").inc()
+            self._deadline = now() + timing.ADMISSION
+        else:
+            self._call = call
+            self._lap(meters.ADMISSION_WAIT)
         with reaching_by(self._deadline, self._retry):
             if isinstance(self._chat, TokenRequest):
                 generation = await self._upstreams.complete(self._rollout, self._chat.for_engine)
             else:
                 generation = await self._upstreams.generate(self._rollout, self._chat.for_engine, call, basis)
         self._lap(meters.GENERATION)
+        if self._adopting:
+            generation = generation._replace(restarts=generation.restarts + 1)
         mark = self._chat.mark(generation)
         reply = dumps(self._chat.reply(call, generation))
         if (
@@ -99,15 +108,45 @@ class HttpCaller:
             off_loop = asyncio.get_running_loop().run_in_executor
             own_basis, row = await off_loop(_packer, self._chat.row, reply, generation, basis)
         self._keep(reply)
-        self._holding(len(self._body) + len(row))
+        self._seat.add(len(self._body) + len(row))
         return Draft(mark, own_basis, row, generation.weight_version)
+
+    def adopting(self, call: str) -> None:
+        self._call, self._adopting = call, True
+        self._lap(meters.ADMISSION_WAIT)
+
+    async def adopt(self, call: str, draft: Draft) -> Draft:
+        if len(draft.row) < _LARGE_BYTES // 4:
+            reply, row = rows.renamed(draft.row, call)
+        else:
+            reply, row = await asyncio.get_running_loop().run_in_executor(
+                _packer, rows.renamed, draft.row, call
+            )
+        meters.ADOPTIONS.labels("adopted").inc()
+        self._waits_since = now()
+        self._keep(reply)
+        self._seat.add(len(self._body) + len(row))
+        return replace(draft, row=row)
+
+    def outlast(self) -> Callable[[bool], None]:
+        kept = ExitStack()
+        kept.enter_context(self._seat)
+        kept.callback(self.forget)
+        self._users += 1
+
+        def release(unclaimed: bool) -> None:
+            if unclaimed:
+                meters.ADOPTIONS.labels("unclaimed").inc()
+            kept.close()
+
+        return release
 
     def recall(self, row: bytes) -> None:
         self._lap(meters.ADMISSION_WAIT)
         reply = rows.completion_of(row)
         self._call = loads(reply)["id"]
         self._keep(reply)
-        self._holding(len(self._body))
+        self._seat.add(len(self._body))
 
     def _lap(self, stage: Histogram) -> None:
         began, self._waits_since = self._waits_since, now()
@@ -120,10 +159,13 @@ class HttpCaller:
         else:
             self._body = self._dialect.reply(reply)
 
-    def keep_alive(self, every_s: float) -> None:
-        """Until `quieten`, send an event whenever a stream has been silent for this long."""
-        if self._dialect.stream and self._can_chunk:
-            self._timer = asyncio.get_running_loop().call_later(every_s, self._break_silence, every_s)
+    @property
+    def kept_alive(self) -> bool:
+        return self._dialect.stream and self._can_chunk
+
+    def keep_alive(self, first_s: float, every_s: float) -> None:
+        """Until `quieten`, send an event whenever the stream has been silent for this long."""
+        self._timer = asyncio.get_running_loop().call_later(first_s, self._break_silence, every_s)
 
     def quieten(self) -> None:
         if self._timer:
@@ -131,7 +173,7 @@ class HttpCaller:
 
     def _break_silence(self, every_s: float) -> None:
         """A request that is not admitted yet has no id to give, and will get a status of its own in time."""
-        self.keep_alive(every_s)
+        self.keep_alive(every_s, every_s)
         if not self._call or (self.socket.begun and self.presence() is not Presence.THERE):
             return
         event = _chunk(self._dialect.keep_alive(self._call, int(time.time()))) + _CHUNK_END
@@ -147,8 +189,10 @@ class HttpCaller:
     def forget(self) -> None:
         """Once the request is over. Its error's traceback may keep this object until the next collection."""
         self.quieten()
-        self._chat.forget()
-        self._reply = self._body = b""
+        self._users -= 1
+        if not self._users:
+            self._chat.forget()
+            self._reply = self._body = b""
 
     def presence(self) -> Presence:
         return self.socket.presence()

@@ -70,12 +70,18 @@ class Seat:
         self._alone = 2 if retry else 1
         """A rollout with no more requests than this is not held to its share."""
         self._bytes = 0
+        self._users = 0
         self._given_up = False
 
     def __enter__(self) -> Self:
+        """Again for a generation that outlasts its request."""
+        self._users += 1
         return self
 
     def __exit__(self, *_: object) -> None:
+        self._users -= 1
+        if self._users:
+            return
         self.add(-self._bytes)
         self._given_up = True
         self._rollout.requests -= 1

@@ -38,5 +38,11 @@ ABORTED_REPLIES = Counter(
     ["outcome"],
     registry=REGISTRY,
 )
+ADOPTIONS = Counter(
+    "rollbook_adoptions",
+    "Generations that went on after a snapshot dropped their connection, by how they ended.",
+    ["outcome"],
+    registry=REGISTRY,
+)
 BUFFERED = Gauge("rollbook_buffered_bytes", "The requests and replies in this worker.", registry=REGISTRY)
 BUFFER_LIMIT = Gauge("rollbook_buffer_limit_bytes", "Past this, new calls get 503.", registry=REGISTRY)

@@ -51,6 +51,7 @@ _DIALECTS: dict[str, type[Dialect]] = {
     "generate": Generate,
 }
 _CLIENT_GONE = 499
+_TIMEOUT_MARGIN_S = 15.0
 _NUMBER = re.compile(r"0*(0|[1-9][0-9]{0,17})")
 _PLAIN_TARGET = re.compile(
     rf"(?:/t/([0-9]+))?/r/(\w[\w.:-]*)/({'|'.join(_DIALECTS)})(?:\?[\w=&.-]*)?", re.ASCII
@@ -161,13 +162,14 @@ def add_routes(
             digest = sha256(utf8(key)).digest()[:16] if key else None
             request = CallRequest(rollout, chat.fingerprint, digest, retry, timeline, kind.id_prefix, read)
             reached = arrival.current().reached
-            caller = HttpCaller(http, request, dialect, chat, upstreams, seat.add, reached)
+            caller = HttpCaller(http, request, dialect, chat, upstreams, seat, reached)
             if header is not None:
                 caller.give_receipt(present)
             return await answer(http, request, caller, now() - reached)
 
     async def answer(http: _Http, request: CallRequest, caller: HttpCaller, waited_s: float) -> bool:
-        caller.keep_alive(keep_alive_s)
+        if caller.kept_alive:
+            caller.keep_alive(max(keep_alive_s, _patience_s(http.headers) - waited_s), keep_alive_s)
         try:
             await worker.serve(request, caller, waited_s)
         except ApiError as error:
@@ -300,6 +302,12 @@ def _worded(kind: type[Dialect], error: ApiError) -> Refusal:
     # Left alone, the SDKs would also retry a 409 or a 502, and spend all retries within 1.5 s.
     hint = {"Retry-After": "1"} if error.status == 503 else {"x-should-retry": "false"}
     return Refusal(error.status, hint | json, dumps(kind.error(error)))
+
+
+def _patience_s(headers: Mapping[str, str]) -> float:
+    """How long a stream's headers can wait, which the Python SDKs say. After those, no SDK retries."""
+    timeout_s = _whole_number(headers.get("x-stainless-read-timeout", "").partition(".")[0])
+    return (timeout_s or 0) - _TIMEOUT_MARGIN_S
 
 
 def _timeline(text: str | None) -> int | None:

@@ -135,6 +135,13 @@ def pack(request: bytes, reply: bytes, generation: Generation, basis: bytes | No
     return _BASIS_VERSION + own_basis, _compressed(row)
 
 
+def renamed(row: bytes, call: str) -> tuple[bytes, bytes]:
+    """The same generation's reply and row, under another call's id."""
+    stored = _open(row)
+    stored.reply = dumps(loads(stored.reply) | {"id": call})
+    return stored.reply, _compressed(stored)
+
+
 def _compressed(row: _Row) -> bytes:
     """The text gets a block of its own, and so its own Huffman table, which suits it and not the tokens."""
     data, text = memoryview(msgpack.encode(row)), len(row.request) + len(row.reply)

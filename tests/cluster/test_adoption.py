@@ -1,0 +1,169 @@
+"""A snapshot drops a call's connection, and the retry gets the generation."""
+
+import asyncio
+from functools import partial
+
+import pytest
+
+from rollbook import Rollbook
+from tests.operations.test_metrics import scrape, total
+from tests.support.dialects import DIALECTS, Speaker, every_dialect, streamed_or_not
+from tests.support.sandbox import running_sandbox
+from tests.support.scene import RETRY
+from tests.support.sdks import sdk_for
+from tests.support.waiting import until
+
+
+def dropped_in_a_pause(scene, agent, *, finished=False, at=None):
+    """Returns the checkpoint, which is still prepared, and the abandoned call."""
+    before, checkpoint = set(agent.rows()), scene.checkpoint()
+    exchange = agent.generating(at=at)
+    checkpoint.prepare().ok()
+    if finished:
+        agent.let_generate()
+        scene.cluster.wait_for_calls("held", 1)
+    [call] = set(agent.rows()) - before
+    exchange.reset()
+    agent.wait_for_fate(call, "abandoned")
+    return checkpoint, call
+
+
+def told(scene, call):
+    explained = scene.cluster.get(f"/v1/calls/{call}").ok()
+    return {each["what"]: each["text"] for each in explained["sightings"]}
+
+
+def adoptions(scene, outcome):
+    return total(scrape(scene.cluster), "rollbook_adoptions_total", outcome=outcome)
+
+
+@pytest.mark.parametrize("finished", [False, True], ids=["generating", "finished"])
+@pytest.mark.parametrize("headers", [RETRY, None], ids=["marked", "unmarked"])
+def test_the_retry_is_a_new_call_of_the_next_epoch_with_the_same_tokens(scene, finished, headers):
+    agent, (here, there, *_) = scene.agent(stub={"tool_calls": 1}), scene.cluster.workers
+    first, adopted = agent.turn(), adoptions(scene, "adopted")
+    scene.cluster.post("/v1/weights", version=f"old-{agent.rollout}").ok()
+    checkpoint, old = dropped_in_a_pause(scene, agent, finished=finished, at=here)
+    scene.cluster.post("/v1/weights", version=f"new-{agent.rollout}").ok()
+    retry = agent.send(headers, at=there)
+    agent.wait_for_fates("delivered", "abandoned", "open")
+    epoch = checkpoint.commit().ok()["epoch"]
+    agent.let_generate()
+    new = agent.take(answer := retry.answer())
+    assert agent.generated == 2
+    last = agent.turn()
+
+    rows = agent.rows("?include=reply,tokens")
+    assert [rows[call]["fate"] for call in (old, new)] == ["abandoned", "delivered"]
+    assert (rows[new]["epoch"], rows[new]["weight_version"]) == (epoch + 1, f"old-{agent.rollout}")
+    made = scene.upstream.generations[answer.message["content"]]
+    assert (rows[new]["prompt_token_ids"], rows[new]["token_ids"]) == (made.prompt_token_ids, made.token_ids)
+    assert checkpoint.kinds() == {first: "delivered"}
+    [sample] = Rollbook.from_dir(scene.cluster.dir).samples(agent.rollout)
+    assert sample.calls == [first, new, last]
+    assert new in told(scene, old)["orphaned"] and old in told(scene, new)["adopted"]
+    assert adoptions(scene, "adopted") == adopted + 1
+
+
+def test_a_retry_may_come_after_the_pause_and_before_the_worker_sees_the_drop(scene):
+    agents = [Speaker(scene, dialect, True, stub={"reasoning": True}) for dialect in DIALECTS]
+    firsts = [agent.generating() for agent in agents]
+    scene.checkpoint().take()
+    retries = [agent.send(RETRY, stream=False) for agent in agents]
+    for agent, first, retry in zip(agents, firsts, retries, strict=True):
+        assert first.answer().error == (503, "call_replaced")
+        agent.let_generate()
+        retry.streamed = agent.streamed = False
+        adopted = agent.take(retry.answer())
+        assert agent.generated == 1
+        assert agent.link(agent.turn()) == ("verified", adopted)
+
+
+def test_only_one_request_gets_the_tokens(scene):
+    agent = scene.agent()
+    checkpoint, _ = dropped_in_a_pause(scene, agent)
+    checkpoint.commit().ok()
+    repeats = [agent.send() for _ in range(3)]
+    agent.let_generate()
+    assert len({repeat.answer().message["content"] for repeat in repeats}) == agent.generated == 3
+
+
+@pytest.mark.parametrize("word", ["abandon", "cancel", "restore"])
+def test_the_trainers_word_stops_the_generation(scene, word):
+    agent = scene.agent()
+    checkpoint, _ = dropped_in_a_pause(scene, agent)
+    checkpoint.commit().ok()
+    assert not scene.upstream.cancelled[agent.rollout]
+    (checkpoint.restore() if word == "restore" else agent.tell(word)).ok()
+    until(lambda: scene.upstream.cancelled[agent.rollout], "the generation to stop")
+    if word != "cancel":
+        agent.let_generate()
+        agent.delivered(RETRY)
+        assert agent.generated == 2
+
+
+def test_the_generation_stops_when_its_adopter_is_cancelled(scene):
+    agent = scene.agent()
+    checkpoint, _ = dropped_in_a_pause(scene, agent)
+    checkpoint.commit().ok()
+    retry = agent.send(RETRY)
+    agent.wait_for_fates("abandoned", "open")
+    agent.tell("cancel").ok()
+    assert retry.answer().status == 410
+    until(lambda: scene.upstream.cancelled[agent.rollout], "the generation to stop")
+
+
+def test_an_orphan_counts_against_its_workers_room_until_it_goes(scene):
+    agent, worker = scene.agent(), scene.cluster.workers[0]
+
+    def buffered():
+        return total([scene.cluster.get("/metrics", at=worker).body.decode()], "rollbook_buffered_bytes")
+
+    agent.messages[0]["content"] = "long " * 20_000
+    checkpoint, _ = dropped_in_a_pause(scene, agent, at=worker)
+    assert buffered() > 100_000
+    agent.tell("abandon").ok()
+    until(lambda: not buffered(), "the room to be given back")
+    checkpoint.abort().ok()
+
+
+def test_the_retry_generates_afresh_if_the_generating_worker_dies(own_scene):
+    scene, agent = own_scene, own_scene.agent()
+    here, there, *_ = scene.cluster.workers
+    checkpoint, _ = dropped_in_a_pause(scene, agent, at=here)
+    checkpoint.commit().ok()
+    retry = agent.send(RETRY, at=there)
+    agent.wait_for_fates("abandoned", "open")
+    scene.cluster.kill_worker(here)
+    agent.let_generate()
+    call = retry.answer().id
+    assert agent.generated == 2
+    assert "adopted" not in told(scene, call)
+    assert adoptions(scene, "lost") == 1
+
+
+@every_dialect
+@streamed_or_not
+async def test_an_sdk_with_its_default_retries_gets_through_two_snapshots(scene, dialect, streamed):
+    agent, off_loop = scene.agent(), asyncio.to_thread
+    requests, stalled = scene.upstream.requests[None], scene.upstream.stalled
+    before = len(requests)
+    async with (
+        running_sandbox(scene.cluster.next_worker) as sandbox,
+        sdk_for(dialect, f"{sandbox.url}/r/{agent.rollout}", scene.cluster.token) as sdk,
+    ):
+        stalled.add(None)  # These SDKs do not say whose request it is.
+        try:
+            asking = asyncio.create_task(sdk.ask(agent.messages, streamed))
+            await off_loop(until, lambda: len(requests) > before, "the call to reach the model")
+            for drops in 1, 2:
+                checkpoint = scene.checkpoint()
+                (await off_loop(checkpoint.prepare)).ok()
+                sandbox.drop_connections()
+                await off_loop(partial(agent.wait_for_fates, "open", *["abandoned"] * drops))
+                (await off_loop(checkpoint.commit)).ok()
+        finally:
+            stalled.discard(None)
+        call, *_ = await asking
+    assert len(requests) == before + 1
+    agent.wait_for_fate(call, "delivered")
