@@ -158,8 +158,8 @@ class Adoption(Struct, frozen=True, array_like=True, gc=False):
     """The call that its own generation was then given to."""
     given_up: bool = False
     """The trainer's word has ruled that out."""
-    queued: bool = False
-    """It arrived in a pause, which its epoch does not show."""
+    interrupted: bool = False
+    """It arrived in a pause, or was open in a hold that lapsed. Nothing else would show either."""
 
 
 class Call(Struct, array_like=True, gc=False):

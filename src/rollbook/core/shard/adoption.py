@@ -18,17 +18,28 @@ LEFT = ("client_left", "client_silent")
 """Apart from a retry, the only causes that leave an orphan."""
 
 
+def note_lapse(entry: Entry, rollout: str) -> None:
+    """The roll keeps no trace of that hold, and a snapshot that failed may have dropped connections too."""
+    for call in list(entry.book.branch(rollout).calls.values()):
+        if call.state is OPEN and not _is_marked(call):
+            entry.add(facts.Queued(rollout, call.id))
+
+
+def _is_marked(call: Call) -> bool:
+    return bool(call.adoption and call.adoption.interrupted)
+
+
 def was_held(book: Book, call: Call) -> bool:
-    """A rolling checkpoint holds its rollout, or has cut it since the call arrived."""
-    roll = book.summary.roll
-    return bool(roll and call.arrived_in <= roll.epoch and call.rollout in roll.cuts) or book.is_held(
-        call.rollout
-    )
+    """The rolling checkpoint that is open has held its rollout since it arrived."""
+    if not (roll := book.summary.roll):
+        return False
+    cut = call.arrived_in <= roll.epoch and call.rollout in roll.cuts
+    return cut or call.rollout in roll.holds or _is_marked(call)
 
 
 def was_interrupted(book: Book, call: Call, retry: commands.Arrive) -> bool:
     """Whether a snapshot may be why this open call is retried, though its worker has yet to notice."""
-    met_pause = call.arrived_in < retry.epoch or bool(call.adoption and call.adoption.queued)
+    met_pause = call.arrived_in < retry.epoch or _is_marked(call)
     return (retry.after_pause and met_pause) or was_held(book, call)
 
 

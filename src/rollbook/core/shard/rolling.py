@@ -9,6 +9,7 @@ from rollbook.core import commands, facts
 from rollbook.core.call import DELIVERED, Call, Stamp
 from rollbook.core.cluster.run import Run
 from rollbook.core.commands import Answer, HoldOutcome, OnDoubt
+from rollbook.core.shard import adoption
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.entry import Entry
 from rollbook.core.shard.queries import PAGE_CALLS
@@ -93,7 +94,7 @@ def _hold(entry: Entry, roll: Roll, id: str, command: commands.Hold, cancel: Can
         entry.add(facts.Held(id, [call.claim.attempt for call in claimed if call.claim]))
     if sending := _sending(claimed):
         if command.last_try:
-            entry.add(facts.Lapsed(id))
+            _lapse(entry, id)
         return HoldOutcome(id, "sending", sending=sending)
     return HoldOutcome(id, "held", roll.holds[id].token)
 
@@ -117,7 +118,7 @@ def _doubt(
     """The outcome, unless the hold may go on."""
     if on_doubt == "refuse":
         if id in roll.holds:
-            entry.add(facts.Lapsed(id))
+            _lapse(entry, id)
         return HoldOutcome(id, "in_doubt")
     entry.add(facts.Doubted(id, calls))
     if on_doubt == "keep":
@@ -142,13 +143,19 @@ def _release(entry: Entry, roll: Roll, release: commands.Released) -> HoldOutcom
     if _is_current(roll, release):
         known = book.find(id)
         assert known
-        entry.add(
-            facts.RolloutCut(id, known.number, _ready(book, roll, id)) if release.ok else facts.Lapsed(id)
-        )
+        if release.ok:
+            entry.add(facts.RolloutCut(id, known.number, _ready(book, roll, id)))
+        else:
+            _lapse(entry, id)
         return HoldOutcome(id, "cut" if release.ok else "lapsed")
     if roll.cuts.get(id, release.token) != release.token:
         return HoldOutcome(id, "lapsed")  # Another snapshot is the one that counts.
     return _needless(book, roll, id) or HoldOutcome(id, "lapsed")
+
+
+def _lapse(entry: Entry, id: str) -> None:
+    entry.add(facts.Lapsed(id))
+    adoption.note_lapse(entry, id)
 
 
 def _is_current(roll: Roll, release: commands.Released) -> bool:
@@ -171,7 +178,7 @@ def _find_hold(entry: Entry, command: commands.FindHold) -> Answer:
         return commands.Done()  # It has nothing left to wait for, and asking for permission will tell it so.
     if not command.lapse:
         return commands.Withheld()
-    entry.add(facts.Lapsed(id))
+    _lapse(entry, id)
     return commands.Done()
 
 

@@ -89,7 +89,7 @@ class Branch:
 
         match fact:
             case facts.Queued():
-                change(fact.call, queued=True)
+                change(fact.call, interrupted=True)
             case facts.Orphaned():
                 change(fact.call, orphaned=fact.on, given_up=not fact.on)
             case facts.Adopted():
