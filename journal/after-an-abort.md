@@ -18,8 +18,8 @@ The stub takes no time over a prompt, so the figures leave out reading it again,
 that it began, so the change in length is exactly 0 unless a reply starts again.
 
 `tests/engines/real_aborts.py` aborted greedy replies of SmolLM2 on vLLM 0.32 up to eight times each, in chat mode, in token-in mode and as token ids. It has limits, a stop string and
-characters across joins, and aborts inside and after tool calls. Each had the same tokens, text, calls and usage as one that was left alone, with logprobs within 0.00002, and the
-engine's own counter showed no token made twice. No real SGLang was run, nor a model that reasons.
+characters across joins, and aborts inside and after thoughts and tool calls. Each had the same tokens, text, calls and usage as one that was left alone, with logprobs within 0.00002, and the
+engine's own counter showed no token made twice. The thoughts were copied from the prompt, and read by vLLM's `olmo3` parser in chat mode. No real SGLang was run.
 
 ## Chat mode
 
@@ -45,6 +45,8 @@ The same steps get past half a character. They rely on the engine reporting an e
 ## What we got wrong
 
 We meant to send `max_tokens: null` for a reply with no limit, but vLLM's text endpoint turns that into 16. The worker now works out the chat endpoint's limit.
+
+We took a reply with no reasoning so far for plain text. But the `olmo3` parser leaves a thought in the text until it is closed. vLLM's usage shows whether it has a parser.
 
 The first version sent the continuation a quarter of a second after the abort. vLLM 0.32 and SGLang hold such a request through the pause, so its tokens got the
 trainer's old version unless the new one had been set at once. The worker now waits for the server to resume, unless the engine names its versions itself.

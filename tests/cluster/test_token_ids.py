@@ -127,6 +127,7 @@ def test_token_ids_go_on_from_a_chat_call_and_from_the_other_route(scene):
     assert refused.status == 400 and b"token ids" in refused.body
 
 
+@pytest.mark.filterwarnings("ignore:deprecated")  # OpenAI has retired the route, which engines still serve.
 def test_streams_are_whole(scene):
     loop = Loop(scene, "generate")
     event, done = loop.ask(stream=True, sampling_params={"max_new_tokens": 3}).body.split(b"\n\n")[:2]

@@ -2,6 +2,7 @@
 
     VLLM_SERVER_DEV_MODE=1 vllm serve HuggingFaceTB/SmolLM2-135M-Instruct --served-model-name m \\
         --dtype float32 --enable-auto-tool-choice --tool-call-parser hermes --enable-scale-out
+    # Add `--reasoning-parser olmo3` to have thoughts parsed. It needs no special tokens.
     python -m tests.engines.real_aborts http://127.0.0.1:8000 [options of `rollbook up`]
 """
 
@@ -18,6 +19,7 @@ from tests.support.scene import Scene
 
 TOOLS = [{"type": "function", "function": {"name": "run", "parameters": {"type": "object"}}}]
 CALL = 'Here it is.\n<tool_call>\n{"name": "run", "arguments": {"command": "ls -l /srv/build"}}\n</tool_call>'
+THOUGHT = "<think>Let me look at the files first.</think>"
 SHORT_CALL = '<tool_call>\n{"name": "run", "arguments": {}}\n</tool_call>'
 
 
@@ -38,6 +40,8 @@ def cases(engine):
         "split characters": (chat, repeating("🦊🦉🐙 狐狸和猫头鹰 🦊🦉🐙")),
         "tool call": (chat, repeating(CALL) | {"tools": TOOLS}),
         "two calls": (chat, repeating(SHORT_CALL + CALL[11:] * 2) | {"tools": TOOLS, "max_tokens": 120}),
+        "thought": (chat, repeating(THOUGHT + "It is a fox, as you can see.")),
+        "thought and call": (chat, repeating(THOUGHT + CALL) | {"tools": TOOLS}),
         "prefill": (chat, started | {"continue_final_message": True, "add_generation_prompt": False}),
         "ids": ("v1/completions", {"prompt": ids, "max_tokens": 60, "logprobs": 1}),
         "generate": (
@@ -52,7 +56,8 @@ def said(answer):
     message = choice.get("message") or {}
     calls = [call["function"] for call in message.get("tool_calls") or ()]
     usage = [answer.get("usage", choice)[key] for key in ("prompt_tokens", "completion_tokens")]
-    return message.get("content", choice.get("text")), calls, choice["finish_reason"], usage
+    text = message.get("content", choice.get("text"))
+    return message.get("reasoning"), text, calls, choice["finish_reason"], usage
 
 
 def main(engine, *options):

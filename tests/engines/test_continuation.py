@@ -5,14 +5,14 @@ import json
 import struct
 from base64 import b64encode
 from collections import Counter
-from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
 
+from rollbook.adapters.reply_parsers import plain_text
 from rollbook.config import Sampling
 from rollbook.stub import markup
-from rollbook.wire.engine import ASK_FOR
+from rollbook.wire.engine import ASK_FOR, read_generation
 from rollbook.wire.engine_extras import Span
 from rollbook.wire.jsontext import dumps, loads
 from tests.engines.support import ENGINES
@@ -178,7 +178,7 @@ async def test_time_spent_generating_pays_for_the_waits_between_updates(monkeypa
     engine, clock = Reciter("vllm", "Plain text, and some more of it."), itertools.count(step=10)
     engine.aborts = [1, 2, 3, 4, 5, 6]
     monkeypatch.setattr("rollbook.adapters.upstream._BACK_OFF_S", 0.002)
-    monkeypatch.setattr("rollbook.adapters.upstream.time", SimpleNamespace(monotonic=lambda: next(clock)))
+    monkeypatch.setattr("rollbook.adapters.upstream.now", lambda: next(clock))
     async with asking(engine.serve(), update_patience_s=0.005) as upstreams:
         assert (await ask(upstreams, "ids", {})).token_ids == engine.tokens
 
@@ -245,3 +245,10 @@ async def test_a_pinned_limit_counts_the_whole_reply_to_token_ids():
     engine.aborts = [1]
     async with asking(engine.serve(), sampling=Sampling(max_tokens=3)) as upstreams:
         assert (await ask(upstreams, "ids", {})).token_ids == engine.tokens[:3]
+
+
+def test_text_is_not_plain_if_the_server_may_yet_find_a_thought_in_it():
+    aborted = answer_of({"role": "assistant", "content": "<think>Hm"})
+    assert plain_text({}, read_generation(dumps(aborted))) == "<think>Hm"
+    aborted["usage"]["completion_tokens_details"] = {"reasoning_tokens": 0}
+    assert plain_text({}, read_generation(dumps(aborted))) is None

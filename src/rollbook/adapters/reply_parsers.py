@@ -27,9 +27,13 @@ def may_call(request: Json) -> bool:
 
 
 def plain_text(request: Json, aborted: Generation) -> str | None:
-    """The text so far, if no parser has taken any of it and there are no tool calls to find."""
-    message = aborted.completion["choices"][0]["message"]
-    parsed = may_call(request) or _reasoning(message) or message.get("tool_calls")
+    """The text so far, if nothing shows that the server would parse the reply.
+
+    Some parsers leave a thought in the text until it is closed. vLLM counts such tokens if it has one.
+    """
+    message, usage = aborted.completion["choices"][0]["message"], aborted.completion.get("usage")
+    thinks = isinstance(usage, dict) and usage.get("completion_tokens_details")
+    parsed = thinks or may_call(request) or _reasoning(message) or message.get("tool_calls")
     return content if not parsed and isinstance(content := message.get("content"), str) and content else None
 
 

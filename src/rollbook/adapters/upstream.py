@@ -18,10 +18,11 @@ from rollbook.adapters.template_limits import TemplateLimits
 from rollbook.adapters.tries import Tally, Tries
 from rollbook.config import Engine, public_url
 from rollbook.core.errors import ApiError
+from rollbook.protocol.waiting import now
 from rollbook.protocol.workers.scheduler import Scheduler
 from rollbook.wire.engine import Generation, Interrupted, asking_for_experts, read_generation
 from rollbook.wire.pins import Pins, noting
-from rollbook.wire.setbacks import Dropped, Setback, failure
+from rollbook.wire.setbacks import Aborted, Dropped, Setback, failure
 
 T = TypeVar("T")
 
@@ -130,8 +131,8 @@ class Upstreams:
             try:
                 with tries.at(_public(url)):
                     return (await reply(url))._replace(restarts=tries.restarts)
-            except Interrupted as interrupted:
-                may_be_paused = not interrupted.named_version
+            except Aborted as abort:
+                may_be_paused = not (isinstance(abort, Interrupted) and abort.named_version)
                 raise
 
         return await self._ask(rollout, once)
@@ -168,7 +169,7 @@ class Upstreams:
                 await asyncio.sleep(delay)
                 waited += delay
             tries[url] += 1
-            began = time.monotonic()
+            began = now()
             try:
                 return await once(url)
             except Unreached as error:
@@ -178,7 +179,7 @@ class Upstreams:
                 problem, unreached = str(setback), 0
                 failures += not setback.passing
                 if isinstance(setback, Interrupted):  # A long reply may last through any number of updates.
-                    waited = max(0.0, waited - (time.monotonic() - began))
+                    waited = max(0.0, waited - (now() - began))
             impatient = waited >= self._settings.update_patience_s
             if failures > _RETRIES or unreached >= len(self.pool.members) + _RETRIES or impatient:
                 what = f"No model server gave a reply in {sum(tries.values())} tries."
