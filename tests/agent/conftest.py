@@ -1,5 +1,13 @@
 """The agents' HTTP client, under the official SDKs."""
 
-from tests.cluster.conftest import control, own_scene, scene, shared_cluster, upstream
+import pytest
 
-__all__ = ["control", "own_scene", "scene", "shared_cluster", "upstream"]
+from rollbook import Rollbook
+from tests.cluster.conftest import control, scene, shared_cluster, upstream
+
+__all__ = ["control", "scene", "shared_cluster", "upstream"]
+
+
+@pytest.fixture
+def book(scene):
+    return Rollbook.from_dir(scene.cluster.dir)

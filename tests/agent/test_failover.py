@@ -23,6 +23,7 @@ class Worker:
     def __init__(self, stack):
         self.calls, self.receipts, self.probes, self.left = [], [], 0, 0
         self.listing, self.frozen, self.generating, self.refusals = None, False, False, []
+        self.key = "k"
         app = web.Application(client_max_size=2**24)
         app.router.add_route("*", "/r/{rollout}/v1/{what:.*}", self.handle)
         self.url = stack.enter_context(serving(app))
@@ -39,6 +40,8 @@ class Worker:
         except asyncio.CancelledError:
             self.left += is_call
             raise
+        if request.headers["Authorization"] != f"Bearer {self.key}":
+            return web.Response(status=401)
         if what == "workers":
             return web.json_response({"workers": self.listing or []})
         if self.refusals and (is_call or given != "none"):
@@ -137,6 +140,14 @@ def test_a_worker_that_is_dead_from_the_start_needs_spares(workers, refusing, mo
     monkeypatch.setattr(failover, "PATIENCE_S", 0)
     with pytest.raises(openai.APIConnectionError):
         sdk(refusing).chat.completions.create(**ASK)
+
+
+def test_a_spare_of_another_cluster_gets_no_call(workers, refusing):
+    workers[0].key = "another"
+    client = sdk(refusing, [each.url for each in workers])
+    for number in range(8):  # Each rollout ranks the spares in its own order.
+        client.with_options(base_url=f"{refusing}/r/r{number}/v1").chat.completions.create(**ASK)
+    assert not workers[0].calls
 
 
 def test_a_list_that_lacks_the_urls_own_worker_is_not_believed(workers):

@@ -53,6 +53,9 @@ class Fleet:
         child.stdin.flush()
         self._processes.append(child)
 
+    def client_at(self, host):
+        return Rollbook(host.worker, self.rig.config.token, ca=self.book.ca)
+
     def events(self):
         found = defaultdict(list)
         for line in Path(self._output.name).read_text().split("\n")[:-1]:
@@ -64,15 +67,21 @@ class Fleet:
 
     def wait_for_calls_begun_after(self, moment):
         def done():
-            assert not self.deaths()
+            assert not self.deaths(), self.deaths()
             events = self.events()
             return all(events[each] and events[each][-1].get("began", 0) > moment for each in self.rollouts)
 
         until(done, "every agent to get a reply", 3 * PATIENCE_S)
 
-    def stop(self):
+    def make_these_calls_the_last(self):
         for child in self._processes:
             child.stdin.close()
+
+    def still_running(self):
+        return [child for child in self._processes if child.poll() is None]
+
+    def stop(self):
+        self.make_these_calls_the_last()
         return [child.wait(PATIENCE_S) for child in self._processes]
 
 

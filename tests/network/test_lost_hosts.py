@@ -25,3 +25,21 @@ def test_unmodified_agents_behind_the_name_outlive_a_host_that_is_killed(tmp_pat
         next(host for host in fleet.rig.hosts if host.name in served).kill()
         fleet.wait_for_calls_begun_after(time.time())
         assert_the_ledger_has_what_the_agents_got(fleet)
+
+
+def test_agents_with_the_client_outlive_a_host_that_loses_power_and_leave_no_doubt(tmp_path):
+    with running_fleet(tmp_path) as fleet:
+        lost, other, _ = fleet.rig.hosts
+        fleet.start(3, sdk="openai", failover=True, at=lost)
+        fleet.start(3, sdk="anthropic", failover=True)
+        fleet.wait_for_calls_begun_after(0)
+        fleet.wait_for_calls_begun_after(time.time())
+        lost.lose_power()
+        fleet.book = fleet.client_at(other)
+        fleet.wait_for_calls_begun_after(time.time())
+        got = assert_the_ledger_has_what_the_agents_got(fleet)
+        with fleet.book.checkpoint("after"):
+            pass
+        assert {call.id for call in fleet.book.checkpoint_calls("after")} == got
+        spans = [span for sample in fleet.book.all_samples() for span in sample.spans]
+        assert {span.call for span in spans if span.proof != "socket"} == got

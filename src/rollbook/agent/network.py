@@ -21,6 +21,8 @@ _IDLE_S = 60.0
 _KEEP_ALIVE = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 20}
 """A restored memory image learns from the first probe that its connection is gone. The count outlasts a
 pause, in which a sandbox's network may be stopped while its kernel runs."""
+WRONG_KEY = 401
+"""A worker that answers this is of another cluster, and no use as a spare."""
 FAILURES = (aiohttp.ClientError, OSError)
 
 
@@ -120,7 +122,8 @@ class Network:
             **worker.options,
         ) as response:
             answer = Answer(response.status, response.headers, await response.read())
-        worker.heard = time.monotonic()
+        if answer.status != WRONG_KEY:
+            worker.heard = time.monotonic()
         return answer
 
 

@@ -49,7 +49,8 @@ class Outbox:
         for route in [route for route in self._waiting if routes is None or route in routes]:
             self._send(route)
         if sending := [task for task, route in self._sending.items() if routes is None or route in routes]:
-            await asyncio.wait(sending, timeout=FLUSH_S)
+            for late in (await asyncio.wait(sending, timeout=FLUSH_S))[1]:
+                late.cancel()
 
     def _send(self, route: Route) -> None:
         while receipts := self.take(route):
@@ -59,7 +60,12 @@ class Outbox:
 
 async def _deliver(route: Route, receipts: list[str]) -> None:
     headers = dict(route.key) | {RECEIPTS: spelled(receipts)}
-    with suppress(Unreachable):
-        if (await fail_over(route, Request("POST", f"{route.base}/v1/receipts", headers, b""))).status < 500:
-            return
-    logger.warning("No worker took the receipts of %s, so its latest replies stay unproven.", route.base)
+    answer = None
+    try:
+        with suppress(Unreachable):
+            answer = await fail_over(route, Request("POST", f"{route.base}/v1/receipts", headers, b""))
+    finally:
+        if not answer or answer.status != 204:
+            logger.warning(
+                "No worker took the receipts of %s, so its latest replies are unproven.", route.base
+            )

@@ -11,7 +11,7 @@ from hashlib import blake2b
 import msgspec
 from yarl import URL
 
-from rollbook.agent.network import FAILURES, Answer, Network, Worker
+from rollbook.agent.network import FAILURES, WRONG_KEY, Answer, Network, Worker
 
 PROBE_EVERY_S = 3.0
 """While a request waits, and nothing else has been heard from its worker."""
@@ -130,16 +130,15 @@ class Route:
         return await asyncio.shield(self._probe(worker))
 
     def _probe(self, worker: Worker) -> asyncio.Task[bool]:
-        """All of a process's requests share it. Any answer is a sign of life."""
+        """All of a process's requests share it."""
 
         async def probe() -> bool:
-            try:
+            with suppress(*FAILURES):
                 async with asyncio.timeout(PROBE_S):
-                    await self._ask(worker, "POST", "receipts")
-            except FAILURES:
-                worker.failed = time.monotonic()
-                return False
-            return True
+                    if (await self._ask(worker, "POST", "receipts")).status != WRONG_KEY:
+                        return True
+            worker.failed = time.monotonic()
+            return False
 
         if not worker.probe or worker.probe.done():
             self.network.keep(task := asyncio.create_task(probe()))

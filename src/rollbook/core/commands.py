@@ -10,7 +10,7 @@ from rollbook.core.epochs import Flag
 from rollbook.core.errors import ApiError, TurnedAway
 from rollbook.core.facts import Ended, Ending, Piece, SavedRollout
 from rollbook.core.lineage import Link, Mark
-from rollbook.core.request import CallRequest
+from rollbook.core.request import CallRequest, Receipt
 from rollbook.core.tally import Tally
 
 
@@ -167,6 +167,8 @@ class Declare(Message):
     ending: Ending | None = None
     metadata: bytes = b""
     request_id: str | None = None
+    receipts: tuple[Receipt, ...] = ()
+    """These are the agent's word, and come with nothing else."""
 
 
 class Declared(Message):

@@ -112,6 +112,8 @@ class Moved(RolloutFact, frozen=True, tag=9):
 class Acked(RolloutFact, frozen=True, tag=10):
     call: str
     epoch: int
+    by_agent: bool = False
+    """It is a receipt. See `shard/receipts.py`."""
 
 
 class Withdrawn(RolloutFact, frozen=True, tag=11):

@@ -24,7 +24,7 @@ from rollbook.protocol.control.status import health_problem
 from rollbook.protocol.workers import engine_list
 from rollbook.protocol.workers.lookout import Lookout
 from rollbook.protocol.workers.worker import Worker
-from rollbook.server import intake, meters, model_api, page_api, probes
+from rollbook.server import failover_api, intake, meters, model_api, page_api, probes
 from rollbook.server.control_api import routes as control_api
 from rollbook.server.launch import arguments, launch, open_process, run_until_stopped
 from rollbook.server.port import open_port
@@ -66,6 +66,7 @@ async def serve(config: Config, host: str, index: int) -> None:
         worker.scheduler = upstreams.scheduler
         upstreams.tally.count = lambda outcome: meters.ENGINE_TRIES.labels(outcome).inc()
         probes.add_routes(app, config.token)
+        failover_api.add_routes(app, worker, config)
         model_api.add_routes(
             app, worker, upstreams, config.token, room=room, present=lambda: process.view.run.timeline
         )

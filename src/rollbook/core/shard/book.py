@@ -336,6 +336,8 @@ class Book(Lookup):
                     branch.index.claimed(call)
             case facts.Queued() | facts.Orphaned() | facts.Adopted():
                 branch.note_adoption(fact)
+            case facts.Acked(by_agent=True):
+                branch.calls[fact.call].read_in = fact.epoch
             case facts.Acked():
                 branch.calls[fact.call].acked_in = fact.epoch
             case facts.Withdrawn():

@@ -33,6 +33,7 @@ from rollbook.core.shard import (
     pieces,
     prefills,
     queries,
+    receipts,
     rolling,
     tracing,
     transfer,
@@ -135,6 +136,8 @@ class Decision(Entry):
         roll = self.book.summary.roll
         arrived_in = rolling.epoch_of_arrival(self.book, roll, request.rollout) if roll else command.epoch
         epoch = max(arrived_in, self.book.summary.open_epoch)
+        if request.receipts:
+            receipts.note(self, request.rollout, request.receipts, epoch, self._prove, parent.id)
         repeat = find_repeat(request, parent, equal)
         if index and (refusal := _over_limit(branch, index.open_calls, repeat)):
             return refusal
@@ -305,6 +308,7 @@ class Decision(Entry):
             )
         if branch.deleted_in:
             return self._declared(rollout) if command.ending or command.ack is None else commands.DELETED
+        receipts.note(self, rollout, command.receipts, epoch, self._prove)
         if command.ack is not None:
             call = branch.calls.get(command.ack)
             if not call or call.state is DISCARDED:

@@ -62,6 +62,7 @@ _REQUESTS = {
     "retried": "Got a retry of the request, which took the place of the one before.",
     "asked_again": "Got the same request again from the restored client.",
     "quoted": "Got a later request that quoted the reply, which proves that the client had it.",
+    "read": "Got the agent's receipt for the reply.",
     "acked": "Got the trainer's word that the client had the reply.",
     "cancelled": "Got the trainer's request to cancel the rollout.",
     "finished": "Got the trainer's request to finish the rollout.",

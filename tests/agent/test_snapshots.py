@@ -1,0 +1,88 @@
+"""An agent's process is stopped for a snapshot while its reply is held."""
+
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from tests.support.waiting import PATIENCE_S, until
+
+AGENT = """
+import sys
+from openai import OpenAI
+from rollbook.agent import HttpClient, route
+
+route.PROBE_EVERY_S = 0.02
+url, key, rollout = sys.argv[1:]
+client = OpenAI(base_url=url, api_key=key, http_client=HttpClient(), max_retries=0)
+messages = [{"role": "user", "content": "Hi"}]
+print(client.chat.completions.create(model="m", messages=messages, user=rollout).id)
+"""
+
+
+@pytest.fixture
+def generating(scene, book):
+    agent = scene.agent()
+    scene.upstream.stalled.add(agent.rollout)
+    command = [
+        sys.executable,
+        "-c",
+        AGENT,
+        book.base_url(agent.rollout),
+        book.key(agent.rollout),
+        agent.rollout,
+    ]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            until(lambda: agent.generated, "the call")
+            yield agent, process
+        finally:
+            process.kill()
+
+
+def reply_of(process):
+    os.kill(process.pid, signal.SIGCONT)
+    said, complaints = process.communicate(timeout=PATIENCE_S)
+    assert (process.returncode, complaints) == (0, "")
+    return said.strip()
+
+
+def proofs(samples, agent):
+    return [span.proof for sample in samples if sample.rollout == agent.rollout for span in sample.spans]
+
+
+@pytest.mark.parametrize("restored", [False, True])
+def test_its_receipt_comes_as_it_exits_and_counts_only_in_its_own_timeline(scene, book, generating, restored):
+    (agent, process), checkpoint = generating, scene.checkpoint()
+    checkpoint.prepare().ok()
+    agent.let_generate()
+    scene.cluster.wait_for_calls("held", 1)
+    os.kill(process.pid, signal.SIGSTOP)
+    checkpoint.commit().ok()
+    if restored:  # Nobody stopped this agent, and the one that the snapshot brings back lacks the reply.
+        book.restore(checkpoint.name)
+    call = reply_of(process)
+    assert checkpoint.kinds() == {call: "held"} and agent.generated == 1
+    assert agent.fates() == {call: "owed" if restored else "delivered"}
+    assert proofs(book.all_samples(), agent) == ([] if restored else ["acked"])
+    assert proofs(book.all_samples(checkpoint=checkpoint.name), agent) == ["socket"]
+
+
+def test_so_it_does_after_a_rolling_hold(scene, book, generating):
+    agent, process = generating
+
+    def snapshot(rollout):
+        if rollout == agent.rollout:
+            agent.let_generate()
+            scene.cluster.wait_for_calls("held", 1)
+
+    with book.rolling(name := scene.checkpoint().name) as roll:
+        roll.each(snapshot)
+        call = reply_of(process)
+    assert [(row.id, row.kind) for row in book.checkpoint_calls(name) if row.rollout == agent.rollout] == [
+        (call, "held")
+    ]
+    assert proofs(book.all_samples(), agent) == ["acked"]
+    assert proofs(book.all_samples(checkpoint=name), agent) == ["socket"]
