@@ -80,6 +80,10 @@ class Gate:
         """The epoch that anything new belongs to."""
         return self.epoch + self.closed
 
+    @property
+    def sending(self) -> int:
+        return len(self._stamps)
+
     def census(self) -> Counter[Phase]:
         census = Counter(self._phases.values())
         census[Phase.SENDING] -= len(self.withheld)

@@ -25,7 +25,9 @@ from rollbook.protocol.workers.tries import Tries
 
 logger = logging.getLogger(__name__)
 
-_FIRST_LOOK_S = 0.001
+_FIRST_LOOK_S, _LONGEST_LOOK_S = 0.001, 0.016
+_LOOK_EACH_S = 0.0001
+"""A look at a socket takes about a fifth of this, so a crowd of sends is watched less often."""
 _CAUSES = {TAKEN: "taken", CUT: "cut_off", UNKNOWN: "client_silent"}
 
 
@@ -360,8 +362,8 @@ class Attempt:
             else:
                 deadline += await self._renew_permission()
                 continue
-            await asyncio.sleep(delay)
-            delay = min((1.25 if awaited else 2) * delay, 0.016)
+            await asyncio.sleep(min(max(delay, self._gate.sending * _LOOK_EACH_S), _LONGEST_LOOK_S))
+            delay = min((1.25 if awaited else 2) * delay, _LONGEST_LOOK_S)
         self._withheld = self._caller.release(reset=bool(progress.unacknowledged))
         resolve(self.answered)
         return TAKEN if not progress.unacknowledged else CUT if progress.closed or self._withheld else UNKNOWN
