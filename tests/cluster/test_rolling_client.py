@@ -162,6 +162,28 @@ async def test_options_that_could_never_work_are_refused_before_any_request(opti
         await roll.each(**{"snapshot": str, **options})
 
 
+def test_explain_speaks_of_the_rollouts_own_cut(scene, book):
+    (agent,), checkpoint = begun(scene, 1), scene.checkpoint()
+    with book.rolling(checkpoint.name) as roll:
+        outside, delivered, first = scene.agent().turn(), agent.turn(), agent.generating()
+        holds = roll.hold([agent.rollout])
+        agent.let_generate()
+        second = agent.send(seed=1)
+        scene.cluster.wait_for_calls("held", 2)
+        roll.release(holds)
+        calls = [delivered, first.answer().id, second.answer().id, agent.turn(seed=2), outside]
+    verdicts = [book.explain(call, checkpoint=checkpoint.name).checkpoint for call in calls]
+    assert [each.reason for each in verdicts] == [
+        "delivered",
+        "held",
+        "carried",
+        "after_close",
+        "after_close",
+    ]
+    assert [each.holds for each in verdicts] == [call in checkpoint.kinds() for call in calls]
+    assert all("rollout" in each.why and "gate" not in each.why for each in verdicts)
+
+
 def command(scene, *arguments, status=0):
     done = subprocess.run([ROLLBOOK, *arguments, "--dir", scene.cluster.dir], capture_output=True, text=True)
     assert done.returncode == status, done.stderr

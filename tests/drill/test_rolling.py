@@ -80,7 +80,7 @@ def a_reply_is_held_for_too_long(run):
     return "held too long"
 
 
-def a_rollout_that_began_after_the_opening_is_listed(run):
+def a_rollout_that_had_not_begun_is_listed(run):
     run.register.rollouts[f"{next(iter(run.cut))}000"] = None
     return "rollout wrongly listed"
 

@@ -70,6 +70,30 @@ _REQUESTS = {
 }
 
 
+class _Wording(Struct, frozen=True):
+    held: str
+    close: str
+    after_close: str
+    was_held: str
+    carried: str
+
+
+_PAUSE = _Wording(
+    held="its reply was held in that pause, and its client stayed and took it at the reopening.",
+    close="the gate closed",
+    after_close="it arrived after the gate had closed for that checkpoint.",
+    was_held="its reply was held in a pause",
+    carried="it was still generating when the gate reopened, and so was carried on.",
+)
+_ROLL = _Wording(
+    held="its reply was ready during its rollout's hold, and its client stayed and took it at the release.",
+    close="the roll cut or closed its rollout",
+    after_close="it arrived after the roll had cut or closed its rollout, or that began after the opening.",
+    was_held="its reply was held",
+    carried="it arrived during its rollout's hold, or was still generating when that was cut or closed.",
+)
+
+
 class Told(Struct):
     worker: str | None
     what: str
@@ -173,7 +197,7 @@ def verdict(call: Seen, life: Life | None, checkpoint: Checkpoint) -> Verdict:
 
 
 def _reason(anywhere: Seen, life: Life | None, checkpoint: Checkpoint) -> tuple[Reason, str]:
-    epoch = checkpoint.epoch
+    epoch, words = checkpoint.epoch, _ROLL if checkpoint.rolling else _PAUSE
     if not life:
         state = f"{checkpoint.state} ({checkpoint.reason})" if checkpoint.reason else checkpoint.state
         return "not_committed", f"that attempt is {state}, and only a committed checkpoint holds calls."
@@ -182,18 +206,15 @@ def _reason(anywhere: Seen, life: Life | None, checkpoint: Checkpoint) -> tuple[
         return "deleted", "the trainer had deleted its rollout."
     if call and call.state is DELIVERED and call.stamp.epoch <= epoch:
         if call.stamp.held and call.stamp.epoch == epoch:
-            return (
-                "held",
-                "its reply was held in that pause, and its client stayed and took it at the reopening.",
-            )
-        return "delivered", "its reply was delivered before the gate closed."
+            return "held", words.held
+        return "delivered", f"its reply was delivered before {words.close}."
     if call and is_set(call.unconfirmed, epoch):
-        why = "sending had begun before the gate closed, and nobody knew whether its client had the reply."
+        why = f"sending had begun before {words.close}, and nobody knew whether its client had the reply."
         return "unconfirmed", f"{why} The checkpoint names it as unconfirmed, apart from its rows."
     if checkpoint.loaded_from:
         return "other_cluster", f"that was loaded from an archive of cluster {checkpoint.loaded_from}."
     if anywhere.arrived_in > epoch:
-        return "after_close", "it arrived after the gate had closed for that checkpoint."
+        return "after_close", words.after_close
     if not call:
         return "discarded", f"that belongs to timeline {checkpoint.timeline}, and a restore had left it out."
 
@@ -207,6 +228,6 @@ def _reason(anywhere: Seen, life: Life | None, checkpoint: Checkpoint) -> tuple[
         miss = misses[-1]
         # Only a held reply is recorded with no permission to send.
         held = miss.sending.held if miss.sending else call.state is DROPPED and call.recorded
-        start = "its reply was held in a pause, and then it" if held else "it"
+        start = f"{words.was_held}, and then it" if held else "it"
         return "abandoned", f"{start} was abandoned because {_because(miss.cause)}.{later}"
-    return "carried", f"it was still generating when the gate reopened, and so was carried on.{later}"
+    return "carried", words.carried + later
