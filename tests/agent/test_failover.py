@@ -5,7 +5,7 @@ import json
 import multiprocessing
 import socket
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 
 import openai
 import pytest
@@ -22,6 +22,7 @@ EVENTS = b'data: {"id": "c", "choices": []}\n\n' * 3 + b"data: [DONE]\n\n"
 class Worker:
     def __init__(self, stack):
         self.calls, self.receipts, self.probes, self.left = [], [], 0, 0
+        self.drops, self.drop_after_s = 0, 0
         self.listing, self.frozen, self.generating, self.refusals = None, False, False, []
         self.key = "k"
         app = web.Application(client_max_size=2**24)
@@ -34,6 +35,9 @@ class Worker:
         if is_call := what == "chat/completions":
             self.calls.append(request.headers)
             body = await request.json()
+            if len(self.calls) <= self.drops:
+                await asyncio.sleep(self.drop_after_s)
+                request.transport.abort()
         try:
             while self.frozen or (is_call and self.generating):
                 await asyncio.sleep(0.01)
@@ -148,6 +152,17 @@ def test_a_spare_of_another_cluster_gets_no_call(workers, refusing):
     for number in range(8):  # Each rollout ranks the spares in its own order.
         client.with_options(base_url=f"{refusing}/r/r{number}/v1").chat.completions.create(**ASK)
     assert not workers[0].calls
+
+
+@pytest.mark.parametrize("drops", [3, 5])
+def test_a_long_call_outlives_dropped_connections_up_to_a_limit(workers, monkeypatch, drops):
+    monkeypatch.setattr(failover, "PATIENCE_S", 0.5)
+    monkeypatch.setattr(failover, "LONG_TRIES", 3)
+    own, _ = workers
+    own.listing, own.drops, own.drop_after_s = None, drops, 0.6
+    with pytest.raises(openai.APIConnectionError) if drops > 3 else nullcontext():
+        sdk(own.url).chat.completions.create(**ASK)
+    assert len(own.calls) == 4
 
 
 def test_a_list_that_lacks_the_urls_own_worker_is_not_believed(workers):

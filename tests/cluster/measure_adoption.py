@@ -101,10 +101,21 @@ class Trial:
         sandbox.running.set()
 
     async def checkpoint(self, book, name, sandboxes):
+        if self._options.rolling:
+            return await self.roll(book, name, sandboxes)
         async with book.checkpoint(name):
             await asyncio.gather(*map(self.snapshot, sandboxes.values()))
         for sandbox in sandboxes.values():
             self.resume(sandbox)
+        return None
+
+    async def roll(self, book, name, sandboxes):
+        async def snapshot(rollout):
+            await self.snapshot(sandboxes[rollout])
+            self.resume(sandboxes[rollout])
+
+        async with book.rolling(name) as roll:
+            await roll.each(snapshot, at_once=16)
 
     async def run(self):
         async with AsyncExitStack() as stack:
@@ -143,6 +154,7 @@ def main():
     parser.add_argument("--median-s", type=float, default=0.5, help="of a reply. The longest is 3 intervals")
     parser.add_argument("--snapshot-s", type=float, default=0.2)
     parser.add_argument("--late", action="store_true", help="drop connections only as a sandbox resumes")
+    parser.add_argument("--rolling", action="store_true")
     options = parser.parse_args()
 
     engine = Engine(options.median_s, 3 * options.interval_s)

@@ -6,6 +6,8 @@ from functools import partial
 import pytest
 
 from rollbook import Rollbook
+from tests.cluster.test_rolling_checkpoints import Roll
+from tests.cluster.test_token_ids import Loop, either_route
 from tests.operations.test_metrics import scrape, total
 from tests.support.dialects import DIALECTS, Speaker, every_dialect, streamed_or_not
 from tests.support.sandbox import running_sandbox
@@ -14,10 +16,10 @@ from tests.support.sdks import sdk_for
 from tests.support.waiting import until
 
 
-def dropped_in_a_pause(scene, agent, *, finished=False, at=None):
+def dropped_in_a_pause(scene, agent, *, finished=False, **options):
     """Returns the checkpoint, which is still prepared, and the abandoned call."""
     before, checkpoint = set(agent.rows()), scene.checkpoint()
-    exchange = agent.generating(at=at)
+    exchange = agent.generating(**options)
     checkpoint.prepare().ok()
     if finished:
         agent.let_generate()
@@ -77,6 +79,44 @@ def test_a_retry_may_come_after_the_pause_and_before_the_worker_sees_the_drop(sc
         adopted = agent.take(retry.answer())
         assert agent.generated == 1
         assert agent.link(agent.turn()) == ("verified", adopted)
+
+
+@either_route
+def test_a_prompt_of_token_ids_adopts_too(scene, route):
+    loop = Loop(scene, route)
+    first = loop.take(loop.delivered())
+    checkpoint, _ = dropped_in_a_pause(scene, loop, finished=True)
+    checkpoint.commit().ok()
+    adopted = loop.take(loop.delivered(RETRY))
+    assert loop.generated == 2
+    last = loop.take(loop.delivered())
+    [sample] = Rollbook.from_dir(scene.cluster.dir).samples(loop.rollout)
+    assert (sample.calls, sample.token_ids.tolist()) == ([first, adopted, last], loop.ids[:-2])
+
+
+@pytest.mark.parametrize("seen", ["in the hold", "after the cut", "after a lapse"])
+def test_a_hold_leaves_an_orphan_and_a_roll_alone_does_not(scene, seen):
+    held, free = agents = scene.agents(2)
+    first, _ = [agent.turn() for agent in agents]
+    dropped, left = [agent.generating() for agent in agents]
+    roll = Roll(scene)
+    roll.hold(held)
+    left.reset()
+    until(lambda: scene.upstream.cancelled[free.rollout], "the other generation to stop")
+    if seen != "in the hold":
+        roll.release(held, ok=seen == "after the cut")
+    dropped.reset()
+    held.wait_for_fates("delivered", "abandoned")
+    retry = held.send(RETRY)
+    held.wait_for_fates("delivered", "abandoned", "open")
+    if seen != "after the cut":
+        roll.hold(held)
+        roll.release(held)
+    held.let_generate()
+    adopted = retry.answer().id
+    assert held.generated == 2
+    roll.commit(without=[free]).ok()
+    assert adopted not in roll.kinds() and first in roll.kinds()
 
 
 def test_only_one_request_gets_the_tokens(scene):

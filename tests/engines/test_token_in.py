@@ -167,3 +167,17 @@ def test_an_aborted_reply_goes_on_and_the_rollout_is_still_one_sample(scene):
     assert answer.message["reasoning_content"] and "think>" not in answer.message["content"]
     [sample] = samples(agent)
     assert (sample.calls, sample.spans[1]["restarts"]) == (calls, 0)
+
+
+def test_a_reply_that_a_retry_adopts_keeps_the_rollout_in_one_sample(scene):
+    agent, checkpoint, (here, there, *_) = scene.agent(), scene.checkpoint(), scene.cluster.workers
+    first = agent.turn()
+    dropped = agent.generating(at=here)
+    checkpoint.prepare().ok()
+    dropped.reset()
+    agent.wait_for_fates("delivered", "abandoned")
+    checkpoint.commit().ok()
+    agent.let_generate()
+    adopted, last = agent.turn(at=there), agent.turn(at=there)
+    [sample] = samples(agent)
+    assert (sample.calls, agent.generated) == ([first, adopted, last], 3)

@@ -8,7 +8,7 @@ from msgspec import msgpack, structs
 
 from rollbook.adapters.index import Database
 from rollbook.core import facts
-from rollbook.core.call import DELIVERED, TAKEN, Call, Claim, Incarnation, Sighting, Stamp, Stored
+from rollbook.core.call import DELIVERED, TAKEN, Adoption, Call, Claim, Incarnation, Sighting, Stamp, Stored
 from rollbook.core.lineage import Link, Mark
 from rollbook.core.saved import Place, SavedCall
 from rollbook.core.shard import frames, summary, upgrade
@@ -163,6 +163,18 @@ def test_a_roll():
     assert msgpack.decode(bytes.fromhex(stored), type=list[facts.Fact]) == ROLL_FACTS
     stored = "9a01910281a172920391a16181a1730491a162910591a17491a1630607"
     assert msgpack.decode(bytes.fromhex(stored), type=Roll) == ROLL
+
+
+def test_adoption():
+    stored = "93943ca172a161c3943da172a162a161933ea172a162"
+    assert msgpack.decode(bytes.fromhex(stored), type=list[facts.Fact]) == [
+        facts.Orphaned(rollout="r", call="a", on=True),
+        facts.Adopted(rollout="r", call="b", source="a"),
+        facts.Queued(rollout="r", call="b"),
+    ]
+    assert msgpack.decode(bytes.fromhex("95a161c3a162c2c3"), type=Adoption) == Adoption(
+        source="a", orphaned=True, adopter="b", given_up=False, interrupted=True
+    )
 
 
 def test_an_index(tmp_path):

@@ -14,6 +14,9 @@ from rollbook.agent.route import Route
 
 PATIENCE_S = 30.0
 """From a request's first failure, how long new tries may begin."""
+LONG_TRIES = 20
+"""A try that outlasts the patience and then loses its connection starts that afresh, so that a generation gets
+through many snapshots. There is a limit, since a proxy's timeout looks the same."""
 FIRST_BACK_OFF_S, LONGEST_BACK_OFF_S = 0.05, 1.0
 _CLUSTER_WIDE = frozenset({"upstream_unavailable", "disk_full", "ledger_busy", "rollout_busy"})
 """Another worker would give the same 503, so the SDK's own rules for retrying apply."""
@@ -45,12 +48,13 @@ class Request:
 
 async def fail_over(route: Route, request: Request) -> Answer:
     """Raises `Unreachable` if no worker gave an answer."""
-    deadline, back_off_s = None, FIRST_BACK_OFF_S
+    deadline, back_off_s, long_tries = None, FIRST_BACK_OFF_S, 0
     while True:
         answer, problem = None, f"{route.origin.host} has no address"
         if worker := await route.choose():
             headers = request.headers | {"x-stainless-retry-count": str(request.tries)}
             request.tries += 1
+            began = time.monotonic()
             try:
                 answer = await route.send(
                     worker, request.method, request.target, headers, request.body, call=bool(request.body)
@@ -60,6 +64,8 @@ async def fail_over(route: Route, request: Request) -> Answer:
             except FAILURES as error:
                 request.tries -= isinstance(error, _NOT_SENT)
                 problem = f"The last, {worker.url}, failed: {error}"
+                if time.monotonic() - began > PATIENCE_S and (long_tries := long_tries + 1) <= LONG_TRIES:
+                    deadline, back_off_s = None, FIRST_BACK_OFF_S
             else:
                 if not _another_may_serve(answer):
                     return answer
