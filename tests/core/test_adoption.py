@@ -2,7 +2,7 @@
 
 import pytest
 
-from rollbook.core import commands
+from rollbook.core import commands, facts
 from rollbook.core.call import CUT, TAKEN, UNSENT, Stamp
 from rollbook.core.lineage import Fingerprint, Mark
 from rollbook.core.request import CallRequest
@@ -62,8 +62,16 @@ def test_a_retry_takes_an_open_calls_generation_only_soon_after_a_pause_met_it(
 
 def test_a_roll_that_never_held_the_rollout_leaves_no_orphan(shard):
     shard.arrive("a")
+    shard.decide(lambda decision: decision.add(facts.RollOpened(1)))
     assert not shard.leave("a", "roll")
     assert shard.arrive("b", retry=1) is None
+
+
+def test_a_worker_may_not_have_heard_that_the_roll_has_ended(shard):
+    for id in "ab":
+        shard.arrive(id, key=id.encode())
+    assert shard.leave("a", "roll")
+    assert shard.arrive("retry", key=b"b", in_roll=True) == "b"
 
 
 def test_a_request_that_has_since_found_its_parent_generates_afresh(shard):

@@ -170,7 +170,7 @@ def test_adoption():
     assert msgpack.decode(bytes.fromhex(stored), type=list[facts.Fact]) == [
         facts.Orphaned(rollout="r", call="a", on=True),
         facts.Adopted(rollout="r", call="b", source="a"),
-        facts.Queued(rollout="r", call="b"),
+        facts.Interrupted(rollout="r", call="b"),
     ]
     assert msgpack.decode(bytes.fromhex("95a161c3a162c2c3"), type=Adoption) == Adoption(
         source="a", orphaned=True, adopter="b", given_up=False, interrupted=True

@@ -70,6 +70,7 @@ class Arrive(Message):
     after_pause: bool = False
     """It came in a pause or soon after one, so the try before it may have lost its connection there."""
     in_pause: bool = False
+    in_roll: bool = False
 
     @property
     def rollout(self) -> str:
@@ -121,7 +122,7 @@ class Record(Message):
     """What the draft's arrival was told."""
 
 
-Interruption = Literal["pause", "hold", "roll"]
+Interruption = Literal["pause", "roll"]
 """In a `roll`, the worker does not know whether the rollout has been held."""
 
 

@@ -317,8 +317,8 @@ class Excluded(RolloutFact, frozen=True, tag=33):
     epoch: int
 
 
-class Queued(RolloutFact, frozen=True, tag=62):
-    """The call arrived in a pause."""
+class Interrupted(RolloutFact, frozen=True, tag=62):
+    """The call arrived in a pause, or was open in a hold that has lapsed."""
 
     call: str
 
@@ -438,7 +438,7 @@ Fact = (
     (Elected | Aligned | Restored | Sealed | Imported | Stowed | Expected | Frozen)
     | (Arrived | Claimed | Recorded | Permitted | Moved | Acked | Withdrawn | Ended | Obeyed | Deleted)
     | (Began | Unconfirmed | LeftBehind | Used | Counted | Displaced | Excluded)
-    | (Queued | Orphaned | Adopted)
+    | (Interrupted | Orphaned | Adopted)
     | (Buried | Exhumed | Reburied)
     | (Attached | Detached)
     | (RollOpened | RollEnded | RollFact)

@@ -7,7 +7,7 @@ import asyncio
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import AbstractContextManager
 from enum import Enum, auto
-from typing import Any, Literal, NamedTuple, Protocol, runtime_checkable
+from typing import Any, Literal, NamedTuple, Protocol
 
 from rollbook.core.commands import Draft as Draft
 from rollbook.core.errors import ApiError
@@ -178,6 +178,18 @@ class Caller(Protocol):
         Raises `ApiError` if there is no reply to serve. Cancelling this stops the generation.
         """
 
+    def adopting(self, call: str) -> None:
+        """An abandoned call's generation goes on for `call`. If it is lost, `generate` follows."""
+
+    async def adopt(self, call: str, draft: Draft) -> Draft:
+        """Like `generate`, with the reply of that abandoned call."""
+
+    def outlast(self) -> Callable[[bool], None]:
+        """Keep what `generate` needs, and the room that it takes, even once the request is over.
+
+        That lasts until the result is called, with whether a retry was waited for in vain.
+        """
+
     def recall(self, row: bytes) -> None:
         """Keep a recorded reply for `write`, instead of generating one."""
 
@@ -200,21 +212,4 @@ class Caller(Protocol):
         """No more `progress` calls follow. With `reset`, what is unsent must never reach the client.
 
         Returns True only if the end of the reply never left this machine, so that the client cannot have it.
-        """
-
-
-@runtime_checkable
-class Adopter(Protocol):
-    """A caller that can take part in adoption."""
-
-    def adopting(self, call: str) -> None:
-        """An abandoned call's generation goes on for `call`. If it is lost, `generate` follows."""
-
-    async def adopt(self, call: str, draft: Draft) -> Draft:
-        """Like `generate`, with the reply of that abandoned call."""
-
-    def outlast(self) -> Callable[[bool], None]:
-        """Keep what `generate` needs, and the room that it takes, even once the request is over.
-
-        That lasts until the result is called, with whether a retry was waited for in vain.
         """

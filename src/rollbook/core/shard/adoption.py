@@ -22,7 +22,7 @@ def note_lapse(entry: Entry, rollout: str) -> None:
     """The roll keeps no trace of that hold, and a snapshot that failed may have dropped connections too."""
     for call in list(entry.book.branch(rollout).calls.values()):
         if call.state is OPEN and not _is_marked(call):
-            entry.add(facts.Queued(rollout, call.id))
+            entry.add(facts.Interrupted(rollout, call.id))
 
 
 def _is_marked(call: Call) -> bool:
@@ -30,9 +30,9 @@ def _is_marked(call: Call) -> bool:
 
 
 def was_held(book: Book, call: Call) -> bool:
-    """The rolling checkpoint that is open has held its rollout since it arrived."""
+    """Whether a roll has held its rollout since it arrived, for a worker that takes one to be open."""
     if not (roll := book.summary.roll):
-        return False
+        return True  # It has just ended, and with it the record of its holds.
     cut = call.arrived_in <= roll.epoch and call.rollout in roll.cuts
     return cut or call.rollout in roll.holds or _is_marked(call)
 
@@ -40,13 +40,13 @@ def was_held(book: Book, call: Call) -> bool:
 def was_interrupted(book: Book, call: Call, retry: commands.Arrive) -> bool:
     """Whether a snapshot may be why this open call is retried, though its worker has yet to notice."""
     met_pause = call.arrived_in < retry.epoch or _is_marked(call)
-    return (retry.after_pause and met_pause) or was_held(book, call)
+    return (retry.after_pause and met_pause) or (retry.in_roll and was_held(book, call))
 
 
 def leave_orphan(entry: Entry, call: Call, interruption: Interruption) -> None:
     """Only in the entry that abandons the call, so that a late copy cannot undo the trainer's word."""
     left = call.state is DROPPED and call.cause in LEFT and not (call.adoption and call.adoption.given_up)
-    if left and (interruption != "roll" or was_held(entry.book, call)):
+    if left and (interruption == "pause" or was_held(entry.book, call)):
         entry.add(facts.Orphaned(call.rollout, call.id))
 
 

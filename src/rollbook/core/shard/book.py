@@ -334,7 +334,7 @@ class Book(Lookup):
                 branch.note_attempt(fact.attempt, call.id)
                 if branch.index:
                     branch.index.claimed(call)
-            case facts.Queued() | facts.Orphaned() | facts.Adopted():
+            case facts.Interrupted() | facts.Orphaned() | facts.Adopted():
                 branch.note_adoption(fact)
             case facts.Acked(by_agent=True):
                 branch.calls[fact.call].read_in = fact.epoch

@@ -83,12 +83,12 @@ class Branch:
             if oldest := next(over, None):
                 del self.other_attempts[oldest]
 
-    def note_adoption(self, fact: facts.Queued | facts.Orphaned | facts.Adopted) -> None:
+    def note_adoption(self, fact: facts.Interrupted | facts.Orphaned | facts.Adopted) -> None:
         def change(id: str, **parts: object) -> None:
             self.calls[id].adoption = replace(self.calls[id].adoption or Adoption(), **parts)
 
         match fact:
-            case facts.Queued():
+            case facts.Interrupted():
                 change(fact.call, interrupted=True)
             case facts.Orphaned():
                 change(fact.call, orphaned=fact.on, given_up=not fact.on)

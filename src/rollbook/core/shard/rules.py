@@ -188,7 +188,7 @@ class Decision(Entry):
         branch = self.book.branch(request.rollout)  # A new rollout has only now got one.
         evidence.note_new_call(self, branch, branch.calls[attempt], equal)
         if command.in_pause:
-            self.add(facts.Queued(request.rollout, attempt))
+            self.add(facts.Interrupted(request.rollout, attempt))
         if equal and (orphan := adoption.choose(equal, parent, replaces, evicted=evicted)):
             self.add(facts.Adopted(request.rollout, attempt, orphan.id))
         return self._next_step(request.rollout, attempt)

@@ -14,7 +14,7 @@ from rollbook.core.lineage import Link
 from rollbook.core.request import CallRequest
 from rollbook.core.worker.gate import Gate, Phase
 from rollbook.protocol import timing
-from rollbook.protocol.ports import Adopter, Caller, Presence
+from rollbook.protocol.ports import Caller, Presence
 from rollbook.protocol.waiting import Signal, fail, now, resolve
 from rollbook.protocol.workers.adoption import Adoption
 from rollbook.protocol.workers.flow_control import Ticket
@@ -41,7 +41,7 @@ class Attempt:
     """A rolling checkpoint's commit waits for its send."""
     arrived = 0.0
     _adoption: Adoption | None = None
-    _generating = _was_held = False
+    _generating = False
     _draft: commands.Draft | None = None
     """From the end of its generation until its first byte is sent."""
     _orphaned: commands.Interruption | None = None
@@ -94,10 +94,9 @@ class Attempt:
             return
         self._error = error
         fail(self.answered, error)
-        if (self._draft or self._generating or self._adoption) and isinstance(self._caller, Adopter):
-            self._orphaned = self._orphans.interruption(error, self.arrived, held=self._was_held)
+        if self._draft or self._generating or self._adoption:
+            self._orphaned = self._orphans.interruption(error, self.arrived)
         if self._orphaned:
-            assert isinstance(self._caller, Adopter)
             self._orphans.keep(self.id, self._generation(), self._caller)
         elif self._adoption:
             self._adoption.draft.cancel()
@@ -185,7 +184,6 @@ class Attempt:
         return Hold(self._ledger, self.timeline, self._request.rollout, self.id)
 
     async def _sit_out_hold(self, ready_at: float) -> None:
-        self._was_held = True
         with self._hold.keeping(self._gate, ready_at, self.stop):
             while True:
                 await self._hold.lifted()
@@ -215,9 +213,8 @@ class Attempt:
     async def _arrive(self) -> commands.Answer:
         if self._caller.presence() is Presence.GONE:
             raise ClientLeft  # It waited in a stalled worker's socket, and must not displace its own retry.
-        arrive = commands.Arrive(
-            self.id, self._request, self._epoch, self._orphans.after_pause, self._gate.closed
-        )
+        near = self._orphans.after_pause, self._gate.closed, self._gate.rolling
+        arrive = commands.Arrive(self.id, self._request, self._epoch, *near)
         while isinstance(step := await self._ask(arrive), commands.Wait):
             await asyncio.sleep(0.02)
         return step
@@ -254,7 +251,6 @@ class Attempt:
 
     async def _adopt(self, adoption: Adoption, step: commands.Generate) -> commands.Draft | None:
         """Returns None, once the gate has admitted it again, if that generation is lost."""
-        assert isinstance(self._caller, Adopter)
         self._caller.adopting(self.id)
         if draft := await asyncio.shield(adoption.draft):
             self._told = commands.Generate(step.basis, adopts=step.adopts)

@@ -17,7 +17,7 @@ from rollbook.core.shard.adoption import LEFT
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Adopt, Declined, Generated, Reply, Unfinished
-from rollbook.protocol.ports import Adopter
+from rollbook.protocol.ports import Caller
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import Signal, now
 from rollbook.protocol.workers.adoption import Adoption
@@ -72,15 +72,15 @@ class Orphans:
                     orphan.expire_in(timing.ADOPTION)
         self._checkpoint = gate.epoch if gate.closed or gate.rolling else math.inf
 
-    def interruption(self, error: ApiError, arrived: float, *, held: bool) -> Interruption | None:
+    def interruption(self, error: ApiError, arrived: float) -> Interruption | None:
         """What may have made a call end so, with nothing sent. Only the shard knows whom a roll holds."""
         if error.code not in _CAUSES:
             return None
         if self._gate.closed or (self.after_pause and arrived <= self._reopened_at):
             return "pause"
-        return "hold" if held else "roll" if self._gate.rolling else None
+        return "roll" if self._gate.rolling else None
 
-    def keep(self, call: str, draft: asyncio.Future[Draft | None], caller: Adopter) -> None:
+    def keep(self, call: str, draft: asyncio.Future[Draft | None], caller: Caller) -> None:
         since = math.inf if self._gate.closed else now() if self._gate.rolling else self._reopened_at
         orphan = self._kept[call] = _Orphan(draft, caller.outlast(), since + timing.ADOPTION)
         draft.add_done_callback(lambda _: orphan.changed.fire())
