@@ -63,6 +63,10 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [Changing hosts](changing-hosts.md)
 - [A first start with many workers](first-start.md)
 - [Watching the model servers](engine-health.md)
+- [Changing the model servers](engine-list.md)
+- [Agents that outlive a host](agents-outlive-a-host.md)
+- [What an agent's receipt proves](receipts.md)
+- [Kernels and releases of etcd that differ](other-platforms.md)
 - [Security](security.md)
 - [Limits](limits.md)
 - [The status page and `explain`](status-page.md)

@@ -1,12 +1,17 @@
 """An agent's process is stopped for a snapshot while its reply is held."""
 
+import asyncio
 import os
 import signal
 import subprocess
 import sys
+from contextlib import closing
+from urllib.parse import urlsplit
 
 import pytest
+from openai import AsyncOpenAI
 
+from rollbook.agent import AsyncHttpClient
 from tests.support.waiting import PATIENCE_S, until
 
 AGENT = """
@@ -86,3 +91,45 @@ def test_so_it_does_after_a_rolling_hold(scene, book, generating):
     ]
     assert proofs(book.all_samples(), agent) == ["acked"]
     assert proofs(book.all_samples(checkpoint=name), agent) == ["socket"]
+
+
+async def test_a_memory_image_whose_connection_is_gone_gets_the_reply_that_it_is_owed(scene, book):
+    """The relay stands for the sandbox that took the reply at the reopening, and was then thrown away."""
+    agent, checkpoint, worker = scene.agent(), scene.checkpoint(), urlsplit(scene.cluster.next_worker())
+    restored = asyncio.Event()
+
+    async def copy(source, sink):
+        while data := await source.read(2**16):
+            sink.write(data)
+
+    async def relay(from_agent, to_agent):
+        from_worker, to_worker = await asyncio.open_connection(worker.hostname, worker.port)
+        with closing(to_agent), closing(to_worker):
+            to_worker.write(first := await from_agent.read(2**16))
+            imaged = b"/chat/completions" in first and not restored.is_set()
+            back = restored.wait() if imaged else copy(from_worker, to_agent)
+            ways = [asyncio.create_task(each) for each in (copy(from_agent, to_worker), back)]
+            for way in (await asyncio.wait(ways, return_when=asyncio.FIRST_COMPLETED))[1]:
+                way.cancel()
+
+    def checkpoint_and_restore():
+        until(lambda: agent.generated, "the call")
+        checkpoint.prepare().ok()
+        agent.let_generate()
+        scene.cluster.wait_for_calls("held", 1)
+        checkpoint.commit().ok()
+        book.restore(checkpoint.name)
+
+    scene.upstream.stalled.add(agent.rollout)
+    with closing(await asyncio.start_server(relay, "127.0.0.1", 0)) as server:
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}/r/{agent.rollout}/v1"
+        options = {"api_key": book.key(agent.rollout), "http_client": AsyncHttpClient(), "max_retries": 0}
+        async with AsyncOpenAI(base_url=url, **options) as client:
+            reply = asyncio.create_task(
+                client.chat.completions.create(messages=agent.messages, **agent.fields)
+            )
+            await asyncio.to_thread(checkpoint_and_restore)
+            restored.set()
+            call = (await reply).id
+    assert checkpoint.kinds() == {call: "held"} and agent.generated == 1
+    assert proofs(book.all_samples(), agent) == ["acked"]

@@ -77,6 +77,10 @@ class Fleet:
         for child in self._processes:
             child.stdin.close()
 
+    def signal(self, number, every=1):
+        for child in self._processes[::every]:
+            child.send_signal(number)
+
     def still_running(self):
         return [child for child in self._processes if child.poll() is None]
 

@@ -1,11 +1,14 @@
 """What the loss of a host costs real SDK agents, one to a process. It needs root.
 
-python -m tests.network.measure_agents kill|lose_power|freeze|doubts plain|client [AGENTS]
+python -m tests.network.measure_agents kill|lose_power|freeze|doubts|none plain|client [AGENTS]
 
-`doubts` is a loss of power that leaves calls in doubt, which no later call quotes.
+`doubts` is a loss of power that leaves calls in doubt, which no later call quotes. `none` looks for
+false alarms: long generations, and a pause in which all agents' packets are dropped and half are stopped.
 """
 
 import json
+import signal
+import subprocess
 import sys
 import tempfile
 import time
@@ -16,6 +19,7 @@ from tests.network.fleet import running_fleet
 from tests.network.rig import PORT, set_rule
 
 GENERATION_S, CHECKPOINT_AFTER_S, WATCH_S = 1.0, 15.0, 25.0
+LONG_GENERATION_S = 35.0
 
 
 def measure(fleet, fault, failover, count):
@@ -71,8 +75,32 @@ def measure(fleet, fault, failover, count):
     return result
 
 
+def false_alarms(fleet, failover, count):
+    for index in range(count):
+        fleet.start(1, sdk=("openai", "anthropic")[index // 2 % 2], failover=failover, first=index % 3)
+        time.sleep(LONG_GENERATION_S / count)
+    fleet.wait_for_calls_begun_after(0)
+    with fleet.book.checkpoint("pause"):
+        time.sleep(4)
+        fleet.signal(signal.SIGSTOP, every=2)
+        set_rule("input", f"tcp sport {PORT}-{PORT + 1} drop")
+        time.sleep(18)
+        subprocess.run(["nft", "delete table ip cut"], check=True)
+        fleet.signal(signal.SIGCONT)
+        time.sleep(3)
+    fleet.wait_for_calls_begun_after(time.time())
+    fates = Counter(call.fate for call in fleet.book.calls())
+    return {"agents": count, "held": fleet.book.get_checkpoint("pause").counts.held, "fates": fates}
+
+
 if __name__ == "__main__":
     fault, kind, count = sys.argv[1], sys.argv[2], int(sys.argv[3]) if sys.argv[3:] else 60
-    stub = ["--latency", GENERATION_S, "--latency-p99", GENERATION_S, "--vary"]
+    latency_s, failover = LONG_GENERATION_S if fault == "none" else GENERATION_S, kind == "client"
+    stub = ["--latency", latency_s, "--latency-p99", latency_s, "--vary"]
     with tempfile.TemporaryDirectory() as directory, running_fleet(directory, 2, stub) as fleet:
-        print(json.dumps(measure(fleet, fault, kind == "client", count)))
+        found = (
+            false_alarms(fleet, failover, count)
+            if fault == "none"
+            else measure(fleet, fault, failover, count)
+        )
+        print(json.dumps(found))
