@@ -4,6 +4,7 @@ import fcntl
 import os
 import pickle
 import struct
+import tempfile
 import weakref
 from hashlib import sha256
 from typing import NamedTuple
@@ -23,11 +24,12 @@ class Rest(NamedTuple):
 
 
 class Rests:
-    """They are in a file in memory that is shared across a fork, since any process may get that request."""
+    """They are in a nameless file that is shared across a fork, since any process may get that request."""
 
     def __init__(self, vocabulary: Vocabulary) -> None:
         self._vocabulary = vocabulary
-        self._file = os.memfd_create("rests")
+        with tempfile.TemporaryFile() as file:  # conda's Python has no `os.memfd_create`.
+            self._file = os.dup(file.fileno())
         weakref.finalize(self, os.close, self._file)
         fcntl.fcntl(self._file, fcntl.F_SETFL, os.O_APPEND)
         self._read = 0

@@ -14,6 +14,7 @@ from copy import copy
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
+from rollbook import paths
 from rollbook.client import AsyncRollbook, RequestRejected, RollbookError, TimelineEnded
 from rollbook.client.threads import private_loop
 from rollbook.trainers import cuts, saved
@@ -173,7 +174,7 @@ class Runner:
                     await self._all_finished.wait()
             self._all_finished.clear()
             async with self._lock:
-                if self._current and self._tasks and self._current[0].is_dir():
+                if self._current and self._tasks and paths.is_directory(self._current[0]):
                     try:
                         await self._update(self._current[0])
                     except (OSError, RollbookError):

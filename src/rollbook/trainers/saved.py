@@ -7,7 +7,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec import Struct
 
-from rollbook import durable
+from rollbook import durable, paths
 from rollbook.client import RollbookError
 from rollbook.trainers.episode import Outcome
 
@@ -49,7 +49,7 @@ def read(folder: Path) -> Saved | None:
 
 
 def checkpoints_in_use(directory: Path) -> set[str]:
-    files = directory.glob(f"*/{FILE}")
+    files = filter(paths.is_file, (folder / FILE for folder in paths.inside(directory)))
     return {msgspec.json.decode(file.read_bytes(), type=_Name).checkpoint for file in files}
 
 

@@ -13,6 +13,7 @@ from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
 from trl import GRPOTrainer
 
+from rollbook import paths
 from rollbook.client import AsyncRollbook
 from rollbook.trainers import trl_rows
 from rollbook.trainers.episode import Agent, Result
@@ -184,7 +185,7 @@ def _step_of(folder: Path) -> int:
 def _last_whole(directory: Path) -> Path | None:
     """The trainer's state is the last file that it writes."""
     steps = {}
-    for folder in directory.glob(f"{PREFIX_CHECKPOINT_DIR}-*"):
+    for folder in paths.inside(directory, f"{PREFIX_CHECKPOINT_DIR}-*"):
         with suppress(FileNotFoundError, ValueError):
             steps[_step_of(folder)] = folder
     return steps[max(steps)] if steps else None
