@@ -43,11 +43,19 @@ class Parrot:
     def app(self):
         app = web.Application(client_max_size=2**26)
         app.router.add_post("/v1/chat/completions", self._complete)
+        app.router.add_post("/v1/completions", self._continue)
         app.router.add_get("/v1/models", self._models)
         return app
 
     async def _models(self, _):
         return web.json_response({"data": [{"id": "parrot"}]})
+
+    async def _continue(self, http):
+        body = await http.json()
+        self.requests[body.get("user")].append(body)
+        choice = {"index": 0, "text": "", "finish_reason": "stop", "logprobs": {"token_logprobs": [-0.5]}}
+        choice |= {"prompt_token_ids": body["prompt"], "token_ids": [ord(END)]}
+        return web.json_response({"model": body.get("model"), "choices": [choice]})
 
     async def _complete(self, http):
         body = await http.json()

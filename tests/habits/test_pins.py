@@ -8,6 +8,7 @@ from rollbook.wire.jsontext import loads
 from rollbook.wire.pins import Pins
 from tests.engines.support import samples
 from tests.habits.parrot import call, user
+from tests.support.http import bearer, fetch
 from tests.support.scene import RETRY
 
 PINNED = {"temperature": 0.75, "max_tokens": 64}
@@ -34,6 +35,22 @@ def test_the_engine_gets_them_and_the_span_says_so(scene, path, body):
     assert (span["model"], span["sampling"]) == ("policy", PINNED | {"seed": 3})
     assert {key: sent.get(key) for key in ("model", *PINNED)} == {"model": "policy", **PINNED}
     assert not sent.keys() & {"top_p", "top_k", "max_completion_tokens"}
+
+
+@pytest.mark.parametrize(
+    "path, body",
+    [
+        ("v1/completions", {"model": "other", "prompt": [1, 2], "top_p": 0.1, "max_tokens": 99}),
+        ("generate", {"input_ids": [1, 2], "sampling_params": {"top_p": 0.1, "max_new_tokens": 99}}),
+    ],
+)
+def test_so_it_does_for_a_prompt_of_token_ids(scene, path, body):
+    agent = scene.agent()
+    url = f"{scene.cluster.next_worker()}/r/{agent.rollout}/{path}"
+    fetch("POST", url, body, bearer(scene.cluster.token)).ok()
+    [[span]], sent = [each.spans for each in samples(agent)], scene.upstream.requests[None][-1]
+    for seen in sent, span["sampling"] | {"model": span["model"]}:
+        assert [seen.get(key) for key in ("model", "top_p", *PINNED)] == ["policy", None, *PINNED.values()]
 
 
 def test_a_lower_limit_counts_and_a_retry_is_still_replayed(scene):
