@@ -594,3 +594,19 @@ def test_an_interrupted_run_does_not_pass(real_run):
     record = records.load(real_run)
     record.end = None
     assert not Report.of(record).passed
+
+
+@pytest.mark.parametrize(
+    ("timeline", "restarted", "wrong"), [(2, True, False), (2, False, True), (1, True, True)]
+)
+def test_only_a_worker_that_is_joining_a_later_timeline_may_ask_for_a_retry(
+    real_run, timeline, restarted, wrong
+):
+    run = Run(records.load(real_run))
+    failed = run.turn_away("503 timeline_ended", status=503)
+    failed.timeline, run.record.faults = timeline, []
+    if timeline == 2:
+        failed.sent = failed.ended = run.record.restores[0].ended + 60
+    if restarted:
+        run.record.faults.append(Fault("killed", failed.sent - 1, failed.sent - 1, killed=[failed.worker]))
+    assert ("wrongly turned away" in run.violations()) == wrong

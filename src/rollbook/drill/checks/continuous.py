@@ -12,6 +12,7 @@ from rollbook.drill.checks.verdict import Verdict
 from rollbook.drill.record import DISPLACED, Attempt, Pause, Restore
 
 _GONE = ("call_abandoned", "rollout_ended", "timeline_ended", "discarded_history")
+_RESTART_S = 30.0
 
 
 def check(history: History) -> Verdict:
@@ -37,6 +38,9 @@ def _check_not_turned_away(history: History, attempt: Attempt, verdict: Verdict)
     code, record = attempt.code, history.record
     if attempt.left or attempt.role == "stale" or not (attempt.status == 410 or code in _GONE):
         return
+    if attempt.status == 503 and code == "timeline_ended" and _may_be_joining(history, attempt):
+        verdict.count("calls that reached a worker before it had joined their timeline")
+        return
     moment = Moment(history, attempt.timeline, attempt.ended, attempt.ended)
     asked_again = attempt.parent in history.unconfirmed(
         history.origins.get(attempt.timeline)
@@ -53,6 +57,18 @@ def _check_not_turned_away(history: History, attempt: Attempt, verdict: Verdict)
         verdict.count(f"waiting clients told {code}")
     else:
         verdict.violate("wrongly turned away", history.describe(attempt))
+
+
+def _may_be_joining(history: History, attempt: Attempt) -> bool:
+    """A worker that has just started cannot tell whether what waited for it is from before a restore."""
+    record = history.record
+    return attempt.timeline > 1 and (
+        record.start.outside_faults
+        or any(
+            attempt.worker in fault.killed and fault.began < attempt.ended < fault.ended + _RESTART_S
+            for fault in record.faults
+        )
+    )
 
 
 def _check_displaced(history: History, attempt: Attempt, verdict: Verdict) -> None:
