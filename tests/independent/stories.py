@@ -50,6 +50,9 @@ class Story:
         self.style = self.random.choice(["counts", "counts", "keys", "bare"])
         self.process, self.evidence, self.steps, self.unread = Process(), Evidence(), [], None
         self.spoilt = False
+        self.orphan = (
+            None  # The try that it left in a pause, and the earliest that its generation may expire.
+        )
 
     def draw(self, weights):
         return self.random.choices(list(weights), list(weights.values()))[0]
@@ -94,12 +97,22 @@ class Story:
         exchange, deadline = attempt.exchange, time.time() + 40
         while len(made := self.model.seen(attempt.tag)) == attempt.seen:
             if exchange.wait(0.02) or exchange.dropped:
-                return attempt
+                break
             if time.time() > deadline:
                 raise Stuck(f"{self.name}: no answer, and nothing at the model")
+        new = [row for row in self.rows() if row["id"] not in self.evidence.calls]
+        generated = len(made) > attempt.seen
+        if not new and not generated:
+            return attempt
+        (row,) = (row for row in new if row["fate"] == "open" or not generated)
+        left, expires = self.orphan or (None, 0)
+        if may_adopt := left and left.marks[:2] == attempt.marks[:2]:
+            self.orphan = None
+        if generated:
+            self.expect("an adoption", "a generation", not (may_adopt and time.time() < expires))
+        else:
+            self.expect("a generation or a replay", "an adoption", may_adopt)
         attempt.made = made[-1]
-        known = self.evidence.calls.keys()
-        (row,) = (row for row in self.rows() if row["fate"] == "open" and row["id"] not in known)
         attempt.call = self.evidence.add(row["id"], *attempt.marks).id
         link = row["parent"]["id"] or row["parent"]["link"]
         self.note("new call", attempt.call, attempt.tag, *attempt.marks[1:])
@@ -120,6 +133,7 @@ class Story:
         if not (reply := attempt.exchange.done().reply):
             raise Stuck(f"{self.name}: {attempt.exchange.status} {attempt.exchange.body[:200]}")
         if attempt.made:
+            self.expect(attempt.made["text"], reply[1], reply[1] == attempt.made["text"])
             self.evidence.deliver(self.evidence.calls[attempt.call])
         else:
             self.note("replay", reply[0], attempt.tag, *attempt.marks[1:])
@@ -250,6 +264,7 @@ class Story:
             if p.last and self.evidence.calls[p.last].fate != "delivered":
                 self.ack(p.last)
             self.tell("abandon")
+            self.orphan = None
             return self.evidence.abandon()
         if choice == "reruns its tool":
             self.decide()
@@ -314,6 +329,7 @@ class Story:
             self.open.exchange.lose_data()
         elif self.posture == "left":
             self.open.exchange.close()
+            self.orphan = self.open, time.time() + 10
             self.evidence.calls[self.open.call].fate = "abandoned"
             until(lambda: all(row["fate"] != "open" for row in self.rows()), "an abandoned call")
 
@@ -327,7 +343,7 @@ class Story:
 
     def come_back(self, kept, held, snapshot, without):
         self.evidence, p, self.unread = kept.restore(held), copy.deepcopy(snapshot), None
-        p.origin = p.origin or "in the pause"
+        p.origin, self.orphan = p.origin or "in the pause", None
         if without and self.evidence.state == "live":
             self.evidence.end("cancelled")
         elif p.earlier and self.evidence.state == "live" and self.random.random() < 0.15:

@@ -96,6 +96,8 @@ class Telling:
 
     def happen(self, event, name):
         cluster = self.cluster
+        for story in self.stories if event in ("crash", "empty disk") else ():
+            story.orphan = None  # It dies with its worker.
         if event == "crash":
             cluster.stop()
             cluster.start()

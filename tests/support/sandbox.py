@@ -11,7 +11,7 @@ class Sandbox:
     def __init__(self, next_worker):
         self.url = None
         self.running = asyncio.Event()
-        """While this is clear, new connections wait."""
+        """While this is clear, the agent sends and reads nothing."""
         self.running.set()
         self._next_worker = next_worker
         self._open = set()
@@ -33,15 +33,17 @@ class Sandbox:
         worker = urlsplit(self._next_worker())
         from_worker, to_worker = await asyncio.open_connection(worker.hostname, worker.port)
         self._open |= {to_agent, to_worker}
-        await asyncio.gather(_copy(from_agent, to_worker), _copy(from_worker, to_agent))
+        await asyncio.gather(self._copy(from_agent, to_worker), self._copy(from_worker, to_agent))
         self._open -= {to_agent, to_worker}
 
-
-async def _copy(reader, writer):
-    with suppress(OSError):
-        while data := await reader.read(2**16):
-            writer.write(data)
-    writer.close()
+    async def _copy(self, reader, writer):
+        with suppress(OSError):
+            while data := await reader.read(2**16):
+                await self.running.wait()
+                if writer.is_closing():
+                    break
+                writer.write(data)
+        writer.close()
 
 
 @asynccontextmanager
