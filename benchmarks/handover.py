@@ -22,9 +22,11 @@ from rollbook.trainers.sequences import sequences
 
 @contextmanager
 def timed(times, name):
-    began = time.perf_counter()
+    began, cpu = time.perf_counter(), time.process_time()
     yield
-    times[name] = time.perf_counter() - began
+    times[name] = (
+        f"{(time.perf_counter() - began) * 1000:.0f} ms (CPU {(time.process_time() - cpu) * 1000:.0f})"
+    )
 
 
 def to_rows(trainer):
@@ -92,7 +94,7 @@ if __name__ == "__main__":
             times = measure(options.dir, convert, *map(int, size.split("x")), directory)
             print(
                 size,
-                *(f"{name} {seconds * 1000:.0f} ms" for name, seconds in times.items()),
+                *(f"{name} {took}" for name, took in times.items()),
                 sep="; ",
                 flush=True,
             )

@@ -134,7 +134,7 @@ class Job:
         return before + after
 
     def versions(self, rollout):
-        return {int(span.weight_version) for sample in self.book.samples(rollout) for span in sample.spans}
+        return {int(each.version) for sample in self.book.samples(rollout) for each in sample.weight_versions}
 
 
 def distance(sample, one, other):

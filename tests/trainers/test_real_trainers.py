@@ -179,5 +179,5 @@ def test_verl_goes_on_with_the_rollouts_of_the_step_that_it_was_killed_in(new_jo
 
     samples = job.check(resumed_from=2, prompts=8, under_way=under_way)
     check_on_policy(job, samples)
-    if REAL_SERVER:  # verl rounds the weights that it sends to 16 bits.
-        assert max(distance(each, "scores", "logprobs") for each in samples) < 0.5
+    if REAL_SERVER:
+        assert max(distance(each, "scores", "logprobs") for each in samples) < 1e-2
