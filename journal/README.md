@@ -51,6 +51,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [Samples](samples.md)
 - [Reading as fast as the run makes, and a rollout's worker](reading-the-run.md)
 - [Which timeline a client speaks for](client-timeline.md)
+- [Adapters for trainers](trainer-adapters.md)
 - [Token-in mode](token-in.md)
 - [Changing a request on its way to the engine](what-the-engine-gets.md)
 - [The parent of a prompt of token ids](token-ids.md)
