@@ -33,8 +33,8 @@ class Worker:
     async def handle(self, request):
         what, given = request.match_info["what"], request.headers.get("rollbook-receipts", "none")
         if is_call := what == "chat/completions":
-            self.calls.append(request.headers)
             body = await request.json()
+            self.calls.append(request.headers)
             if len(self.calls) <= self.drops:
                 await asyncio.sleep(self.drop_after_s)
                 request.transport.abort()

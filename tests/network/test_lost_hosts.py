@@ -1,13 +1,20 @@
 """Real SDKs in processes of their own, while a host is lost."""
 
+import subprocess
 import time
 
 import pytest
 
+from rollbook import RequestRejected
 from tests.network.fleet import running_fleet
 from tests.support.waiting import until
 
-pytestmark = pytest.mark.usefixtures("namespaces")
+
+@pytest.fixture(autouse=True)
+def mounts(namespaces):
+    trial = ["unshare", "--mount", "--propagation", "private", "mount", "--bind", "/dev/null", "/etc/hosts"]
+    if subprocess.run(trial, capture_output=True).returncode:
+        pytest.skip("It needs mount namespaces, to give agents a resolver of their own.")
 
 
 def assert_the_ledger_has_what_the_agents_got(fleet):
@@ -19,6 +26,8 @@ def assert_the_ledger_has_what_the_agents_got(fleet):
 
 def test_unmodified_agents_behind_the_name_outlive_a_host_that_is_killed(tmp_path):
     with running_fleet(tmp_path) as fleet:
+        with pytest.raises(RequestRejected, match="each needs port"):
+            fleet.book.add_host("h3", address="10.90.0.203", port=9000)
         fleet.start(3, sdk="openai", failover=False)
         fleet.wait_for_calls_begun_after(0)
         served = {call.worker.partition("/")[0] for call in fleet.book.calls()}
