@@ -42,3 +42,7 @@ break in the line costs one more. A reference in the last turn names the parent,
 | With item references, once their rows are at hand | 93 | 1,438 | 15,466 |
 
 A request with a prefill is always read whole, where others go on from the worker's bookmark.
+
+References cost a read of every earlier row. Through a cluster, on a machine with a load of over 100, the 12th, 100th and 400th short turns took 20, 21 and 61 ms
+with references, and 13, 15 and 28 ms with whole items. Each is the median of ten calls in one run. The `ai` package 7.1.24 at its defaults, and a real vLLM 0.32 with
+each of the three habits, gave one sample a rollout.

@@ -53,6 +53,11 @@ tokenises, and we know of no field that keeps its messages' text apart from its 
 The last row is `tokenizers` at its usual microsecond a byte, on the tokenizer's thread. The others have `fastokens`, whose cache suits this text of one repeated
 line. A continuation pays only for its new turns.
 
+## Images
+
+A sample takes its images from its calls' stored requests when it is read, so a call pays nothing and earlier releases' rows have them too. On a machine with a load of over 100, a sample with
+one image of 3 KB took 12 to 32 ms to read, and one with twenty of 750 KB took 221 to 258 ms.
+
 ## Routers
 
 With the real routers before a mock engine, `sglang-router` 0.3.2 dropped `return_token_ids`. An earlier run had shown `vllm-router` 0.2.0 stopping calls for 58 s after a pause of 3 s. Both list their servers at
