@@ -26,10 +26,6 @@ OFFERS = 4
 MAX_OVERDUE = 16
 _SHRINK, _GROW = 0.5, 0.25
 """How a quota changes with each ticket that comes back, and so by what share in one generation's time."""
-_SHRINK_STANDING = 1
-"""Once calls are being refused, none starts until the rows that wait have gone. In a burst some still do."""
-_WEIGHT = 1 / 16
-"""Of the latest ticket, in the averages that a quota's floor comes from."""
 
 
 class LedgerBusy(ApiError):
@@ -83,23 +79,21 @@ class Window:
 class Ticket:
     """One call's way through its window. It must be given back, whichever step it got to."""
 
-    __slots__ = ("_line", "_quota", "_window", "offered", "reserved", "size", "taken")
+    __slots__ = ("_line", "_quota", "_window", "offered", "reserved", "size")
 
     def __init__(self, window: Window, quota: "_Quota") -> None:
         self._window, self._quota = window, quota
         self._line: _Line | None = None
         self.size, self.offered = 0, False
-        self.reserved, self.taken = quota.take(), now()
+        self.reserved = quota.take()
 
     async def reserve(self) -> None:
         """For a ticket that was not `reserved` at once."""
         await self._quota.wait(self)
-        self.taken = now()
 
     def board(self, size: int) -> bool:
         """Returns whether the row may go now. Otherwise `wait`."""
         self.size, self._line = size, self._window.line(size)
-        self._quota.generated(now() - self.taken)
         if not self._line.waiting and self._line.take(self, self._window):
             return not self.offered
         self._line.waiting[self] = asyncio.get_running_loop().create_future()
@@ -123,7 +117,7 @@ class Ticket:
             line.leave(self, self._window)
         if self.reserved:
             self.reserved = False
-            self._quota.give_back(had_row=bool(line))
+            self._quota.give_back()
 
 
 class _Line:
@@ -159,19 +153,12 @@ class _Quota:
         self._delayed: OrderedDict[Ticket, asyncio.Future[None]] = OrderedDict()
         self._needed = self._refused = -math.inf
         self._opening = False
-        self._generation_s = 0.0
-        self._gap_s, self._gaps, self._stored = timing.BEHIND, 0, -math.inf
-        """The usual time between rows that leave while others wait, and when the last one did."""
         self._crowd = 0
         """The most calls that have waited at once, since a row last waited or no call did."""
 
     @property
     def _jammed(self) -> bool:
         return bool(self.behind) and now() - next(iter(self.behind.values())) > timing.BEHIND
-
-    @property
-    def _standing(self) -> bool:
-        return now() < self._refused + timing.QUOTA
 
     def take(self) -> bool:
         if self._jammed:
@@ -187,10 +174,11 @@ class _Quota:
 
     async def wait(self, ticket: Ticket) -> None:
         """A burst is waited out. Once one call has waited in vain, the queue stands, and is kept short."""
+        standing = now() < self._refused + timing.QUOTA
         turn = self._delayed[ticket] = asyncio.get_running_loop().create_future()
         self._open_soon()
         try:
-            await _unless_late(turn, timing.SHORT_DELAY if self._standing else timing.DELAY)
+            await _unless_late(turn, timing.SHORT_DELAY if standing else timing.DELAY)
         except LedgerBusy:
             self._refused = now()
             raise
@@ -198,25 +186,10 @@ class _Quota:
             self._needed = now()
             self._delayed.pop(ticket, None)
 
-    def generated(self, seconds: float) -> None:
-        self._generation_s += (seconds - self._generation_s) * (_WEIGHT if self._generation_s else 1)
-
-    def give_back(self, *, had_row: bool) -> None:
+    def give_back(self) -> None:
         self._out -= 1
-        if had_row and self.behind:
-            moment = now()
-            self._gaps += 1
-            began = max(self._stored, next(iter(self.behind.values())))
-            self._gap_s += (moment - began - self._gap_s) * max(_WEIGHT, 1 / self._gaps)
-            self._stored = moment
         if self._most < math.inf:
-            shrink = min(self._excess, _SHRINK_STANDING if self._standing else _SHRINK)
-            self._resize(-shrink if self._jammed else _GROW * bool(self._delayed))
-
-    @property
-    def _excess(self) -> float:
-        """Beyond the tickets that keep the shard busy, by Little's law. A long jam must not take those too."""
-        return max(0, self._most - self._generation_s / max(self._gap_s, 1e-6))
+            self._resize(-_SHRINK if self._jammed else _GROW * bool(self._delayed))
 
     def _resize(self, change: float) -> None:
         self._most = max(1, self._most + change)
