@@ -112,9 +112,14 @@ class Keeper:
             await self._match_placements()
 
     async def _scrub(self) -> None:
-        """Damage that nobody read would wait until the other copies were damaged too."""
+        """Damage that nobody read would wait until the other copies were damaged too.
+
+        The pace is the host's, however many keepers it has.
+        """
+        process = self._process
         for turn in itertools.count():
-            await asyncio.sleep(until_tick(timing.SCRUB))
+            copies = sum(process.host in placement.members for placement in process.view.placements)
+            await asyncio.sleep(until_tick(timing.SCRUB * max(1, copies / max(1, len(self.replicas)))))
             if replicas := list(self.replicas.values()):
                 await replicas[turn % len(replicas)].log.scrub()
 
