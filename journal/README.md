@@ -13,6 +13,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [Buffered streams](buffered-streams.md)
 - [Keep-alive events](keep-alives.md)
 - [The checkpoint stall](stall.md)
+- [Rolling checkpoints](rolling.md)
 - [One deadline, and the order of a rollout's requests](deadline.md)
 
 ## The ledger
