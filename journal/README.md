@@ -12,6 +12,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [Retries with no key](keyless-retries.md)
 - [Buffered streams](buffered-streams.md)
 - [Keep-alive events](keep-alives.md)
+- [Adopting an abandoned call's generation](adoption.md)
 - [The checkpoint stall](stall.md)
 - [Rolling checkpoints](rolling.md)
 - [One deadline, and the order of a rollout's requests](deadline.md)
