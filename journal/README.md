@@ -14,6 +14,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [Keep-alive events](keep-alives.md)
 - [Adopting an abandoned call's generation](adoption.md)
 - [The checkpoint stall](stall.md)
+- [Rolling checkpoints in the client and the drill](rolling-client.md)
 - [Rolling checkpoints](rolling.md)
 - [One deadline, and the order of a rollout's requests](deadline.md)
 

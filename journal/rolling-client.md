@@ -1,0 +1,66 @@
+# Rolling checkpoints in the client and the drill
+
+The cluster only holds and releases. How long a rollout stands still is decided by the code that calls it, so that is in the client, once, and the commands and the drill use it.
+Every figure here is from a shared 32-core machine whose load average was between 10 and 120, so the times are high and noisy.
+
+## One request for each rollout
+
+The API takes 1,000 rollouts in a request, and the obvious loop holds 64, snapshots them and releases them. With 2,000 idle rollouts on 3 hosts of 1 worker, 64 at once, and
+log-normal snapshots of 0.3 s at the median (sigma 0.5), in three alternating runs:
+
+| | The roll, in s | Mean time held, in ms | The trainer's CPU for a rollout, in ms |
+| --- | --- | --- | --- |
+| Batches of 64 | 32.1, 33.3, 33.2 | 1,004, 1,042, 1,035 | 0.34, 0.34, 0.31 |
+| Each by itself | 13.7, 17.4, 19.4 | 414, 520, 586 | 3.8, 4.2, 4.2 |
+| Batches, with snapshots that take no time | 1.4, 1.5, 3.0 | 39, 45, 87 | 0.12, 0.13, 0.13 |
+| Each by itself, likewise | 6.6, 12.2, 8.9 | 131, 322, 213 | 2.9, 3.4, 3.1 |
+
+The mean snapshot took 340 ms, which is the least that a rollout can be held. A batch waits for its slowest snapshot, and for its slowest hold: in a drill with silent clients one hold took 3.0 s, where the median took 9 ms.
+So `each` makes a request for each rollout. Batches win only when snapshots are far quicker than a request, and `roll.hold` and `roll.release` still take them.
+
+We had guessed that the requests would cost the trainer about 1 ms a rollout. They cost over 3, and 40,000 rollouts in three minutes leave 4.5. Each request made its own session and connection, as all of the client's do.
+`each` now keeps its connections while it runs. At that pace of 222 rollouts a second, with snapshots of 2 s:
+
+| | CPU for a rollout, in ms | Hold and release, p50 in ms | p99 |
+| --- | --- | --- | --- |
+| A connection for each request | 3.07, 3.57, 3.22 | 218, 271, 262 | 1,562, 580, 599 |
+| Connections kept | 2.21, 1.99, 2.09 | 74, 83, 74 | 192, 316, 212 |
+
+The load average was about 90 in those runs. One trainer process is therefore still near half a core at that size, and `join` lets each machine cut its own rollouts. Releases that fall in one turn of the event loop could share a request
+at no cost to anyone. We did not build that, since at this pace a turn seldom has two.
+
+## Snapshot ids are in the metadata
+
+An id stored with each cut would have changed the facts, the summary and the archives. The metadata already has room for 40,000 ids and already reaches archives. A plain `snapshots` key could collide with the trainer's own,
+and metadata need not be an object. So the client adds `rollbook.snapshots` at the commit and takes it out when reading, and a Python trainer gets back exactly what it gave. A reader over HTTP sees the key.
+
+## What counts as a try
+
+A snapshot that raises and a hold that lapses each use one of three tries. Otherwise a sandbox whose snapshots always take 40 s would keep the roll open until its limit. `sending` and `in_doubt` use none, since no snapshot was taken,
+and are given up after 30 s instead. If every snapshot fails, the block still commits, with warnings, because only the trainer knows how many it can do without. The command has no such moment, and aborts.
+
+## The drill's checks
+
+A second set of checkers would have drifted from the first. Instead each rollout gets a pause of its own, made of its hold and its release, and the same checkers ask for it by rollout. Only silence in a hold, the time that a reply is held,
+and the list of cuts needed new ones. The record cannot tell on which side of the opening a first request in flight fell, so for those rollouts alone the checkpoint's own answer is accepted, if it is whole either way.
+
+In a timed run each machine of agents holds and releases its own. The trainer is busy following the run, and its lateness would have been counted as rollbook's.
+
+One run of `rolling-faults` failed, and the checker was wrong. A host that came back after a restore gave three calls 503 `timeline_ended`, as it must before it knows the timeline, and the checker took any answer with that code for a 410.
+It now allows that 503 only from a worker that has just been restarted in a later timeline.
+
+| Run | Rolls committed | Lost by a rollout | Hold and release, p50 and p99 | Longest held reply | Promises |
+| --- | --- | --- | --- | --- | --- |
+| 400 rollouts, 15 s rolls, a restore, 1% of snapshots failing and 0.3% taking 40 s | 3 of 3 | 0.94 s, or 0.16% of ten minutes | 12 and 32 ms | 28.00 s | Held |
+| 400 rollouts, 20 s rolls, a restore, every snapshot dropping its connections | 2 of 2 | 0.94 s | 25 and 114 ms | 0.10 s | Held |
+| `rolling-faults`, twice | 4 of 5 each time. The lost trainer's is refused as `roll_limit` | | | 28.01 and 28.03 s | Held |
+
+In the second, none of the 492 dropped calls was generated again. Before adoption, 212 of 213 were, in a run with shorter replies.
+
+## Real agents
+
+`examples/rolling_checkpoints.py --agents 200 --at-once 20 --latency 3` ran 400 tasks as processes with a shell tool, and dropped the connection at every other snapshot. The trainer was killed in its second roll. The first had cut 176 rollouts
+and held 21 replies. It was restored once on the same cluster and once from its archive on a new one, and those runs took 10 and 9 more rolls. Both times each of the 400 tasks was learned from once, and every sample had exactly the
+calls, tokens and mask that its agent's own files gave.
+
+The first version dropped every connection, and so its checkpoints held no reply at all.
