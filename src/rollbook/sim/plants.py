@@ -181,7 +181,7 @@ PLANTS = {
         "return Branch(copies,",
         "return Branch({id: c for id, c in self.calls.items() if c.state is DELIVERED} | copies,",
     ),
-    "parent_guessed": Plant(Decision._parent, "if len(present) > 1:", "if False:"),
+    "parent_guessed": Plant(Decision._quoted, "if len(present) > 1:", "if False:"),
     "discarded_calls_forgotten": Plant(Lookup.echoes, "return known is not None and", "return False and"),
     "word_crosses_restore": Plant(Shards.require_timeline, "if not timeline:", "if True:"),
     "waiting_word_crosses_restore": Plant(Worker.require_present, "if reached +", "if False and reached +"),
