@@ -1,6 +1,7 @@
 """Where the token, the keys and the ledger's contents must not turn up."""
 
 import ast
+import re
 import socket
 import stat
 from pathlib import Path
@@ -104,7 +105,10 @@ def test_a_configuration_shows_no_secret_even_when_it_is_wrong(tmp_path):
 
 
 def test_nothing_can_load_a_pickle():
-    """The simulator's pool pickles between a parent and its own children. The stub only forks."""
+    """The simulator's pool pickles between a parent and its own children. The stub only forks.
+
+    TRL's adapter makes tensors, and loads none.
+    """
     risky = {"pickle", "cloudpickle", "dill", "marshal", "shelve", "joblib", "torch", "multiprocessing"}
     source, users = Path(rollbook.__file__).parent, set()
     for file in source.rglob("*.py"):
@@ -115,4 +119,5 @@ def test_nothing_can_load_a_pickle():
                 if any(name.partition(".")[0] in risky or name == "ProcessPoolExecutor" for name in names):
                     users.add(str(file.relative_to(source)))
         assert "allow_pickle=True" not in text and "trust_remote_code=True" not in text, file
-    assert users == {"sim/batch.py", "stub/server.py"}
+        assert not re.search(r"torch\.(\w+\.)*load|from torch[\w.]* import .*load", text), file
+    assert users == {"sim/batch.py", "stub/server.py", "trainers/trl.py", "trainers/trl_rows.py"}

@@ -2,7 +2,6 @@
 
 import fcntl
 import os
-import pickle
 import struct
 import tempfile
 import weakref
@@ -41,7 +40,7 @@ class Rests:
             [size] = _SIZE.unpack(head)
             if len(record := os.pread(self._file, size, self._read + _SIZE.size)) < size:
                 break  # Another process is still writing it.
-            key, rest = pickle.loads(record)
+            key, rest = msgspec.msgpack.decode(record, type=tuple[bytes, Rest])
             self._known[key], self._read = rest, self._read + _SIZE.size + size
         if not self._known or not (found := self._known.get(_key(prompt))):
             return None
@@ -56,7 +55,7 @@ class Rests:
         start, rest = self._part(whole, slice(tokens)), self._part(whole, slice(tokens, None))
         key = _key(msgspec.json.decode(whole.prompt) + start.token_ids)
         left_s = latency_s * len(rest.token_ids) / len(whole.token_ids)
-        record = pickle.dumps((key, Rest(rest._replace(prompt=b""), left_s)))
+        record = msgspec.msgpack.encode((key, Rest(rest._replace(prompt=b""), left_s)))
         if tokens:
             os.write(self._file, _SIZE.pack(len(record)) + record)
         return start._replace(finish_reason=why, message=parse(start.text))
