@@ -57,6 +57,14 @@ It now allows that 503 only from a worker that has just been restarted in a late
 
 In the second, none of the 492 dropped calls was generated again. Before adoption, 212 of 213 were, in a run with shorter replies.
 
+### Twenty rolls, and a run that failed
+
+    rollbook drill scale today --hosts 3 --workers 2 --first-kb 1 --last-kb 6 --rolling 10 --checkpoints 20 --failing 0.001 --slow 0.001 --restores 0 --warm 20 --play 2
+
+With 4,000 rollouts and `--no-follow`, before `each` kept its connections, all 20 rolls committed, with 90,428 cuts, 71 lapses and 18 rollouts in `without`. Five promises held, and the run **failed** the fifth: 26 replies were held for over 30 s, and one for 34.1 s.
+The machine could not carry it. Ordinary calls took 7 s longer at p99, a worker was fenced for silence, and a hold and release took 2.4 s at the median. The check counts from when the hold was sent, and each of those 26 holds took at least 3.5 s to be answered,
+25 of them over 20 s in one episode. Counted from the hold's answer, the longest was 28.8 s. The record cannot say when in between a hold took effect, so the check stays as it is.
+
 ## Real agents
 
 `examples/rolling_checkpoints.py --agents 200 --at-once 20 --latency 3` ran 400 tasks as processes with a shell tool, and dropped the connection at every other snapshot. The trainer was killed in its second roll. The first had cut 176 rollouts
