@@ -30,6 +30,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [Snapshots in slices](sliced-snapshots.md)
 - [Compaction gives way to calls](compaction-pace.md)
 - [Several keepers on a host](several-keepers.md)
+- [A checkpoint just after a restart](after-a-restart.md)
 - [Overload](overload.md)
 - [One scheduler, and a window for each shard](flow-control.md)
 - [The control store](control-store.md)

@@ -97,7 +97,7 @@ In the simulator, one shard got 1,250 rows of 260 KB from 63 workers in 6.4 s, w
 
 | | Round trips of 60 ms, keepers of 260 MB/s | 40 ms, 260 MB/s | 20 ms, 78 MB/s |
 | --- | --- | --- | --- |
-| Two accounts, of up to 4 MiB each | 8.5 | 4.2 | 3.9 |
+| Two accounts, of up to 4 MiB each | 8.5 | 4.6 | 3.9 |
 | One window of up to 4 MiB | 11.2 | 6.8 | 4.5 |
 | Up to 16 MiB | 6.7 | 3.2 | 2.9 |
 | Appends grow from 2 to 8 MiB while a follower takes them within a heartbeat | 1.7 | 0.96 | 1.0 |
@@ -126,7 +126,7 @@ A standing queue also overshot. It counted only the requests that had been read,
 **Goodput.** At 2.5 times capacity with two retries, keeping 90% means 5.6 refusals for each unit of capacity. They must fit in the other 10%, so each may cost 1.8% of a call. At that load a call took 2.3 ms. So the bare loop's 23 µs is 1.0%, which would keep 94%,
 and ours is 2.3%, which keeps 87% (calculated). Of the 30 µs between them, we estimate that half is parsing the head and checking its key, and the rest is the event loop's callbacks. Over HTTPS the body must be decrypted too. A cheaper call makes the share worse.
 
-**A shard's jam.** The window cannot pass more than the keepers store. In the simulator's runs it passes 15.3 rows a second of about 15, and the crowd of 1,250 above is served within 0.9 s at p99 where its round trips alone take 0.3 s.
+**A shard's jam.** The window cannot pass more than the keepers store. In a standing jam in the simulator, a shard that was never idle stored about 12 rows a second, and it stored 11.4 once the quota had settled. The crowd of 1,250 above is served within 0.9 s at p99 where its round trips alone take 0.3 s.
 
 **A reopening.** A worker with 300 held and 300 queued calls needs 122 to 156 ms of CPU, of which the replies' writes and the engines' requests, about a third, cannot be done earlier. Their bytes, 75 MB, take 60 ms at 10 Gbit/s. The stalls of 0.9 to 2.3 s above
 are of 667 rollouts for each worker on a machine that was short of cores, and we did not divide them further.
@@ -138,6 +138,8 @@ A window shuts while 16 of its calls wait for a dead shard. Charging those to th
 
 ## Wrong guesses
 
+- That a quota falls too far in a long jam, because for 10 s almost none of the calls that came were served. The shard was busy throughout, with the calls from before. A floor by Little's law, and shrinking faster once calls are refused,
+  served 100 to 131 of the last 450 calls in 12 seeds, against 105 to 146 without. It is in the history, as "Try a floor for a quota by Little's law".
 - That refusing after the body was read would do. Retries tripled the requests, and the worker did little but read them.
 - That a leader could lend all of its room. A prepare waits for the rows under way, and took over the 3 s that its test allows.
 - That a queue from which nothing is served stands. The replies to a crowd come together and go first, and a drill with 3,600 rollouts on three workers

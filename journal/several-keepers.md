@@ -35,6 +35,29 @@ A keeper that had no copy would have founded a new cluster in an empty control s
 
 The simulator gives three keepers to about one seed in seven, and divides a host's shards afresh whenever all of them are down. The first 614 such seeds passed.
 
+## What it gave
+
+On 4 separate machines with 4 workers and a stub each, and 8,000 rollouts, the hosts were 83% busy. These are single runs, with [the wider window](flow-control.md#one-window-wide-enough), and none had a 503.
+
+| Keepers on a host | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| First calls: added p99, s | 6.5 | 4.1 | 3.0 |
+| Later calls: added p50, p99, ms | 148, 1,731 | 107, 337 | 96, 369 |
+| Median stall, ms | 1,348 | 1,313 | 1,190 |
+| The keepers' CPU for a call, ms | 3.4 | 4.4 | 4.6 |
+
+So **the aim of 2 s was missed** on those machines, which were short of cores. With 10,000 rollouts and the narrow window, one keeper gave 8.2 to 14.6 s and 3 to 995 503s, and three gave 6.6 to 11.8 s and 0 to 174.
+
+**The price is a third more CPU in the keepers,** since fewer messages share a wake-up. One and three ran side by side here, three times, with `benchmarks/keepers.py`:
+
+| ms a call | One keeper | Three |
+| --- | --- | --- |
+| 100 calls/s of 9 KB | 7.4, 6.6, 7.1 | 9.7, 8.5, 9.2 |
+| 900 calls/s of 9 KB | 1.7, 1.9, 2.2 | 2.5, 2.4, 3.0 |
+| 400 calls/s of 260 KB | 5.1, 5.8, 4.9 | 6.0, 6.1, 5.3 |
+
+An idle host's keepers took 69 ms a second, against 43 for one, and each has about 50 MB. In all of these runs each keeper also scrubbed at a whole host's pace. They now share that pace, which we did not time.
+
 ## What a first call costs
 
 `benchmarks/keepers.py --row-kb 150 --rates 700`, with one keeper on each of three hosts and no TLS, took 3.9 ms a call and waited 41 ms at p99. By perf:

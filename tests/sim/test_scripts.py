@@ -19,8 +19,10 @@ from rollbook.protocol.control.coordinator import Coordinator
 from rollbook.protocol.control.recovery import find_stall, recover
 from rollbook.protocol.fanout import Fanout
 from rollbook.protocol.keepers import membership
+from rollbook.protocol.keepers.election import Candidate
 from rollbook.protocol.keepers.keeper import Keeper
 from rollbook.protocol.keepers.leader import Leader
+from rollbook.protocol.keepers.log import Log
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.messages import Ask, Enrol, NotLeader
 from rollbook.protocol.pace import Pacer
@@ -377,7 +379,7 @@ async def pause_for_a_second(stage):
 
 
 @script(
-    Plant(Leader.__init__, "_lost_sends = 0", "_lost_sends = log.book.summary.lost_sends"), "was sent while"
+    Plant(Log.append_copy, "self._cached +=", "self.send_lost_at = -1e9; self._cached +="), "was sent while"
 )
 async def a_new_leader_waits_out_a_send_that_the_last_one_lost(stage):
     fence = await freeze_with_a_permission(stage, stage.workers[2])
@@ -385,6 +387,34 @@ async def a_new_leader_waits_out_a_send_that_the_last_one_lost(stage):
     await stage.requests.declare("abandon", stage.world.history.exchanges[0].prompt.rollout)
     stage.cluster.kill(keeper_name(stage.leader))
     await pause_for_a_second(stage)
+
+
+@script(Plant(Leader.__init__, "self._waiters =", "log.send_lost_at = now(); self._waiters ="), "waited for")
+async def a_new_leader_does_not_wait_for_a_send_that_was_lost_long_ago(stage):
+    fence = await freeze_with_a_permission(stage, stage.workers[2])
+    await fence()
+    await stage.requests.declare("abandon", stage.world.history.exchanges[0].prompt.rollout)
+    await asyncio.sleep(2 * timing.SEND_LEASE)
+    stage.cluster.kill(keeper_name(old := stage.leader))
+    await stage.until(lambda: stage.leader != old)
+    began = stage.world.now
+    prepared = await stage.requests.prepare("c", 0, 28, "refuse")
+    assert stage.world.now - began < timing.SEND_LEASE, "The prepare waited for it."
+    await stage.requests.commit("c", prepared.epoch)
+
+
+@script(Plant(Candidate._due_home, "view.run.pause", "view.problem"), "in the pause")
+async def a_shard_does_not_go_home_in_a_pause(stage):
+    await stage.until(lambda: stage.leader == "h0")
+    restart = stage.faults.crash("h0/k")
+    await stage.until(lambda: stage.leader != "h0")
+    restart()
+    await stage.health()
+    prepared = await stage.requests.prepare("c", 0, 28, "refuse")
+    await asyncio.sleep(2 * timing.RETURN_HOME)
+    assert stage.leader != "h0", "It changed its leader in the pause."
+    await stage.requests.commit("c", prepared.epoch)
+    await stage.until(lambda: stage.leader == "h0")
 
 
 @script(Plant(Book._restore, "shard.lost_sends +=", "_ ="), "was sent while")

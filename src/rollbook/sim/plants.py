@@ -91,7 +91,7 @@ PLANTS = {
     ),
     "stale_permission": Plant(Attempt._permission, "now() - asked < timing.FRESH_PERMISSION", "True"),
     "straggler_not_awaited": Plant(Coordinator._ask_shards, "answer.straggling_s for", "0 for"),
-    "lease_not_awaited": Plant(Leader.append, "timing.SEND_LEASE", "timing.FRESH_PERMISSION"),
+    "lease_not_awaited": Plant(Leader._straggling_s, "timing.SEND_LEASE", "timing.FRESH_PERMISSION"),
     "stale_resume": Plant(
         Attempt._outcome,
         "now() - self._permitted_at < timing.FRESH_PERMISSION",

@@ -63,7 +63,8 @@ class Candidate:
                 replica.taking_over = False
 
     def _due_home(self) -> bool:
-        since = self._replica.following_since
+        """Not in a pause, whose every step would wait for the takeover."""
+        since = None if self._process.view.run.pause else self._replica.following_since
         return self._home == self._process.host and since is not None and now() - since > timing.RETURN_HOME
 
     async def _should_stand(self, placement: Placement) -> bool:

@@ -53,9 +53,6 @@ class Leader(Quorum):
         super().__init__(process, shard, term, log)
         self.credits = Credits()
         self._waiters = Waiters(process, log)
-        self._lost_sends = 0
-        """A new leader cannot tell how long ago a send was lost, so it takes them all to be recent."""
-        self._straggling_until = now()
         self._members: object = None
         self._fenced_at = 0
         """Where the log ended when the roster, the timeline or the placement last changed."""
@@ -65,6 +62,10 @@ class Leader(Quorum):
         self.append(decision)
         self.opening = log.end
         self.observe()
+
+    def _straggling_s(self) -> float:
+        """How much longer a lost worker's kernel may go on sending."""
+        return max(0.0, self._log.send_lost_at + timing.SEND_LEASE * timing.CLOCK_RATIO - now())
 
     def observe(self) -> None:
         """Act on what the control store now says."""
@@ -150,11 +151,11 @@ class Leader(Quorum):
             if isinstance(answer, commands.Unsettled):
                 self._waiters.hurry(answer)
             elif isinstance(command, commands.Hold) and isinstance(answer, commands.Holds):
-                answer.straggling_s = max(0.0, self._straggling_until - now())
+                answer.straggling_s = self._straggling_s()
                 if not command.last_try:
                     await self._waiters.settled(answer)
             elif isinstance(command, commands.ListDoubts) and isinstance(answer, commands.Doubts):
-                answer.straggling_s = max(0.0, self._straggling_until - now())
+                answer.straggling_s = self._straggling_s()
             if replays := [each for each in _answers(answer) if isinstance(each, commands.Replay)]:
                 for replay, data in zip(replays, await self._rows([r.stored for r in replays]), strict=True):
                     replay.row = data
@@ -211,7 +212,4 @@ class Leader(Quorum):
         self._synced.push_within(timing.HEARTBEAT)
         if self._waiters.waiting:
             self._waiters.note(decision.facts)
-        if self._lost_sends != log.book.summary.lost_sends:
-            self._lost_sends = log.book.summary.lost_sends
-            self._straggling_until = now() + timing.SEND_LEASE * timing.CLOCK_RATIO
         return log.end - start

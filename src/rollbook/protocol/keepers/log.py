@@ -11,6 +11,7 @@ before it is never folded again.
 
 import asyncio
 import logging
+import math
 from bisect import bisect_right
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
@@ -34,7 +35,7 @@ from rollbook.protocol.keepers.reading import Read, confirmed_beyond, read_frame
 from rollbook.protocol.keepers.tail import Tail
 from rollbook.protocol.ports import IndexFile, LogFile
 from rollbook.protocol.trouble import Trouble
-from rollbook.protocol.waiting import Crew, Signal
+from rollbook.protocol.waiting import Crew, Signal, now
 
 logger = logging.getLogger(__name__)
 
@@ -117,6 +118,8 @@ class Log:
         """The size of the latest that is complete."""
         self._unfinished: _Unfinished | None = None
         self.facts_since_snapshot = 0
+        self._lost_sends, self.send_lost_at = 0, -math.inf
+        """When this copy last folded the loss of a send. That is never before the loss was decided."""
         self.indexed = 0
         self.end = 0
         self.durable = 0
@@ -220,6 +223,8 @@ class Log:
         if finished or self._start != self.book.summary.start:
             self._start = self.book.summary.start
             self._steps.append(_Step(end, finished, self._start))
+        if self._lost_sends != self.book.summary.lost_sends:
+            self._lost_sends, self.send_lost_at = self.book.summary.lost_sends, now()
         self.end, self._confirmed = end, max(self._confirmed, confirmed)
 
     def _note_slices(self, snapshot: _Unfinished, inside: list[facts.Fact]) -> int | None:
