@@ -49,7 +49,7 @@ def save(
 
     \b
     Example:
-      rollbook checkpoint save step-120 --dir run --to s3://runs/larkspur
+      rollbook checkpoint save step-120 --dir run --to s3://runs/policy
     """
     with _to_reach(target).connect(as_json, doing=f"Saving {name}") as book:
         saved = book.save(name, to, timeout_s=target.timeout_s)
@@ -79,7 +79,7 @@ def load(
 
     \b
     Example:
-      rollbook checkpoint load step-120 --dir run2 --from s3://runs/larkspur
+      rollbook checkpoint load step-120 --dir run2 --from s3://runs/policy
       rollbook checkpoint restore step-120 --dir run2
     """
     with _to_reach(target).connect(as_json, doing=f"Loading {name}") as book:
@@ -92,7 +92,7 @@ def list_saved(location: Location, as_json: Json = False) -> None:
 
     \b
     Example:
-      rollbook archive list /shared/larkspur --json | tail -1 | jq -r .name
+      rollbook archive list /shared/archive --json | tail -1 | jq -r .name
     """
     import asyncio
 
@@ -131,7 +131,7 @@ def verify(
 
     \b
     Example:
-      rollbook archive verify /shared/larkspur step-120
+      rollbook archive verify /shared/archive step-120
     """
     import asyncio
 
@@ -176,7 +176,7 @@ def prune(
 
     \b
     Example:
-      rollbook archive prune s3://runs/larkspur --keep 3
+      rollbook archive prune s3://runs/policy --keep 3
     """
     import asyncio
 

@@ -49,7 +49,7 @@ def export(
     Examples:
       rollbook export samples.parquet --dir run --finished
       rollbook export step-120.jsonl --dir run --checkpoint step-120 --calls
-      rollbook export samples.parquet --archive s3://runs/larkspur --checkpoint step-120
+      rollbook export samples.parquet --archive s3://runs/policy --checkpoint step-120
     """
     if file.suffix.lower() not in SUFFIXES:
         fail(f"The name {file} must end in .parquet or .jsonl, which sets the format.", Exit.USAGE)
