@@ -119,6 +119,17 @@ def test_a_hold_leaves_an_orphan_and_a_roll_alone_does_not(scene, seen):
     assert adopted not in roll.kinds() and first in roll.kinds()
 
 
+def test_a_held_reply_whose_client_is_silent_at_the_reopening_is_adopted(scene):
+    agent, checkpoint = scene.agent(), scene.checkpoint()
+    [held] = checkpoint.hold(agent)
+    held.vanish()
+    until(lambda: held.unanswered_probes() > 1, "the worker's probes to go unanswered")
+    checkpoint.commit().ok()
+    agent.delivered()
+    assert sorted(agent.fates().values()) == ["abandoned", "delivered"]
+    assert (agent.generated, checkpoint.kinds()) == (1, {})
+
+
 def test_only_one_request_gets_the_tokens(scene):
     agent = scene.agent()
     checkpoint, _ = dropped_in_a_pause(scene, agent)
