@@ -50,211 +50,322 @@ class Plant(NamedTuple):
 
 
 PLANTS = {
-    # Replication
+    # --- Replication ---
+    # The leader counts its own copy before it is synced.
     "send_before_fsync": Plant(Quorum.durable, "self._log.durable if", "self._log.end if"),
+    # A follower acknowledges what it has not synced.
     "ack_before_fsync": Plant(
         Replica._appended, "Appended(log.end, log.durable)", "Appended(log.end, log.end)"
     ),
+    # One copy confirms an entry.
     "one_copy_commit": Plant(
         Quorum._count,
         "durable(host) for host in counted])[-needed]",
         "durable(host) for host in counted])[-1]",
     ),
+    # A reply goes out once two copies have its row in memory.
     "reply_on_a_sighting": Plant(Leader._enough_for, "kind is commands.Arrive", "kind is commands.Record"),
+    # A leader goes on after it hears of a later term.
     "no_term_fence": Plant(Replica.fence, "if self.leader:", "if False:"),
+    # A restarted keeper takes its disk to be current.
     "trusted_old_disk": Plant(Replica.__init__, "self.current = term == 0", "self.current = True"),
+    # A takeover accepts empty or damaged copies.
     "trusted_empty_disks": Plant(takeover.choose_log, "if placement.floor and", "if False and"),
+    # A follower keeps entries that conflict with its leader's.
     "conflicting_tail_kept": Plant(takeover.common_prefix, "if same < len(terms)", "if False"),
+    # A voter is dropped while it has entries that another lacks.
     "unsafe_voter_drop": Plant(
         membership._all_have,
         "max(leader.confirmed, leader.opening)",
         "0",
         Plant(membership._step, "max(old.floor, leader.confirmed)", "max(old.floor, leader.opening)"),
     ),
-    # Moving copies
+    # --- Moving copies ---
+    # A moved copy replaces the old one before it has caught up.
     "swap_before_caught_up": Plant(
         membership._can_swap_to,
         "leader.durable(host) >= near",
         "True",
         Plant(Quorum.is_whole, "host == self._process.host", "True"),
     ),
+    # A move starts without regard to the others.
     "moves_not_serialized": Plant(membership._step, "alone=planned", "alone=False"),
-    # Sending
+    # --- Sending ---
+    # A lost worker keeps its claims.
     "no_worker_fence": Plant(Decision.align, "not run.enrols(call.claim.holder)", "False"),
+    # A lost worker's sends are taken to have failed.
     "lost_send_guessed": Plant(Decision.align, "UNKNOWN if call.sending", "Event.CUT if call.sending"),
+    # A reply counts as delivered once it is written.
     "written_means_delivered": Plant(
         Attempt._outcome, "TAKEN if not progress.unacknowledged", "TAKEN if True"
     ),
+    # A held reply goes out with no fresh look at its client.
     "no_second_probe": Plant(Attempt._write_reply, "        await self._check_presence()", "        pass"),
+    # A held reply gets its permission when it is held.
     "no_second_permission": Plant(
         Attempt._write_reply, "_record(draft, None)", "_record(draft, Stamp(self._gate.epoch, True))"
     ),
+    # A worker sends on a permission from before a freeze.
     "stale_permission": Plant(Attempt._permission, "now() - asked < timing.FRESH_PERMISSION", "True"),
+    # `prepare` answers while a fenced worker's permission is fresh.
     "straggler_not_awaited": Plant(Coordinator._ask_shards, "answer.straggling_s for", "0 for"),
+    # `prepare` answers while a fenced worker's kernel may still be sending.
     "lease_not_awaited": Plant(Leader._straggling_s, "timing.SEND_LEASE", "timing.FRESH_PERMISSION"),
+    # A worker sends the rest of a reply on an old permission.
     "stale_resume": Plant(
         Attempt._outcome,
         "now() - self._permitted_at < timing.FRESH_PERMISSION",
         "True",
         Plant(vars(Attempt)["_lease_s"].fget, "self._permitted_at", "now()"),
     ),
+    # A marked retry leaves the earlier call open.
     "retry_evicts_nothing": Plant(
         Decision._arrive, "if action is not Action.NEW:", "if action is Action.REPLAY:"
     ),
-    # Adoption
+    # --- Adoption ---
+    # An abandoned call's generation goes to every equal request.
     "adopted_twice": Plant(
         Branch.note_adoption,
         "orphaned=False",
         "orphaned=True",
         Plant(Orphans.hand_over, "orphan.adopter not in (None, asked.adopter)", "False"),
     ),
+    # The trainer's `abandon` leaves a generation to be adopted.
     "adopted_after_abandon": Plant(adoption.give_up, "call.adoption and call.adoption.orphaned", "False"),
+    # Any client that leaves has its generation kept.
     "adopted_with_no_checkpoint": Plant(
         Orphans.interruption,
         "self._gate.closed or (",
         "True or (",
         Plant(Orphans.keep, "self._reopened_at", "now()"),
     ),
+    # A retry that comes before its worker has seen the connection go generates afresh.
     "evicted_not_adopted": Plant(adoption.choose, "(evicted and", "(False and"),
+    # A generation that nobody comes for is kept.
     "orphan_never_expires": Plant(Orphans.observe, "timing.ADOPTION", "3 * timing.ADOPTION"),
-    # The barrier
+    # --- The barrier ---
+    # A closed gate lets replies out.
     "replies_not_held": Plant(Gate.ready, "if self.closed:", "if False:"),
+    # A closed gate lets calls in.
     "admission_not_closed": Plant(Gate.enter, "if self.closed", "if False"),
+    # A worker reports before the calls that it admitted have started.
     "start_not_awaited": Plant(Gate.unsettled, "if not self.closed or epoch != self.epoch:", "if True:"),
+    # A worker whose timer fired still votes yes.
     "vote_after_timer": Plant(Coordinator._poll_workers, '("timer", "decided")', '("decided",)'),
+    # A pause never ends by itself.
     "no_pause_timer": Plant(Session._expire, 'self._reopen(epoch, "timer")', "return"),
+    # The pause timer is late, and nothing else limits the wait.
     "pause_too_long": Plant(
         Session._start_timer,
         "(seconds, self._expire",
         "(seconds + 40, self._expire",
         Plant(Attempt._admission, "arrived + timing.ADMISSION", "arrived + 999"),
     ),
+    # Losing a worker in a pause does not refuse the checkpoint.
     "lost_worker_ignored": Plant(run.evict, "if not run.pause:", "if True:"),
+    # A checkpoint goes on though a lost worker left a call in doubt.
     "seal_ignores_doubt": Plant(
         queries.answer,
         "call.lost_with_worker",
         "False",
         Plant(queries.undecided, "call.lost_with_worker and", "False and"),
     ),
+    # A shard seals while a send has no outcome.
     "seal_ignores_sends": Plant(queries.undecided, "call.state is not DELIVERED and", "False and"),
+    # A late quote or ack changes a sealed checkpoint.
     "late_evidence": Plant(Book.apply, "max(shard.open_epoch, fact.epoch + 1)", "shard.open_epoch"),
-    # Rolling checkpoints
+    # --- Rolling checkpoints ---
+    # A held rollout's replies get permission.
     "hold_keeps_nothing_back": Plant(Decision._record, "in roll.holds:", "in ():"),
+    # `hold` answers while a reply is being sent.
     "hold_ignores_sends": Plant(rolling._sending, "if call.sending", "if False"),
+    # A rolling checkpoint goes on though a lost worker left a call in doubt.
     "hold_ignores_doubt": Plant(
         rolling._hold,
         "if call.lost_with_worker",
         "if False",
         Plant(rolling.obstacle, "if doubts", "if False"),
     ),
+    # `hold` answers while a fenced worker's kernel may still be sending.
     "hold_ignores_stragglers": Plant(Roller.hold, "now() + answer.straggling_s", "0"),
+    # A release counts for a later hold than the one that its snapshot was taken in.
     "late_hold_hides_a_lapse": Plant(rolling._is_current, " and hold.token == release.token", ""),
+    # A call that arrived during the hold is in the checkpoint.
     "arrival_in_a_hold_released": Plant(rolling._ready, "in roll.holds[id].attempts", "in branch.calls"),
+    # A rollout that began during the roll is in the checkpoint.
     "newcomer_is_inside": Plant(
         rolling.epoch_of, "_is_uncut(book, roll, rollout)", "rollout not in roll.cuts"
     ),
+    # A rollout that began during the roll, under an id that a restore discarded, is in the checkpoint.
     "inside_by_its_number": Plant(rolling._is_inside, "0 < branch.begun_in <= roll.epoch and ", ""),
+    # A deletion during a roll belongs to that checkpoint.
     "deletion_ignores_the_roll": Plant(rolling.epoch_of_deletion, "roll.epoch + 1", "roll.epoch"),
+    # A quote that came during a hold proves its parent only for later checkpoints.
     "arrival_in_a_hold_dated_late": Plant(
         rolling.epoch_of_arrival, "roll, rollout)", "roll, rollout) + book.is_held(rollout)"
     ),
+    # A shard seals before a released reply has asked for its permission.
     "seal_ignores_released_replies": Plant(
         rolling._may_yet_count, "call.claim.attempt in roll.released", "False"
     ),
+    # A rollout in `without` goes on sending in the checkpoint's epoch, so the seal never comes.
     "excluded_rollouts_run_on": Plant(
         Roll.follow,
         "if fact.epoch == self.epoch",
         "if False",
         Plant(rolling.obstacle, "if roll.uncut", "if False"),
     ),
+    # A rollout that is cut can be held and cut again.
     "cut_redone": Plant(rolling._hold, "roll, id):", "roll, id) and id not in roll.cuts:"),
+    # A roll commits with rollouts that have no snapshot.
     "uncut_rollouts_committed": Plant(
         Roller._conclude, "if uncut:", "if False:", Plant(rolling.obstacle, "if roll.uncut", "if False")
     ),
+    # A late snapshot costs the held reply.
     "hold_never_lapses": Plant(Hold.lifted, "self._left_s < _TIMER_ERROR_S", "False"),
-    # Restores and lineage
+    # --- Restores and lineage ---
+    # An owed reply is generated afresh.
     "no_owed_replay": Plant(
         repeats.find_repeat, "if call.listed and", "if call.listed and call.state is not OWED and"
     ),
+    # A restore keeps calls made after its checkpoint.
     "restore_keeps_later_calls": Plant(
         Branch.restored,
         "return Branch(copies,",
         "return Branch({id: c for id, c in self.calls.items() if c.state is DELIVERED} | copies,",
     ),
+    # The first of several equal calls is taken for the parent.
     "parent_guessed": Plant(Decision._quoted, "if len(present) > 1:", "if False:"),
+    # A discarded call is forgotten once the older checkpoints are deleted.
     "discarded_calls_forgotten": Plant(Lookup.echoes, "return known is not None and", "return False and"),
+    # A request about a rollout is obeyed though it names an earlier timeline.
     "word_crosses_restore": Plant(Shards.require_timeline, "if not timeline:", "if True:"),
+    # A request that names no timeline is obeyed though it reached its host before the restore.
     "waiting_word_crosses_restore": Plant(Worker.require_present, "if reached +", "if False and reached +"),
+    # A checkpoint omits a rollout whose first call is still generating.
     "callless_rollout_omitted": Plant(Decision._arrive, "if not 0 < branch.begun_in <= epoch:", "if False:"),
+    # A rollout with no snapshot is listed to resume.
     "without_ignored": Plant(Decision._exclude, "in command.rollouts:", "in ():"),
-    # Retries with no key
+    # --- Retries with no key ---
+    # A keyless first try is served beside its own retry.
     "first_try_not_overtaken": Plant(repeats.find_repeat, "if not request.key and (", "if False and ("),
+    # A worker lets a retry reach the ledger before the try that came first.
     "tries_reordered": Plant(tries._may_be_tries, "return one.retry", "return False and one.retry"),
+    # Retries of parallel samples replace one another.
     "equal_counts_evict": Plant(
         repeats.find_repeat, "call.count < count", "call.count < count + (count > 0)"
     ),
+    # A replaced keyless try gets an error that no client retries.
     "replaced_try_gets_410": Plant(Decision._arrive, "if request.key else commands.DISPLACED", ""),
+    # A retry is matched to an old abandoned twin, and not to the try before it.
     "stale_twin_absorbs_retry": Plant(repeats.find_repeat, "call.count == count - 1, ", ""),
-    # Unconfirmed calls
+    # --- Unconfirmed calls ---
+    # A reply whose client reset is taken to be unread.
     "reset_means_unread": Plant(evidence.note_outcome, "event in (CUT, UNKNOWN)", "event is UNKNOWN"),
+    # A client that went silent refuses a checkpoint.
     "silence_refuses": Plant(queries.answer, "call.lost_with_worker", "call.state is IN_DOUBT"),
+    # A restore drops the unconfirmed calls.
     "unconfirmed_not_restored": Plant(
         Branch.restored, "(ended and call.unconfirmed_in", "(call.unconfirmed_in"
     ),
+    # An equal request leaves an unconfirmed call standing.
     "unconfirmed_never_discarded": Plant(Decision._arrive, "if call.state is UNCONFIRMED:", "if False:"),
-    # Samples
+    # --- Samples ---
+    # Replies after `last_call` are trained on.
     "unproven_tail_trained": Plant(evidence.judge, "and tail_is_suspect", "and False"),
+    # The last reply is left out though the trainer named no `last_call`.
     "every_tail_left_out": Plant(evidence.judge, "and tail_is_suspect", "and ended"),
+    # Among equal requests, the retry count is ignored.
     "later_delivery_wins": Plant(evidence.judge, "count_in(call.tries, epoch)", "0"),
+    # Among equal requests, a quote is ignored.
     "quote_does_not_outrank": Plant(evidence.judge, 'rank = proofs[call.id] != "socket"', "rank = False"),
+    # A restored agent asks something else, and the reply that it never read is still trained on.
     "rerun_not_noticed": Plant(evidence.note_new_call, "in branch.take_inherited_siblings(new)", "in ()"),
+    # An agent repeats an older request, and what had followed it is still trained on.
     "old_snapshot_not_noticed": Plant(evidence._leave_behind, "if call.parent.id in passed:", "if False:"),
+    # A call is left behind though the restored agent used it.
     "used_call_left_behind": Plant(evidence.note_use, "if call.inherited:", "if False:"),
+    # A second restore forgets which calls were left behind.
     "left_behind_not_restored": Plant(
         Branch.restored, "left_behind=call.left_behind and", "left_behind=() and"
     ),
+    # An archive loses the retry counts.
     "counts_not_saved": Plant(SavedCall.revived, "tries=self.tries", "tries=()"),
+    # A quote from after a checkpoint proves a call in it.
     "later_proof_counts": Plant(evidence._by_then, "0 < since <= (epoch or since)", "0 < since"),
+    # A call that enters as the gate closes proves its parent only for later checkpoints.
     "quote_dated_late": Plant(
         Attempt._arrive,
         "self._epoch,",
         "self._gate.open_epoch,",
         Plant(evidence._proofs, " or call.id in parents", ""),
     ),
+    # Both branches of a fork train on the turns that they share.
     "shared_turns_trained_twice": Plant(samples._sample, "split is None,", "True,"),
-    # Deletions
+    # --- Deletions ---
+    # A shard drops the seal of a kept checkpoint.
     "kept_seal_released": Plant(Janitor._release, "(timeline, epoch) not in kept", "True"),
+    # A shard drops a seal whose commit is under way.
     "undecided_seal_released": Plant(Janitor._release, "epoch < run.epoch and", ""),
+    # A deleted checkpoint keeps its seal.
     "seals_never_released": Plant(Janitor._free_deleted, "await self._release()", "pass"),
+    # Nobody looks again at the rollouts that a deleted checkpoint kept.
     "no_sweep": Plant(Janitor._sweep, "upkeep.suspect(book, card)", "False"),
+    # A deleted rollout is freed though a checkpoint holds it.
     "pin_ignored": Plant(upkeep._pin, "if first < end and", "if False and"),
+    # A rollout deleted in a pause is freed before that checkpoint is decided.
     "freed_during_the_pause": Plant(upkeep.shelve, "_settled_in(book, rollout) <= decided", "True"),
+    # A deletion in a pause belongs to that pause's checkpoint.
     "deletion_ignores_the_pause": Plant(Decision._delete, "max(asked,", "max(0,"),
+    # A rollout that is out of memory and is deleted in a pause is freed at once.
     "struck_in_the_pause": Plant(Decision._delete, "epoch <= command.decided and ", ""),
+    # A rollout that was deleted while out of memory is read back as if it had not been.
     "card_deletions_ignored": Plant(Lookup.unpack, "in card.deletions", "in ()"),
+    # A deletion is answered and not logged.
     "deletion_does_nothing": Plant(Decision._delete, "self.add(facts.Deleted(command.rollout, epoch))", "0"),
+    # A restore does not bring back a rollout deleted since.
     "restore_keeps_a_deletion": Plant(Branch.restored, "self.deleted_by(epoch)", "self.deleted_in"),
+    # A freed rollout no longer turns calls away.
     "no_tombstone": Plant(upkeep._put, "if not card:", "if False:"),
+    # An id that never had a call is remembered for ever.
     "tombstones_stay": Plant(upkeep._card, ">= TOMBSTONE_ROLLOUTS", "< 0"),
+    # Keeping the last two checkpoints keeps one.
     "keep_last_keeps_one": Plant(retention.surplus, "[-keep_last:]", "[-1:]"),
+    # A follower misses the rollouts that are out of memory.
     "shelved_endings_skipped": Plant(Book.by_ending, " + self.shelf.by_ending(first, PAGE_ROLLOUTS + 1)", ""),
-    # Storage
+    # --- Storage ---
+    # A rollout with an open call leaves memory.
     "shelved_while_open": Plant(upkeep.shelve, "id not in busy and", ""),
+    # The log is trimmed under the rollouts in memory.
     "trim_ignores_memory": Plant(upkeep.oldest, "in_memory + ", ""),
+    # The log is trimmed past the only copy of a grave.
     "graves_trimmed": Plant(Janitor._compact, " shard.graves_from or log.end,", ""),
+    # Live rows are never moved, so old segments stay.
     "no_relocation": Plant(Janitor._compact, "size - shard.live_bytes <= allowed", "True"),
+    # A rollout's rows are copied, and its record is not.
     "record_keeps_old_places": Plant(upkeep.shelve, "None if moves is not None else was", "was"),
+    # A restart from a snapshot forgets the open calls.
     "snapshot_omits_open_calls": Plant(Book._resume, "in snapshot.unsettled", "in ()"),
+    # The index keeps a rollout's earlier keys.
     "index_keeps_old_keys": Plant(Shelf.replace, ", *_other_keys(was)", ""),
+    # A copy indexes and trims before the log is confirmed that far.
     "unconfirmed_trim": Plant(Log._write, "self._confirmed if end == self.end else self._vouched", "end"),
+    # An index that does not go with the log is kept.
     "old_index_kept": Plant(Log.load, "if not at:\n        await self._index.clear()", "if not at:"),
+    # A copy that the leader has trimmed past is not emptied.
     "lagging_copy_not_emptied": Plant(Replica.agree, "common if common >= first else 0", "common"),
+    # A row is served without checking it.
     "damaged_row_served": Plant(Log.rows, "crc32(row) == each.crc", "True"),
+    # Damage that nobody reads is never found.
     "no_scrub": Plant(Log.scrub, "if start < self.durable else 0", "if False else 0"),
-    # Archives
+    # --- Archives ---
+    # A save reuses a block that has changed.
     "changed_block_not_saved": Plant(Archivist._plan, "and not changed ", ""),
+    # A repeated step of a load adds its calls again.
     "import_repeated": Plant(transfer.unimported, "if not branch or call.id not in branch.calls", ""),
+    # A load drops the rollouts' endings.
     "endings_not_loaded": Plant(transfer.unimported, "else saved.ended", "else None"),
+    # Calls loaded after the restore are left out of later digests.
     "late_import_uncounted": Plant(Book._count_imported, "if base and stamp", "if False and stamp"),
 }
 
