@@ -121,10 +121,22 @@ We first peeked at the head before the event loop's read. That saves a system ca
 
 A standing queue also overshot. It counted only the requests that had been read, and one long turn of the loop can admit thousands on their heads. In a run at a load of 60, calls were then served after 16 s, and whole spans of 5 s admitted none.
 
+With both changes, `benchmarks/overload.py` ran for 60 s at a load of 50 to 100, the last two rounds side by side with the old code. The worker did not get a whole core, so the overload was 2.5 times what it had just served.
+Goodput is for a second of its CPU. The new code refused within 1.7 s in each, with no eviction. One earlier pair is left out, in which the old code ran out of sockets and the new, without the count above, kept 55%.
+
+| Overload, in whole cores | Goodput: before, after | CPU for a refusal, ms | Back to normal, s |
+| --- | --- | --- | --- |
+| 1.8 | Not run, 82% | Not run, 0.08 | Not run, 1.9 |
+| 1.7 | 68%, 85% | 0.14, 0.08 | 3.5, 2.7 |
+| 2.3 | 53%, 70% | 0.13, 0.09 | 5.8, 4.1 |
+
+**The aim of keeping 90% is still missed.** In the first run, a burst of 6 s of work got no 503.
+
 ## The floor
 
 **Goodput.** At 2.5 times capacity with two retries, keeping 90% means 5.6 refusals for each unit of capacity. They must fit in the other 10%, so each may cost 1.8% of a call. At that load a call took 2.3 ms. So the bare loop's 23 µs is 1.0%, which would keep 94%,
-and ours is 2.3%, which keeps 87% (calculated). Of the 30 µs between them, we estimate that half is parsing the head and checking its key, and the rest is the event loop's callbacks. Over HTTPS the body must be decrypted too. A cheaper call makes the share worse.
+and our 53 µs is 2.3%, which would keep 87% (calculated). Of the 30 µs between them, we estimate that half is parsing the head and checking its key, and the rest is the event loop's callbacks.
+In the whole runs a refusal took 80 to 90 µs, or 5% of a call. That figure is by subtraction, so it includes colder caches and whatever the overload adds to the calls that are served, which we did not separate. Over HTTPS the body must be decrypted too. A cheaper call makes the share worse.
 
 **A shard's jam.** The window cannot pass more than the keepers store. In a standing jam in the simulator, a shard that was never idle stored about 12 rows a second, and it stored 11.4 once the quota had settled. The crowd of 1,250 above is served within 0.9 s at p99 where its round trips alone take 0.3 s.
 
@@ -135,6 +147,7 @@ are of 667 rollouts for each worker on a machine that was short of cores, and we
 
 A worker now has one budget of bytes (`server/intake.py`), one scheduler, and one window for each shard. A rollout whose requests are costly to parse rests in the scheduler, and then rejoins its queue, which it used to pass.
 A window shuts while 16 of its calls wait for a dead shard. Charging those to the budget instead would let one dead shard take the room of all the others. `workers/slack.py` spaces a busy worker's rounds, and refuses nothing.
+Without it a call took 5.7 ms of CPU, the same as with it. But the machine was too busy for those runs to saturate a worker, which is where it [once cut the keepers' CPU](keeper-cost.md), so it stays.
 
 ## Wrong guesses
 
