@@ -25,7 +25,7 @@ def node(
     ] = None,
     as_json: Annotated[bool, typer.Option("--json", help="Log JSON lines, even to a terminal.")] = False,
 ) -> None:
-    """Run one host of a cluster: its workers, its keeper and its etcd member.
+    """Run one host of a cluster: its workers, its keepers and its etcd member.
 
     Processes that die are restarted. SIGINT or SIGTERM stops them all once the open calls have finished,
     and a second one stops them at once. The same command brings a host back, whether its data directory is
