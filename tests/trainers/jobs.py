@@ -81,13 +81,15 @@ class Job:
         assert self._process.returncode == status, self.log()
 
     def kill(self):
-        """Its whole session, since Ray gives its workers process groups of their own."""
-        while self._process and (members := list(_session(self._process.pid))):
+        """Ray's workers have process groups of their own, and torchrun's ranks have sessions."""
+        if not self._process:
+            return
+        sessions = {self._process.pid}
+        while members := _members(sessions):
             for pid in members:
                 with suppress(ProcessLookupError):
                     os.kill(pid, signal.SIGKILL)
-        if self._process:
-            self._process.wait()
+        self._process.wait()
         self._process = None
 
     def saved(self, folder):
@@ -142,9 +144,17 @@ def distance(sample, one, other):
     return float(np.abs((np.array(sample[one]) - sample[other]) * sample["mask"]).max())
 
 
-def _session(leader):
+def _members(sessions):
+    """The live processes of these sessions. The sessions that their children lead are added to the set."""
+    processes = {}
     for stat in Path("/proc").glob("[0-9]*/stat"):
         with suppress(OSError):
-            state, _, _, session = stat.read_text().rpartition(")")[2].split()[:4]
-            if int(session) == leader and state != "Z":
-                yield int(stat.parent.name)
+            state, parent, _, session = stat.read_text().rpartition(")")[2].split()[:4]
+            if state != "Z":
+                processes[int(stat.parent.name)] = int(parent), int(session)
+    members = {pid for pid, (_, session) in processes.items() if session in sessions}
+    new = {pid for pid, (parent, session) in processes.items() if parent in members and session == pid}
+    if new <= sessions:
+        return members
+    sessions |= new
+    return _members(sessions)
