@@ -67,6 +67,14 @@ def test_several_samples_of_one_prefill_share_a_parent_and_a_retry_is_replayed(s
     assert prefilled(agent, "{", seed=2, headers=RETRY).id == calls[1]
 
 
+def test_a_prefill_to_which_the_model_added_nothing_is_no_quote_of_that_reply(scene):
+    agent = scene.agent()
+    first = agent.turn()
+    calls = [prefilled(agent, "Done.", say="", seed=seed).id for seed in (1, 2)]
+    assert prefilled(agent, "Done.", say="", seed=2, headers=RETRY).id == calls[1]
+    assert [agent.link(each) for each in calls] == [("verified", first)] * 2
+
+
 def test_a_last_turn_that_is_not_to_be_continued_is_no_prefill(scene):
     agent = scene.agent()
     agent.turn()

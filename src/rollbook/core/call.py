@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from rollbook.core.epochs import Counts, Flag, is_set
 from rollbook.core.errors import BrokenInvariant
-from rollbook.core.lineage import Link, Mark, last_assistant_step
+from rollbook.core.lineage import Link, Mark, last_assistant_step, step
 
 
 class State(IntEnum):
@@ -242,6 +242,11 @@ class Call(Struct, array_like=True, gc=False):
         """The trainer's word ended a doubt that a lost worker had left."""
         doubts = [sighting.cause for sighting in self.trail if sighting.event is UNKNOWN]
         return self.state is CUT_OFF and doubts[-1:] == [WORKER_LOST]
+
+    @property
+    def added_nothing(self) -> bool:
+        """Its request ended in an assistant turn of the harness's own, and the reply left that as it was."""
+        return self.mark is not None and self.steps.endswith(step("assistant", self.mark.chain))
 
     @property
     def quoted_history(self) -> str | bytes | None:

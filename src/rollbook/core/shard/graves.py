@@ -41,7 +41,9 @@ def grave_of(rollout: Rollout, dormant: set[int]) -> Grave:
             deletions.append((timeline, branch.ended.ending, branch.ended.epoch, branch.deleted_in))
         for call in () if timeline in dormant else branch.calls.values():
             if call.mark and call.maybe_received:
-                echoes |= {*map(echo, call.mark.chains), echo(call.id.encode())}
+                # An echo cannot tell a quote of an empty reply from its request, which a new agent may make.
+                chains = call.mark.chains[call.added_nothing :]
+                echoes |= {*map(echo, chains), echo(call.id.encode())}
                 if call.mark.size:
                     echoes.add(call.mark.size.to_bytes(_ECHO_BYTES))
     return Grave(rollout.id, tuple(deletions), b"".join(sorted(echoes)))

@@ -25,13 +25,12 @@ from rollbook.core.call import (
     next_state,
 )
 from rollbook.core.cluster.run import Run
-from rollbook.core.commands import ABANDONED, DISCARDED_HISTORY, Answer, Done, Refused
-from rollbook.core.lineage import Fingerprint, Link, best_matches
+from rollbook.core.commands import ABANDONED, Answer, Done, Refused
 from rollbook.core.shard import (
     adoption,
     evidence,
+    parents,
     pieces,
-    prefills,
     queries,
     receipts,
     rolling,
@@ -40,7 +39,7 @@ from rollbook.core.shard import (
     upkeep,
 )
 from rollbook.core.shard.book import Book
-from rollbook.core.shard.divergence import explain, explainable
+from rollbook.core.shard.divergence import explainable
 from rollbook.core.shard.entry import Entry
 from rollbook.core.shard.repeats import Action, Repeat, find_repeat
 from rollbook.core.shard.rollout import DISPLACED, Branch
@@ -127,7 +126,7 @@ class Decision(Entry):
             return self._next_step(request.rollout, attempt)
         if branch.ended:
             return Refused(410, "rollout_ended", f"This rollout was {branch.ended.ending}.")
-        parent = self._parent(request.rollout, request.fingerprint)
+        parent = parents.find(self.book, request.rollout, request.fingerprint)
         if isinstance(parent, Refused):
             return parent
 
@@ -192,39 +191,6 @@ class Decision(Entry):
         if equal and (orphan := adoption.choose(equal, parent, replaces, evicted=evicted)):
             self.add(facts.Adopted(request.rollout, attempt, orphan.id))
         return self._next_step(request.rollout, attempt)
-
-    def _parent(self, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
-        link = self._quoted(rollout, fingerprint)
-        if not fingerprint.before_prefill or isinstance(link, Refused) or link.reason != "no_match":
-            return link
-        before, branch = self._quoted(rollout, fingerprint.without_prefill()), self.book.branch(rollout)
-        found = branch.calls[before.id] if isinstance(before, Link) and before.id else None
-        return link if found and prefills.may_be_a_reply(fingerprint, found, branch) else before
-
-    def _quoted(self, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
-        if not fingerprint.quote:
-            return fingerprint.unresolved or Link("root")
-        branch, chain = self.book.branch(rollout), fingerprint.quote.chain
-        calls = branch.calls
-        if fingerprint.follows:
-            named = queries.named(self.book, rollout, fingerprint.follows)
-            if isinstance(named, Refused):
-                return named
-            candidates = [named]
-        elif len(equal := branch.candidates(chain)) > limits.EQUAL_CALLS:
-            return Link("unresolved", reason="ambiguous")
-        else:
-            candidates = [c for c in equal if c.mark and c.mark.ends_in(chain) and c.maybe_received]
-            candidates += self.book.discarded(rollout, chain)
-        matches = best_matches(fingerprint.quote, candidates)
-        if not matches:
-            return DISCARDED_HISTORY if self.book.echoes(rollout, chain) else explain(fingerprint, branch)
-        present = [call.id for call in matches if calls.get(call.id) is call]
-        if len(present) > 1:
-            return Link(
-                "unresolved", reason="ambiguous", candidates=tuple(present[-limits.CANDIDATES_SHOWN :])
-            )
-        return Link("verified", present[0]) if present else DISCARDED_HISTORY
 
     def _claimed(self, rollout: str, attempt: str) -> Call | None:
         return self.book.branch(rollout).claimed_by(attempt)
