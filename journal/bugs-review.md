@@ -24,3 +24,15 @@ one whose socket stayed open, both requests having waited for a failover. Compar
 simulator failed at once (seed 3909): a loop around the SDK starts again at 0 with the same key, and is no older. A count
 of 0 now loses only if it also reached its worker first, which the leader works out from how long each has been asking.
 A [fourth try](overtaking.md) dropped that clock.
+
+## Where rolls, adoption, receipts and prefills meet
+
+These were built side by side, and each was tested mostly alone. A model that had written none of them read them together, and showed each finding with a test.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A leader's book differed from its log, and so from every follower's | A receipt rode on a retry that had to wait for an earlier send. The leader logged nothing for the answer `Wait`, which until then had never come with facts, but the receipt's were already in its book | An entry with facts is logged whatever the answer is |
+| After a restore, one request stopped the shard's leader. Others proved a reply that no client had, lost an owed one, or got 410 `discarded_history` | The model had added nothing to a prefill, so the request was also an exact quote of its own call. The shard discarded that unconfirmed call as asked again, and then proved it as quoted | A call is no parent of an equal request, or of one that ends at a prefill to which it added nothing. Its grave keeps no echo of that history |
+
+The simulator's agents now send receipts, and the oracle knows what one proves. The first 600 seeds with that habit did not find the first bug, which needs parallel
+calls and a send that lasts, so it has a script. Their one failure was the simulator's own: a second cluster kept the first one's receipts from a timeline of the same number.

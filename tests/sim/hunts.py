@@ -294,6 +294,8 @@ HUNTS = {
     "hold_never_lapses": Hunt("exception", {"pause_limit_s": 28, "clock_skew": 0}, a_snapshot_takes_40_s),
     "no_owed_replay": leaning("owed", habits=("restore",), generate_s=0.3),
     "restore_keeps_later_calls": leaning("error", habits=("restore",)),
+    "receipt_ignored": leaning("proof", habits=("receipts",)),
+    "receipt_outlasts_restore": leaning("proof", habits=("receipts", "restore", "freezes", "reruns")),
     "parent_guessed": leaning("parent", habits=("equal_replies", "forks", "unmarked", "reset", "hidden")),
     "discarded_calls_forgotten": Hunt("parent", {"churns": True}, stale_after_two_restores("ab", "", [])),
     "word_crosses_restore": leaning("rollouts", habits=("restore", "late_words")),

@@ -3,6 +3,8 @@
 import asyncio
 from dataclasses import replace
 
+import pytest
+
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control.coordinator import Coordinator, NotReached
 from rollbook.sim.agents import Fleet
@@ -27,6 +29,20 @@ def perform(script, seed, plant=None, **shape):
     world.habits.clear()
     play(world, lambda: Stage(world).run(script), plant)
     return world.failure
+
+
+class Scripts(list):
+    """A module's scripts. As a decorator it adds one, with the plant that undoes its fix and the symptom."""
+
+    def __call__(self, undone, symptom, **shape):
+        def register(function):
+            self.append(pytest.param(function, undone, symptom, shape, id=function.__name__))
+            return function
+
+        return register
+
+    def each(self):
+        return pytest.mark.parametrize(("function", "undone", "symptom", "shape"), self)
 
 
 class Stage:

@@ -10,17 +10,9 @@ from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.orphans import Orphans
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
-from tests.sim.stage import perform
+from tests.sim.stage import Scripts, perform
 
-SCRIPTS = []
-
-
-def script(undone, symptom, **shape):
-    def register(function):
-        SCRIPTS.append(pytest.param(function, undone, symptom, shape, id=function.__name__))
-        return function
-
-    return register
+script = Scripts()
 
 
 class Client:
@@ -144,7 +136,7 @@ async def a_large_row_is_given_time(stage):
         assert await client.generations() == 1
 
 
-@pytest.mark.parametrize(("function", "undone", "symptom", "shape"), SCRIPTS)
+@script.each()
 def test_a_script_passes_only_without_its_bug(function, undone, symptom, shape):
     shape = {"clock_skew": 0} | shape
     for seed in range(1, 3):

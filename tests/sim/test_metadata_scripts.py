@@ -19,19 +19,11 @@ from rollbook.protocol.control.metadata import Metadata
 from rollbook.protocol.keepers import examination, janitor
 from rollbook.protocol.keepers.janitor import Janitor
 from rollbook.sim.plants import Plant
-from tests.sim.stage import perform
+from tests.sim.stage import Scripts, perform
 from tests.sim.test_storage_scripts import checkpoint, log_on, trim_past
 from tests.sim.test_upkeep_scripts import verify
 
-SCRIPTS = []
-
-
-def script(undone, symptom, **shape):
-    def register(function):
-        SCRIPTS.append(pytest.param(function, undone, symptom, shape, id=function.__name__))
-        return function
-
-    return register
+script = Scripts()
 
 
 def text(word):
@@ -202,7 +194,7 @@ async def records_of_format_1_are_upgraded_through_a_flaky_store(stage):
     assert [await read(stage, name) for name in names] == list(map(text, names))
 
 
-@pytest.mark.parametrize(("function", "undone", "symptom", "shape"), SCRIPTS)
+@script.each()
 def test_a_script_passes_only_with_its_guard(function, undone, symptom, shape):
     def perform_afresh(seed, plant=None):
         with pytest.MonkeyPatch.context() as patches:

@@ -4,12 +4,11 @@ import asyncio
 from functools import partial
 from itertools import product
 
-import pytest
-
 from rollbook.core import commands
 from rollbook.core.cluster import run
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.errors import ApiError
+from rollbook.core.request import Receipt
 from rollbook.core.shard import repeats
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.rules import Decision
@@ -32,21 +31,14 @@ from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.flow_control import MAX_OVERDUE
 from rollbook.protocol.workers.ledger import Ledger
 from rollbook.protocol.workers.worker import Worker
+from rollbook.sim.books import check_books
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import PLANTS, Plant
-from tests.sim.stage import LONGEST_S, perform
+from tests.sim.stage import LONGEST_S, Scripts, perform
 
 SEEDS = range(1, 6)
 SEEDS_WITHOUT_FIX = range(1, 41)  # Some symptoms also need one message to overtake another.
-SCRIPTS = []
-
-
-def script(undone, symptom, **shape):
-    def register(function):
-        SCRIPTS.append(pytest.param(function, undone, symptom, shape, id=function.__name__))
-        return function
-
-    return register
+script = Scripts()
 
 
 @script(Plant(Routes._via, "return route.via if", "return None if"), "ledger_unavailable", shards=3)
@@ -671,7 +663,23 @@ async def a_late_copy_of_a_join_displaces_nobody(stage):
     assert stage.cluster.store.run.roster == before.roster, "It displaced the worker."
 
 
-@pytest.mark.parametrize(("function", "undone", "symptom", "shape"), SCRIPTS)
+@script(Plant(Leader._carry_out, "not decision.facts and ", ""), "differ from a fold")
+async def a_retry_that_must_wait_for_a_send_brings_a_receipt(stage):
+    worker = stage.workers[0]
+    read = await stage.call(worker)
+    prompt = stage.fleet.rerun(read.prompt)._replace(key=b"key")
+    slow = stage.send(worker, prompt)
+    slow.stalls_s = 1
+    await stage.until(lambda: slow.exchange.written_at < NEVER)
+    slow.leave("hidden")
+    retry = stage.send(worker, prompt)
+    retry.exchange.receipts = (Receipt(1, read.call),)
+    await retry.over
+    await asyncio.sleep(1)
+    check_books(stage.world, stage.cluster)
+
+
+@script.each()
 def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
     for seed in SEEDS:
         assert perform(function, seed, **shape) is None, f"seed {seed}"

@@ -4,7 +4,6 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import patch
 
-import pytest
 from msgspec import msgpack
 
 from rollbook.core.cluster import retention, run
@@ -27,18 +26,10 @@ from rollbook.sim.books import check_books
 from rollbook.sim.disk import Mount
 from rollbook.sim.history import Prompt
 from rollbook.sim.plants import PLANTS, Plant
-from tests.sim.stage import perform
+from tests.sim.stage import Scripts, perform
 from tests.sim.test_scripts import SEEDS, SEEDS_WITHOUT_FIX, recover_from
 
-SCRIPTS = []
-
-
-def script(undone, symptom, **shape):
-    def register(function):
-        SCRIPTS.append(pytest.param(function, undone, symptom, shape, id=function.__name__))
-        return function
-
-    return register
+script = Scripts()
 
 
 def log_on(stage, host):
@@ -563,7 +554,7 @@ async def a_lost_arrival_comes_again_and_gets_another_parent(stage):
     assert child.exchange.error == "ledger_lost", "It was recorded against a parent that it has not."
 
 
-@pytest.mark.parametrize(("function", "undone", "symptom", "shape"), SCRIPTS)
+@script.each()
 def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
     for seed in SEEDS:
         assert perform(function, seed, churns=True, **shape) is None, f"seed {seed}"

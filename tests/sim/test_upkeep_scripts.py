@@ -3,7 +3,6 @@
 import asyncio
 from functools import partial
 
-import pytest
 from msgspec import msgpack, structs
 
 from rollbook.archive.files import Archive
@@ -32,20 +31,12 @@ from rollbook.sim.archives import Archives
 from rollbook.sim.books import check_books
 from rollbook.sim.history import NEVER, Start
 from rollbook.sim.plants import Plant
-from tests.sim.stage import perform
+from tests.sim.stage import Scripts, perform
 from tests.sim.test_scripts import SEEDS, SEEDS_WITHOUT_FIX
 from tests.sim.test_storage_scripts import checkpoint, followers, log_on, some_calls, trim_past
 
-SCRIPTS = []
+script = Scripts()
 ARCHIVING = {"churns": True, "habits": ("archives",), "archive_s": 0.05}
-
-
-def script(undone, symptom, **shape):
-    def register(function):
-        SCRIPTS.append(pytest.param(function, undone, symptom, shape, id=function.__name__))
-        return function
-
-    return register
 
 
 async def restore_half_loaded(stage):
@@ -304,7 +295,7 @@ async def a_bit_flips_behind_the_scrubber_of_a_log_that_keeps_growing(stage):
         await asyncio.sleep(0.1)
 
 
-@pytest.mark.parametrize(("function", "undone", "symptom", "shape"), SCRIPTS)
+@script.each()
 def test_a_script_passes_only_with_its_guard(function, undone, symptom, shape, monkeypatch):
     def perform_afresh(seed, plant=None):
         async def patched(stage):

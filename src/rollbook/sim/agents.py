@@ -10,6 +10,7 @@ from rollbook.sim.cluster import Cluster
 from rollbook.sim.connection import Connection
 from rollbook.sim.history import NEVER, Exchange, Prompt
 from rollbook.sim.loop import Loop
+from rollbook.sim.receipts import Outbox
 from rollbook.sim.world import World, digest
 
 _STEPS = ("sent", "admitted", "ready", "ready", "released", "released", "written")
@@ -17,7 +18,7 @@ _FINAL_ERRORS = ("rollout_ended", "discarded_history", "timeline_ended")
 
 
 class Agent:
-    def __init__(self, world: World, prompt: Prompt, timeline: int) -> None:
+    def __init__(self, world: World, cluster: Cluster, prompt: Prompt, timeline: int) -> None:
         self.prompt = prompt
         self.timeline = timeline
         self.pinned = world.tends("pinned", 0.5)
@@ -25,6 +26,7 @@ class Agent:
         """The last reply that it has gone on from, or has ended on."""
         self.loop = Loop(world.scheduler)
         """While this is frozen, its kernel still takes replies."""
+        self.outbox = Outbox(world, cluster, prompt.rollout, self.loop)
 
 
 class Fleet:
@@ -62,7 +64,7 @@ class Fleet:
         self.launch(prompt)
 
     def launch(self, prompt: Prompt) -> None:
-        self.agents.append(agent := Agent(self._world, prompt, self.timeline))
+        self.agents.append(agent := Agent(self._world, self._cluster, prompt, self.timeline))
         self._world.spawn(self._live(agent), agent.loop)
 
     def resume(self, prompt: Prompt) -> None:
@@ -157,6 +159,7 @@ class Fleet:
             ):
                 twin = agent.prompt._replace(key=self._key())
                 self.intrude(twin if world.chance(0.6) else self.rerun(twin))
+        agent.outbox.flush()
         self._retire(agent)
 
     def _retire(self, agent: Agent) -> None:
@@ -209,11 +212,13 @@ class Fleet:
                 count=count,
                 loop=agent.loop,
             )
+            connection.exchange.receipts = agent.outbox.take()
             self._plan_trouble(agent, connection)
             patience_s = 40 if world.chance(0.5) else world.random.uniform(2, 8)
             timer = agent.loop.call_later(patience_s, connection.leave, "close")
             await connection.over
             timer.cancel()
+            agent.outbox.note(connection.exchange)
             if connection.exchange.read:
                 return connection.exchange
             if connection.exchange.final and connection.exchange.error in _FINAL_ERRORS:

@@ -7,6 +7,8 @@ import asyncio
 from collections.abc import Callable
 from contextlib import AbstractContextManager, nullcontext
 
+from msgspec.structs import replace
+
 from rollbook.core.cluster.placement import host_of
 from rollbook.core.commands import Draft
 from rollbook.core.errors import ApiError
@@ -151,7 +153,7 @@ class Connection:
         timeline = exchange.timeline if self.pinned else None
         try:
             request = CallRequest(prompt.rollout, fingerprint, prompt.key, exchange.retry, timeline)
-            await worker.serve(request, self)
+            await worker.serve(replace(request, receipts=exchange.receipts), self)
         except ApiError as error:
             live.check_error(self._world, exchange, error)
             exchange.final = error.status == 410

@@ -40,6 +40,7 @@ def _history_until(base: Pause, old: History) -> History:
         exchanges=[each for each in old.exchanges if each.timeline <= last],
         calls={id: made for id, made in old.calls.items() if made.exchange.timeline <= last},
         words=[each for each in old.words if each.timeline <= last],
+        receipts=[each for each in old.receipts if each.timeline <= last],
         deletions=[each for each in old.deletions if each.timeline <= last],
         starts={timeline: start for timeline, start in old.starts.items() if timeline <= last},
         bases={timeline: each for timeline, each in old.bases.items() if timeline <= last},

@@ -8,6 +8,7 @@ from rollbook.core.call import Incarnation
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import Resumable, Row
 from rollbook.core.lineage import Mark
+from rollbook.core.request import Receipt
 from rollbook.core.worker.samples import LeftOut, Sample
 
 NEVER = inf
@@ -36,6 +37,7 @@ class Exchange:
     sent_at: float
     count: int | None = None
     """Its SDK's count of the tries before it."""
+    receipts: tuple[Receipt, ...] = ()
     arrived_at: float = NEVER
     admitted_at: float = NEVER
     """When it reached the model, or its replay was read."""
@@ -115,7 +117,7 @@ class Harvested(NamedTuple):
 
 @dataclass(slots=True)
 class Word:
-    """An ack, abandon, cancel, finish or delete, however often it was repeated."""
+    """An ack, abandon, cancel, finish or delete, however often it was repeated. Or an agent's receipt."""
 
     kind: str
     rollout: str
@@ -200,6 +202,8 @@ class History:
     exchanges: list[Exchange] = field(default_factory=list)
     calls: dict[str, Generated] = field(default_factory=dict)
     words: list[Word] = field(default_factory=list)
+    receipts: list[Word] = field(default_factory=list)
+    """Those that went by themselves."""
     deletions: list[Word] = field(default_factory=list)
     """Of rollouts."""
     endings: dict[int, list[str]] = field(default_factory=dict)

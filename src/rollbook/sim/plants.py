@@ -15,7 +15,18 @@ from typing import Any, NamedTuple
 from rollbook.archive.archivist import Archivist
 from rollbook.core.cluster import retention, run
 from rollbook.core.saved import SavedCall
-from rollbook.core.shard import adoption, evidence, queries, repeats, rolling, takeover, transfer, upkeep
+from rollbook.core.shard import (
+    adoption,
+    evidence,
+    parents,
+    queries,
+    receipts,
+    repeats,
+    rolling,
+    takeover,
+    transfer,
+    upkeep,
+)
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.lookup import Lookup
 from rollbook.core.shard.roll import Roll
@@ -234,8 +245,12 @@ PLANTS = {
         "return Branch(copies,",
         "return Branch({id: c for id, c in self.calls.items() if c.state is DELIVERED} | copies,",
     ),
+    # An agent's receipt proves nothing.
+    "receipt_ignored": Plant(receipts.note, "if sent and", "if False and"),
+    # A restored agent is taken to have whatever it had read before.
+    "receipt_outlasts_restore": Plant(Branch.restored, "if own and call.read_in", "if call.read_in"),
     # The first of several equal calls is taken for the parent.
-    "parent_guessed": Plant(Decision._quoted, "if len(present) > 1:", "if False:"),
+    "parent_guessed": Plant(parents._quoted, "if len(present) > 1:", "if False:"),
     # A discarded call is forgotten once the older checkpoints are deleted.
     "discarded_calls_forgotten": Plant(Lookup.echoes, "return known is not None and", "return False and"),
     # A request about a rollout is obeyed though it names an earlier timeline.

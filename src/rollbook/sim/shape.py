@@ -119,6 +119,8 @@ class Shape:
         shape = shape._with_rolls(Random(duration_s + 5))
         if Random(duration_s + 6).random() < 0.45:
             shape = replace(shape, habits=(*shape.habits, "drops"))
+        if Random(duration_s + 8).random() < 0.3:
+            shape = replace(shape, habits=(*shape.habits, "receipts"))
         shape = replace(shape, long_turns=Random(duration_s + 7).random() < 0.25)
         several = shape.shards > 1 and Random(duration_s + 0.5).random() < 0.3
         return replace(shape, keepers=3) if several else shape

@@ -107,7 +107,8 @@ class Leader(Quorum):
         return await self._carry_out(asked, decision, answer)
 
     def _carry_out(self, asked: Ask, decision: Decision, answer: Reply) -> Awaitable[Reply]:
-        if type(answer) not in _ANSWERS or type(answer) is commands.Wait:
+        # Its facts are in the book already, so they go in the log whatever the answer is.
+        if not decision.facts and (type(answer) not in _ANSWERS or type(answer) is commands.Wait):
             return _ready(answer)
         self.append(decision)
         usual, worker = not decision.evicted, asked.sender.worker

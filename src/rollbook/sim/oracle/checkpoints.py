@@ -71,6 +71,10 @@ def check_rows(evidence: Evidence, pause: Pause) -> None:
         )
         if acked and word.ack not in rows and not _gone_whole(evidence, pause, word.rollout):
             raise Violation("exact", f"{pause.name} lacks {word.ack}, which was acked before it.")
+    for rollout in sorted({rollout for timeline, rollout in evidence.receipts if timeline == pause.timeline}):
+        read = evidence.surely_read(evidence.moment(pause, rollout), rollout)
+        if (lacking := read - rows.keys()) and not _gone_whole(evidence, pause, rollout):
+            raise Violation("exact", f"{pause.name} lacks {min(map(str, lacking))}, despite its receipt.")
 
 
 def _gone_whole(evidence: Evidence, pause: Pause, rollout: str) -> bool:

@@ -1,7 +1,7 @@
 """A history, arranged for the questions that the checks ask of it."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -42,6 +42,14 @@ class Bounds(NamedTuple):
     may: bool
 
 
+def _carried_receipts(history: History) -> Iterator[Word]:
+    """A reply is written only once its request's arrival is on disk."""
+    for each in history.exchanges:
+        for receipt in each.receipts:
+            rollout = each.prompt.rollout
+            yield Word("receipt", rollout, receipt.call, receipt.timeline, each.arrived_at, each.written_at)
+
+
 class Evidence:
     def __init__(self, history: History, clock_skew: float, *, calm: bool) -> None:
         self.history = history
@@ -58,6 +66,10 @@ class Evidence:
             self.by_rollout[exchange.timeline, exchange.prompt.rollout].append(exchange)
         for word in history.words:
             self.words[word.timeline, word.rollout].append(word)
+        self.receipts: dict[tuple[int, str], list[Word]] = defaultdict(list)
+        """By the timeline that they name, which is the only one in which they count."""
+        for word in (*history.receipts, *_carried_receipts(history)):
+            self.receipts[word.timeline, word.rollout].append(word)
         self._deletions: dict[tuple[int, str], list[Word]] = defaultdict(list)
         for word in history.deletions:
             self._deletions[word.timeline, word.rollout].append(word)
@@ -182,6 +194,15 @@ class Evidence:
             known = any(row.rollout == rollout for row in (start.base.rows or {}).values())
             before = Bounds(before.must or known, True)
         return Bounds(must or (before.must and not freed), may or before.may)
+
+    def surely_read(self, moment: Moment, rollout: str) -> set[str | None]:
+        """The calls whose receipts reached the ledger before the moment, and before any ending."""
+        return {
+            word.ack
+            for word in self.receipts[moment.timeline, rollout]
+            if (at := word.answered_at) < moment.began_at
+            and not self.ended(Moment(moment.timeline, at, at, at), rollout).may
+        }
 
     def _only_tombstone(self, moment: Moment, rollout: str) -> bool:
         """It may have been deleted in an earlier timeline, and has had no call since."""

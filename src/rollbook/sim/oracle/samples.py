@@ -88,6 +88,7 @@ def _check_process(
     if rollout in history.tangled or len(chains) < len(testimony.sends) or not testimony.closed().must:
         return
     kept = testimony.with_ancestors(word.ack for past in testimony.pasts() for word in past.words)
+    kept |= testimony.with_ancestors(call for call in trained if testimony.read(call).may)
     for past in testimony.pasts():
         kept |= testimony.with_ancestors(each.prompt.parent for each in past.exchanges)
     for call in trained:
@@ -99,8 +100,8 @@ def _check_proofs(name: str, testimony: Testimony, found: Yield) -> None:
     for call, proof in {span.call: span.proof for each in found.samples for span in each.spans}.items():
         right = {
             "quoted": testimony.quoted(call).may,
-            "acked": testimony.acked(call).may,
-            "socket": not testimony.proven(call).must,
+            "acked": testimony.acked(call).may or testimony.read(call).may,
+            "socket": not testimony.had(call).must,
         }
         if not right[proof]:
             raise Violation("proof", f"{name} wrongly gives {call} the proof {proof}.")
@@ -109,6 +110,7 @@ def _check_proofs(name: str, testimony: Testimony, found: Yield) -> None:
 def _check_reasons(name: str, testimony: Testimony, found: Yield) -> None:
     given = {each.call: each.reason for each in found.left_out}
     proven = {call: testimony.proven(call) for call in found.parents}
+    had = {call: testimony.had(call) for call in found.parents}
     behind = {call: testimony.left_behind(call) for call in found.parents}
     equals = defaultdict(list)
     for call in found.parents:
@@ -117,7 +119,7 @@ def _check_reasons(name: str, testimony: Testimony, found: Yield) -> None:
     for call in found.parents:
         twins = [each for each in equals[testimony.request(call)] if each != call]
         reasons = {
-            "superseded": _superseded(testimony, call, twins, proven, behind),
+            "superseded": _superseded(testimony, call, twins, had, behind),
             "unproven": _unproven(testimony, call, proven, closed),
             "left_behind": behind[call],
         }
@@ -128,7 +130,7 @@ def _check_reasons(name: str, testimony: Testimony, found: Yield) -> None:
                 raise Violation("left_out", f"{name} leaves out {call} and all its equals as superseded.")
             continue
         due = [reason for reason, bounds in reasons.items() if bounds.must]
-        if not proven[call].may and any(each not in given for each in twins):
+        if not had[call].may and any(each not in given for each in twins):
             due.append("superseded")  # Whichever was delivered later, one of them is.
         if due:
             raise Violation("seen", f"{name} trains on {call}, which is {due[0]}.")
@@ -148,8 +150,8 @@ def _superseded(
 
 
 def _unproven(testimony: Testimony, call: str, proven: dict[str, Bounds], closed: Bounds) -> Bounds:
-    if proven[call].must or not closed.may:
+    if (had := testimony.had(call)).must or not closed.may:
         return Bounds(False, False)
     after = all(testimony.surely_before(each, call) for each in proven if proven[each].may)
     before = any(testimony.surely_before(call, each) for each in proven if proven[each].must)
-    return Bounds(closed.must and not proven[call].may and after, not before)
+    return Bounds(closed.must and not had.may and after, not before)

@@ -44,6 +44,7 @@ class Testimony:
         self._linked = set(parents.values())
         self._may_ack = self.with_ancestors(word.ack for past in self.pasts() for word in past.words)
         self._must_ack = self.with_ancestors(word.ack for past in self.pasts() for word in past.answered())
+        self._may_read, self._must_read = self._read(until)
         self._may_use, self._must_use = self._used()
 
     def pasts(self) -> Iterator["Testimony"]:
@@ -85,6 +86,31 @@ class Testimony:
     def proven(self, call: str) -> Bounds:
         quoted, acked = self.quoted(call), self.acked(call)
         return Bounds(quoted.must or acked.must, quoted.may or acked.may)
+
+    def read(self, call: str) -> Bounds:
+        """By its agent's receipt, which proves that reply and says nothing of those before it."""
+        return Bounds(call in self._must_read, call in self._may_read)
+
+    def _read(self, until: float) -> tuple[set[str | None], set[str | None]]:
+        """A restore forgets receipts, unless the rollout had ended. None counts after an ending."""
+        evidence, moment, rollout = self._evidence, self._moment, self._rollout
+        may = {
+            word.ack
+            for word in evidence.receipts[moment.timeline, rollout]
+            if (at := word.asked_at) < until
+            and not evidence.ended(Moment(moment.timeline, at, at, at), rollout).must
+        }
+        must = evidence.surely_read(moment, rollout)
+        if self.base:
+            ended = evidence.ended(self.base._moment, rollout)
+            may |= self.base._may_read if ended.may else set()
+            must |= self.base._must_read if ended.must else set()
+        return may, must
+
+    def had(self, call: str) -> Bounds:
+        """It is proven in any of the three ways."""
+        proven, read = self.proven(call), self.read(call)
+        return Bounds(proven.must or read.must, proven.may or read.may)
 
     def vouched_for(self, call: str) -> Bounds:
         """It is acked, or an acked call descends from it."""

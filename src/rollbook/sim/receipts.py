@@ -1,0 +1,51 @@
+"""An agent's receipts. Each rides on its next request, or goes by itself if none comes soon."""
+
+from contextlib import suppress
+
+from rollbook.core.commands import Declare
+from rollbook.core.errors import ApiError
+from rollbook.core.request import Receipt
+from rollbook.protocol.control import records
+from rollbook.protocol.control.shards import Shards
+from rollbook.protocol.workers.worker import Worker
+from rollbook.sim.cluster import Cluster
+from rollbook.sim.history import Exchange, Word
+from rollbook.sim.loop import Loop
+from rollbook.sim.world import World
+
+
+class Outbox:
+    def __init__(self, world: World, cluster: Cluster, rollout: str, process: Loop) -> None:
+        self._world, self._cluster, self._rollout, self._process = world, cluster, rollout, process
+        self._on = world.tends("receipts", 0.7)
+        self._waiting: list[Receipt] = []
+
+    def take(self) -> tuple[Receipt, ...]:
+        taken, self._waiting = tuple(self._waiting), []
+        return taken
+
+    def note(self, over: Exchange) -> None:
+        """A request that got no reply may not have brought its receipts to the ledger."""
+        if self._on:
+            self._waiting += [Receipt(over.timeline, over.call)] if over.read else over.receipts
+            self._process.call_later(self._world.about(2 * self._world.shape.think_s), self.flush)
+
+    def flush(self) -> None:
+        """Once, and perhaps so slowly that a checkpoint, an ending or a restore comes first."""
+        world = self._world
+        for receipt in self.take():
+            world.note("client", "sends a receipt for %s", receipt.call)
+            word = Word("receipt", self._rollout, receipt.call, receipt.timeline, world.now)
+            world.history.receipts.append(word)
+            delay_s = world.about(world.shape.generate_s) if world.chance(0.3) else world.latency()
+            world.scheduler.after(delay_s, self._arrive, receipt, word)
+
+    def _arrive(self, receipt: Receipt, word: Word) -> None:
+        async def tell(worker: Worker) -> None:
+            with suppress(ApiError):
+                shards = Shards(await worker.enrolled())
+                await records.declare(shards, Declare(word.rollout, 0, receipts=(receipt,)))
+                if shards.timeline == receipt.timeline:
+                    word.answered_at = self._world.now
+
+        self._cluster.run_on(self._cluster.pick_worker(), tell)
