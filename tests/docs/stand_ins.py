@@ -69,5 +69,8 @@ def localize(text, session):
     }
     for pattern, here in places.items():
         text = re.sub(pattern, here, text)
-    assert not re.search(r"https?://(?!127\.0\.0\.1:|workers;)", text), f"This needs a stand-in: {text}"
+    nginx_upstream = r"workers/healthz;|\$worker;"  # Its servers are the loopback ports above.
+    assert not re.search(rf"https?://(?!127\.0\.0\.1:|{nginx_upstream})", text), (
+        f"This needs a stand-in: {text}"
+    )
     return text
