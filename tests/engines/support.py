@@ -18,6 +18,7 @@ from tests.support.cluster import running_cluster
 from tests.support.http import fetch
 from tests.support.scene import Scene
 from tests.support.threaded import serving
+from tests.support.waiting import until
 
 SMOL = "HuggingFaceTB/SmolLM2-135M-Instruct"
 ENGINES = ["vllm", "sglang"]
@@ -93,6 +94,21 @@ def running_scene(directory, name, *options, **settings):
         scene = Scene(cluster, engine)
         yield scene
         scene.hang_up()
+
+
+def start_generating(agent):
+    before, exchange = agent.upstream.gpu.started, agent.send()
+    until(lambda: agent.upstream.gpu.started > before, "the generation to start")
+    return exchange
+
+
+def send_and_abort(agent, engine):
+    """The engine is left paused."""
+    engine.gpu.endless = True
+    exchange = start_generating(agent)
+    engine.pause()
+    engine.gpu.endless = False
+    return exchange
 
 
 def samples(agent):

@@ -6,9 +6,8 @@ from transformers import AutoTokenizer
 
 from rollbook.stub import routed_experts
 from rollbook.stub.vocabulary import Real
-from tests.engines.support import ENGINES, SMOL, experts, running_scene, samples
+from tests.engines.support import ENGINES, SMOL, experts, running_scene, samples, send_and_abort
 from tests.engines.test_formats import TOOLS
-from tests.support.waiting import until
 
 TURNS = 8
 
@@ -152,11 +151,7 @@ def test_another_dialect_streamed_is_one_sample_too(scene):
 def test_an_aborted_reply_goes_on_and_the_rollout_is_still_one_sample(scene):
     agent, engine = scene.agent(stub={"reasoning": True}), scene.upstream
     first = agent.turn()
-    engine.gpu.endless = True
-    started, exchange = engine.gpu.started, agent.send()
-    until(lambda: engine.gpu.started > started, "the generation")
-    engine.pause()
-    engine.gpu.endless = False
+    exchange = send_and_abort(agent, engine)
     engine.resume()
     answer = exchange.answer()
     calls = [first, agent.take(answer), agent.turn()]

@@ -3,7 +3,7 @@
 import pytest
 
 from rollbook.stub import routed_experts
-from tests.engines.support import ENGINES, experts, running_scene, samples
+from tests.engines.support import ENGINES, experts, running_scene, samples, send_and_abort, start_generating
 from tests.support.waiting import until
 
 
@@ -33,12 +33,6 @@ def publish(scene, version, **body):
 
 def current(scene):
     return scene.cluster.get("/v1/weights").ok()["version"]
-
-
-def start_generating(agent):
-    before, exchange = agent.upstream.gpu.started, agent.send()
-    until(lambda: agent.upstream.gpu.started > before, "the generation to start")
-    return exchange
 
 
 def version_of(agent, answer):
@@ -106,10 +100,7 @@ def test_a_restore_brings_the_checkpoints_version_back(scene):
 def test_an_update_costs_no_token_and_those_after_it_have_the_new_version(scene):
     agent, engine = scene.agent(stub={"tokens": 10}), scene.upstream
     engine.label("before")
-    engine.gpu.endless = True
-    exchange = start_generating(agent)
-    engine.pause()
-    engine.gpu.endless = False
+    exchange = send_and_abort(agent, engine)
     # vLLM turns retries away, more often than an error would be retried. SGLang keeps one waiting.
     until(lambda: agent.generated >= (6 if engine.name == "vllm" else 2), "retries")
     engine.label("after")
@@ -129,11 +120,7 @@ def test_an_aborted_reply_goes_on_under_a_version_set_late_in_the_pause(scene):
     engine.label("default")
     scene.cluster.post("/v1/weights", version="old").ok()
     whole = agent.delivered()
-    engine.gpu.endless = True
-    started, exchange = engine.gpu.started, agent.send()
-    until(lambda: engine.gpu.started > started, "the generation")
-    engine.pause()
-    engine.gpu.endless = False
+    exchange = send_and_abort(agent, engine)
     asked = engine.asked_if_paused
     until(lambda: engine.asked_if_paused > asked + 5, "the worker to wait")
     scene.cluster.post("/v1/weights", version="new").ok()
@@ -155,11 +142,7 @@ def test_spans_say_what_was_restarted_cut_and_shown_an_image(scene):
     agent, engine = scene.agent(), scene.upstream
     agent.turn()
     agent.messages[-1] = {"role": "user", "content": [{"type": "image_url", "image_url": {"url": "data:,"}}]}
-    engine.gpu.endless = True
-    started, exchange = engine.gpu.started, agent.send()
-    until(lambda: engine.gpu.started > started, "the generation")
-    engine.pause()
-    engine.gpu.endless = False
+    exchange = send_and_abort(agent, engine)
     engine.resume()
     agent.take(exchange.answer())
     agent.turn(max_tokens=2, temperature=0.25)

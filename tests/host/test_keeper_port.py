@@ -15,15 +15,11 @@ from rollbook.protocol.messages import Declined, Inspect
 from rollbook.protocol.ports import Unreachable
 from rollbook.protocol.waiting import Crew
 from tests.host.support import is_listening, make_config
-from tests.security.support import new_certificates
+from tests.security.test_peers import config
+
+__all__ = ["config"]
 
 SHARE = Share(keepers=3, hosts=3)
-
-
-@pytest.fixture(params=["plain", "tls"])
-def config(request, tmp_path, port):
-    folder = new_certificates(tmp_path / "ours") if request.param == "tls" else None
-    return make_config(tmp_path, port, 1, certificates=folder)
 
 
 @pytest.fixture

@@ -4,7 +4,7 @@ import asyncio
 import functools
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import AbstractContextManager, contextmanager
-from typing import Any, Concatenate, ParamSpec, TypeVar
+from typing import Any, Concatenate, ParamSpec, Protocol, TypeVar
 
 from rollbook.client.asynchronous import AsyncRollbook, OnDoubt
 from rollbook.client.attempt import Attempt
@@ -17,13 +17,20 @@ from rollbook.client.transport import Rows
 P = ParamSpec("P")
 T = TypeVar("T")
 A = TypeVar("A", bound=Attempt)
+W = TypeVar("W")
+W_co = TypeVar("W_co", covariant=True)
+
+
+class _Twin(Protocol[W_co]):
+    @property
+    def _async(self) -> W_co: ...
 
 
 def _blocking(
-    method: Callable[Concatenate[AsyncRollbook, P], Coroutine[Any, Any, T]],
-) -> Callable[Concatenate["Rollbook", P], T]:
+    method: Callable[Concatenate[W, P], Coroutine[Any, Any, T]],
+) -> Callable[Concatenate[_Twin[W], P], T]:
     @functools.wraps(method)
-    def call(self: "Rollbook", /, *args: P.args, **kwargs: P.kwargs) -> T:
+    def call(self: _Twin[W], /, *args: P.args, **kwargs: P.kwargs) -> T:
         return run_apart(method(self._async, *args, **kwargs))
 
     return call
@@ -72,20 +79,10 @@ def _block(
     return block
 
 
-def _in_roll(
-    method: Callable[Concatenate[Roll, P], Coroutine[Any, Any, T]],
-) -> Callable[Concatenate["BlockingRoll", P], T]:
-    @functools.wraps(method)
-    def call(self: "BlockingRoll", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return run_apart(method(self._roll, *args, **kwargs))
-
-    return call
-
-
 class BlockingRoll:
     """A `Roll` whose methods block. Its attributes are that one's."""
 
-    _roll: Roll
+    _async: Roll
     name: str
     metadata: Any
     without: list[str]
@@ -95,18 +92,18 @@ class BlockingRoll:
     committed: Checkpoint
 
     def __init__(self, roll: Roll) -> None:
-        vars(self)["_roll"] = roll
+        vars(self)["_async"] = roll
 
     def __getattr__(self, name: str) -> Any:
-        return getattr(vars(self).get("_roll"), name)
+        return getattr(vars(self).get("_async"), name)
 
     def __setattr__(self, name: str, value: Any) -> None:
-        setattr(self._roll, name, value)
+        setattr(self._async, name, value)
 
-    each = _in_roll(Roll.each)
-    uncut = _in_roll(Roll.uncut)
-    hold = _in_roll(Roll.hold)
-    release = _in_roll(Roll.release)
+    each = _blocking(Roll.each)
+    uncut = _blocking(Roll.uncut)
+    hold = _blocking(Roll.hold)
+    release = _blocking(Roll.release)
 
 
 class Rollbook(ClientBase):

@@ -5,7 +5,6 @@ It keeps no state between requests, so any of them may be repeated on any worker
 
 import asyncio
 import math
-from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
 
@@ -368,15 +367,11 @@ def sealed(attempt: Checkpoint, cuts: tuple[commands.Cut, ...]) -> Checkpoint:
 
 
 async def exclude(ledger: Ledger, ask: Ask, epoch: int, rollouts: Sequence[str]) -> None:
-    by_shard = defaultdict(list)
-    for rollout in rollouts:
-        by_shard[ledger.shard_of(rollout)].append(rollout)
-
     async def tell(shard: int, own: list[str]) -> None:
         for at in range(0, len(own), _EXCLUDED_AT_ONCE):
             await ask(shard, commands.Exclude(epoch, own[at : at + _EXCLUDED_AT_ONCE]))
 
-    await every(tell(shard, own) for shard, own in by_shard.items())
+    await every(tell(shard, own) for shard, own in ledger.by_shard(rollouts).items())
 
 
 def doubt_detail(doubts: dict[str, str]) -> str:

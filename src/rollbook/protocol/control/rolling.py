@@ -5,7 +5,6 @@ the shards of its rollouts, and goes on while the control store is away.
 """
 
 import asyncio
-from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -104,11 +103,10 @@ class Roller:
         self, items: dict[str, T], work: Callable[[int, list[T]], Awaitable[list[HoldOutcome]]]
     ) -> list[HoldOutcome]:
         """The last outcome for each rollout, in the order of `items`."""
-        shares = defaultdict(list)
-        for rollout, item in items.items():
-            shares[self._ledger.shard_of(rollout)].append(item)
         batches = [
-            (n, own[at : at + _AT_ONCE]) for n, own in shares.items() for at in range(0, len(own), _AT_ONCE)
+            (shard, [items[rollout] for rollout in own[at : at + _AT_ONCE]])
+            for shard, own in self._ledger.by_shard(items).items()
+            for at in range(0, len(own), _AT_ONCE)
         ]
         found = {each.rollout: each for part in await every(work(*b) for b in batches) for each in part}
         return [found[rollout] for rollout in items]

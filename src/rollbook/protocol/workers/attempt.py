@@ -204,11 +204,15 @@ class Attempt:
                 await self._reserve(first=not step.basis)
             if self._gate.phase(self.id) is Phase.QUEUED:
                 await self._wait_at_gate(arrived)
-            self._gate.start(self.id)
-            self._progressed.fire()
+            self._start()
             return step
         finally:
             timer.cancel()
+
+    def _start(self) -> None:
+        """A prepare may be waiting for this."""
+        self._gate.start(self.id)
+        self._progressed.fire()
 
     async def _arrive(self) -> commands.Answer:
         if self._caller.presence() is Presence.GONE:
@@ -233,8 +237,7 @@ class Attempt:
         """If it has to wait it steps out of the gate's way, or a prepare would wait for it to start."""
         ticket = self._ticket = self._ledger.windows[self._shard].ticket(first=first)
         if not ticket.reserved:
-            self._gate.start(self.id)
-            self._progressed.fire()
+            self._start()
             began = now()
             await ticket.reserve()
             self._delayed_s = now() - began
@@ -243,8 +246,7 @@ class Attempt:
     async def _claim(self, orphan: commands.Orphan) -> None:
         """In a pause too, or the orphan could expire. It steps out of the gate's way, as `_reserve` does."""
         self._adoption = self._orphans.adopt(orphan, self.id, keyed=bool(self._request.key))
-        self._gate.start(self.id)
-        self._progressed.fire()
+        self._start()
         if not await self._adoption.granted():
             self._adoption = None
         self._gate.enter(self.id)
@@ -258,8 +260,7 @@ class Attempt:
         self._adoption = None
         self._gate.enter(self.id)
         await self._wait_at_gate(now())
-        self._gate.start(self.id)
-        self._progressed.fire()
+        self._start()
         return None
 
     async def _turn(self, size: int) -> None:

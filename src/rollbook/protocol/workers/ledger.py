@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Iterable
 from typing import Any
 
 from rollbook.core.call import Incarnation
@@ -65,6 +66,12 @@ class Ledger:
 
     def shard_of(self, rollout: str) -> int:
         return shard_of(rollout, len(self._terms))
+
+    def by_shard(self, rollouts: Iterable[str]) -> dict[int, list[str]]:
+        shares: dict[int, list[str]] = {}
+        for rollout in rollouts:
+            shares.setdefault(self.shard_of(rollout), []).append(rollout)
+        return shares
 
     def observe(self) -> None:
         """Stop waiting for leaders that have been replaced, or that cannot be reached from here."""
