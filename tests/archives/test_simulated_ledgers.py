@@ -110,4 +110,5 @@ def test_a_loaded_history_counts_as_discarded_only_once_it_has_been_restored(mon
     assert not any(other.discarded(id) for id in other.starting_with(b""))
     other.apply(facts.Restored(2, epoch + 1, FROZEN, epoch), 0)
     other.apply(facts.Restored(3, epoch + 2, 1, 0), 0)
-    assert len({call.id for id in other.starting_with(b"") for call in other.discarded(id)}) == cut.tally.rows
+    discarded = {call.id for id in other.starting_with(b"") for call in other.discarded(id)}
+    assert len(discarded) == cut.tally.rows + cut.unconfirmed

@@ -161,6 +161,7 @@ class Branch:
                 cause=RESTORED,
                 claim=None,
                 retry=0,
+                adoption=None,
                 has_child=call.id in parents,
                 acked_in=call.acked_in if call.acked_in <= epoch else 0,
                 quoted_in=call.quoted_in if call.quoted_in <= epoch else 0,
