@@ -36,3 +36,10 @@ These were built side by side, and each was tested mostly alone. A model that ha
 
 The simulator's agents now send receipts, and the oracle knows what one proves. The first 600 seeds with that habit did not find the first bug, which needs parallel
 calls and a send that lasts, so it has a script. Their one failure was the simulator's own: a second cluster kept the first one's receipts from a timeline of the same number.
+
+Two more sweeps had 1,000 seeds each. The ordinary one passed. The other gave every seed receipts, restores, parallel calls and dropped connections, and half of them rolls.
+It failed once (seed 3826), because the oracle demanded an adoption that is not promised. A keyless retry came 4 ms before its call was known to be abandoned, and so
+replaced an older abandoned try with the same count, as the rule for repeats says. The oracle now allows that case alone. It wastes one generation.
+
+One gap was only argued, and is left. A rollout that began under release 0.2.0 and had no delivered call at the upgrade is not known to be live until it has one. A roll that
+opens before then answers `outside` for it, and may list it with no snapshot.
