@@ -65,6 +65,16 @@ With 4,000 rollouts and `--no-follow`, before `each` kept its connections, all 2
 The machine could not carry it. Ordinary calls took 7 s longer at p99, a worker was fenced for silence, and a hold and release took 2.4 s at the median. The check counts from when the hold was sent, and each of those 26 holds took at least 3.5 s to be answered,
 25 of them over 20 s in one episode. Counted from the hold's answer, the longest was 28.8 s. The record cannot say when in between a hold took effect, so the check stays as it is.
 
+With `--rollouts 1000`, which the machine could carry, all 20 committed and every promise held. There were 22,303 cuts, 14 lapses and 5 rollouts in `without`. The longest held reply waited 28.02 s, and a rollout lost 0.97 s.
+A hold and release took 22 ms at the median and 422 ms at p99, where ordinary calls took 20 and 209 ms longer than the stub.
+
+### One roll of three minutes
+
+    rollbook drill scale today --hosts 3 --workers 2 --rollouts 2000 --first-kb 1 --last-kb 6 --rolling 180 --checkpoints 1 --restores 0 --warm 60 --play 45
+
+Every promise held. A rollout lost 0.92 s, or 0.15% of ten minutes. The stub got 275 calls a second during the roll and 273 outside it, a difference within the noise. A hold and release took 13 ms at the median and 57 ms at p99,
+where an ordinary call added 53 ms at p99. A third of the rollouts ended before their turn, and needed no snapshot.
+
 ## Real agents
 
 `examples/rolling_checkpoints.py --agents 200 --at-once 20 --latency 3` ran 400 tasks as processes with a shell tool, and dropped the connection at every other snapshot. The trainer was killed in its second roll. The first had cut 176 rollouts
