@@ -28,6 +28,7 @@ Each has a planted bug, which the simulator catches.
 | A rollout is inside only if its branch had begun at the opening | It is resumed with no snapshot | `newcomer_is_inside`, `inside_by_its_number` |
 | Deletions are in the next epoch from the opening | The saved trainer never reads that rollout | `deletion_ignores_the_roll` |
 | The evidence that an arrival in a hold gives is still of this epoch | After a lapse, a quote is dated later than it came | `arrival_in_a_hold_dated_late` |
+| A cut moves the quotes and acks that came in its hold to the next epoch | The sandbox runs before its release, so it can prove a reply that its snapshot had not read, and a restored agent that goes another way is trained on it. The outside check found this | `quote_in_a_hold_counts` |
 | The seal waits for released replies that have not asked for permission | A quick commit omits them | `seal_ignores_released_replies` |
 | A rollout in `without` moves to the next epoch at once | It keeps taking permissions, and the seal never comes | `excluded_rollouts_run_on` |
 | A cut cannot be redone | The second snapshot has replies that the checkpoint lacks | `cut_redone` |

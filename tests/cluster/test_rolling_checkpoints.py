@@ -76,6 +76,30 @@ def test_each_rollout_is_in_it_as_of_its_own_hold(scene):
     }
 
 
+def test_proof_that_comes_in_a_hold_counts_only_if_that_hold_lapses(scene):
+    quotes, acked, lapses = agents = scene.agents(3)
+    firsts = [agent.turn() for agent in agents]
+    roll = Roll(scene)
+    roll.hold(*agents)
+    acked.tell("ack", call=firsts[1]).ok()
+    left, going_on = lapses.generating(), quotes.generating()
+    left.close()
+    lapses.wait_for_fates("delivered", "abandoned")
+    roll.release(lapses, ok=False)
+    roll.hold(lapses)
+    assert roll.release(*agents) == ["cut"] * 3
+    roll.commit().ok()
+
+    def proofs(path):
+        *samples, _ = map(json.loads, scene.cluster.get(path).body.splitlines())
+        spans = [span for sample in samples for span in sample["spans"]]
+        return [next(span["proof"] for span in spans if span["call"] == call) for call in firsts]
+
+    assert proofs(f"{roll.path}/samples") == ["socket", "socket", "quoted"]
+    assert proofs("/v1/samples") == ["quoted", "acked", "quoted"]
+    going_on.close()
+
+
 def test_an_uncut_rollout_keeps_it_open_until_it_is_cut_or_named(scene):
     fails_once, fails = agents = scene.agents(2)
     firsts = [agent.turn() for agent in agents]

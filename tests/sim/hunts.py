@@ -25,6 +25,7 @@ from tests.sim.test_retention import stale_after_two_restores
 from tests.sim.test_rolling import (
     a_commit_follows_a_release_whose_wake_up_is_lost,
     a_lost_workers_kernel_sends_into_a_hold,
+    a_reply_is_quoted_in_a_hold_whose_snapshot_fails,
     a_rollout_in_without_is_never_idle,
     a_snapshot_takes_40_s,
     an_id_that_a_restore_discarded_is_used_again_in_a_roll,
@@ -286,7 +287,10 @@ HUNTS = {
     "newcomer_is_inside": rolling("rollouts"),
     "inside_by_its_number": Hunt("exact", {}, an_id_that_a_restore_discarded_is_used_again_in_a_roll),
     "deletion_ignores_the_roll": rolling("exact", "deletes", "words"),
-    "arrival_in_a_hold_dated_late": rolling("proof", "without", "close", generate_s=0.3),
+    "arrival_in_a_hold_dated_late": Hunt(
+        "proof", {"weather": "calm"}, a_reply_is_quoted_in_a_hold_whose_snapshot_fails
+    ),
+    "quote_in_a_hold_counts": rolling("proof", generate_s=0.3, think_s=0.5),
     "seal_ignores_released_replies": Hunt("exact", {}, a_commit_follows_a_release_whose_wake_up_is_lost),
     "excluded_rollouts_run_on": Hunt("progress", {}, a_rollout_in_without_is_never_idle),
     "cut_redone": rolling("exact", "without"),

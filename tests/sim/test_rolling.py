@@ -96,6 +96,20 @@ async def a_snapshot_takes_40_s(stage):
     assert await committed(stage, roll) == {exchange.call: "delivered"}
 
 
+async def a_reply_is_quoted_in_a_hold_whose_snapshot_fails(stage):
+    first = await stage.call(stage.workers[0])
+    rollout, roll = first.prompt.rollout, await opened(stage)
+    await roll.hold([rollout])
+    quoting = stage.send(stage.workers[0], stage.fleet.next_prompt(first))
+    await stage.until(lambda: quoting.exchange.withheld)
+    quoting.leave("close")
+    await asyncio.sleep(1)
+    await roll.release({rollout: False})
+    await roll.hold([rollout])
+    await roll.release({rollout: True})
+    assert await committed(stage, roll) == {first.call: "delivered"}
+
+
 async def a_sandbox_answers_no_probe_during_its_snapshot(stage):
     connection = stage.send(stage.workers[0])
     exchange, generate = connection.exchange, connection.generate
@@ -227,6 +241,7 @@ async def an_id_that_a_restore_discarded_is_used_again_in_a_roll(stage):
         a_release_wakes_the_reply_at_once,
         a_commit_follows_a_release_whose_wake_up_is_lost,
         a_snapshot_takes_40_s,
+        a_reply_is_quoted_in_a_hold_whose_snapshot_fails,
         a_sandbox_answers_no_probe_during_its_snapshot,
         a_hold_outlives_its_leader_and_needs_no_control_store,
         a_worker_is_lost_with_a_held_reply,

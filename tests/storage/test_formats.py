@@ -163,6 +163,10 @@ def test_a_roll():
     assert msgpack.decode(bytes.fromhex(stored), type=list[facts.Fact]) == ROLL_FACTS
     stored = "9a01910281a172920391a16181a1730491a162910591a17491a1630607"
     assert msgpack.decode(bytes.fromhex(stored), type=Roll) == ROLL
+    hold = Hold(token=3, attempts=[], quoted=["a"], acked=["b"])
+    assert msgpack.decode(bytes.fromhex("94039091a16191a162"), type=Hold) == hold
+    postponed = facts.ProofPostponed(rollout="r", quoted=["a"], acked=["b"], epoch=2)
+    assert msgpack.decode(bytes.fromhex("9539a17291a16191a16202"), type=facts.Fact) == postponed
 
 
 def test_adoption():

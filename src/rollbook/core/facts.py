@@ -433,6 +433,14 @@ class Dismissed(_Fact, frozen=True, tag=56):
     numbers: list[int]
 
 
+class ProofPostponed(RolloutFact, frozen=True, tag=57):
+    """These calls were first quoted or acked in a hold that is now cut, so that counts from `epoch`."""
+
+    quoted: list[str]
+    acked: list[str]
+    epoch: int
+
+
 RollFact = Held | Lapsed | RolloutCut | Doubted | Dismissed
 Fact = (
     (Elected | Aligned | Restored | Sealed | Imported | Stowed | Expected | Frozen)
@@ -441,6 +449,6 @@ Fact = (
     | (Interrupted | Orphaned | Adopted)
     | (Buried | Exhumed | Reburied)
     | (Attached | Detached)
-    | (RollOpened | RollEnded | RollFact)
+    | (RollOpened | RollEnded | RollFact | ProofPostponed)
     | (Relocated | Shelved | Revived | Struck | Released | Swept | Trimmed | Snapshot | Carried)
 )

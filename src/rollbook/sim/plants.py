@@ -215,6 +215,8 @@ PLANTS = {
     "arrival_in_a_hold_dated_late": Plant(
         rolling.epoch_of_arrival, "roll, rollout)", "roll, rollout) + book.is_held(rollout)"
     ),
+    # A quote that came in a hold proves its reply in the checkpoint, though the snapshot may lack it.
+    "quote_in_a_hold_counts": Plant(rolling._postpone_proof, "list(hold.quoted)", "[]"),
     # A shard seals before a released reply has asked for its permission.
     "seal_ignores_released_replies": Plant(
         rolling._may_yet_count, "call.claim.attempt in roll.released", "False"

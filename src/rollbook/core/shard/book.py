@@ -23,7 +23,7 @@ from rollbook.core.errors import ensure
 from rollbook.core.saved import totals
 from rollbook.core.shard import graves, summary, upgrade
 from rollbook.core.shard.lookup import Lookup
-from rollbook.core.shard.roll import Roll
+from rollbook.core.shard.roll import Hold, Roll
 from rollbook.core.shard.rollout import DISPLACED, Branch, Packed, Rollout, from_record
 from rollbook.core.shard.shelf import Shelf
 from rollbook.core.shard.summary import LOADING, NEVER, Block, Summary, Timeline
@@ -78,7 +78,10 @@ class Book(Lookup):
 
     def is_held(self, rollout: str) -> bool:
         """By a rolling checkpoint."""
-        return self.summary.roll is not None and rollout in self.summary.roll.holds
+        return self._hold(rollout) is not None
+
+    def _hold(self, rollout: str) -> Hold | None:
+        return self.summary.roll.holds.get(rollout) if self.summary.roll else None
 
     def needed_by(self, fact: facts.Fact) -> list[str]:
         """The rollouts in memory that `apply` looks at for this fact."""
@@ -340,6 +343,13 @@ class Book(Lookup):
                 branch.calls[fact.call].read_in = fact.epoch
             case facts.Acked():
                 branch.calls[fact.call].acked_in = fact.epoch
+                if hold := self._hold(fact.rollout):
+                    hold.acked.append(fact.call)
+            case facts.ProofPostponed():
+                for id in fact.quoted:
+                    branch.calls[id].quoted_in = fact.epoch
+                for id in fact.acked:
+                    branch.calls[id].acked_in = fact.epoch
             case facts.Withdrawn():
                 branch.note_attempt(fact.attempt, None)
             case facts.Displaced():
@@ -414,6 +424,8 @@ class Book(Lookup):
             epoch = max(
                 fact.epoch, self.summary.open_epoch
             )  # A late quote never changes a sealed checkpoint.
+            if self.summary.roll and not parent.quoted_in and (hold := self._hold(fact.rollout)):
+                hold.quoted.append(quoted)
             parent.has_child, parent.quoted_in = True, min(parent.quoted_in or epoch, epoch)
         if fact.replaces:
             branch.calls[fact.replaces].retried = True

@@ -20,6 +20,9 @@ class Hold(Struct, array_like=True, gc=False):
     """The position of its fact, so that no two holds of a rollout share one."""
     attempts: list[str]
     """The requests that were open when it began."""
+    quoted: list[str] = []
+    acked: list[str] = []
+    """The calls that were first quoted, and first acked, since it began."""
 
 
 class Roll(Struct, array_like=True):

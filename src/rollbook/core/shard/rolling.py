@@ -35,7 +35,9 @@ def epoch_of(book: Book, roll: Roll, rollout: str) -> int:
 
 
 def epoch_of_arrival(book: Book, roll: Roll, rollout: str) -> int:
-    """One in a hold is still E. The hold may lapse, and a quote must not be dated after its child."""
+    """One in a hold is still E. The hold may lapse, and a quote must not be dated after its child.
+
+    Only a cut moves that quote to the next epoch."""
     return epoch_of(book, roll, rollout)
 
 
@@ -144,6 +146,7 @@ def _release(entry: Entry, roll: Roll, release: commands.Released) -> HoldOutcom
         known = book.find(id)
         assert known
         if release.ok:
+            _postpone_proof(entry, roll, id)
             entry.add(facts.RolloutCut(id, known.number, _ready(book, roll, id)))
         else:
             _lapse(entry, id)
@@ -151,6 +154,13 @@ def _release(entry: Entry, roll: Roll, release: commands.Released) -> HoldOutcom
     if roll.cuts.get(id, release.token) != release.token:
         return HoldOutcome(id, "lapsed")  # Another snapshot is the one that counts.
     return _needless(book, roll, id) or HoldOutcome(id, "lapsed")
+
+
+def _postpone_proof(entry: Entry, roll: Roll, id: str) -> None:
+    """A sandbox runs again before its release, so it may have read a reply that its snapshot had not."""
+    hold = roll.holds[id]
+    if hold.quoted or hold.acked:
+        entry.add(facts.ProofPostponed(id, list(hold.quoted), list(hold.acked), roll.epoch + 1))
 
 
 def _lapse(entry: Entry, id: str) -> None:

@@ -6,7 +6,10 @@ from dataclasses import replace
 from typing import NamedTuple
 
 from rollbook.core.commands import Row
-from rollbook.sim.history import NEVER, Exchange, History, Pause, Word
+from rollbook.protocol import timing
+from rollbook.sim.history import NEVER, Exchange, History, Hold, Pause, Word
+
+_TIMER_ERROR_S = 0.01
 
 
 class Violation(Exception):
@@ -26,6 +29,8 @@ class Moment(NamedTuple):
     """For one rollout of a rolling checkpoint, the same two times for that checkpoint's `open`."""
     over: bool = False
     """The rollout was not cut and is in that checkpoint, so it had ended."""
+    hold: tuple[float, float] | None = None
+    """For a rollout that was cut, the same two times for its hold. Quotes and acks count only until then."""
 
     @property
     def live(self) -> bool:
@@ -81,11 +86,30 @@ class Evidence:
         if not pause.rolling:
             return Moment(timeline, *opening, end)
         if cut := pause.cuts.get(rollout):
-            return Moment(timeline, cut.release_asked_at, cut.released_at, end, opening)
+            hold = self._not_yet_held(pause, rollout), cut.held_at
+            return Moment(timeline, cut.release_asked_at, cut.released_at, end, opening, hold=hold)
         if self.surely_outside(pause, rollout):
             return Moment(timeline, *opening, end, opening)
         over = rollout not in pause.without and rollout in pause.samples
         return Moment(timeline, pause.began_at, end, end, opening, over)
+
+    def surely_held_until(self, roll: Pause, rollout: str, hold: Hold) -> float:
+        if roll.cuts.get(rollout) is hold:
+            return hold.release_asked_at
+        lapse_s = timing.HOLD_LAPSE / (1 + self.clock_skew) - _TIMER_ERROR_S
+        waits = (each for each in self.by_rollout[roll.timeline, rollout] if each.withheld)
+        lapse = min(
+            (e.generated_at + lapse_s for e in waits if e.written_at > e.generated_at + lapse_s),
+            default=NEVER,
+        )
+        later = min(each.release_asked_at for each in roll.holds[rollout] if each.token == hold.token)
+        return min(later, lapse, roll.commit_asked_at, roll.ended_at)
+
+    def _not_yet_held(self, roll: Pause, rollout: str) -> float:
+        """The hold in which it was cut began after this, since any with another token had to end first."""
+        own_timers, token = roll.began_at >= self.history.founded_at, roll.cuts[rollout].token
+        earlier = (hold for hold in roll.holds[rollout] if own_timers and hold.token != token)
+        return max([roll.first_holds[rollout], *(self.surely_held_until(roll, rollout, h) for h in earlier)])
 
     def as_pause(self, pause: Pause, rollout: str) -> Pause:
         """A rollout's hold is its close, and its release is its reopening."""

@@ -1,10 +1,7 @@
 """What only a rolling checkpoint must do. The checks of its rows are a pause's, made rollout by rollout."""
 
-from rollbook.protocol import timing
-from rollbook.sim.history import NEVER, Hold, Pause
+from rollbook.sim.history import Pause
 from rollbook.sim.oracle.evidence import Evidence, Violation
-
-_TIMER_ERROR_S = 0.01
 
 
 def check_silence(evidence: Evidence, roll: Pause) -> None:
@@ -13,22 +10,10 @@ def check_silence(evidence: Evidence, roll: Pause) -> None:
         return  # The cluster that took it has judged this, by its own clocks and timers.
     for rollout, holds in roll.holds.items():
         for hold in holds:
-            start, end = hold.held_at, _surely_held_until(evidence, roll, rollout, hold)
+            start, end = hold.held_at, evidence.surely_held_until(roll, rollout, hold)
             for exchange in evidence.by_rollout[roll.timeline, rollout]:
                 if start < exchange.taken_at < end or start < exchange.written_at < end:
                     raise Violation("silence", f"The reply to {exchange} was sent while {roll.name} held it.")
-
-
-def _surely_held_until(evidence: Evidence, roll: Pause, rollout: str, hold: Hold) -> float:
-    if roll.cuts.get(rollout) is hold:
-        return hold.release_asked_at
-    lapse_s = timing.HOLD_LAPSE / (1 + evidence.clock_skew) - _TIMER_ERROR_S
-    waits = (each for each in evidence.by_rollout[roll.timeline, rollout] if each.withheld)
-    lapse = min(
-        (e.generated_at + lapse_s for e in waits if e.written_at > e.generated_at + lapse_s), default=NEVER
-    )
-    later = min(each.release_asked_at for each in roll.holds[rollout] if each.token == hold.token)
-    return min(later, lapse, roll.commit_asked_at, roll.ended_at)
 
 
 def check_cuts(evidence: Evidence, roll: Pause) -> None:

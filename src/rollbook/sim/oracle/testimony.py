@@ -41,6 +41,8 @@ class Testimony:
         self._equal_replies = Counter(self._calls[call].mark.chain for call in self.sends)
         self._may_quote = {each.prompt.quote.chain for each in self.exchanges if each.prompt.quote}
         self._must_quote = {each.prompt.parent for each in self._sure if self._is_plain_quote(each)}
+        self._proof_surely_by, self._proof_by = moment.hold or (moment.began_at, until)
+        self._may_prove, self._must_prove = self._proving_quotes()
         self._linked = set(parents.values())
         self._may_ack = self.with_ancestors(word.ack for past in self.pasts() for word in past.words)
         self._must_ack = self.with_ancestors(word.ack for past in self.pasts() for word in past.answered())
@@ -54,7 +56,15 @@ class Testimony:
             past = past.base
 
     def answered(self) -> list[Word]:
-        return [word for word in self.words if word.answered_at < self._moment.began_at]
+        return [word for word in self.words if word.answered_at < self._proof_surely_by]
+
+    def _proving_quotes(self) -> tuple[set[bytes | None], set[str | None]]:
+        """The histories that may have been quoted in time to prove a call, and the calls that surely were."""
+        if not self._moment.hold:
+            return set(self._may_quote), self._must_quote
+        may = {_chain(each) for each in self.exchanges if each.arrived_at < self._proof_by}
+        early = (each for each in self._sure if each.admitted_at < self._proof_surely_by)
+        return may, {each.prompt.parent for each in early if self._is_plain_quote(each)}
 
     def ancestry(self, call: str | None) -> Iterator[str]:
         """The call, and then each that it descends from."""
@@ -74,13 +84,13 @@ class Testimony:
 
     def quoted(self, call: str) -> Bounds:
         chain = self._calls[call].mark.chain
-        must = call in self._linked or any(call in past._must_quote for past in self.pasts())
-        return Bounds(must, any(chain in past._may_quote for past in self.pasts()))
+        must = call in self._linked or any(call in past._must_prove for past in self.pasts())
+        return Bounds(must, any(chain in past._may_prove for past in self.pasts()))
 
     def acked(self, call: str) -> Bounds:
         return Bounds(
             any(word.ack == call for past in self.pasts() for word in past.answered()),
-            any(word.ack == call for past in self.pasts() for word in past.words),
+            any(w.ack == call and w.asked_at < past._proof_by for past in self.pasts() for w in past.words),
         )
 
     def proven(self, call: str) -> Bounds:
