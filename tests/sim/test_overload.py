@@ -156,17 +156,17 @@ async def a_standing_jam_is_refused_soon_and_a_later_crowd_is_not(stage):
         served.append(not connection.exchange.error)
         return connection.exchange, stage.world.now - began
 
-    for second in range(40):
+    for second in range(50):
         watched = [stage.world.spawn(watch(each)) for each in crowd(stage, 3 * capacity)]
-        late += watched * (second >= 30)
-        if second == 30:
+        late += watched * (second >= 40)
+        if second == 40:
             served.clear()
         await asyncio.sleep(1)
     # With their entries' other bytes, the keepers can store about 0.8 of this many rows.
     assert sum(served) > 0.65 * 10 * capacity, "The shard idled."
     ended = [await each for each in late]
     refused = [(exchange, took_s) for exchange, took_s in ended if exchange.error]
-    assert 0 < len(ended) - len(refused) < len(refused)
+    assert 0.6 * 10 * capacity < len(ended) - len(refused) < len(refused)
     assert all(exchange.admitted_at == NEVER for exchange, _ in refused), "Wasted."
     assert max(took_s for _, took_s in refused) < 3, "It was refused late."
     await asyncio.sleep(2 * timing.QUOTA)

@@ -126,8 +126,8 @@ def requests(seed):
         history += turn(write, f"c{number}")
 
 
-def outcome(kind, text, place):
-    """Without how the JSON is spelled, which nothing depends on."""
+def outcome(kind, text, place, released):
+    """Without how the JSON is spelled, which nothing depends on. `released` omits what 0.2.0 lacked."""
     try:
         chat = understood(kind, text, place=place)[1]
     except ApiError as error:
@@ -136,6 +136,9 @@ def outcome(kind, text, place):
     basis, row = chat.row(b"{}", made, None)
     stored = [row, chat.row(b"{}", made, basis)[1]] if chat.fingerprint.quote else [row]
     texts = [chat.for_engine, *map(rows.request_of, stored)]
+    if not released:
+        hashes = msgspec.msgpack.encode([chat.fingerprint, chat.mark(made), basis]).hex()
+        return hashes, [json.dumps(json.loads(each), sort_keys=True) for each in texts]
     request, quote, steps, follows, *_ = msgspec.structs.astuple(chat.fingerprint)
     quote, mark = (each and [each.chain, each.ids, each.reasoning] for each in (quote, chat.mark(made)))
     hashes = msgspec.msgpack.encode([[request, quote, steps, follows], mark, basis]).hex()
@@ -147,14 +150,14 @@ def as_released(request):
     return request if request.pop(AFTER_TURN, None) is None else request | {"messages": []}
 
 
-def lines(seeds):
+def lines(seeds, released=False):
     for seed in seeds:
         place = Place(Bookmarks(), "r") if seed % 4 else None
         for kind, text in requests(seed):
-            result = outcome(kind, text, place)
+            result = outcome(kind, text, place, released)
             status = result[0] if len(result) == 3 else 200
             yield f"{seed} {kind.__name__} {status} {sha256(ascii(result).encode()).hexdigest()[:16]}"
 
 
 if __name__ == "__main__":
-    print(*lines(range(int(sys.argv[1]), int(sys.argv[2]))), sep="\n")
+    print(*lines(range(int(sys.argv[1]), int(sys.argv[2])), released=True), sep="\n")

@@ -53,7 +53,7 @@ def test_the_fingerprint_is_the_one_that_ledgers_hold():
 
 
 def test_a_generated_corpus_is_read_as_release_0_2_0_read_it():
-    taken = "".join(line for line in corpus.lines(range(150)) if " 200 " in line)
+    taken = "".join(line for line in corpus.lines(range(150), released=True) if " 200 " in line)
     assert sha256(taken.encode()).hexdigest()[:16] == "1de5ce46d644afaf"
 
 
