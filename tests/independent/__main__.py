@@ -12,14 +12,19 @@ import tempfile
 from pathlib import Path
 
 from tests.independent.checks import judge
+from tests.independent.checks_rolls import judge_rolls
 from tests.independent.checks_seen import judge_stories
 from tests.independent.churn import Churn
 from tests.independent.cluster import Cluster
+from tests.independent.engine import Fleet
 from tests.independent.forgeries import try_forgeries
+from tests.independent.forgeries_rolls import try_forgeries_of_rolls
 from tests.independent.model import Model
 from tests.independent.probe import Bench
+from tests.independent.rolls import Rolls
 from tests.independent.telling import Telling
 from tests.independent.trainer import Run
+from tests.network.rig import private_network
 from tests.support.ports import port_block
 
 
@@ -50,6 +55,22 @@ def under_faults(options, folder):
     return json.loads(record)
 
 
+def rolls(options, folder):
+    network = private_network() if options.cuts else contextlib.nullcontext()
+    with network, port_block() as port, Fleet(range(port + 997, port + 1000)) as fleet:
+        size = options.hosts, options.workers
+        cluster = Cluster(options.rollbook, folder, port, options.control, fleet.urls[0], *size)
+        cluster.hurried = options.hurried
+        run = Rolls(cluster, fleet, options.seed, options.agents, options.cuts)
+        try:
+            cluster.start()
+            run.play(options.duration, options.faults)
+        finally:
+            cluster.stop()
+        (folder / "record.json").write_text(record := json.dumps(run.record | {"pieces": dict(fleet.pieces)}))
+    return json.loads(record)
+
+
 def stories(options, folder):
     with running(options, folder / "stories") as (cluster, model):
         telling = Telling(cluster, model, options.seed, options.stories)
@@ -76,6 +97,7 @@ def line_by_line(options, folder):
         "stale",
         "engines",
         "crowds",
+        "rolling",
     ):
         importlib.import_module(f"tests.independent.probe_{module}")
     with running(options, folder / "probes") as (cluster, model):
@@ -104,6 +126,15 @@ def describe(record):
     print(f"the checker's longest stall: {max((b - a for a, b in record['stalls']), default=0):.1f} s")
 
 
+def describe_rolls(record):
+    print(", ".join(f"{len(record[key])} {key}" for key in ("attempts", "faults", "timelines", "moves")))
+    ends = (("roll" if c["rolling"] else "pause", c["final"].get("state")) for c in record["checkpoints"])
+    holds = (hold["state"] for c in record["checkpoints"] if c["rolling"] for hold in c["holds"])
+    pieces = (piece["finish"] for piece in record["pieces"].values())
+    for name, words in {"checkpoints": map(" ".join, ends), "holds": holds, "pieces": pieces}.items():
+        print(f"{name}: {dict(collections.Counter(words))}")
+
+
 def report(verdicts):
     for name, (cases, violations) in verdicts.items():
         word = "BROKEN" if violations else "kept" if cases else "untried"
@@ -126,6 +157,9 @@ def main(arguments=None):
     parser.add_argument(
         "--hurried", action="store_true", help="tiny segments, and idle rollouts put away at once"
     )
+    parser.add_argument(
+        "--cuts", action="store_true", help="cut hosts off amid rolls, in a private network; needs root"
+    )
     parser.add_argument("--hosts", type=int, default=3)
     parser.add_argument("--workers", type=int, default=2)
     parser.add_argument("--agents", type=int, default=24)
@@ -137,8 +171,8 @@ def main(arguments=None):
     parser.add_argument("--pace", type=float, default=1, help="scales the agents' and the model's delays")
     parser.add_argument(
         "--only",
-        choices=["faults", "api", "stories", "churn"],
-        help="churn: faults amid deletions and changes of hosts",
+        choices=["faults", "api", "stories", "churn", "rolls"],
+        help="churn: faults amid deletions and changes of hosts; rolls: amid rolling checkpoints and aborts",
     )
     parser.add_argument("--stories", type=int, default=80, help="how many are live at once")
     parser.add_argument("--rounds", type=int, default=8, help="checkpoints that the stories go through")
@@ -151,8 +185,13 @@ def main(arguments=None):
         folder = Path(tempfile.mkdtemp(prefix=f"rollbook-check-{options.seed}-"))
         verdicts = line_by_line(options, folder) if options.only in (None, "api") else {}
         verdicts |= stories(options, folder) if options.only in (None, "stories") else {}
-        record = under_faults(options, folder) if options.only not in ("api", "stories") else None
-    if record:
+        play = rolls if options.only == "rolls" else under_faults
+        record = play(options, folder) if options.only not in ("api", "stories") else None
+    if record and "pieces" in record:
+        describe_rolls(record)
+        verdicts = judge_rolls(record)
+        verdicts["the checker notices planted violations"] = try_forgeries_of_rolls(record, verdicts)
+    elif record:
         describe(record)
         verdicts = judge(record) | verdicts
         verdicts["the checker notices planted violations"] = try_forgeries(record, verdicts)

@@ -20,6 +20,7 @@ class Call:
     acked: bool = False
     # These are about the time since the last restore.
     restored: bool = False
+    any_count: bool = False  # It was restored as delivered, and not as owed.
     replayable: bool = False
     used: bool = False
     repeated: bool = False
@@ -76,7 +77,7 @@ class Evidence:
         elif waiting:
             return waiting | maybe
         else:
-            earlier = [c for c in equal if not key and count and (c.count < count or c.restored)]
+            earlier = [c for c in equal if not key and count and (c.count < count or c.any_count)]
         if any(call.fate != "delivered" for call in earlier):
             return maybe | {None} | {call.id for call in earlier if call.fate == "delivered"}
         sure = {call.id for call in earlier if call.id not in children and not call.quoted}
@@ -102,7 +103,7 @@ class Evidence:
                     above is not call and above.proven for above in rivals
                 )
         call.highest = max(call.highest, count)
-        call.used, call.replayable, call.count, call.key = True, False, count, key
+        call.used, call.replayable, call.count, call.key = True, False, max(call.count, count), key
         call.order *= call.fate == "delivered"
         self.deliver(call)
 
@@ -161,5 +162,6 @@ class Evidence:
         parents = {call.parent for call in back.having("delivered")}
         for call in back.calls.values():
             call.fate = "owed" if call.id in held else call.fate
+            call.count, call.any_count = 0, call.fate == "delivered"
             call.restored, call.replayable = True, call.fate == "delivered" and call.id not in parents
         return back

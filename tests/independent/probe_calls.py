@@ -159,7 +159,11 @@ def repeats(b):
         b.await_fates(r, "abandoned", "delivered")
         b.equal(b.say(r, turns, next(marks)), (call, text), "delivered, marked")
         b.equal(b.say(r, turns, next(marks), stream=True), (call, text), "delivered, marked, a second time")
-        b.equal((len(b.model.seen(tag)), len(b.fates(r))), (2, 2), "a replay's generations and rows")
+        b.equal(
+            (len(b.model.seen(tag)), len(b.fates(r))),
+            (1, 2),
+            "an adoption's and two replays' generations and rows",
+        )
         b.step(r + "b", "prepare")
         waiting = b.send(r, turns, next(marks))
         b.equal(waiting.wait(0.5), False, "a replay in a pause")

@@ -158,7 +158,9 @@ class Story:
             attempt.exchange.close(reset=True)
         self.settle()
         attempt.exchange.close(reset=True)
-        self.evidence.lose(self.evidence.calls[attempt.call])
+        call = self.evidence.calls[attempt.call]
+        call.count = max(call.count, attempt.marks[2])
+        self.evidence.lose(call)
 
     def read(self, call, text):
         p = self.process

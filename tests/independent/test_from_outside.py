@@ -44,3 +44,10 @@ def test_deleted_rollouts_stay_deleted_across_restores(capsys):
     output = capsys.readouterr().out
     assert status == 0, output
     assert "kept" in output
+
+
+def test_a_restored_roll_trains_on_what_its_snapshots_had(capsys):
+    status = main(["--only", "api", "--workers", "1", "--probes", "^(rolling: a reply|receipts)"])
+    output = capsys.readouterr().out
+    assert status == 0, output
+    assert output.count("kept") == 2

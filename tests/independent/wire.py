@@ -110,7 +110,9 @@ class Exchange:
             return
         first, *lines = head.decode().split("\r\n")
         self.headers = {k.lower(): v.strip() for k, _, v in (line.partition(":") for line in lines)}
-        if "content-length" in self.headers:
+        if first.split()[1] == "204":
+            self.whole = True
+        elif "content-length" in self.headers:
             self.body, self.whole = rest, len(rest) >= int(self.headers["content-length"])
         elif rest.endswith(b"0\r\n\r\n"):
             parts, at = [], 0
@@ -170,7 +172,7 @@ class Exchange:
 
     @property
     def code(self):
-        return self.json.get("error", {}).get("code")
+        return (self.json.get("error") or {}).get("code")
 
     @property
     def lines(self):
