@@ -547,6 +547,30 @@ def test_an_unmarked_first_try_that_came_after_its_retry_may_be_served(real_run,
 
 
 @pytest.mark.parametrize(
+    ("keyed", "has_child", "at_the_model_s", "wrong"),
+    [
+        (False, False, 60, False),
+        (True, False, 60, True),
+        (False, True, 60, True),
+        (False, False, 0.001, True),
+    ],
+)
+def test_a_keyless_retry_may_be_served_between_a_later_ones_answer_and_its_child(
+    real_run, keyed, has_child, at_the_model_s, wrong
+):
+    run = Run(records.load(real_run))
+    retry = run.after_the_pause()
+    run.add_stale_try(retry, at_the_model_s=at_the_model_s, retry=1, keyed=keyed)
+    for child in (each for each in run.record.attempts if each.parent == retry.call):
+        child.parent = None
+    if has_child:
+        child = replace(retry, request="next", parent=retry.call, call="child", retry=0)
+        run.record.attempts.append(child)
+        run.listing("audit", retry.timeline).rows.insert(-1, replace(run.row(retry), id="child"))
+    assert ("sent after it was called off" in run.violations()) == wrong
+
+
+@pytest.mark.parametrize(
     ("after_s", "cancel_s", "wrong"),
     [(14, 0.01, True), (14, 13.9, False), (14, None, False), (60, 59.9, True), (60, None, True)],
 )

@@ -316,6 +316,8 @@ def _check_called_off(history: History, verdict: Verdict) -> None:
             verdict.count("late tries replayed what their retry had got")
         elif attempt.left == "retry" and not _marked(attempt) and _came_too_late_to_tell(history, attempt):
             verdict.count("unmarked first tries that came after their retry")
+        elif attempt.left == "retry" and _came_after_the_last_answer(history, attempt):
+            verdict.count("keyless retries that came after a later one was answered")
         elif _beside_its_retry(history, attempt) or _long_after(history, attempt, slack_s):
             verdict.violate("sent after it was called off", history.describe(attempt))
 
@@ -324,6 +326,19 @@ def _came_too_late_to_tell(history: History, attempt: Attempt) -> bool:
     """A first try with no key is a second sample, unless its retry is open and unsent when it arrives."""
     at_the_model = (history.generated(attempt) or attempt.arrived) - attempt.latency_s
     return history.was_overtaken(attempt) and not _retry_was_generating(history, attempt, at_the_model)
+
+
+def _came_after_the_last_answer(history: History, attempt: Attempt) -> bool:
+    """With no key, that is a new call too, until a call has gone on from the later try's reply."""
+    if attempt.keyed or not attempt.retry or not history.was_overtaken(attempt):
+        return False
+    at_the_model = (history.generated(attempt) or attempt.arrived) - attempt.latency_s
+    later = [each for each in history.tries[attempt.timeline, attempt.request] if each.retry > attempt.retry]
+    if not later or not all(each.taken and each.arrived < at_the_model for each in later):
+        return False
+    places, answers = history.places(attempt.timeline), {each.call for each in later}
+    children = [each.call for each in history.of_rollout[attempt.rollout] if each.parent in answers]
+    return all(places.get(child, math.inf) > places[attempt.call] for child in children)
 
 
 def _retry_was_generating(history: History, attempt: Attempt, at: float) -> bool:
