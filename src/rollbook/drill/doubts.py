@@ -30,6 +30,10 @@ class Doubts:
         self._open: dict[str, Doubt] = {}
         self._turn = asyncio.Lock()
 
+    def hear_of_restore(self) -> None:
+        """One that another process made. Until then, the cluster would refuse this client's acks."""
+        self._book.enter_timeline(self._fleet.timeline)
+
     async def watch(self, *, while_playing: bool = True) -> NoReturn:
         while True:
             if while_playing or not self._fleet.playing:

@@ -127,6 +127,8 @@ class _Agents:
             await self._settle_doubts()
             await self._until(plan.resume)
             await fleet.restore("restored", timeline + 1, listed, None if plan.settings.rolling else ())
+            if self._doubts:
+                self._doubts.hear_of_restore()
             await fleet.start(within_s=0)
         for due in plan.pauses:
             if plan.settings.rolling:
