@@ -10,7 +10,7 @@ It prints `kept`, `BROKEN` or `untried` for each check, with counts, and exits 1
 and `record.json`, which `--recheck` judges again. The seed fixes the faults and the agents' choices, but not the timing.
 Restarted processes load the source afresh, so put a copy on `PYTHONPATH` if you will edit it meanwhile.
 
-[The latest round](#the-sixth-promise) is last. The results before it are for commit `9d81ac4`, unless they name another. None of the five promises was broken, and all four
+[The latest round](#rolls-adoption-and-aborts) is last. The results before it are for commit `9d81ac4`, unless they name another. None of the five promises was broken, and all four
 runs exited 0. Two [known limits](#known-limits) remain, both in the manual. One misleading message, which now and then made a
 whole run exit 1 at `6116253`, did not appear in the one run of its probe.
 
@@ -404,3 +404,65 @@ At `2691248`, 12 of the 13 parts passed. In the other, `GET /v1/engines` called 
 what the watcher had last told it, up to a second before, and the two requests had met different workers. Both now ask the watcher. Our first fix only reported its verdict, and a
 cluster test caught a worker that called a server well and still avoided it. So the worker also adopts what it reports.
 All 13 parts then passed at `0a1fbc8`, and again at `e78eb13`, after the round's last fix.
+
+## Rolls, adoption and aborts
+
+This round is about what came after `e49a543`. Its checks were written from the manual. The one piece of source that was read first is what a worker asks an engine after
+an abort, since the model server had to answer that.
+
+    python -m tests.independent --only rolls --duration 150 --workers 4 --agents 32 --control etcd --cuts
+
+Each rollout is a sandbox that is frozen and copied in its own hold, or in a pause. About half of the snapshots drop its connections, by a reset or silently. It then retries, asks twice at once,
+asks something else, or is abandoned by the trainer. Half of the rollouts send token ids. Three model servers generate one token at a time, are aborted about once a second, and are
+swapped with `PUT /v1/engines`. Every logprob numbers the piece of generation that it came from, so a row shows whose tokens it has. Snapshots fail and come late, and rollouts go in `without`.
+
+A round has one fault in `open`, `hold`, the snapshot, `release`, `commit`, a pause or a restore. Beside the earlier faults, one keeper of a host's three is killed or frozen, and with `--cuts` a host's peer
+ports are blocked. Before each restore the trainer dies with every rollout held, so the restored agents repeat requests whose generations are still waiting. Some restores are
+from an archive, into a cluster with another number of workers. `probe_rolling.py` stages what random play seldom meets, and runs the OpenAI SDK with the agents' HTTP client through a killed and a frozen host.
+Each run plants 26 violations in its own record, at least one for each check, and none was missed.
+
+### What it found
+
+- **A roll could train on a reply that its restored agent lacked.** The reply was unread in the kernel at the snapshot. The sandbox then ran again, as it must before its release, and quoted it. That quote
+  counted in the checkpoint, so the reply was never left behind. A pause did not have this fault. The simulator and the drill had been taught the same rule as the shard, so they agreed with it. A cut now
+  moves the quotes and acks of its hold to the next epoch, and the simulator demands that.
+- **Compaction can fill a very small disk. This is not fixed.** A disk of 320 MiB was `full`, with 29 MiB left, when its checkpoint was deleted. It ran out 1.4 s later, and that host's keeper then stopped at each start for
+  lack of room. The likely cause is that six shards each copied the live third of a 16 MiB segment before any was dropped, so the default reserve of 10% is too small below about 1 GiB. Compaction has not changed since `e49a543`.
+- **A first prompt of token ids that differs after a restore is `unresolved`,** so the unread reply to the old one is not left behind, as a chat root would be. The contract's rule is kept. Taking every such call for a root would
+  drop real turns of a loop that encodes its text again. So the manual now lists it under what nobody can know, and the agents here no longer do it.
+
+Four expectations of the check itself were wrong. The stories and the table of repeats did not know of adoption. And the stories' model let a replay lower a call's retry count, and let an owed call match at any count after
+it had been replayed. It also let an unconfirmed call keep its key after an equal request had discarded it. Each showed once in over 12,000 answers, and the model now follows the manual.
+
+### The tests that had changed
+
+| Change | Is it as strict? |
+| --- | --- |
+| The oracle's window for a held reply, `294699b` | Yes. It excuses only a send after its own worker's reopening, where it used to excuse any that overlapped a pause |
+| The symptom in `test_reach.py`, `2bdeb97` | Yes. The same plant is caught by the assertion before, and the script is unchanged |
+| `test_weights.py` | Yes. It encoded starting again, and now asserts each version's exact range |
+| `tests/wire/corpus.py` | Against 0.2.0 yes, with the same digest. But the comparison with and without the scanner had lost prefills' rows and the new parts of a fingerprint. It has them again |
+| The standing jam, `7b9ab07` | No. After it failed, with 87 calls served where it needed over 90, it came to accept one served call among the late arrivals. The old bound is back beside the new one, and both hold on 8 seeds of 8. They are measured from 40 s and not 30 s, so recovery from the first backlog by 30 s is no longer demanded |
+| The credits' shares, and the `swamped` script | Yes. The shares follow the new limit. A request that fails now counts as swamped, which fails the real code too |
+| The drill's keyless retry after a later one's answer, `468d929`, and its silent holds | The first is looser, for a case that the manual allows. The second only names what must have been seen when every connection is dropped |
+| `stand_ins.py`, and the discarded calls in `test_simulated_ledgers.py` | Yes. One admits two exact nginx names, and the other is still an equality |
+| The oracle's and the drill's checks, made rollout by rollout | For pauses, yes. For rolls, the oracle demanded the first fault above, and now forbids it. The drill allows either, and the oracle's check of evictions skips rolls |
+| A held reply's 30 s, `966a101`; holds in a loaded roll, `3df2422`; `hold_never_lapses` with no skew | These are new checks. Seeds with a short lapse no longer bound it, but a script and a probe here time the real 28 s |
+| The drill's 503 `timeline_ended`, `32ae4d9` | Looser, for an answer that the API documents. It needs a restore and that worker's death, or faults that the drill cannot see. A 410 is judged as before |
+| The stories' adoption, `a9804d7` | Stricter. It demands adoption within 10 s, forbids it otherwise, and compares the text |
+| `test_nothing_can_load_a_pickle` | It lets two files import `torch`, and adds a search for its loaders in every file |
+| The SDKs' timeout in `test_keep_alive.py`, three plants that follow renamed code, and inputs in the doctor's, `init`'s, origins' and translation's tests | Yes. Each follows a changed rule or name, and asserts as much |
+
+### Results
+
+The machine's load was between 12 and 211 on 32 cores. `everything 200` ran at about `e8bc58a` on 12 of them, in 13.5 minutes, of which 5 were the crowds. Fifteen of its 17 parts passed.
+
+| Part | Result |
+| --- | --- |
+| Rolls, with 4 workers a host and cuts, and with 1 | 4,752 attempts, 17 committed rolls and 8 pauses, with no violation. Of 147 promised adoptions, 74 were of token ids and 129 had been aborted |
+| Five earlier runs of rolls, with 30 faults | 25,544 attempts. The only violation was the first prompt of token ids above |
+| Faults, churn, the probes, and a directory and an archive of each earlier release | No violation. The small disk did not fill this time |
+| Stories, twice | One failed by the model's mistake about a discarded key, and passed once that was corrected |
+| Crowds | **A first start with 45 workers on one core was not up within 120 s**, here and in the run before. The other three passed |
+
+Not checked from outside in this round: a host that is cut off in both directions, `dns_name`, SGLang's answers, and tool calls or reasoning across an abort.

@@ -70,7 +70,7 @@ class Evidence:
         children |= {call.parent: call.fate for call in self.having("delivered")}
         waiting = {c.id for c in equal if c.fate in ("in doubt", "owed") or c.replayable}
         maybe = {call.id for call in equal if call.fate == "given up"}
-        if own := [call for call in equal if key and call.key == key]:
+        if own := [call for call in equal if key and call.key == key and call.id in self.calls]:
             if own[-1].fate in ("in doubt", "owed") or own[-1].replayable:
                 return {own[-1].id}
             earlier = own[-1:]
