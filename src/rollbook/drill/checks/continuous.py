@@ -147,8 +147,7 @@ def _check_replays(history: History, restore: Restore, verdict: Verdict) -> None
         tries = history.tries.get((restore.timeline, request), ())
         # A late try that has no key may be taken for a second sample, or for a retry of one.
         unclear = any(not each.keyed and not each.retry for each in tries)
-        late = [each for each in tries if (unclear or not each.keyed) and history.was_overtaken(each)]
-        answers = [each for each in tries if each.call and each not in late]
+        answers = [each for each in tries if each.call and not (unclear and history.was_overtaken(each))]
         held = {call for call in calls if base[call].kind == "held"}
         if answers and answers[0].role == "parallel":
             # Which of them gets which is free, but none is generated anew while a held reply is owed.
