@@ -88,9 +88,13 @@ def test_the_port_refuses_until_a_keeper_listens_and_once_the_last_has_gone(tmp_
 @pytest.mark.parametrize("workers", [3, 4, 8])
 def test_a_hosts_copies_are_divided_evenly_and_its_leads_are_apart(hosts, workers):
     run = Run("c", tuple(f"h{index}" for index in range(hosts)), 2 * hosts)
-    share = Share(keepers=usual_keepers(workers, hosts), hosts=hosts)
+    share = Share(keepers=usual_keepers(workers, hosts, cores=32), hosts=hosts)
     placements = {shard: first_placement(run, shard) for shard in range(run.shards)}
     for host in run.hosts:
         copies = Counter(share.keeper_of(shard) for shard, at in placements.items() if host in at.voters)
         assert len(copies) == share.keepers > 1 and len(set(copies.values())) == 1
         assert len({share.keeper_of(shard) for shard, at in placements.items() if at.home == host}) == 2
+
+
+def test_a_host_with_few_cores_gets_few_keepers():
+    assert [usual_keepers(15, 3, cores) for cores in (1, 2, 3, 4, 8)] == [1, 1, 2, 3, 6]

@@ -59,8 +59,12 @@ def run_node(config_path: Path, host: str, log_path: Path | None = None) -> None
         log.info("stopped")
 
 
+_CORES = len(os.sched_getaffinity(0)) if sys.platform == "linux" else 1
+"""Read once, since a keeper that restarts must get the same share as before."""
+
+
 def _keepers(config: Config) -> int:
-    return config.keepers or usual_keepers(config.workers, len(config.hosts))
+    return config.keepers or usual_keepers(config.workers, len(config.hosts), _CORES)
 
 
 def _etcd_program(config: Config, host: str) -> str | None:

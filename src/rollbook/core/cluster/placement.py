@@ -55,10 +55,10 @@ class Share(NamedTuple):
         return self.keeper_of(shard) == self.keeper
 
 
-def usual_keepers(workers: int, hosts: int) -> int:
-    """Up to three for every four workers, and a number among which a host's copies divide evenly."""
-    copies = SHARDS_PER_HOST * min(COPIES, hosts)
-    return max((count for count in (2, 3, 6) if not copies % count and 4 * count <= 3 * workers), default=1)
+def usual_keepers(workers: int, hosts: int, cores: int) -> int:
+    """Up to three for every four workers or cores, and a number among which a host's copies divide evenly."""
+    copies, most = SHARDS_PER_HOST * min(COPIES, hosts), 3 * min(workers, cores) / 4
+    return max((count for count in (2, 3, 6) if not copies % count and count <= most), default=1)
 
 
 class Placement(Struct, frozen=True):
