@@ -332,3 +332,12 @@ With that fix, one of 40,000 more seeds failed, at `e78eb13`.
 **914344460, `fate`, still fails.** A worker had not yet heard that a pause was over, and sent a reply as held. The agent read it, but its acknowledgement was lost, so the ledger has it as abandoned
 and unconfirmed, as for any silence at a reopening. The oracle allows that only for a reply that was ready before the pause ended, and this one was recorded 7 ms after.
 We think that the oracle's window is too short, and have not changed it.
+
+## Sweeps with rolls and adoption
+
+Of 32,400 fresh seeds, two failed.
+
+| Failed | What we found |
+| --- | --- |
+| 920351071, `seen` | The product's: a checkpoint's samples had a reply that the restored agent had left behind. A request on a worker whose gate had closed marked it so, from the next epoch. A request from a worker that was still open came later, and found it marked already. The mark is now moved to the earlier epoch, and the index of large rollouts keeps such calls until a request of the open epoch has had them |
+| 920081545, `exact` | **Still fails.** A replay was cut, the agent had it all the same, and quoted it during a roll. The row is in the checkpoint as held, where the oracle expects it as delivered. A restored agent has the reply and never asks for it, so we see no harm to samples, but we changed neither the oracle nor the code |

@@ -215,6 +215,14 @@ def test_a_new_call_counts_even_if_it_is_abandoned(run):
     assert run.left_out() == {"unseen": "left_behind"}
 
 
+def test_a_request_from_before_the_pause_counts_though_one_from_the_pause_overtook_it(run):
+    run.call("unseen")
+    run.round_trip()
+    run.arrive("in the pause", epoch=run.epoch + 1)
+    run.call("b")
+    assert run.left_out(run.seal()) == {"unseen": "left_behind"}
+
+
 def test_calls_with_other_unresolved_parents_stay(run):
     for id in "abc":
         run.call(id, after=f"{id}-edited")

@@ -64,7 +64,9 @@ def note_new_call(entry: Entry, branch: Branch, new: Call, equal: Sequence[Call]
     `equal` are the earlier calls with the same request.
     """
     if entry.book.present.base:
-        siblings = [call for call in branch.take_inherited_siblings(new) if not _ever_proven(call)]
+        # A request from before its worker's gate closed can arrive later, and must find them too.
+        last = new.arrived_in <= entry.book.summary.open_epoch
+        siblings = [call for call in branch.inherited_siblings(new, forget=last) if not _ever_proven(call)]
         _leave_behind(entry, branch, [*equal, *siblings], new.arrived_in)
 
 
@@ -90,8 +92,9 @@ def _leave_behind(entry: Entry, branch: Branch, calls: list[Call], epoch: int) -
         for call in branch.calls.values():
             if call.parent.id in passed:
                 passed[call.id] = call
-    if ids := [id for id, call in passed.items() if call.inherited and not is_set(call.left_behind, None)]:
-        entry.add(facts.LeftBehind(calls[0].rollout, ids, _unsealed(entry, epoch)))
+    epoch = _unsealed(entry, epoch)
+    if ids := [id for id, call in passed.items() if call.inherited and not is_set(call.left_behind, epoch)]:
+        entry.add(facts.LeftBehind(calls[0].rollout, ids, epoch))
 
 
 def _unsealed(entry: Entry, epoch: int) -> int:

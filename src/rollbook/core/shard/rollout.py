@@ -67,12 +67,12 @@ class Branch:
             return index.repeated_by(request)
         return [call for call in self.calls.values() if call.request == request.fingerprint.request]
 
-    def take_inherited_siblings(self, new: Call) -> list[Call]:
-        """The calls from a checkpoint that have the same parent. A later request may not get them again."""
+    def inherited_siblings(self, new: Call, *, forget: bool) -> list[Call]:
+        """The calls from a checkpoint that have the same parent. With `forget`, perhaps for the last time."""
         if (history := new.quoted_history) is None:
             return []
         if index := self.indexed():
-            return index.inherited.pop(history, [])
+            return index.inherited.pop(history, []) if forget else index.inherited.get(history, [])
         return [call for call in self.calls.values() if call.inherited and call.quoted_history == history]
 
     def note_attempt(self, attempt: str, call: str | None) -> None:
