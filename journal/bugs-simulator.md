@@ -341,3 +341,11 @@ Of 32,400 fresh seeds, two failed.
 | --- | --- |
 | 920351071, `seen` | The product's: a checkpoint's samples had a reply that the restored agent had left behind. A request on a worker whose gate had closed marked it so, from the next epoch. A request from a worker that was still open came later, and found it marked already. The mark is now moved to the earlier epoch, and the index of large rollouts keeps such calls until a request of the open epoch has had them |
 | 920081545, `exact` | **Still fails.** A replay was cut, the agent had it all the same, and quoted it during a roll. The row is in the checkpoint as held, where the oracle expects it as delivered. A restored agent has the reply and never asks for it, so we see no harm to samples, but we changed neither the oracle nor the code |
+
+Of the next 45,000, at `cbb0d23`, five failed.
+
+| Failed | What we found |
+| --- | --- |
+| 921061381, `seen`, and 921051156 and 921092158, `left_out` | The product's. A reply was quoted or had a receipt before its worker reported the send. That delivers it, so a roll's seal did not wait for the report, and the checkpoint lacked the try's retry count. Of two equal replies, the wrong one was then superseded. The proof now notes the count |
+| 921110063, `left_out` | **Still fails.** A restored agent asked anew at the root, and only after its cut quoted the unconfirmed reply that it had there. The checkpoint leaves that reply out as `left_behind`, and the oracle expects it in. That costs one checkpoint a span, and trains on nothing unseen. We did not settle which is right |
+| 921341924, `adoption` | **Still fails,** and we take it for the oracle's. A restore ended an adopter's source, and the adopter was at the engine for 0.4 ms before its own worker heard of that restore |

@@ -223,6 +223,14 @@ def test_a_request_from_before_the_pause_counts_though_one_from_the_pause_overto
     assert run.left_out(run.seal()) == {"unseen": "left_behind"}
 
 
+def test_a_send_that_is_proven_before_its_outcome_still_has_its_retry_count(run):
+    run.call("first", "q", retry=1)
+    run.arrive("later", "q", retry=1)
+    run.record("later", Stamp(1), reply="later")
+    run.arrive("child", after="later", epoch=2)
+    assert run.left_out(run.seal()) == {"first": "superseded"}
+
+
 def test_calls_with_other_unresolved_parents_stay(run):
     for id in "abc":
         run.call(id, after=f"{id}-edited")

@@ -24,18 +24,23 @@ from rollbook.core.shard.rollout import Branch
 
 def note_outcome(entry: Entry, call: Call, event: Event, cause: str) -> None:
     """Of the send that the call's claim has permission for."""
-    claim, send = call.claim, call.sending
-    if not claim or not send:
+    if not (send := call.sending):
         return
-    epoch = _unsealed(entry, send.epoch)
     may_have_arrived = event in (CUT, UNKNOWN) and cause != NO_ROOM
-    if (event is TAKEN or may_have_arrived) and claim.retry > count_in(call.tries, None):
-        entry.add(facts.Counted(call.rollout, call.id, epoch, claim.retry))
+    if event is TAKEN or may_have_arrived:
+        note_try(entry, call)
     if event is TAKEN:
-        note_use(entry, call, epoch)
+        note_use(entry, call, send.epoch)
     elif may_have_arrived and call.state is not DELIVERED:
         # A send at a reopening came after that checkpoint's snapshots, so only later ones can have it.
         note_unconfirmed(entry, call, send.epoch + send.held)
+
+
+def note_try(entry: Entry, call: Call) -> None:
+    """The send under way may have reached its client, so its retry count ranks the call among its equals."""
+    claim, send = call.claim, call.sending
+    if claim and send and claim.retry > count_in(call.tries, None):
+        entry.add(facts.Counted(call.rollout, call.id, _unsealed(entry, send.epoch), claim.retry))
 
 
 def note_unconfirmed(entry: Entry, call: Call, epoch: int) -> None:

@@ -399,6 +399,7 @@ class Decision(Entry):
 
     def _prove(self, call: Call, cause: str) -> None:
         if call.state is not DELIVERED:
+            evidence.note_try(self, call)  # A seal no longer waits for the outcome.
             self._move(call, PROVEN, cause)
 
     def _move(self, call: Call, event: Event, cause: str) -> None:
