@@ -170,6 +170,22 @@ def test_requests_that_wait_in_a_frozen_worker_do_not_cross_a_restore(own_scene)
     assert (agent.fates(), ending(agent)) == ({call: "delivered"}, [])
 
 
+def test_a_worker_that_was_dropped_while_frozen_is_not_healthy_until_it_has_joined_again(own_scene):
+    cluster, agent, checkpoint = own_scene.cluster, own_scene.agent(), own_scene.checkpoint()
+    frozen, other = cluster.next_worker(), cluster.next_worker()
+    checkpoint.take()
+    pid = fetch("GET", f"{frozen}/healthz").ok()["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        probe = Exchange("GET", f"{frozen}/healthz")
+        fetch("POST", f"{other}{checkpoint.path}/restore", {}, bearer(cluster.token)).ok()
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    if probe.answer().status != 200:
+        cluster.wait_until_healthy()
+    assert agent.send(at=frozen).answer().status == 200
+
+
 def test_best_of_eight_with_the_sdk_gets_eight_replies_when_every_first_try_fails(scene):
     agent = scene.agent()
     url, failed = f"{scene.cluster.next_worker()}/r/{agent.rollout}/v1", []

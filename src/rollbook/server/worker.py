@@ -23,6 +23,7 @@ from rollbook.protocol.control.metadata import Metadata
 from rollbook.protocol.control.status import health_problem
 from rollbook.protocol.workers import engine_list
 from rollbook.protocol.workers.lookout import Lookout
+from rollbook.protocol.workers.standing import Standing
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server import failover_api, intake, meters, model_api, page_api, probes
 from rollbook.server.control_api import routes as control_api
@@ -46,8 +47,11 @@ async def serve(config: Config, host: str, index: int) -> None:
         open_process(config, worker_name(host, index)) as process,
         _upstreams(config, worker := Worker(process)) as upstreams,
     ):
+        standing = Standing(process.view)
+        process.crew.spawn(standing.run())
 
         async def health(http: web.Request) -> web.Response:
+            await standing.check()
             problem = await health_problem(worker)
             if not problem and not control_copy_ready(config, host):
                 problem = "This host's etcd member is catching up."
