@@ -469,3 +469,12 @@ Not checked from outside in this round: a host that is cut off in both direction
 
 The failed start came from having several keepers, whose default number is now also bounded by the host's cores. Side by side, each on one core with etcd and 3 hosts of 15 workers, `0f3e9b8` was up in 35 s, and this commit with `--keepers 1` in 37 s. With its default
 of 18 keepers it was not up in 120 s. Each was run once. In the probe's logs, etcd stops answering in time once the keepers begin to take shards over.
+
+### The pass at `6605805`
+
+Fifteen of 17 parts passed, crowds among them.
+
+| Broken | What we found |
+| --- | --- |
+| A probe's call got 503 `worker_fenced`, just after every `/healthz` had said 200 | The product's. A worker had been frozen for 4 s and dropped. On waking it said that it was healthy before it had heard of that. After so long a stop, `/healthz` now reads the roster first |
+| A roll had a rollout that "began after the opening" | The check's. The restored checkpoint listed that rollout with no call, and its agent asked again 40 ms after the roll had opened. The check counted only rollouts with inherited rows as older. It now counts the listed ones, and the same record passes |

@@ -193,6 +193,8 @@ def listed(h):
                 h.rollout(a) for a in h.attempts if a["timeline"] == c["timeline"] and a["began"] < c["p1"]
             }
             earlier |= {row["rollout"] for row in h.inherited(c["timeline"]).values()}
+            if source := h.numbered[c["timeline"]]["from"]:  # A restored rollout may have had no call.
+                earlier |= {entry["rollout"] for entry in h.named[source]["rollouts"]}
             yield rows.keys() <= earlier, (c["name"], "began after the opening", rows.keys() - earlier)
 
 
