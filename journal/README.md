@@ -86,6 +86,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [aiohttp against uvloop and httptools](http-server.md)
 - [Serving plain calls without aiohttp](plain-calls.md)
 - [Sharing each step among more calls](sharing-steps.md)
+- [Batches, and what else a reopening was waiting for](batches.md)
 - [Timed runs](timed-runs.md)
 - [The widest gaps between interfaces](width.md)
 

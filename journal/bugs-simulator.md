@@ -349,3 +349,11 @@ Of the next 45,000, at `cbb0d23`, five failed.
 | 921061381, `seen`, and 921051156 and 921092158, `left_out` | The product's. A reply was quoted or had a receipt before its worker reported the send. That delivers it, so a roll's seal did not wait for the report, and the checkpoint lacked the try's retry count. Of two equal replies, the wrong one was then superseded. The proof now notes the count |
 | 921110063, `left_out` | **Still fails.** A restored agent asked anew at the root, and only after its cut quoted the unconfirmed reply that it had there. The checkpoint leaves that reply out as `left_behind`, and the oracle expects it in. That costs one checkpoint a span, and trains on nothing unseen. We did not settle which is right |
 | 921341924, `adoption` | **Still fails,** and we take it for the oracle's. A restore ended an adopter's source, and the adopter was at the engine for 0.4 ms before its own worker heard of that restore |
+
+With both fixes, at `634d0bb`, three of 64,000 failed. **All three still fail.**
+
+| Failed | What we found |
+| --- | --- |
+| 922150428, `left_out` | As 921110063, with the quote in a pause. The oracle never takes an inherited unconfirmed call for left behind, and the product does |
+| 922260427, `exact` | The same complaint as 920081545. We did not trace it |
+| 922131744, `exact` | The product's. A client had gone silent, and a roll's hold excused that. The hold was released before the worker asked for its permission, so it sent with no second look. The call became unconfirmed, where it could have been abandoned for certain, and no checkpoint delivered it |

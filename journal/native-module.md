@@ -91,3 +91,18 @@ We estimated 20 to 50 µs each for reading logprobs and for cutting out the ids 
 - We expected the scanner to bring a request near its floor. It left the Python for each message as the largest part.
 - The first version parsed all of a prompt's ids in one call, which holds the GIL for as long as that takes. It does so in pieces again.
 - The first test for leaks failed on Python 3.13, where the reference's own allocations drift. It now runs the module alone, with a tighter limit.
+
+## The logprobs' column
+
+An answer has about 100 bytes of JSON for each generated token, of which a row needs one number. msgspec took 115 µs to check 300 such entries and decode that number. `column` (`314c924`) checks them in C and returns only
+the numbers' text, which msgspec then decodes. We expected to save 80 µs.
+
+Old and new `read_generation` ran in turn in one process, three times, on a busy machine. These are medians in µs:
+
+| Answer | Before | After |
+| --- | --- | --- |
+| 64 tokens | 37, 36, 35 | 34, 33, 32 |
+| 300 tokens, after 32,000 prompt ids | 143, 143, 142 | 127, 127, 126 |
+| The same, with five `top_logprobs` for each token | 1,020, 1,004, 1,112 | 370, 357, 403 |
+
+That is under 1% of a usual call, which would not pay for 115 lines of C. It stays for the last row, where the old code had to parse the whole answer.

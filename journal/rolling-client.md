@@ -75,6 +75,17 @@ A hold and release took 22 ms at the median and 422 ms at p99, where ordinary ca
 Every promise held. A rollout lost 0.92 s, or 0.15% of ten minutes. The stub got 275 calls a second during the roll and 273 outside it, a difference within the noise. A hold and release took 13 ms at the median and 57 ms at p99,
 where an ordinary call added 53 ms at p99. A third of the rollouts ended before their turn, and needed no snapshot.
 
+### On separate machines
+
+The manual has [one roll of three minutes on 16 hosts](../docs/performance.md#rolling-checkpoints), at both loads. A hold and release missed its target at each. It is two requests that each cross
+two hosts and a sync, and its p99 was near an ordinary call's: 113 ms against about 100, and 980 ms against 2,242.
+
+| Run | Result |
+| --- | --- |
+| Twenty rolls at 4,000 rollouts, on 5 hosts | All committed, and every promise held. A hold and release took 68 ms at p99, and the longest held reply waited 28.05 s. So the failure above did not come again with enough cores |
+| 1,000 rollouts on 5 hosts, with two power cuts, one erased disk, a partition, a frozen host and a restore | 5 of 5 committed, and every promise held over 26,005 replies. Of 747 dropped calls, 105 were generated again |
+| 4,000 rollouts on 16 hosts, with half of the snapshots dropping their connections | Of 2,513 dropped calls, 14 were generated again |
+
 ## Real agents
 
 `examples/rolling_checkpoints.py --agents 200 --at-once 20 --latency 3` ran 400 tasks as processes with a shell tool, and dropped the connection at every other snapshot. The trainer was killed in its second roll. The first had cut 176 rollouts

@@ -235,3 +235,45 @@ The rows are in the order in which they ran, with times in ms. Checkpoints give 
   These are single runs, where three pairs are needed.
 - **Our script for emptying the hosts did not work at first.** It removed a directory that the configuration did not name. So the third row began with over 700,000 calls that the old release had
   written, which made it an upgrade at scale and an unfair pair. We noticed when a run of 4,000 rollouts committed 1.5 million rows, and then overran its audit. That run has no figures.
+
+## With several keepers, batches and rolls
+
+Two clusters of 16 hosts ran at once at `9efffb4`, on Python 3.11 with etcd and TLS, a stub on each host, and a round trip of 4 ms. The smaller load had two machines of agents, and the larger six.
+The rows of each load are in the order in which they ran. Times are in ms, and the stall is the median and worst with a 20 s hold.
+
+| Rollouts | Code | Checkpoints | Stall | Restore | Added, steady | First calls, p99 | CPU: workers, keepers, stub | The drill's checks |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4,000 | New | 20 | 456, 537 | | 36, 97 | 202 | 11.4, 13.0, 8.4 | Passed |
+| 4,000 | `0f3e9b8` | 8 | 406, 503 | | 43, 154 | 158 | 13.2, 11.8, 9.0 | Passed |
+| 4,000 | New, with one keeper a host | 8 | 594, 1,085 | | 39, 104 | 159 | 11.9, 10.2, 8.1 | Passed |
+| 4,000 | New, with its steps timed | 4 | 867, 1,457 | | 47, 1,228 | 1,748 | 13.9, 14.0, 8.5 | Passed |
+| 4,000 | A plain proxy | | | | 14 to 16, 49 to 53 | | | |
+| 4,000 | New, by `base_url`, with a trainer | 3 | 762, 1,239 | 2,170 | 31, 110 | 160 | 12.3, 14.3, 8.1 | Passed |
+| 4,000 | `0f3e9b8` | 1 | 460 | 2,921 | 38, 118 | 243 | 12.5, 10.2, 7.8 | Passed |
+| 40,000 | New | 20 | 3,975, 7,687 | | 198, 1,472 | 13,490 | 6.7, 3.4, 6.2 | **Failed** |
+| 40,000 | `0f3e9b8` | 6 | 3,720, 4,594 | | 293, 1,234 | 18,706 | 7.7, 2.7, 6.5 | **Failed**, for two replies [sent after they were called off](keyless-retries.md#the-reply-that-was-sent-after-it-was-called-off) |
+| 40,000 | A plain proxy | | | | 19 to 124, 78 to 534 | | | |
+| 40,000 | New, one roll, with a trainer | 1 | | | 234, 2,242 | 9,438 | 7.1, 3.4, 6.2 | **Failed**, and passed when checked again |
+| 40,000 | New, by `base_url`, with a trainer | 3 | 3,074, 4,006 | 15,514 | 108, 694 | 6,485 | 6.4, 3.6, 6.2 | **Failed** |
+| 40,000 | The same at `cbb0d23`, with the drill mended | 3 | 2,777, 3,018 | 15,356 | 94, 486 | 7,583 | 6.3, 3.5, 6.1 | Passed |
+
+The plain proxy's ranges are over the agents' machines. The first run at 40,000 had 1,805 503s, and 1,906 connections that failed. The old release had 1,820 503s in its shorter run.
+In the two later runs the drill's trainer read only 2% and 11% of the calls, so **it does not keep up at 40,000**, though `benchmarks/follow.py` reads twice that run's rate. We did not find which of its steps is slow.
+
+### The three failures at 40,000
+
+**Twenty checkpoints: 27 held replies were missing from one of them,** of 402,331 held rows in all. Each of the five that the report names reached its agent 0.4 s after the reopening, and all five agents were on one machine.
+That machine's uploads then took 1.3 s at p90, against 0.02 to 0.1 s on the others, and its connections timed out at the next two reopenings. The commit took 4.0 s. So we infer that their acknowledgements waited behind those uploads for more than the 3 s that a worker allows.
+The record does not have the ledger's causes, so this is not proved. Such a call is out of that checkpoint, as [the promises](../docs/promises.md#what-tcp-can-show) say, and the next call's quote delivers it in the next epoch.
+No sample is wrong, since a snapshot from the pause lacks that reply too. One of these calls also counted as having waited through two pauses. **We changed neither the check nor the code.**
+
+We weighed a longer wait when other acknowledgements are slow too. It needs a longer timeout in the kernel, which starts again whenever a part of the reply is acknowledged. A frozen worker's kernel could then outlast
+[its lease](lost-workers-sockets.md), and send in a later pause. That would trade a harmless omission for a hole in the first promise.
+
+**One roll: a reply was sent after it was called off.** A first try had been delivered to a socket that nobody read. The second was slow to reach the ledger, and the third had the first's reply replayed 0.4 s before it did. With no key and no child yet,
+the second is a new call by the [rules for retries](keyless-retries.md), and the proven reply supersedes it in samples. The check allowed that only for a first try. It now allows it for any keyless one, under those conditions, and the same record passes.
+
+**The restore: the same kind twice, and five replies that were never settled.** The restore's crowd lost their acknowledgements, and the checkpoints named them as unconfirmed, as they should. The drill's agents should then have acked them, but their client
+had stayed in the first timeline, so every ack got 410. That was the drill's bug.
+We also let the check of replays pass over such a late retry, and a review put it back as it was, so the two would still fail. The run with the mended drill had the looser check, and its record passes the strict one too.
+It had one such retry, and 459 503s, and its trainer read 14% of the calls.
