@@ -476,5 +476,5 @@ Fifteen of 17 parts passed, crowds among them.
 
 | Broken | What we found |
 | --- | --- |
-| A probe's call got 503 `worker_fenced`, just after every `/healthz` had said 200 | The product's. A worker had been frozen for 4 s and dropped. On waking it said that it was healthy before it had heard of that. After so long a stop, `/healthz` now reads the roster first |
-| A roll had a rollout that "began after the opening" | The check's. The restored checkpoint listed that rollout with no call, and its agent asked again 40 ms after the roll had opened. The check counted only rollouts with inherited rows as older. It now counts the listed ones, and the same record passes |
+| A probe's call got 503 `worker_fenced`, just after every `/healthz` had said 200 | The product's. A worker had been frozen for 4 s and dropped. On waking it said that it was healthy before it had heard of that. After so long a stop, `/healthz` now reads the roster first. If the control store does not answer within 1 s it goes by what it knows, since calls go on without that store |
+| A roll had a rollout that "began after the opening" | The check's. The restored checkpoint listed that rollout with no call, and its agent asked again 40 ms after the roll had opened. The check counted only rollouts with inherited rows as older. It now counts the listed ones, and the same record passes. A reviewer forged 49 rollouts that did begin later, and it caught each |
