@@ -355,5 +355,5 @@ With both fixes, at `634d0bb`, three of 64,000 failed. **All three still fail.**
 | Failed | What we found |
 | --- | --- |
 | 922150428, `left_out` | As 921110063, with the quote in a pause. The oracle never takes an inherited unconfirmed call for left behind, and the product does |
-| 922260427, `exact` | The same complaint as 920081545. We did not trace it |
+| 922260427, `exact` | As 920081545, in a pause. One of two equal requests read the reply and reset, and the other, whose client had vanished, had it replayed at the reopening. The ledger cannot tell which send a quote proves, and takes the later one |
 | 922131744, `exact` | The product's. A client had gone silent, and a roll's hold excused that. The hold was released before the worker asked for its permission, so it sent with no second look. The call became unconfirmed, where it could have been abandoned for certain, and no checkpoint delivered it |
