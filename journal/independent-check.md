@@ -478,3 +478,12 @@ Fifteen of 17 parts passed, crowds among them.
 | --- | --- |
 | A probe's call got 503 `worker_fenced`, just after every `/healthz` had said 200 | The product's. A worker had been frozen for 4 s and dropped. On waking it said that it was healthy before it had heard of that. After so long a stop, `/healthz` now reads the roster first. If the control store does not answer within 1 s it goes by what it knows, since calls go on without that store |
 | A roll had a rollout that "began after the opening" | The check's. The restored checkpoint listed that rollout with no call, and its agent asked again 40 ms after the roll had opened. The check counted only rollouts with inherited rows as older. It now counts the listed ones, and the same record passes. A reviewer forged 49 rollouts that did begin later, and it caught each |
+
+### The pass at `01213fb`
+
+Both of those parts kept those promises. Again 15 of 17 passed, and again both failures were a worker's old view of the run.
+
+| Broken | What we found |
+| --- | --- |
+| `GET /v1/engines` listed the servers from before a change that had been answered | The worker's host was cut off, and a change does not wait for it. The request now reads the control store, and gets a 503 if it cannot |
+| A call got 503 `disk_full` after the status had said that there was room | A keeper told its workers of a disk's level only with its next news, up to 0.25 s later. It now tells them at once. A few milliseconds of that lag remain |

@@ -23,12 +23,14 @@ def _placed(view: View) -> int:
 
 
 async def tell(view: View, asked: Listen) -> News:
-    """A new leader or the end of a pause is told at once.
+    """A new leader, the end of a pause or a disk's new level is told at once.
 
     The rest can wait, since a coordinator tells the workers whatever it needs them to know.
     """
+    crowded = view.run.crowded
     await view.changed.until(
-        lambda: view.run.epoch > asked.epoch or _placed(view) != asked.placed, timing.PING
+        lambda: view.run.epoch > asked.epoch or _placed(view) != asked.placed or view.run.crowded != crowded,
+        timing.PING,
     )
     run, placed = view.run, _placed(view)
     placements = view.placements if placed != asked.placed else []

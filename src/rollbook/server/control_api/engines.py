@@ -15,6 +15,12 @@ from rollbook.server.control_api.request import Request
 
 
 async def describe(request: Request) -> dict[str, Any]:
+    await request.worker.enrolled()
+    await request.view.read()  # A change does not wait for a worker that was frozen or cut off.
+    return await _listed(request)
+
+
+async def _listed(request: Request) -> dict[str, Any]:
     health = await reports.engines(request.worker)
     return {"upstreams": [each["url"] for each in health], "health": health}
 
@@ -36,7 +42,7 @@ async def change(request: Request) -> dict[str, Any]:
     await request.worker.enrolled()
     await request.view.update(decide)
     await announcements.tell_everyone(request.worker.process, "The model servers are set")
-    return await describe(request)
+    return await _listed(request)
 
 
 def _checked(url: str) -> str:
