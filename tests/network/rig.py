@@ -222,6 +222,10 @@ class Rig:
     def status(self, host):
         return fetch("GET", f"{host.worker}/v1/status", None, self._key).ok()
 
+    def engines(self, host, upstreams=None):
+        method, body = ("PUT", {"upstreams": upstreams}) if upstreams else ("GET", None)
+        return fetch(method, f"{host.worker}/v1/engines", body, self._key)
+
     def call(self, host):
         """The first call of a new rollout, with a row of several packets."""
         body = {"model": "m", "messages": [{"role": "user", "content": os.urandom(2000).hex()}]}

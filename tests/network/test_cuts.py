@@ -38,3 +38,16 @@ def test_the_host_with_etcds_leader_is_ridden_out_and_named(rig, fault):
             until(lambda: rig.etcd_is_frozen(victim), "its etcd member to be frozen")
     until(lambda: rig.call(victim).status == 200, "the host to return")
     until(lambda: not rig.etcd_is_frozen(victim), "its etcd member to go on")
+
+
+def test_a_worker_that_is_cut_off_does_not_list_the_engines_from_before_a_change(rig):
+    rig.wait_until_whole()
+    victim, healthy = rig.hosts[:2]
+    before = rig.engines(victim).ok()["upstreams"]
+    with rig.fault("isolated", victim):
+        changed = until(
+            lambda: rig.engines(healthy, [f"{before[0]}/other"]).json.get("upstreams"), "a change"
+        )
+        listed = rig.engines(victim)
+    until(lambda: rig.engines(healthy, before).status == 200, "the change to be undone")
+    assert listed.status == 503 or listed.ok()["upstreams"] == changed

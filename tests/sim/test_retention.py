@@ -4,14 +4,18 @@ import asyncio
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.cluster.retention import Target
-from rollbook.core.cluster.space import Marks, Room
+from rollbook.core.cluster.space import Marks, Room, publish
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control.restoring import _leave_timeline, restore
 from rollbook.protocol.control.retention import CheckpointDeleter
 from rollbook.protocol.keepers.space import watch_space
+from rollbook.protocol.messages import Listen
+from rollbook.protocol.news import tell
+from rollbook.protocol.view import View
 from rollbook.sim.history import Exchange, History, Pause, Prompt, Start, Word
 from rollbook.sim.plants import PLANTS, Plant
 from tests.sim.stage import perform
@@ -140,6 +144,20 @@ class FakeSpace:
 
     async def measure(self):
         return [Room(self.free, 1000)]
+
+
+def test_a_keeper_passes_a_new_level_on_without_waiting_for_other_news():
+    async def script(stage):
+        view = View(None, stage.world.random)
+        view.learn(stage.cluster.store.run)
+        for level in ("full", None):
+            news = asyncio.create_task(tell(view, Listen(view.run.serial, view.run.epoch, 0)))
+            await asyncio.sleep(0.001)
+            view.learn(replace(publish(view.run, "h1", level).run, serial=view.run.serial + 1))
+            await asyncio.sleep(0.001)
+            assert news.result().run.crowded.get("h1") == level
+
+    assert perform(script, 1) is None
 
 
 @pytest.mark.parametrize("seed", SEEDS[:5])
