@@ -347,13 +347,19 @@ Of the next 45,000, at `cbb0d23`, five failed.
 | Failed | What we found |
 | --- | --- |
 | 921061381, `seen`, and 921051156 and 921092158, `left_out` | The product's. A reply was quoted or had a receipt before its worker reported the send. That delivers it, so a roll's seal did not wait for the report, and the checkpoint lacked the try's retry count. Of two equal replies, the wrong one was then superseded. The proof now notes the count |
-| 921110063, `left_out` | **Still fails.** A restored agent asked anew at the root, and only after its cut quoted the unconfirmed reply that it had there. The checkpoint leaves that reply out as `left_behind`, and the oracle expects it in. That costs one checkpoint a span, and trains on nothing unseen. We did not settle which is right |
+| 921110063, `left_out` | A restored agent asked anew at the root, and only after its cut quoted the unconfirmed reply that it had there. The checkpoint leaves that reply out as `left_behind`, and the oracle expects it in. That costs one checkpoint a span, and trains on nothing unseen. See below |
 | 921341924, `adoption` | **Still fails,** and we take it for the oracle's. A restore ended an adopter's source, and the adopter was at the engine for 0.4 ms before its own worker heard of that restore |
 
-With both fixes, at `634d0bb`, three of 64,000 failed. **All three still fail.**
+With both fixes, at `634d0bb`, three of 64,000 failed. The last two still fail.
 
 | Failed | What we found |
 | --- | --- |
 | 922150428, `left_out` | As 921110063, with the quote in a pause. The oracle never takes an inherited unconfirmed call for left behind, and the product does |
 | 922260427, `exact` | As 920081545, in a pause. One of two equal requests read the reply and reset, and the other, whose client had vanished, had it replayed at the reopening. The ledger cannot tell which send a quote proves, and takes the later one |
 | 922131744, `exact` | The product's. A client had gone silent, and a roll's hold excused that. The hold was released before the worker asked for its permission, so it sent with no second look. The call became unconfirmed, where it could have been abandoned for certain, and no checkpoint delivered it |
+
+Then seed 2835 failed in CI as those two `left_out` seeds had, and passed by itself. A script had patched `timing.SCRUB` inside a run that had patched it too, and the two were undone in the wrong order.
+So whichever seeds that runner took next had other timers. We found it by playing that seed after every test, and comparing its counts. Each test now has the constants put back.
+
+The oracle now also allows `left_behind` for a call that a checkpoint passed on as unconfirmed, under the same conditions as for a delivered one. The rule speaks of any call that came from a checkpoint, and a quote from
+after a snapshot proves nothing of that snapshot. All three seeds pass.

@@ -186,7 +186,7 @@ class Testimony:
         )
 
     def left_behind(self, call: str) -> Bounds:
-        if not self.base or call not in self.base._parents:
+        if not self.base or call not in self._restored:
             return Bounds(False, False)
         before, vouched, proven = self.base.left_behind(call), self.vouched_for(call), self.proven(call)
         requests, own = set(map(self.request, self.ancestry(call))), self._calls[call].exchange.prompt
