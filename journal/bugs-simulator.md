@@ -363,3 +363,4 @@ So whichever seeds that runner took next had other timers. We found it by playin
 
 The oracle now also allows `left_behind` for a call that a checkpoint passed on as unconfirmed, under the same conditions as for a delivered one. The rule speaks of any call that came from a checkpoint, and a quote from
 after a snapshot proves nothing of that snapshot. All three seeds pass.
+A reviewer agreed, and found that the change could crash on a call that stays unconfirmed through two restores, which is mended. For such a call the oracle still misses a repeat of an ancestor's request in the middle timeline.

@@ -226,7 +226,8 @@ class Testimony:
     def _has_parent_of(self, exchange: Exchange, call: str) -> bool:
         if not exchange.prompt.quote:
             return not self._calls[call].exchange.prompt.quote
-        return self._is_plain_quote(exchange) and (exchange.prompt.parent or "") == self._parents[call]
+        parent = self._parents.get(call, self._calls[call].exchange.prompt.parent)  # It may be unconfirmed.
+        return self._is_plain_quote(exchange) and (exchange.prompt.parent or "") == parent
 
 
 def _chain(exchange: Exchange) -> bytes | None:
