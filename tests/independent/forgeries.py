@@ -388,17 +388,21 @@ def copy_of(value, depth=4):
 
 
 def try_forgeries(record, verdicts):
+    return try_each(FORGERIES, CHECKS, History, record, verdicts)
+
+
+def try_each(forgeries, checks, history, record, verdicts, prefix=""):
     """(forgeries tried, those that went unnoticed). One is skipped if its check had no case to spoil."""
     tried, unnoticed = 0, []
-    for name, forge in FORGERIES:
-        cases, violations = verdicts[name]
+    for name, forge in forgeries:
+        cases, violations = verdicts[prefix + name]
         forged = copy_of(record)
         try:
-            forge(History(forged))
+            forge(history(forged))
         except (StopIteration, IndexError):
             continue
         if cases:
             tried += 1
-            if sum(not held for held, _ in CHECKS[name](History(forged))) <= len(violations):
+            if sum(not held for held, _ in checks[name](history(forged))) <= len(violations):
                 unnoticed.append(forge.__name__)
     return tried, unnoticed

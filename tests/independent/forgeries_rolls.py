@@ -1,7 +1,7 @@
 """Shows that each check of `checks_rolls` can fail, by planting one violation at a time in a real record."""
 
 from tests.independent.checks_rolls import CHECKS, History, adoptions
-from tests.independent.forgeries import copy_of
+from tests.independent.forgeries import try_each
 
 FORGERIES = []
 
@@ -157,17 +157,4 @@ def fail_a_call(h):
 
 
 def try_forgeries_of_rolls(record, verdicts):
-    """(forgeries tried, those that went unnoticed). One is skipped if its check had no case to spoil."""
-    tried, unnoticed = 0, []
-    for name, forge in FORGERIES:
-        cases, violations = verdicts[f"rolls: {name}"]
-        forged = copy_of(record)
-        try:
-            forge(History(forged))
-        except (StopIteration, IndexError):
-            continue
-        if cases:
-            tried += 1
-            if sum(not held for held, _ in CHECKS[name](History(forged))) <= len(violations):
-                unnoticed.append(forge.__name__)
-    return tried, unnoticed
+    return try_each(FORGERIES, CHECKS, History, record, verdicts, "rolls: ")
