@@ -231,7 +231,7 @@ class Rollout:
             for t, b in self.branches.items()
         ]
         rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried, self.echoes
-        return Packed(2, self.id, self.number, branches, *rest)
+        return Packed(3, self.id, self.number, branches, *rest)
 
 
 class _PackedBranch(Struct, array_like=True, gc=False):
@@ -255,7 +255,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
 class Packed(Struct, array_like=True, gc=False):
     """A `Rollout` as it is stored. Add fields at the end, with defaults."""
 
-    format: Literal[1, 2]
+    format: Literal[1, 2, 3]
     id: str
     number: int
     branches: list[_PackedBranch]
