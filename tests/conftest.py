@@ -1,4 +1,5 @@
 import os
+import signal
 from pathlib import Path
 
 import pytest
@@ -8,3 +9,27 @@ pytest.register_assert_rewrite("tests.support", "tests.clients.harness")
 # Where the test command puts etcd when the machine has none.
 TOOLS = Path(__file__).parent.parent / ".tools" / "bin"
 os.environ["PATH"] = f"{os.environ['PATH']}{os.pathsep}{TOOLS}"
+
+# A shell ignores it for a command that it starts with `&`, and the tests' own processes would inherit that.
+if signal.getsignal(signal.SIGINT) is signal.SIG_IGN:
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+
+_AGAIN_S = 10
+_SETTINGS = pytest.StashKey()
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_timeout_set_timer(item, settings):
+    """A test that has run out of time may wait again as it unwinds, as `with Popen(...)` does."""
+    item.stash[_SETTINGS], result = settings, (yield)
+    if signal.getitimer(signal.ITIMER_REAL)[0]:
+        signal.setitimer(signal.ITIMER_REAL, settings.timeout, _AGAIN_S)
+    return result
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_teardown(item):
+    """The timer is cancelled when a test fails, and its fixtures have yet to wait for their processes."""
+    if not signal.getitimer(signal.ITIMER_REAL)[0] and (settings := item.stash.get(_SETTINGS, None)):
+        item.ihook.pytest_timeout_set_timer(item=item, settings=settings)
+    return (yield)

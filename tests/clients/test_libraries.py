@@ -5,6 +5,7 @@ import sys
 import pytest
 
 from tests.clients.harness import HERE, NODE, VENV, check_line, recipes, token_breaks
+from tests.support.tools import missing
 
 TASK, HELD, LAST = "Which city has the best weather?", "One more.", "No."
 
@@ -55,7 +56,7 @@ RESPELLED = {
 
 def program_for(client):
     if client == "node" and not NODE:
-        pytest.skip("This machine has no Node.js.")
+        missing("This machine has no Node.js.")
     return PROGRAMS[client]
 
 

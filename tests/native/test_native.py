@@ -12,6 +12,7 @@ import pytest
 
 from tests.native import fuzz, reference
 from tests.native.inputs import BROKEN, NUMBERS, SOUND, SURROGATES, case
+from tests.support.tools import missing
 
 
 def test_the_installed_module_agrees_with_the_reference():
@@ -51,7 +52,7 @@ def test_integers_of_every_length_come_back_as_they_were():
 @pytest.mark.parametrize("flags", [[], ["-U__SSE2__"]], ids=["as-built", "portable"])
 def test_sanitizers_find_nothing(flags):
     if not shutil.which("cc") or not fuzz.HEADER.exists() or not fuzz.runtime("seeded").startswith("/"):
-        pytest.skip("It needs cc with libasan, and Python's headers")
+        missing("It needs cc with libasan, and Python's headers")
     fuzz.sanitized("seeded", 3000, flags)
 
 

@@ -7,6 +7,7 @@ import pytest
 
 from rollbook import RequestRejected
 from tests.network.fleet import running_fleet
+from tests.support.tools import missing
 from tests.support.waiting import until
 
 
@@ -14,7 +15,7 @@ from tests.support.waiting import until
 def mounts(namespaces):
     trial = ["unshare", "--mount", "--propagation", "private", "mount", "--bind", "/dev/null", "/etc/hosts"]
     if subprocess.run(trial, capture_output=True).returncode:
-        pytest.skip("It needs mount namespaces, to give agents a resolver of their own.")
+        missing("It needs mount namespaces, to give agents a resolver of their own.")
 
 
 def assert_the_ledger_has_what_the_agents_got(fleet):

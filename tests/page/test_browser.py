@@ -7,6 +7,7 @@ from playwright.async_api import async_playwright, expect
 
 from rollbook import Rollbook
 from tests.support.http import bearer, fetch
+from tests.support.tools import missing
 from tests.support.waiting import PATIENCE_S
 
 HOSTILE = (
@@ -20,7 +21,7 @@ expect.set_options(timeout=PATIENCE_S * 1000)
 async def page():
     """Any script error or breach of the page's policy fails the test."""
     if not (chromium := shutil.which("chromium")):
-        pytest.skip("There is no chromium on PATH.")
+        missing("There is no chromium on PATH.")
     async with async_playwright() as playwright:
         browser = await playwright.chromium.launch(executable_path=chromium)
         page, errors = await browser.new_page(viewport={"width": 1400, "height": 900}), []

@@ -10,7 +10,7 @@ from rollbook import Rollbook
 from tests.support.cluster import ROLLBOOK, health
 from tests.support.http import bearer, fetch
 from tests.support.scene import RETRY
-from tests.support.waiting import until
+from tests.support.waiting import PATIENCE_S, until
 
 
 def explain(scene, call, checkpoint=None):
@@ -188,6 +188,6 @@ def test_watching_follows_a_pause_and_its_stall_is_recorded(scene):
             stall = checkpoint.commit().ok()["stall"]
         finally:
             watcher.send_signal(signal.SIGINT)
-        assert watcher.wait() == 0
+        assert watcher.wait(PATIENCE_S) == 0
     assert 0 < gate["reopens_in_s"] < 24.5
     assert stall["closed_s"] >= gate["age_s"] and stall["prepare_s"] > 0 and stall["commit_s"] > 0

@@ -17,6 +17,7 @@ from tests.support.cluster import ROLLBOOK, running_cluster
 from tests.support.scene import Scene
 from tests.support.threaded import serving
 from tests.support.upstream import running_upstream
+from tests.support.waiting import PATIENCE_S
 
 FORMATS = pytest.mark.parametrize("suffix", ["parquet", "jsonl"])
 SAMPLE = {
@@ -205,7 +206,7 @@ def test_an_interrupted_export_leaves_nothing(tmp_path, number):
             assert process.stderr.readline().startswith(b"Exporting")
             assert [each.suffix for each in tmp_path.iterdir()] == [".partial"]
             process.send_signal(number)
-            assert process.wait() == 128 + number
+            assert process.wait(PATIENCE_S) == 128 + number
     assert list(tmp_path.iterdir()) == []
 
 

@@ -1,0 +1,57 @@
+"""The test run itself ends, however it was started and whatever a test waits for."""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.support.tools import missing
+from tests.support.waiting import PATIENCE_S
+
+
+def run(folder, source, **options):
+    shutil.copy(Path(__file__).with_name("conftest.py"), folder)
+    (folder / "test_inner.py").write_text(source)
+    command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider"]
+    return subprocess.run(command, cwd=folder, capture_output=True, text=True, timeout=PATIENCE_S, **options)
+
+
+def test_a_tests_process_can_be_interrupted_though_the_run_ignores_that(tmp_path):
+    source = """
+import signal, subprocess
+def test_it():
+    child = subprocess.Popen(["sleep", "5"])
+    child.send_signal(signal.SIGINT)
+    assert child.wait() == -signal.SIGINT
+"""
+    result = run(tmp_path, source, preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_IGN))
+    assert result.returncode == 0, result.stdout
+
+
+def test_waits_after_a_timeout_are_ended_too(tmp_path):
+    source = """
+import time, pytest
+@pytest.fixture
+def stuck():
+    yield
+    time.sleep(3600)
+@pytest.mark.timeout(0.2)
+def test_it(stuck):
+    try:
+        time.sleep(3600)
+    finally:
+        time.sleep(3600)
+"""
+    assert "1 failed, 1 error" in run(tmp_path, source).stdout
+
+
+@pytest.mark.parametrize(("ci", "outcome"), [("true", pytest.fail), ("", pytest.skip)])
+def test_a_missing_tool_fails_only_in_ci(monkeypatch, ci, outcome):
+    monkeypatch.setitem(os.environ, "CI", ci)
+    with pytest.raises((pytest.fail.Exception, pytest.skip.Exception)) as raised:
+        missing("No such tool.")
+    assert raised.type is outcome.Exception
