@@ -148,7 +148,11 @@ def narrow(have, shape):
     return have
 
 
-def same(b, found, wanted, what):
+def unproven(sample):
+    return sample["state"] == "cancelled" and len(sample["calls"]) == 1
+
+
+def same(b, found, wanted, what, dropped=unproven):
     """One thing has changed on purpose: a cancelled rollout's unproven reply is left out."""
 
     def identity(row):
@@ -156,7 +160,7 @@ def same(b, found, wanted, what):
 
     for path, rows in found.items():
         want = sorted(
-            (row for row in wanted[path] if not (path.endswith("samples") and unproven(row))), key=identity
+            (row for row in wanted[path] if not (path.endswith("samples") and dropped(row))), key=identity
         )
         b.equal(Counter(map(identity, rows)) - Counter(map(identity, want)), {}, f"{what}: new in {path}")
         b.equal(len(rows), len(want), f"{what}: the length of {path}")
@@ -165,10 +169,6 @@ def same(b, found, wanted, what):
             {k: (row.get(k), v) for k, v in old.items() if narrow(row, old).get(k) != v} for row, old in pairs
         ]
         b.equal(list(filter(None, changed))[:2], [], f"{what}: {path}")
-
-
-def unproven(sample):
-    return sample["state"] == "cancelled" and len(sample["calls"]) == 1
 
 
 def go_on(b, facts):
@@ -239,8 +239,8 @@ def reopen(b, facts):
     go_on(b, facts)
 
 
-def drive(program, folder, port, control, script, hurried=False):
-    with Model(port + 999) as model:
+def drive(program, folder, port, control, script, hurried=False, model=Model):
+    with model(port + 999) as model:
         cluster = Cluster(program, folder, port, control, model.url, workers=1)
         cluster.hurried = hurried
         bench = Bench(cluster, model)

@@ -10,8 +10,8 @@ from tests.independent.wire import Exchange
 
 
 class Roll:
-    def __init__(self, b, **body):
-        self.b, self.name = b, b.fresh()
+    def __init__(self, b, name=None, **body):
+        self.b, self.name = b, name or b.fresh()
         self.epoch = b.post(f"checkpoints/{self.name}/open", **body).json["epoch"]
 
     def ask(self, verb, **body):

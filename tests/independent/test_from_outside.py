@@ -1,5 +1,6 @@
 import pytest
 
+from tests.independent import older_kinds
 from tests.independent.__main__ import main
 from tests.independent.older import open_again, unpack
 from tests.support.ports import port_block
@@ -36,6 +37,14 @@ def test_an_older_directory_and_its_archive_open_whole(tmp_path, commit):
         unpack(commit, tmp_path, port)
         bench = open_again(tmp_path, port)
     assert bench.cases > 100
+    assert bench.failures == []
+
+
+def test_every_kind_of_thing_that_8dc032c_stored_opens_whole_and_goes_on(tmp_path):
+    with port_block() as port:
+        unpack("8dc032c", tmp_path, port)
+        bench = older_kinds.open_again(tmp_path, port)
+    assert bench.cases > 400
     assert bench.failures == []
 
 

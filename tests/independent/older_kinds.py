@@ -1,0 +1,255 @@
+"""A directory and an archive with every kind of thing that 8dc032c could store.
+
+    python -m tests.independent.older_kinds OLD_ROLLBOOK [--keep COMMIT]
+
+Each kind is written twice. The rollouts named `cold-` pass through snapshots and the index, by `hurried/`.
+Those named `warm-` come after a restart at the usual pace, and stay as frames in the log.
+"""
+
+import argparse
+import json
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from tests.independent import older
+from tests.independent.cluster import until
+from tests.independent.model import Model
+from tests.independent.probe import RETRY
+from tests.independent.probe_rolling import Roll, trained
+from tests.independent.wire import PATHS, Exchange
+from tests.support.ports import port_block
+
+AGES = ("cold", "warm")
+NAMES = [f"{age}-{kind}" for age in AGES for kind in ("pause", "roll", "restored")]
+METADATA = {f"rollout-{number}": "é" for number in range(200)}
+NO_ENGINE = "http://127.0.0.1:9/v1"
+KEYED = {"Idempotency-Key": "k", "x-stainless-retry-count": 0}
+
+
+class TokenModel(Model):
+    """It also takes prompts of token ids."""
+
+    def generate(self, request, headers):
+        if "messages" in request:
+            return super().generate(request, headers)
+        prompt, tokens = request["prompt"], [next(self.numbers), 7]
+        choice = {"index": 0, "text": "a b", "finish_reason": "stop", "token_ids": tokens}
+        choice["logprobs"] = {"token_logprobs": [-0.5, -0.25], "tokens": ["a", " b"]}
+        usage = {"prompt_tokens": len(prompt), "completion_tokens": 2, "total_tokens": len(prompt) + 2}
+        return 200, {"id": "upstream-id", "choices": [choice | {"prompt_token_ids": prompt}], "usage": usage}
+
+
+def say_ids(b, rollout, ids):
+    """(id, the prompt and its reply)."""
+    if rollout.endswith("generate"):
+        path, body = "generate", {"input_ids": ids}
+    else:
+        path, body = "v1/completions", {"model": "m", "prompt": ids, "return_token_ids": True}
+    answer = Exchange(b.cluster.urls[0], "POST", f"/r/{rollout}/{path}", b.cluster.key(rollout), body).done()
+    call = answer.json.get("meta_info", answer.json)["id"]
+    b.settled(rollout, call)
+    return call, ids + (answer.json.get("output_ids") or answer.json["choices"][0]["token_ids"])
+
+
+def chain(b, rollout, dialect="chat", length=2):
+    """(its last call, its turns)."""
+    turns = []
+    for turn in range(length):
+        call, text = b.say(rollout, turns := [*turns, f"{rollout}-{turn}"], dialect=dialect)
+        turns = [*turns, text]
+    return call, turns
+
+
+def write_calls(b, age):
+    """Gives what each agent has, by the end of its rollout's id."""
+    has = {dialect: chain(b, f"{age}-{dialect}", dialect) for dialect in PATHS}
+    for kind in ("completions", "generate"):
+        has[kind] = say_ids(b, f"{age}-{kind}", [*say_ids(b, f"{age}-{kind}", [1, 2, 3])[1], 4])
+    b.post("weights", version=f"{age}-1", request_id=f"{age}-weights")
+    first, _ = b.say(f"{age}-previous", ["first"], dialect="responses")
+    has["previous"] = b.say(f"{age}-previous", ["second"], dialect="responses", previous_response_id=first)
+    turns = [*chain(b, f"{age}-prefill", "messages", 1)[1], "more"]
+    call, text = b.say(f"{age}-prefill", [*turns, "Well: "], dialect="messages")
+    has["prefill"] = call, [*turns, f"Well: {text}"]
+    has["keyed"] = b.say(f"{age}-keyed", ["keyed"], KEYED)
+    b.say(f"{age}-keyed", ["keyed"], KEYED | RETRY)
+    has["counted"] = b.say(f"{age}-counted", ["counted"], RETRY)
+    b.say(f"{age}-twins", ["twins twin"])
+    b.say(f"{age}-twins", ["twins twin", b.say(f"{age}-twins", ["twins twin"])[1], "ambiguous"])
+    b.say(f"{age}-unresolved", ["a", "nobody said this", "b"])
+    b.say(f"{age}-tool", ["tool tool"])
+    b.send(f"{age}-failed", ["failed status=400"]).done()
+    for ending in ("finish", "cancel"):
+        call, _ = chain(b, f"{age}-{ending}")
+        b.post(f"rollouts/{age}-{ending}/{ending}", last_call=call)
+    for kind in ("receipt", "receipt-ended"):
+        answer = b.send(f"{age}-{kind}", ["aside"], {"Rollbook-Receipts": "none"}).done()
+        b.say(f"{age}-{kind}", ["main"], {"Rollbook-Receipts": answer.headers["rollbook-receipt"]})
+    b.post(f"rollouts/{age}-receipt-ended/finish", metadata={"reward": 0.5})
+    b.post(f"rollouts/{age}-unborn/cancel")
+    chain(b, f"{age}-deleted")
+    b.post(f"rollouts/{age}-deleted/finish")
+    b.equal(b.cluster.ask("DELETE", f"/v1/rollouts/{age}-deleted").status, 200, "a deletion")
+    has["unread"] = chain(b, f"{age}-unread")
+    has["discarded"] = chain(b, f"{age}-discarded", length=1)
+    for kind in ("without", "uncut"):
+        chain(b, f"{age}-{kind}", length=1)
+    turns, call = b.in_doubt(f"{age}-doubt")
+    has["doubt"] = call, [*turns, b.model.seen(turns[0].split()[0])[0]["text"]]
+    return has
+
+
+def write_checkpoints(b, age, has):
+    held, left, carried = (b.generating(r, r) for r in (f"{age}-held", f"{age}-left", f"{age}-carried"))
+    b.step(f"{age}-pause", "prepare", request_id=age)
+    b.release(f"{age}-held")
+    b.release(f"{age}-left", held=2)
+    left.close(reset=True)
+    b.await_fates(f"{age}-left", "abandoned")
+    told = b.step(f"{age}-pause", "commit", metadata=METADATA, without=[f"{age}-without"])
+    b.equal(told, (200, "committed"), "the pause")
+    b.release(f"{age}-carried")
+    has["held"], _ = held.done().reply, carried.done()
+    b.step(f"{age}-aborted", "prepare")
+    b.step(f"{age}-aborted", "abort")
+
+    cut = b.generating(f"{age}-cut", f"{age}-cut")
+    roll = Roll(b, f"{age}-roll")
+    b.post("weights", version=f"{age}-2")
+    for line in b.rows(f"checkpoints/{roll.name}/uncut?epoch={roll.epoch}"):
+        if line["rollout"] != f"{age}-uncut":
+            hold = roll.hold(line["rollout"])
+            if line["rollout"] == f"{age}-cut":
+                b.release(f"{age}-cut", held=1)
+            b.equal(roll.release(hold), "cut", line["rollout"])
+    has["cut"] = cut.done().reply
+    told = roll.ask("commit", without=[f"{age}-uncut"], metadata={"step": 1})
+    b.equal(told["state"], "committed", "the roll")
+
+    turns = [*has["discarded"][1], "on"]
+    has["discarded"] = [*turns, b.say(f"{age}-discarded", turns)[1]]
+    b.equal(b.step(f"{age}-pause", "restore")[0], 200, "restore")
+    call, turns = has["unread"]
+    has["unread"] = call, b.say(f"{age}-unread", [*turns[:2], "another way"])[0]
+    b.equal(call in trained(b, f"{age}-unread"), False, "a call that is left behind")
+    for verb in ("prepare", "commit"):
+        b.step(f"{age}-restored", verb)
+
+
+def read(b, ledger=True):
+    found = older.read(b, NAMES, ledger)
+    return found | {(path := f"checkpoints/{name}/unconfirmed"): b.rows(path) for name in NAMES}
+
+
+def write(b):
+    facts, cluster = {}, b.cluster
+    for age in AGES:
+        facts[age] = write_calls(b, age)
+        write_checkpoints(b, age, facts[age])
+        if cluster.hurried:
+            time.sleep(3)  # So that rollouts are shelved.
+            cluster.stop()
+            cluster.hurried = False
+            cluster.start()
+    for name in NAMES:
+        b.equal(b.post(f"checkpoints/{name}/save", to=str(cluster.folder / "archive")).status, 200, "save")
+    b.equal(cluster.ask("DELETE", f"/v1/checkpoints/{b.checkpoint()}").status, 200, "a deletion")
+    facts["cursor"] = b.rows("endings")[-1]["cursor"]
+    b.post("rollouts/warm-tool/finish", metadata={"reward": 1})
+    cluster.ask("PUT", "/v1/engines", {"upstreams": [NO_ENGINE], "request_id": "engines"})
+    return facts | {"seen": read(b)}
+
+
+def go_on(b, age, has, owed):
+    """`owed` is the rollout whose reply the checkpoint held."""
+
+    def parent(kind, turns, **more):
+        return b.row(f"{age}-{kind}", b.say(f"{age}-{kind}", turns, **more)[0])["parent"]["id"]
+
+    for kind, dialect in [*zip(PATHS, PATHS, strict=True), ("prefill", "messages"), ("doubt", "chat")]:
+        b.equal(parent(kind, [*has[kind][1], "on"], dialect=dialect), has[kind][0], f"{age}-{kind} goes on")
+    for kind in ("completions", "generate"):
+        call, _ = say_ids(b, f"{age}-{kind}", [*has[kind][1], 5])
+        b.equal(b.row(f"{age}-{kind}", call)["parent"]["id"], has[kind][0], f"{age}-{kind} goes on")
+    call = has["previous"][0]
+    b.equal(parent("previous", ["on"], dialect="responses", previous_response_id=call), call, "previous")
+    b.equal(list(b.say(f"{age}-{owed}", [f"{age}-{owed} hold "])), has[owed], f"what {age}-{owed} is owed")
+    again = {"x-stainless-retry-count": 2}
+    b.equal(list(b.say(f"{age}-keyed", ["keyed"], KEYED | again)), has["keyed"], "a keyed retry")
+    b.equal(list(b.say(f"{age}-counted", ["counted"], again)), has["counted"], "a marked retry")
+    for kind in ("finish", "cancel", "unborn", "without" if owed == "held" else "uncut"):
+        b.equal(b.send(f"{age}-{kind}", ["more"]).done().status, 410, f"{age}-{kind}")
+
+
+def go_on_from_each(b, facts):
+    for age in AGES:
+        for kind, owed in (("pause", "held"), ("roll", "cut")):
+            b.equal(b.step(f"{age}-{kind}", "restore")[0], 200, "restore")
+            go_on(b, age, facts[age], owed)
+        b.equal(b.get("weights").json["version"], f"{age}-1", "the weight version")
+        b.equal(b.step(f"{age}-restored", "restore")[0], 200, "restore")
+        unread, read_instead = facts[age]["unread"]
+        found = trained(b, f"{age}-unread")
+        b.equal((unread in found, read_instead in found), (False, True), "a call that was left behind")
+    for verb in ("prepare", "commit"):
+        b.step(name := f"new-{len(b.cluster.hosts)}", verb)
+    b.equal(b.post(f"checkpoints/{name}/save", to=str(b.cluster.folder / "archive")).status, 200, "a save")
+    for command in (["verify", "--dir", b.cluster.dir], ["archive", "verify", b.cluster.folder / "archive"]):
+        done = b.cluster.tool(*command)
+        b.equal(done.returncode, 0, f"{command}: {done.stdout}{done.stderr}")
+
+
+def reopen(b, facts):
+    cluster, archive = b.cluster, str(b.cluster.folder / "archive")
+    older.same(b, read(b), facts["seen"], "reopened", dropped=lambda sample: False)
+    b.equal([e["rollout"] for e in b.rows(f"endings?cursor={facts['cursor']}")], ["warm-tool"], "a cursor")
+    b.equal(b.get("engines").json["upstreams"], [NO_ENGINE], "the engines")
+    cluster.ask("PUT", "/v1/engines", {"upstreams": [b.model.url]})
+    until(lambda: b.send("new", ["new"]).done().reply, "the model")
+    go_on(b, "warm", facts["warm"], "held")
+    for age in AGES:
+        b.equal(b.send(f"{age}-deleted", ["more"]).done().status, 410, "a deleted rollout")
+        answer = b.send(f"{age}-discarded", [*facts[age]["discarded"], "more"]).done()
+        b.equal(answer.code, "discarded_history", "a discarded history")
+    for name in NAMES:
+        b.equal(b.post(f"checkpoints/{name}/save", to=archive).status, 200, "a save of what is saved")
+    go_on_from_each(b, facts)
+    cluster.stop()
+    cluster.start()
+    older.same(b, read(b, ledger=False), facts["seen"], "reopened twice", dropped=lambda sample: False)
+
+    cluster.replace((1, 1))
+    for name in NAMES:
+        b.equal(b.post(f"checkpoints/{name}/load", **{"from": archive}).status, 200, "a load")
+    older.same(b, read(b, ledger=False), facts["seen"], "loaded", dropped=lambda sample: False)
+    go_on_from_each(b, facts)
+
+
+def open_again(folder, port):
+    facts = json.loads((folder / "facts.json").read_text())
+    return older.drive(older.PROGRAM, folder, port, "sqlite", lambda b: reopen(b, facts), model=TokenModel)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("old")
+    parser.add_argument("--keep", metavar="COMMIT")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as name, port_block() as port:
+        folder = Path(name)
+
+        def script(b):
+            (folder / "facts.json").write_text(json.dumps(write(b)))
+
+        old = older.drive(options.old, folder, port, "sqlite", script, hurried=True, model=TokenModel)
+        if options.keep:
+            older.keep(options.keep, folder, port)
+        new = open_again(folder, port)
+    print(*old.failures, *new.failures, f"{len(new.failures)} of {new.cases} broken", sep="\n")
+    return bool(old.failures or new.failures)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
