@@ -11,7 +11,7 @@ from rollbook.protocol.ports import Network
 from rollbook.protocol.reach import Reach
 from rollbook.protocol.routes import Routes
 from rollbook.protocol.view import View
-from rollbook.protocol.waiting import Crew
+from rollbook.protocol.waiting import Crew, now
 
 
 @dataclass
@@ -24,6 +24,8 @@ class Process:
     pace: Pace = field(default_factory=Pace)
     cpu_s: Callable[[], float] = lambda: 0.0
     """The CPU time that its event loop has taken."""
+    unix_time: Callable[[], float] = now
+    """Only for records. Nothing waits by it, since it can jump."""
     routes: Routes = field(init=False)
     reach: Reach = field(init=False)
     room: Room | None = None
@@ -32,6 +34,9 @@ class Process:
     def __post_init__(self) -> None:
         self.routes = Routes(self.host, self.network, self.view, self.random, self.crew)
         self.reach = Reach(self.name, self.network, self.view, self.random, self.crew)
+
+    def new_id(self) -> str:
+        return f"{self.random.getrandbits(64):016x}"
 
     @property
     def host(self) -> str:

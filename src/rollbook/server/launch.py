@@ -62,7 +62,7 @@ async def open_process(config: Config, name: str) -> AsyncIterator[Process]:
         async with AsyncExitStack() as stack:
             if isinstance(store, EtcdStore) and config.etcd_members():
                 stack.callback(crew.spawn(follow_members(config, store, view)).cancel)
-            yield Process(name, network, view, random, crew, pace, time.thread_time)
+            yield Process(name, network, view, random, crew, pace, time.thread_time, time.time)
 
 
 async def run_until_stopped(

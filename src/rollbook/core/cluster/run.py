@@ -113,13 +113,17 @@ class Checkpoint(Struct, frozen=True):
     stall: Stall = Stall()
     rest: Rest | None = None
     """It can be restored meanwhile, but has no `cuts` yet."""
-    format: Literal[1, 2] = 2
-    """Format 1 had nothing attached."""
+    format: Literal[1, 2, 3] = 3
+    """Format 1 had nothing attached, and format 2 had no `id`."""
     rolling: bool = False
     progress: Progress | None = None
     """Of a rolling one, at its commit. Until then only the shards know."""
     newest_weight_version: str | None = None
     """Of a rolling one: the run's at the commit."""
+    id: str = ""
+    """Random. A cluster's id and an epoch both recur once its directories are put back from a copy."""
+    committed_at: float | None = None
+    """Seconds since 1970, by the clock of the worker that committed it. Unknown before format 3."""
 
     @property
     def is_open(self) -> bool:

@@ -60,9 +60,8 @@ class Coordinator:
         self, name: str, drain_s: float, limit_s: float, on_doubt: OnDoubt, request_id: str | None = None
     ) -> Checkpoint:
         reading, refusal = await self._look_ahead(name)
-        attempt = Checkpoint(
-            name, "preparing", reading.run.epoch, reading.run.timeline, request_id=request_id
-        )
+        run, id = reading.run, self._process.new_id()
+        attempt = Checkpoint(name, "preparing", run.epoch, run.timeline, request_id=request_id, id=id)
         if refusal and (refusal.reason != "in_doubt" or on_doubt == "refuse"):
             attempt = refusal.of(attempt)
         pause = Pause(attempt, limit_s, on_doubt)
@@ -236,7 +235,8 @@ class Coordinator:
             seal = commands.Seal(run.epoch, keep_doubts=on_doubt == "keep")
             votes, answers = await self._conclude(run, votes, seal, on_doubt, timing.EVIDENCE)
             attempt = await attaching
-        attempt = sealed(attempt, tuple(answer for answer in answers if isinstance(answer, commands.Cut)))
+        cuts = tuple(answer for answer in answers if isinstance(answer, commands.Cut))
+        attempt = sealed(attempt, cuts, self._process.unix_time())
         abandoned, carried = sum(vote.abandoned for vote in votes), sum(vote.carried for vote in votes)
         counts = replace(attempt.counts, abandoned=abandoned, carried=carried)
         closed_s = max((vote.closed_s for vote in votes), default=0.0)
@@ -355,7 +355,7 @@ def attempt_of(reading: Reading, name: str, epoch: int | None) -> Checkpoint:
     return attempt
 
 
-def sealed(attempt: Checkpoint, cuts: tuple[commands.Cut, ...]) -> Checkpoint:
+def sealed(attempt: Checkpoint, cuts: tuple[commands.Cut, ...], at: float) -> Checkpoint:
     total = sum((cut.tally for cut in cuts), Tally())
     counts = Counts(
         delivered=total.rows - total.held,
@@ -363,7 +363,7 @@ def sealed(attempt: Checkpoint, cuts: tuple[commands.Cut, ...]) -> Checkpoint:
         unconfirmed=sum(cut.unconfirmed for cut in cuts),
         without=sum(cut.without for cut in cuts),
     )
-    return replace(attempt, state="committed", counts=counts, cuts=cuts)
+    return replace(attempt, state="committed", counts=counts, cuts=cuts, committed_at=at)
 
 
 async def exclude(ledger: Ledger, ask: Ask, epoch: int, rollouts: Sequence[str]) -> None:

@@ -52,8 +52,10 @@ class Roller:
         reading = await self._view.update(
             lambda run, _: barrier.expire(run, session.expired, session.incarnation.worker), name
         )
-        run = reading.run
-        asked = Checkpoint(name, "rolling", run.epoch, run.timeline, request_id=request_id, rolling=True)
+        run, id = reading.run, self._process.new_id()
+        asked = Checkpoint(
+            name, "rolling", run.epoch, run.timeline, request_id=request_id, rolling=True, id=id
+        )
         roll = Rolling(asked, limit_s)
         reading = await self._view.update(lambda run, stored: barrier.begin(run, stored, roll), name, reading)
         if (attempt := reading.latest(name)).state != "rolling":
@@ -171,7 +173,7 @@ class Roller:
                 "in_doubt", doubt_detail(doubts)
             )
             return refused.doubting(list(doubts.values()))
-        return replace(sealed(attempt, cuts), stall=Stall(commit_s=now() - began))
+        return replace(sealed(attempt, cuts, self._process.unix_time()), stall=Stall(commit_s=now() - began))
 
     async def _seal(self, attempt: Checkpoint, shard: int, on_doubt: OnDoubt) -> commands.Answer:
         """A worker that does not settle its sends is soon fenced, and they then become doubts."""
