@@ -14,7 +14,6 @@ import time
 from pathlib import Path
 
 from tests.independent import older
-from tests.independent.cluster import until
 from tests.independent.model import Model
 from tests.independent.probe import RETRY
 from tests.independent.probe_rolling import Roll, trained
@@ -24,12 +23,17 @@ from tests.support.ports import port_block
 AGES = ("cold", "warm")
 NAMES = [f"{age}-{kind}" for age in AGES for kind in ("pause", "roll", "restored")]
 METADATA = {f"rollout-{number}": "é" for number in range(200)}
-NO_ENGINE = "http://127.0.0.1:9/v1"
+NO_ENGINE = "http://127.0.0.1:1/v1"
+LISTED = "http://127.0.0.1:1/listed/v1"
 KEYED = {"Idempotency-Key": "k", "x-stainless-retry-count": 0}
 
 
 class TokenModel(Model):
-    """It also takes prompts of token ids."""
+    """It also takes prompts of token ids. Settings never name its port, since new ones void a stored list."""
+
+    def __init__(self, port):
+        super().__init__(port)
+        self.url, self.true_url = NO_ENGINE, self.url
 
     def generate(self, request, headers):
         if "messages" in request:
@@ -39,6 +43,10 @@ class TokenModel(Model):
         choice["logprobs"] = {"token_logprobs": [-0.5, -0.25], "tokens": ["a", " b"]}
         usage = {"prompt_tokens": len(prompt), "completion_tokens": 2, "total_tokens": len(prompt) + 2}
         return 200, {"id": "upstream-id", "choices": [choice | {"prompt_token_ids": prompt}], "usage": usage}
+
+
+def use_model(b):
+    b.equal(b.cluster.ask("PUT", "/v1/engines", {"upstreams": [b.model.true_url]}).status, 200, "the engines")
 
 
 def say_ids(b, rollout, ids):
@@ -145,6 +153,7 @@ def read(b, ledger=True):
 
 def write(b):
     facts, cluster = {}, b.cluster
+    use_model(b)
     for age in AGES:
         facts[age] = write_calls(b, age)
         write_checkpoints(b, age, facts[age])
@@ -158,7 +167,7 @@ def write(b):
     b.equal(cluster.ask("DELETE", f"/v1/checkpoints/{b.checkpoint()}").status, 200, "a deletion")
     facts["cursor"] = b.rows("endings")[-1]["cursor"]
     b.post("rollouts/warm-tool/finish", metadata={"reward": 1})
-    cluster.ask("PUT", "/v1/engines", {"upstreams": [NO_ENGINE], "request_id": "engines"})
+    cluster.ask("PUT", "/v1/engines", {"upstreams": [LISTED], "request_id": "engines"})
     return facts | {"seen": read(b)}
 
 
@@ -205,9 +214,8 @@ def reopen(b, facts):
     cluster, archive = b.cluster, str(b.cluster.folder / "archive")
     older.same(b, read(b), facts["seen"], "reopened", dropped=lambda sample: False)
     b.equal([e["rollout"] for e in b.rows(f"endings?cursor={facts['cursor']}")], ["warm-tool"], "a cursor")
-    b.equal(b.get("engines").json["upstreams"], [NO_ENGINE], "the engines")
-    cluster.ask("PUT", "/v1/engines", {"upstreams": [b.model.url]})
-    until(lambda: b.send("new", ["new"]).done().reply, "the model")
+    b.equal(b.get("engines").json["upstreams"], [LISTED], "the engines")
+    use_model(b)
     go_on(b, "warm", facts["warm"], "held")
     for age in AGES:
         b.equal(b.send(f"{age}-deleted", ["more"]).done().status, 410, "a deleted rollout")
@@ -221,6 +229,7 @@ def reopen(b, facts):
     older.same(b, read(b, ledger=False), facts["seen"], "reopened twice", dropped=lambda sample: False)
 
     cluster.replace((1, 1))
+    use_model(b)
     for name in NAMES:
         b.equal(b.post(f"checkpoints/{name}/load", **{"from": archive}).status, 200, "a load")
     older.same(b, read(b, ledger=False), facts["seen"], "loaded", dropped=lambda sample: False)
