@@ -2,10 +2,16 @@
 
 import json
 
+import pytest
+
+from rollbook.core.errors import ApiError
 from rollbook.core.worker.samples import Medium, Origin
 from rollbook.wire import rows
+from rollbook.wire.chat import history_in
+from rollbook.wire.chat_dialect import Chat
+from rollbook.wire.completions import Completions
 from rollbook.wire.jsontext import dumps
-from tests.wire.samples import generation, user
+from tests.wire.samples import generation, understood, user
 from tests.wire.test_rows import record
 
 IMAGE = {"type": "image_url", "image_url": {"url": "x"}}
@@ -46,3 +52,43 @@ def test_a_row_of_the_first_format_has_all_but_its_restarts():
     delta = rows.delta_of(FORMAT_1)
     assert delta.origin == Origin("length", "m", b'{"temperature":0.5}', (Medium(0, dumps(IMAGE)),), None, 1)
     assert rows.tokens_of(FORMAT_1, None) == ([1, 2, 3], [4, 5], [-0.25, -0.25])
+
+
+ODD_FIELDS = [
+    {"rollbook_after_turn": "1"},
+    {"rollbook_instructions": 1},
+    {"messages": False},
+    {"messages": ""},
+]
+
+
+@pytest.mark.parametrize("odd", ODD_FIELDS)
+def test_a_call_of_ids_stores_none_of_the_workers_own_fields(odd):
+    _, call = understood(Completions, {"prompt": [1, 2, 3], "seed": 1} | odd)
+    assert json.loads(rows.request_of(call.row(b"{}", generation(), None)[1])) == {"seed": 1}
+
+
+@pytest.mark.parametrize("odd", ODD_FIELDS)
+def test_a_call_of_ids_that_was_stored_with_them_is_read(odd):
+    row = rows.pack(dumps({"seed": 1} | odd), b"{}", generation(), None)[1]
+    assert rows.delta_of(row).origin.following(Origin(turns=1)) == Origin(None, None, b'{"seed":1}', (), 0, 1)
+    with pytest.raises(ApiError, match="token ids"):
+        history_in([row])
+
+
+def hiding(depth):
+    hidden = b'[{"a]\\"":' * (depth // 2) + b"1" + b"}]" * (depth // 2)
+    tool = b'{"function":{"name":"f"},"x":%b,"x":1}' % hidden
+    return b'{"messages":[{"role":"user","content":"Hi"}],"tools":[%b],"seed":1}' % tool
+
+
+def test_a_repeated_key_hides_no_nesting_from_the_limit():
+    understood(Chat, hiding(100))
+    with pytest.raises(ApiError, match="nested too deeply"):
+        understood(Chat, hiding(200))
+
+
+def test_a_row_that_was_stored_with_hidden_nesting_is_read():
+    row = rows.pack(hiding(100_000), dumps(generation().completion), generation(), None)[1]
+    assert rows.delta_of(row).origin.sampling == b'{"seed":1}'
+    assert [message["content"] for message in history_in([row])] == ["Hi", "Hello."]

@@ -16,7 +16,7 @@ from rollbook.server.control_api.sample_forms import SamplesQuery, sample_lines
 
 
 def saved_calls(archive: Archive, name: str | None) -> Iterator[Call]:
-    pages = rows_json(_open(archive, name).calls(), {"reply", "tokens"}, with_kind=True)
+    pages = rows_json(_open(archive, name).calls(), {"reply", "tokens"}, {}, with_kind=True)
     return map(Call.from_json, _lines(pages))
 
 

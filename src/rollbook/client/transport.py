@@ -6,6 +6,7 @@ it needs no closing, and it may move between event loops, threads and processes.
 
 import asyncio
 import json
+import logging
 import struct
 import time
 from abc import ABC, abstractmethod
@@ -283,6 +284,10 @@ async def _read_listing(
                         end.update(last)
                         if promised != count + len(rows):
                             raise _NotNow(f"it gave {count + len(rows)} rows, and counted {promised}")
+                        if names := last.get("unreadable"):
+                            logging.getLogger("rollbook").warning(
+                                "The listing lacks calls that cannot be read, of: %s", ", ".join(names)
+                            )
                         yield rows
                         return
                     case {"error": error, **rest} if not rest:

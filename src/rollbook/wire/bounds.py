@@ -1,14 +1,17 @@
 """Refusing a request whose shape would cost far more memory or time than its size suggests."""
 
+import re
 from typing import Any
 
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
+from rollbook.wire.jsontext import loads
 
 _COMMAS = (b",", b"\\u002c", b"\\u002C")
 _BRACKETS = (b"[", b"{", b"\\u005", b"\\u007")
 """With their escapes, which tool arguments could be written in."""
 _HARMLESS = bytes(range(256)).translate(None, b",[{\\")
+_STRING_OR_BRACKET = re.compile(rb'"(?:[^"\\]++|\\.)*+"|([\[{])|([\]}])')
 
 
 def too_large(what: str, limit: int) -> ApiError:
@@ -48,3 +51,18 @@ def check_shape(body: dict[str, Any], values: int = 0) -> int:
         if not level:
             return values
     raise too_deep()
+
+
+def load_stored(request: bytes) -> Any:
+    """Earlier releases stored nesting past the limit if a repeated key hid it, so that it meant nothing."""
+    try:
+        return loads(request)
+    except RecursionError:
+        pass
+    kept, start, depth = list[bytes](), 0, 0
+    for found in _STRING_OR_BRACKET.finditer(request):
+        if found[1] and (depth := depth + 1) == limits.NESTING + 1:
+            kept += request[start : found.start()], b"null"
+        elif found[2] and (depth := depth - 1) == limits.NESTING:
+            start = found.end()
+    return loads(b"".join((*kept, request[start:])))

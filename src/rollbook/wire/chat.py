@@ -9,13 +9,13 @@ from msgspec.structs import replace
 from rollbook.core import limits
 from rollbook.core.lineage import Mark
 from rollbook.wire import rows, transcript
-from rollbook.wire.bounds import too_complex, too_large
+from rollbook.wire.bounds import load_stored, too_complex, too_large
 from rollbook.wire.canonical import Tools, spelling
 from rollbook.wire.chat_turns import tools_of, turn_of, without_billing_line
 from rollbook.wire.engine import ASK_FOR, NOT_THE_CLIENTS, Generation, keeps_stop, matched_stop
 from rollbook.wire.fields import Json, Malformed, flag, invalid, unsupported, without_blanks
 from rollbook.wire.jsontext import dumps, dumps_for_tokenizer, loads
-from rollbook.wire.origins import AFTER_TURN, INSTRUCTED
+from rollbook.wire.origins import AFTER_TURN, INSTRUCTED, is_chat
 from rollbook.wire.setbacks import unusable
 from rollbook.wire.transcript import Place
 
@@ -121,7 +121,7 @@ def history_in(line: Sequence[bytes]) -> list[Json]:
         text = rows.request_of(row)
         if (size := size + len(text)) > limits.BODY_BYTES:
             raise too_large("The history behind `previous_response_id`", limits.BODY_BYTES)
-        if "messages" not in (request := loads(text)):
+        if not is_chat(request := load_stored(text)):
             raise invalid("`previous_response_id` names a call of token ids, which has no messages.")
         reply = loads(rows.completion_of(row))["choices"][0]["message"]
         if (turn := request.get(AFTER_TURN)) is not None:

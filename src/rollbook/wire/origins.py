@@ -6,6 +6,7 @@ It is worked out when samples are read, so a call pays nothing for it and the ol
 from typing import Any
 
 from rollbook.core.worker.samples import Medium, Origin
+from rollbook.wire.bounds import load_stored
 from rollbook.wire.engine import ASK_FOR
 from rollbook.wire.jsontext import dumps_for_tokenizer, loads
 
@@ -23,14 +24,14 @@ _NOT_SAMPLING = {
 
 def origin(request: bytes, reply: bytes, added: bytes, restarts: int | None) -> Origin:
     """`added` is the JSON of the settings that the worker added or replaced, or empty. A null drops one."""
-    asked, answered = loads(request) | loads(added or b"{}"), loads(reply)
+    asked, answered = load_stored(request) | loads(added or b"{}"), loads(reply)
     match answered:
         case {"choices": [{"finish_reason": finish_reason}]}:
             pass
         case _:
             finish_reason = None
     sampling = {key: value for key, value in asked.items() if key not in _NOT_SAMPLING and value is not None}
-    media, turns = _media(asked.get("messages", []))
+    media, turns = _media(asked["messages"] if is_chat(asked) else [])
     return Origin(
         _name(finish_reason),
         _name(asked.get("model")) or _name(answered.get("model")),
@@ -38,8 +39,13 @@ def origin(request: bytes, reply: bytes, added: bytes, restarts: int | None) -> 
         media,
         restarts,
         turns,
-        asked.get(AFTER_TURN),
+        asked.get(AFTER_TURN) if is_chat(asked) else None,
     )
+
+
+def is_chat(request: dict[str, Any]) -> bool:
+    """Of a stored request. One of token ids may have any field that an earlier release let through."""
+    return isinstance(request.get("messages"), list)
 
 
 def _media(messages: list[dict[str, Any]]) -> tuple[tuple[Medium, ...], int]:

@@ -34,6 +34,10 @@ _OPENER_TOKENS = 16
 """Enough to cover a template's reply opener, such as `<think>`, which it may drop from past turns."""
 
 
+class NewerFormat(ValueError):
+    """A later release stored it."""
+
+
 class Tokens(NamedTuple):
     prompt_token_ids: list[int]
     token_ids: list[int]
@@ -176,7 +180,9 @@ def completion_of(row: bytes) -> bytes:
 def reply_of(row: bytes) -> bytes:
     """JSON of the assistant message, or of a text completion's text as one."""
     choice = loads(completion_of(row))["choices"][0]
-    return dumps(choice.get("message") or {"role": "assistant", "content": choice["text"]})
+    message = choice.get("message")
+    is_chat = isinstance(message, dict) and message.get("role") == "assistant"
+    return dumps(message if is_chat else {"role": "assistant", "content": choice["text"]})
 
 
 def request_of(row: bytes) -> bytes:
@@ -278,7 +284,7 @@ def ids_text(ids: list[int]) -> bytes:
 
 def _unversioned(data: bytes, known: Container[bytes]) -> bytes:
     if data[:1] not in known:
-        raise ValueError(f"This call is stored in format {data[:1].hex()}, which needs a newer rollbook")
+        raise NewerFormat(f"This call is stored in format {data[:1].hex()}, which needs a newer rollbook")
     return data[1:]
 
 

@@ -14,10 +14,11 @@ from rollbook.wire.chat import settings_spelling
 from rollbook.wire.engine import ASK_FOR, NOT_THE_CLIENTS, Generation, with_prompt
 from rollbook.wire.fields import Json, flag, invalid, read_body, unsupported
 from rollbook.wire.jsontext import dumps, dumps_for_tokenizer, loads
+from rollbook.wire.origins import AFTER_TURN, INSTRUCTED
 from rollbook.wire.setbacks import unusable
 
 _VERSION = b"rollbook token request 1"
-_NOT_FOR_ENGINE = ("prompt", "stream", "stream_options", *NOT_THE_CLIENTS)
+_NOT_FOR_ENGINE = ("prompt", "stream", "stream_options", INSTRUCTED, AFTER_TURN, *NOT_THE_CLIENTS)
 _UNRECORDABLE = {
     "echo": "only the reply's text and logprobs are recorded",
     "prompt_logprobs": "only the reply's logprobs are recorded",
@@ -74,6 +75,7 @@ class TokenRequest:
         for key, why in _UNRECORDABLE.items():
             if body.get(key, False) is not False and body[key] != "":
                 raise unsupported(f"`{key}` is not served, because {why}.")
+        body.pop("messages", None)
         for key in "n", "best_of":
             if body.get(key, 1) != 1:
                 raise unsupported(

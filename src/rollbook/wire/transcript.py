@@ -5,6 +5,7 @@ last messages, and goes on from there if the new ones start with the very same b
 either way, so nothing here bears on which call is the parent.
 """
 
+import json
 from functools import lru_cache
 from typing import Any, NamedTuple
 
@@ -75,7 +76,10 @@ def read_chat_body(text: bytes, place: "Place | None" = None) -> Json:
 
 @lru_cache(maxsize=32)
 def _values_in_tools(text: bytes) -> int:
-    return check_shape({"tools": _decode(text)})
+    """They are stored as written, so each value of a repeated key counts."""
+    _decode(text)  # It refuses what has to be spelled otherwise.
+    listed = json.loads(text, object_pairs_hook=lambda pairs: [value for _, value in pairs])
+    return check_shape({"tools": listed})
 
 
 class _Bookmark(NamedTuple):

@@ -12,8 +12,9 @@ from rollbook.core.commands import OnDoubt, Row
 from rollbook.core.errors import ApiError
 from rollbook.core.limits import DELETIONS, HOLDS, METADATA_BYTES, WITHOUT
 from rollbook.core.request import checked_name
+from rollbook.server.control_api.unreadable import noting_unreadable
 from rollbook.wire import rows
-from rollbook.wire.bounds import too_complex, too_large
+from rollbook.wire.bounds import load_stored, too_complex, too_large
 from rollbook.wire.engine_extras import Experts
 from rollbook.wire.jsontext import dumps
 from rollbook.wire.kept_json import one_line
@@ -225,31 +226,39 @@ def included(values: list[str]) -> set[str]:
 
 
 async def rows_json(
-    pages: AsyncIterator[list[Row]], include: set[str], *, with_kind: bool
+    pages: AsyncIterator[list[Row]], include: set[str], end: dict[str, Any], *, with_kind: bool
 ) -> AsyncIterator[list[dict[str, Any]]]:
-    """A row with tokens can be a megabyte, so those come one at a time."""
+    """A row with tokens can be a megabyte, so those come one at a time. `end` is the last line."""
     rollout = ""
     tokens: dict[str, rows.Tokens] = {}
     experts: dict[str, Experts | None] = {}
+
+    def data_json(row: Row, data: bytes | None) -> dict[str, Any]:
+        line: dict[str, Any] = {}
+        if "reply" in include:
+            line["reply"] = Raw(rows.reply_of(data)) if data else None
+        if "routed_experts" in include:
+            if data:
+                experts[row.id] = rows.routed_experts_of(data, experts.get(row.parent.id or ""))
+            line["routed_experts"] = experts_json(experts[row.id] if data else None)
+        if "tokens" in include:
+            if data:
+                tokens[row.id] = rows.tokens_of(data, tokens.get(row.parent.id or ""))
+            own = tokens[row.id] if data else rows.Tokens([], [], [])
+            line |= own._asdict() | {"logprobs": Raw(dumps(own.logprobs))}
+            line["weight_versions"] = rows.weight_versions_of(data) if data else []
+        return line
+
     async for page in pages:
         lines = []
         for row in page:
-            line = _row_json(row, with_kind)
-            lines.append(line)
-            if "reply" in include:
-                line["reply"] = Raw(rows.reply_of(row.data)) if row.data else None
             if row.rollout != rollout:
                 rollout, tokens, experts = row.rollout, {}, {}
-            if "routed_experts" in include:
-                if row.data:
-                    experts[row.id] = rows.routed_experts_of(row.data, experts.get(row.parent.id or ""))
-                line["routed_experts"] = experts_json(experts.get(row.id))
-            if "tokens" in include:
-                if row.data:
-                    tokens[row.id] = rows.tokens_of(row.data, tokens.get(row.parent.id or ""))
-                own = tokens.get(row.id, rows.Tokens([], [], []))
-                line |= own._asdict() | {"logprobs": Raw(dumps(own.logprobs))}
-                line["weight_versions"] = rows.weight_versions_of(row.data) if row.data else []
+            data = None
+            if include:
+                with noting_unreadable(rollout, end):
+                    data = data_json(row, row.data)
+            lines.append(_row_json(row, with_kind) | (data or data_json(row, None)))
             if include - {"reply"}:
                 yield lines
                 lines = []
@@ -259,7 +268,7 @@ async def rows_json(
 def messages_json(row: bytes | None) -> dict[str, Raw | None]:
     if not row:
         return {"request": None, "reply": None}
-    return {"request": Raw(rows.request_of(row)), "reply": Raw(rows.reply_of(row))}
+    return {"request": Raw(dumps(load_stored(rows.request_of(row)))), "reply": Raw(rows.reply_of(row))}
 
 
 def experts_json(experts: Experts | None) -> dict[str, Any] | None:

@@ -54,7 +54,8 @@ async def checkpoint_calls(request: Request) -> web.StreamResponse:
     include = forms.included(request.http.query.getall("include", []))
     checkpoint = whole(await request.find_checkpoint())
     pages = records.checkpoint_calls(await request.shards(), checkpoint, with_data=bool(include))
-    return await request.stream(forms.rows_json(pages, include, with_kind=True))
+    end: dict[str, Any] = {}
+    return await request.stream(forms.rows_json(pages, include, end, with_kind=True), end)
 
 
 async def checkpoint_rollouts(request: Request) -> web.StreamResponse:
@@ -75,7 +76,8 @@ async def checkpoint_unconfirmed(request: Request) -> web.StreamResponse:
 async def calls(request: Request) -> web.StreamResponse:
     include = forms.included(request.http.query.getall("include", []))
     pages = records.calls(await request.shards_in(), request.rollout or None, with_data=bool(include))
-    return await request.stream(forms.rows_json(pages, include, with_kind=False))
+    end: dict[str, Any] = {}
+    return await request.stream(forms.rows_json(pages, include, end, with_kind=False), end)
 
 
 async def samples(request: Request) -> web.StreamResponse:

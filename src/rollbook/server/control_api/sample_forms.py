@@ -4,7 +4,9 @@ import asyncio
 import struct
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import AbstractContextManager
+from functools import partial
 from typing import Annotated, Any, Literal, Protocol
 
 from msgspec import Meta, Raw, Struct
@@ -14,10 +16,11 @@ from rollbook.core.commands import Outline, Scope, Step
 from rollbook.core.errors import ApiError
 from rollbook.core.facts import Ended
 from rollbook.core.request import checked_name
-from rollbook.core.worker.samples import TOKEN_BYTES, Builder, Sample, Span, sift
+from rollbook.core.worker.samples import TOKEN_BYTES, Builder, LeftOut, Sample, Span, sift
 from rollbook.protocol.control.harvest import Harvest, Places
 from rollbook.protocol.control.shards import Shards
 from rollbook.server.control_api.forms import experts_json
+from rollbook.server.control_api.unreadable import UNREADABLE, noting_unreadable
 from rollbook.wire import rows
 from rollbook.wire.engine_extras import Experts
 from rollbook.wire.jsontext import dumps
@@ -87,13 +90,20 @@ async def sample_lines(
         stored = harvest.rows(scope, [(o.rollout, step) for o, included, _ in chosen for step in included])
         for outline, included, left_out in chosen:
             about = _rollout_json(outline.rollout, outline.ended) | {"left_out": left_out}
-            omissions.update(call.reason for call in left_out)
-            if end.get("rollout") == outline.rollout:
-                end |= about
-            async for sample, experts in _build(included, stored, slices, with_experts=with_experts):
+            untrained = dict.fromkeys(step.id for step in included)
+            reading = partial(noting_unreadable, outline.rollout, end)
+            async for sample, experts in _build(included, stored, slices, reading, with_experts=with_experts):
+                for span in sample.spans:
+                    if span.trained:
+                        del untrained[span.call]
                 splits[sample.split.reason] += 1
                 tokens += (len(sample.token_ids) + sum(map(len, sample.media))) // TOKEN_BYTES
                 yield [about | _sample_json(sample) | arrays(sample, experts, with_experts)]
+            left_out = [*left_out, *(LeftOut(call, UNREADABLE) for call in untrained)]
+            about["left_out"] = left_out
+            omissions.update(call.reason for call in left_out)
+            if end.get("rollout") == outline.rollout:
+                end |= about
             if "rollouts" in end:
                 end["rollouts"].append(about)
                 if tokens >= CHOSEN_TOKENS:
@@ -114,15 +124,26 @@ class _Slices:
 
 
 async def _build(
-    included: list[Step], stored: AsyncIterator[bytes], slices: _Slices, *, with_experts: bool
+    included: list[Step],
+    stored: AsyncIterator[bytes],
+    slices: _Slices,
+    reading: Callable[[], AbstractContextManager[None]],
+    *,
+    with_experts: bool,
 ) -> AsyncIterator[tuple[Sample, Experts | None]]:
+    """It gives no more samples after a row that cannot be read, but takes all of its rows from `stored`."""
     builder = Builder(included)
+    complete: list[Sample] | None = []
     experts: dict[str, Experts | None] = {}
     for step in included:
         row = await anext(stored)
-        if with_experts:
-            experts[step.id] = rows.routed_experts_of(row, experts.get(step.parent.id or ""))
-        for sample in builder.add(step, rows.delta_of(row)):
+        if complete is not None:
+            complete = None
+            with reading():
+                if with_experts:
+                    experts[step.id] = rows.routed_experts_of(row, experts.get(step.parent.id or ""))
+                complete = builder.add(step, rows.delta_of(row))
+        for sample in complete or ():
             yield sample, experts.get(sample.spans[-1].call)
         experts = {call: kept for call, kept in experts.items() if builder.awaits_child_of(call)}
         await slices.give_way()
