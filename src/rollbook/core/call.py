@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from rollbook.core.epochs import Counts, Flag, is_set
 from rollbook.core.errors import BrokenInvariant
-from rollbook.core.lineage import Link, Mark, last_assistant_step, step
+from rollbook.core.lineage import Link, Mark, Quote, last_assistant_step, step
 
 
 class State(IntEnum):
@@ -207,10 +207,16 @@ class Call(Struct, array_like=True, gc=False):
     tries: Counts = ()
     """The highest retry count of the requests that took its reply."""
     inherited: bool = False
-    """It came from a checkpoint, and nothing at or under it has been quoted or replayed since."""
+    """It came from a checkpoint, and nothing since has proven it or a call under it."""
     read_in: int = 0
     """The epoch in which its agent sent a receipt for it, unless that came with a quote."""
     adoption: Adoption | None = None
+    quote: Quote | None = None
+    """If its link is unresolved."""
+    echoed: bool = False
+    """A later call of the restored checkpoint quoted its reply, in a history that was changed."""
+    replayed_in: int = 0
+    """The epoch in which a socket first took a replay of it, if that was since the restore."""
 
     def note(self, sighting: Sighting) -> None:
         self.trail = (*self.trail[:_TRAIL_ENDS], *(*self.trail[_TRAIL_ENDS:], sighting)[-_TRAIL_ENDS:])
@@ -251,7 +257,9 @@ class Call(Struct, array_like=True, gc=False):
     @property
     def quoted_history(self) -> str | bytes | None:
         """Equal for calls that have the same parent, even if that is unresolved. None if it is not known."""
-        if self.parent.link == "unresolved":
+        if self.quote:
+            return self.quote.key
+        if self.parent.link == "unresolved":  # Earlier releases kept no `quote`.
             return last_assistant_step(self.steps) or None
         return self.parent.id or self.parent.link
 

@@ -9,7 +9,7 @@ from typing import Literal
 from msgspec import Struct
 
 from rollbook.core.call import Event, Incarnation, Stamp, State, Stored
-from rollbook.core.lineage import Link, Mark
+from rollbook.core.lineage import Link, Mark, Quote
 from rollbook.core.saved import SavedCall
 from rollbook.core.tally import Tally
 
@@ -66,6 +66,7 @@ class Arrived(RolloutFact, frozen=True, tag=5):
     quotes: str | None = None
     """A call that the client named and so has, but which is not the parent because the history changed."""
     retry: int = 0
+    quote: Quote | None = None
 
 
 class Claimed(RolloutFact, frozen=True, tag=6):
@@ -295,6 +296,8 @@ class Used(RolloutFact, frozen=True, tag=30):
 
     call: str
     epoch: int
+    replayed: bool = False
+    """Only its socket is known to have this one."""
 
 
 class Counted(RolloutFact, frozen=True, tag=31):

@@ -7,6 +7,8 @@ from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 STEP_BYTES = 5
+ENDING_BYTES = 2 * STEP_BYTES
+"""A call keeps at least its last two steps, which tell what it did with a prefill."""
 ROLES = {b"T": "tools", b"s": "system", b"u": "user", b"a": "assistant", b"t": "tool"}
 _LETTERS = {role: letter for letter, role in ROLES.items()}
 
@@ -24,6 +26,44 @@ def last_assistant_step(steps: bytes) -> bytes:
     return steps[: _quoted_size(steps)][-STEP_BYTES:]
 
 
+def ends_in_assistant_turn(steps: bytes) -> bool:
+    return steps[-STEP_BYTES:][:1] == _LETTERS["assistant"]
+
+
+def answers_same_turns(steps: bytes, prefilled: bytes) -> bool:
+    """Whether a request had the turns that come before another's prefill, with no prefill or another one."""
+    turns = prefilled[-ENDING_BYTES:-STEP_BYTES]
+    return steps[-STEP_BYTES:] != prefilled[-STEP_BYTES:] and turns in (
+        steps[-STEP_BYTES:],
+        steps[-ENDING_BYTES:-STEP_BYTES],
+    )
+
+
+class Gist:
+    """The parts of a *gist*, which knows a reply again in a history that was pruned or otherwise changed.
+
+    It is three digests end to end: of the earlier assistant turns, of the reply's tool-call ids, and of the
+    reply alone. Replies recur, so a gist never makes a link.
+    """
+
+    BYTES = 8
+    EARLIER, IDS, REPLY = slice(0, 8), slice(8, 16), slice(16, 24)
+    WITH_STOP = slice(24, 32)
+    """A fourth, in a call's mark that has `with_stop`."""
+
+
+class Quote(Struct, frozen=True, array_like=True, gc=False):
+    """The reply that a request with an unresolved link goes on from. With neither field, there is none."""
+
+    call: str | None = None
+    """The call that most likely gave it."""
+    gist: bytes = b""
+
+    @property
+    def key(self) -> str | bytes:
+        return self.call or self.gist[Gist.EARLIER] + self.gist[Gist.REPLY] or "root"
+
+
 class Mark(Struct, frozen=True, array_like=True, gc=False):
     """A history that ends in an assistant turn: a call's request plus reply, or a quote of one."""
 
@@ -37,6 +77,12 @@ class Mark(Struct, frozen=True, array_like=True, gc=False):
     """A call of token ids has only a `chain`, which is their digest, and this length of what was hashed."""
     with_stop: bytes = b""
     """If a stop string ended the reply, the chain with that put back. The model did write it."""
+    gist: bytes = b""
+
+    @property
+    def replies(self) -> list[bytes]:
+        """What the `Gist.REPLY` of a quote of it may be."""
+        return [each for each in (self.gist[Gist.REPLY], self.gist[Gist.WITH_STOP]) if each]
 
     @property
     def chains(self) -> tuple[bytes, ...]:
@@ -73,6 +119,11 @@ class Fingerprint(Struct, frozen=True, array_like=True, gc=False):
     """The link of a prompt of token ids that has no `quote` and is no root."""
     before_prefill: Mark | None = None
     """If the model is to go on with the last assistant turn, the `quote` of the history before that."""
+    goes_on_from: Quote | None = None
+    """For a prompt of token ids that is `unresolved`, if that can be told. For a history that ends in an
+    assistant turn, the reply before that."""
+    discarded: tuple[str, ...] = ()
+    """Calls that a restore discarded, and that a prompt of token ids may continue as well as `follows`."""
 
     @property
     def quoted_size(self) -> int:

@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 
 from rollbook.core.call import CUT_OFF, DELIVERED, Call, Stamp, Stored
 from rollbook.core.epochs import Counts, Flag, counts_as_of, flag_as_of
-from rollbook.core.lineage import Link, Mark
+from rollbook.core.lineage import Link, Mark, Quote
 from rollbook.core.tally import Tally
 
 Size = Annotated[int, Meta(ge=0)]
@@ -45,6 +45,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
     left_behind: Flag = ()
     tries: Counts = ()
     read_in: int = 0
+    quote: Quote | None = None
 
     @staticmethod
     def of(call: Call, epoch: int) -> "SavedCall":
@@ -71,6 +72,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             left_behind=flag_as_of(call.left_behind, epoch),
             tries=counts_as_of(call.tries, epoch),
             read_in=call.read_in if call.read_in <= epoch else 0,
+            quote=call.quote,
         )
 
     def revived(self, rollout: str, entry: int) -> Call:
@@ -97,6 +99,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             left_behind=self.left_behind,
             tries=self.tries,
             read_in=self.read_in,
+            quote=self.quote,
         )
 
 

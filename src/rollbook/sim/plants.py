@@ -297,9 +297,7 @@ PLANTS = {
     # Among equal requests, a quote is ignored.
     "quote_does_not_outrank": Plant(evidence.judge, 'rank = proofs[call.id] != "socket"', "rank = False"),
     # A restored agent asks something else, and the reply that it never read is still trained on.
-    "rerun_not_noticed": Plant(
-        evidence.note_new_call, "in branch.inherited_siblings(new, forget=last)", "in ()"
-    ),
+    "rerun_not_noticed": Plant(evidence._passed_over, "in filter(None, histories)", "in ()"),
     # An agent repeats an older request, and what had followed it is still trained on.
     "old_snapshot_not_noticed": Plant(evidence._leave_behind, "if call.parent.id in passed:", "if False:"),
     # A call is left behind though the restored agent used it.

@@ -12,7 +12,7 @@ from typing import Any
 from msgspec import Struct
 from msgspec.structs import replace
 
-from rollbook.core.lineage import STEP_BYTES, Fingerprint, Mark, step
+from rollbook.core.lineage import STEP_BYTES, Fingerprint, Gist, Mark, Quote, step
 from rollbook.text import utf8
 from rollbook.wire.jsontext import Text, dumps, loads, respell
 
@@ -79,6 +79,10 @@ def _arguments(text: str, defaults: Mapping[str, bytes] | None) -> bytes:
         return _field(b"X", utf8(text))  # Models do write arguments that are not JSON.
 
 
+def _short(data: bytes) -> bytes:
+    return sha256(data).digest()[: Gist.BYTES]
+
+
 def _bytes(text: str | Text) -> bytes:
     return utf8(text) if isinstance(text, str) else text.utf8
 
@@ -122,6 +126,7 @@ class History:
         self._open: list[Turn] = []
         self._quoted: tuple[bytes, bytes] | None = None
         """The chain's value after the last assistant turn, and the digest of its reasoning."""
+        self._gist = b""
         self.size = _EMPTY_BYTES + tools.size
         """About how many bytes of memory this takes, an open assistant turn aside."""
 
@@ -139,7 +144,8 @@ class History:
         digests = end._chain.digest() + end._ids.digest() + end._thoughts.digest()
         if follows:  # Requests that go on from two equal replies are not repeats of each other.
             settings += _field(b"F", utf8(follows))
-        return Fingerprint(sha256(digests + settings).digest(), end._quote(), bytes(end._steps), follows)
+        request, before = sha256(digests + settings).digest(), Quote(gist=self._gist) if self._open else None
+        return Fingerprint(request, end._quote(), bytes(end._steps), follows, goes_on_from=before)
 
     def mark(self, reply: Turn, stop: str = "") -> Mark:
         """What a later request quotes if it goes on from the turns so far and `reply`.
@@ -150,7 +156,8 @@ class History:
         assert mark is not None
         if not stop:
             return mark
-        return replace(mark, with_stop=self.mark(replace(reply, parts=(*reply.parts, stop))).chain)
+        whole = self.mark(replace(reply, parts=(*reply.parts, stop)))
+        return replace(mark, with_stop=whole.chain, gist=mark.gist + whole.gist[Gist.REPLY])
 
     def before_last_turn(self) -> Mark | None:
         """If that is an assistant's, what the history before it quotes."""
@@ -159,7 +166,7 @@ class History:
     def copy(self) -> "History":
         copy = History.__new__(History)
         copy._defaults, copy._quoted, copy.size = self._defaults, self._quoted, self.size
-        copy._call_count, copy._turn_count = self._call_count, self._turn_count
+        copy._call_count, copy._turn_count, copy._gist = self._call_count, self._turn_count, self._gist
         copy._chain, copy._ids, copy._thoughts = self._chain.copy(), self._ids.copy(), self._thoughts.copy()
         copy._steps, copy._positions, copy._open = self._steps[:], self._positions.copy(), self._open[:]
         return copy
@@ -185,7 +192,7 @@ class History:
     def _quote(self) -> Mark | None:
         if not self._quoted:
             return None
-        return Mark(self._quoted[0], self._ids.digest()[:_TIE_BREAK_BYTES], self._quoted[1])
+        return Mark(self._quoted[0], self._ids.digest()[:_TIE_BREAK_BYTES], self._quoted[1], gist=self._gist)
 
     def _feed(self, turn: Turn) -> bytes:
         """Returns the chain's value after it."""
@@ -200,18 +207,26 @@ class History:
         fields, text = (b"", b"") if turn.calls and all(map(_is_blank, parts)) else _content(parts)
         chain.update(b"%b%bT%d:" % (head, fields, len(text)))
         chain.update(text)
+        calls, ids = list[bytes](), list[bytes]()
         for call in turn.calls:
-            chain.update(
-                _field(b"C", utf8(call.name)) + _arguments(call.arguments, self._defaults.get(call.name))
-            )
-            self._ids.update(_field(b"I", utf8(call.id)))
+            calls += _field(b"C", utf8(call.name)), _arguments(call.arguments, self._defaults.get(call.name))
+            ids.append(_field(b"I", utf8(call.id)))
             self._positions[call.id] = _field(b"P", b"%d" % self._call_count)
             self._call_count += 1
             self.size += _ENTRY_BYTES + 4 * len(call.id)
+        if calls:
+            chain.update(b"".join(calls))
+            self._ids.update(b"".join(ids))
+        if turn.role == "assistant":
+            self._note_reply(b"".join((fields, _field(b"T", text.strip()), *calls)), b"".join(ids))
         digest = chain.digest()
         self._steps += step(turn.role, digest)
         self.size += STEP_BYTES
         return digest
+
+    def _note_reply(self, content: bytes, ids: bytes) -> None:
+        earlier = self._gist[Gist.EARLIER] + self._gist[Gist.REPLY]
+        self._gist = _short(earlier) + _short(ids) + _short(content)
 
 
 def _joined(pieces: list[Turn]) -> Turn:

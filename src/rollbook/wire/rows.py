@@ -251,6 +251,12 @@ def tokens_digest_of(basis: bytes) -> bytes:
     return _open_basis(basis).prefixes[-1].digest
 
 
+def token_counts(basis: bytes) -> tuple[int, int]:
+    """How many tokens a call's prompt has, and how many with its reply."""
+    asked, whole = _open_basis(basis).prefixes[-2:]
+    return asked.tokens, whole.tokens
+
+
 def extents_in(prompt: bytes, bases: list[bytes]) -> list[tuple[int, int]]:
     """For each of these calls, where its own prompt ends in the text `prompt`, and where its reply does.
 

@@ -9,10 +9,14 @@ from typing import NamedTuple
 
 from rollbook.core import limits
 from rollbook.core.commands import Replies, SentReply
-from rollbook.core.lineage import Fingerprint, Link, Mark
+from rollbook.core.lineage import Fingerprint, Link, Mark, Quote
 from rollbook.core.shard import graves
 from rollbook.wire import rows
 from rollbook.wire.engine import Generation
+
+_LEAST_TURN_TOKENS = 16
+"""A prompt that goes on from a reply is longer than that call's by this much, or else by the whole reply."""
+_NO_MATCH = Link("unresolved", reason="no_match")
 
 
 class _Match(NamedTuple):
@@ -40,18 +44,37 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
     longest = max(matches, key=lambda match: (match.end, not match.call.discarded), default=None)
     if buried := _buried(prompt, known.echoes, longest.end if longest else 0):
         return Fingerprint(request, buried)
+    # It has all of a later call's prompt and then more, which may be that call's reply with an edit.
+    edited = [
+        _Match(call, start, end)
+        for call, (start, end) in zip(known.calls, found, strict=True)
+        if not end and (longest.end if longest else 1) <= start < len(prompt)
+        if longest or not call.discarded
+    ]
+    if edited:
+        source = max(reversed(edited), key=lambda match: (match.start, not match.call.discarded))
+        return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=Quote(source.call.id))
     if not longest:
         again = any(c.root and start == len(prompt) for c, (start, _) in zip(known.calls, found, strict=True))
-        is_root = again or all(call.discarded for call in known.calls)
-        return Fingerprint(
-            request, None, unresolved=None if is_root else Link("unresolved", reason="no_match")
-        )
+        if again or all(call.discarded for call in known.calls):
+            return Fingerprint(request, None)
+        first = Quote() if _too_short_to_quote(prompt, known.calls) else None
+        return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=first)
     # One that ends inside the longest one's prompt is its history. Any later one may be what the client had.
     rivals = [match.call for match in matches if match.end > longest.start and not match.call.discarded]
     if any(rival is not longest.call for rival in rivals):
         ids = tuple(rival.id for rival in rivals[-limits.CANDIDATES_SHOWN :])
         return Fingerprint(request, None, unresolved=Link("unresolved", reason="ambiguous", candidates=ids))
-    return Fingerprint(request, longest.call.mark, follows=longest.call.id)
+    discarded = [match.call.id for match in matches if match.end > longest.start and match.call.discarded]
+    return Fingerprint(request, longest.call.mark, follows=longest.call.id, discarded=tuple(discarded))
+
+
+def _too_short_to_quote(prompt: bytes, calls: list[SentReply]) -> bool:
+    length, counts = (
+        prompt.count(b","),
+        (rows.token_counts(call.basis) for call in calls if not call.discarded),
+    )
+    return all(length < min(whole, asked + _LEAST_TURN_TOKENS) for asked, whole in counts)
 
 
 def _buried(prompt: bytes, echoes: bytes, beyond: int) -> Mark | None:

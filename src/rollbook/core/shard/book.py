@@ -392,11 +392,11 @@ class Book(Lookup):
                     call.left_behind = epochs.switched(call.left_behind, fact.epoch, on=True)
             case facts.Used():
                 used = branch.calls.get(fact.call)
+                if used and fact.replayed:
+                    used.replayed_in = used.replayed_in or fact.epoch
                 while used and used.inherited:
-                    used.inherited, used.left_behind = (
-                        False,
-                        epochs.switched(used.left_behind, fact.epoch, on=False),
-                    )
+                    used.inherited = fact.replayed and used.id == fact.call
+                    used.left_behind = epochs.switched(used.left_behind, fact.epoch, on=False)
                     used = branch.calls.get(used.parent.id or "")
             case facts.Counted():
                 call = branch.calls[fact.call]
@@ -416,6 +416,7 @@ class Book(Lookup):
             claim=Claim(fact.call, fact.holder, retry=fact.retry),
             steps=fact.steps,
             arrived_in=fact.epoch,
+            quote=fact.quote,
         )
         if branch.index:
             branch.index.arrived(branch.calls[fact.call])

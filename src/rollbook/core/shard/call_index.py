@@ -18,6 +18,7 @@ class CallIndex:
         self.step_bytes = 0
         self._by_request: defaultdict[bytes, list[Call]] = defaultdict(list)
         self._by_chain: defaultdict[bytes, list[Call]] = defaultdict(list)
+        self._by_reply: defaultdict[bytes, list[Call]] = defaultdict(list)
         self._by_key: dict[tuple[bytes, bytes], Call] = {}
         self._claimed: dict[str, Call] = {}
         self.inherited: dict[str | bytes | None, list[Call]] = {}
@@ -36,6 +37,8 @@ class CallIndex:
     def recorded(self, call: Call) -> None:
         for chain in call.mark.chains if call.mark else ():
             self._by_chain[chain].append(call)
+        for reply in call.mark.replies if call.mark else ():
+            self._by_reply[reply].append(call)
 
     def claimed(self, call: Call) -> None:
         if call.claim:
@@ -59,3 +62,6 @@ class CallIndex:
 
     def ending_in(self, chain: bytes) -> list[Call]:
         return self._by_chain.get(chain, [])
+
+    def replying(self, reply: bytes) -> list[Call]:
+        return self._by_reply.get(reply, [])[-limits.EQUAL_CALLS :]

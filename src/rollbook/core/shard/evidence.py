@@ -18,6 +18,7 @@ from typing import NamedTuple
 from rollbook.core import facts
 from rollbook.core.call import CUT, DELIVERED, NO_ROOM, TAKEN, UNKNOWN, Call, Event, Proof
 from rollbook.core.epochs import count_in, is_set
+from rollbook.core.lineage import answers_same_turns, ends_in_assistant_turn, last_assistant_step
 from rollbook.core.shard.entry import Entry
 from rollbook.core.shard.rollout import Branch
 
@@ -30,7 +31,7 @@ def note_outcome(entry: Entry, call: Call, event: Event, cause: str) -> None:
     if event is TAKEN or may_have_arrived:
         note_try(entry, call)
     if event is TAKEN:
-        note_use(entry, call, send.epoch)
+        note_use(entry, call, send.epoch, replayed=True)
     elif may_have_arrived and call.state is not DELIVERED:
         # A send at a reopening came after that checkpoint's snapshots, so only later ones can have it.
         note_unconfirmed(entry, call, send.epoch + send.held)
@@ -57,22 +58,40 @@ def note_known(entry: Entry, call: Call, epoch: int) -> None:
         entry.add(facts.Unconfirmed(call.rollout, call.id, epoch, on=False))
 
 
-def note_use(entry: Entry, call: Call, epoch: int) -> None:
+def note_use(entry: Entry, call: Call, epoch: int, *, replayed: bool = False) -> None:
     """The agent quoted this reply or took a replay of it, so it has not left it or its ancestors behind."""
     if call.inherited:
-        entry.add(facts.Used(call.rollout, call.id, _unsealed(entry, epoch)))
+        entry.add(facts.Used(call.rollout, call.id, _unsealed(entry, epoch), replayed))
 
 
-def note_new_call(entry: Entry, branch: Branch, new: Call, equal: Sequence[Call]) -> None:
+def note_new_call(entry: Entry, branch: Branch, new: Call, steps: bytes, equal: Sequence[Call]) -> None:
     """A restored agent that asks again where the checkpoint has an answer has gone another way.
 
-    `equal` are the earlier calls with the same request.
+    `steps` are all of its request's, and `equal` are the earlier calls with the same request.
     """
     if entry.book.present.base:
         # A request from before its worker's gate closed can arrive later, and must find them too.
         last = new.arrived_in <= entry.book.summary.open_epoch
-        siblings = [call for call in branch.inherited_siblings(new, forget=last) if not _ever_proven(call)]
-        _leave_behind(entry, branch, [*equal, *siblings], new.arrived_in)
+        # Of replies that were replayed, one that is unproven is ranked against its equals like any other.
+        repeated = [call for call in equal if not call.replayed_in or _ever_proven(call)]
+        _leave_behind(
+            entry, branch, [*repeated, *_passed_over(branch, new, steps, last=last)], new.arrived_in
+        )
+
+
+def _passed_over(branch: Branch, new: Call, steps: bytes, *, last: bool) -> list[Call]:
+    """The checkpoint's calls that quote the same reply as `new`, and that nothing shows the agent to have."""
+    histories = [new.quoted_history]
+    if new.quote:
+        histories.append(last_assistant_step(steps))  # That is how the calls of earlier releases are known.
+    prefilled = ends_in_assistant_turn(steps)  # Its prefill may then be one of their replies, with an edit.
+    return [
+        call
+        for history in filter(None, histories)
+        for call in branch.inherited_after(history, forget=last)
+        if not (_ever_proven(call) or call.echoed or call.replayed_in)
+        and not (prefilled and answers_same_turns(call.steps, steps))
+    ]
 
 
 def note_replay(entry: Entry, branch: Branch, replayed: Call, equal: Sequence[Call], epoch: int) -> None:

@@ -6,9 +6,9 @@ the call that the history before it quotes.
 """
 
 from rollbook.core import limits
-from rollbook.core.call import Call
+from rollbook.core.call import RESTORED, Call
 from rollbook.core.commands import DISCARDED_HISTORY, Refused
-from rollbook.core.lineage import STEP_BYTES, Fingerprint, Link, best_matches
+from rollbook.core.lineage import STEP_BYTES, Fingerprint, Gist, Link, Quote, answers_same_turns, best_matches
 from rollbook.core.shard import queries
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.divergence import explain
@@ -21,7 +21,36 @@ def find(book: Book, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
         return link
     before, branch = _quoted(book, rollout, fingerprint.without_prefill()), book.branch(rollout)
     found = branch.calls[before.id] if isinstance(before, Link) and before.id else None
-    return link if found and _may_be_a_reply(fingerprint, found, branch) else before
+    return link if found and _may_be_a_reply(book, fingerprint, found) else before
+
+
+def quote_of(branch: Branch, fingerprint: Fingerprint) -> Quote | None:
+    """What a request with an unresolved link goes on from, if anything shows that."""
+    if fingerprint.follows:
+        return Quote(fingerprint.follows)
+    last = Quote(gist=fingerprint.quote.gist) if fingerprint.quote and fingerprint.quote.gist else None
+    if last and (found := _source(branch, fingerprint, last)):
+        return found
+    if (before := fingerprint.goes_on_from) and before.call:
+        return before if before.call in branch.calls else None
+    return (_source(branch, fingerprint, before) or before) if before else last
+
+
+def _source(branch: Branch, fingerprint: Fingerprint, quote: Quote) -> Quote | None:
+    """With the call that gave the reply, unless several did so after the very same replies."""
+    likeness = {
+        call.id: tuple(call.mark.gist[part] == quote.gist[part] for part in (Gist.IDS, Gist.EARLIER))
+        for call in branch.replying(quote.gist[Gist.REPLY])
+        if call.mark
+        and call.maybe_received
+        and not call.added_nothing
+        and call.request != fingerprint.request
+    }
+    if not likeness:
+        return None
+    best = max(likeness.values())
+    *others, latest = (id for id, each in likeness.items() if each == best)
+    return quote if others and best[1] else Quote(latest, quote.gist)
 
 
 def _quoted(book: Book, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
@@ -46,7 +75,24 @@ def _quoted(book: Book, rollout: str, fingerprint: Fingerprint) -> Link | Refuse
     present = [call.id for call in matches if calls.get(call.id) is call]
     if len(present) > 1:
         return Link("unresolved", reason="ambiguous", candidates=tuple(present[-limits.CANDIDATES_SHOWN :]))
-    return Link("verified", present[0]) if present else DISCARDED_HISTORY
+    if not present:
+        return DISCARDED_HISTORY
+    discarded = [*fingerprint.discarded, *(call.id for call in matches if call.id != present[0])]
+    if discarded and _had_a_twin(book, calls[present[0]], discarded):
+        return Link("unresolved", reason="ambiguous", candidates=(present[0],))
+    return Link("verified", present[0])
+
+
+def _had_a_twin(book: Book, call: Call, discarded: list[str]) -> bool:
+    """Whether the quote was ambiguous until a restore discarded the others. It still is.
+
+    A reply that this timeline has sent is another matter: the restored agent has that one.
+    """
+    known = book.find(call.rollout)
+    if not known or call.cause != RESTORED or call.sending or call.replayed_in:
+        return False
+    branches = (branch for branch in known.branches.values() if call.id in branch.calls)
+    return any(twin in branch.calls for branch in branches for twin in discarded)
 
 
 def _is_asked_again(fingerprint: Fingerprint, call: Call) -> bool:
@@ -56,17 +102,20 @@ def _is_asked_again(fingerprint: Fingerprint, call: Call) -> bool:
     )
 
 
-def _may_be_a_reply(fingerprint: Fingerprint, parent: Call, branch: Branch) -> bool:
+def _may_be_a_reply(book: Book, fingerprint: Fingerprint, parent: Call) -> bool:
     """Whether the client has had another kind of answer to these very turns, which it may have edited.
 
     Then the true parent may be that call, and not the `parent` that the history before the prefill quotes.
     """
+    # After a restore, `has_child` leaves out the children that are unconfirmed or were discarded.
+    restored = (base := book.present.base) and parent.arrived_in < base.first_epoch
+    if not (parent.has_child or restored):
+        return False
     own = fingerprint.steps_after(parent.mark)
-    return parent.has_child and any(
+    return any(
         call.parent.id == parent.id
         and call.maybe_received
         and call.request != fingerprint.request
-        and call.steps != own
-        and (not call.steps or own[:-STEP_BYTES] in (call.steps, call.steps[:-STEP_BYTES]))
-        for call in branch.calls.values()
+        and (not call.steps or answers_same_turns(call.steps, own))
+        for call in (*book.branch(parent.rollout).calls.values(), *book.discarded(parent.rollout))
     )

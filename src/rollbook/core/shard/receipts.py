@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable
 from rollbook.core import facts
 from rollbook.core.call import Call
 from rollbook.core.request import Receipt
+from rollbook.core.shard import evidence
 from rollbook.core.shard.entry import Entry
 
 
@@ -35,3 +36,4 @@ def note(
             prove(call, "read")
             since = max(epoch, call.stamp.epoch + call.stamp.held)
             entry.add(facts.Acked(rollout, call.id, since, by_agent=True))
+            evidence.note_use(entry, call, since)

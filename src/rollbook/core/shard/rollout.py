@@ -27,6 +27,7 @@ from rollbook.core.call import (
     Stored,
 )
 from rollbook.core.epochs import counts_as_of, flag_as_of
+from rollbook.core.lineage import Gist
 from rollbook.core.request import CallRequest
 from rollbook.core.shard.call_index import SCANNED_CALLS, CallIndex
 
@@ -67,10 +68,14 @@ class Branch:
             return index.repeated_by(request)
         return [call for call in self.calls.values() if call.request == request.fingerprint.request]
 
-    def inherited_siblings(self, new: Call, *, forget: bool) -> list[Call]:
-        """The calls from a checkpoint that have the same parent. With `forget`, perhaps for the last time."""
-        if (history := new.quoted_history) is None:
-            return []
+    def replying(self, reply: bytes) -> list[Call]:
+        """The latest calls that have this `Gist.REPLY`, whatever they were asked."""
+        if index := self.indexed():
+            return index.replying(reply)
+        return [call for call in self.calls.values() if call.mark and reply in call.mark.replies]
+
+    def inherited_after(self, history: str | bytes, *, forget: bool) -> list[Call]:
+        """A checkpoint's calls with this `quoted_history`. With `forget`, perhaps for the last time."""
         if index := self.indexed():
             return index.inherited.pop(history, []) if forget else index.inherited.get(history, [])
         return [call for call in self.calls.values() if call.inherited and call.quoted_history == history]
@@ -144,7 +149,11 @@ class Branch:
             return self.tombstone()
         ended, place = (own, self.place) if (own := self.ended_by(epoch)) else cancel or (None, 0)
         kept = [call for call in self.kept_in(epoch) if not (ended and call.unconfirmed_in(epoch))]
-        parents = {call.parent.id for call in kept if call.in_checkpoint(epoch)}
+        rows = [call for call in kept if call.in_checkpoint(epoch)]
+        named = {call.quote.call for call in rows if call.quote}
+        parents = {call.parent.id for call in rows}
+        parents |= {call.id for call in rows if call.id in named and 0 < call.quoted_in <= epoch}
+        echoed = _echoed(kept)
 
         def state(call: Call) -> State:
             if call.unconfirmed_in(epoch):
@@ -173,11 +182,25 @@ class Branch:
                 left_behind=call.left_behind and flag_as_of(call.left_behind, epoch),
                 tries=call.tries and counts_as_of(call.tries, epoch),
                 inherited=True,
+                replayed_in=0,
+                echoed=call.id in echoed,
             )
             for call in kept
         }
         begun_in = self.begun_by(epoch) or (epoch if kept else 0)
         return Branch(copies, ended=ended, place=place, begun_in=begun_in)
+
+
+def _echoed(calls: list[Call]) -> set[str | None]:
+    """A reply may recur, and a quote of it then speaks for every earlier call that gave it."""
+    echoed, replies = set[str | None](), set[bytes]()
+    for call in reversed(calls):
+        if replies and call.mark and not replies.isdisjoint(call.mark.replies):
+            echoed.add(call.id)
+        if call.quote:
+            echoed.add(call.quote.call)
+            replies.add(call.quote.gist[Gist.REPLY])
+    return echoed
 
 
 @dataclass(slots=True)

@@ -26,6 +26,7 @@ from rollbook.core.call import (
 )
 from rollbook.core.cluster.run import Run
 from rollbook.core.commands import ABANDONED, Answer, Done, Refused
+from rollbook.core.lineage import ENDING_BYTES
 from rollbook.core.shard import (
     adoption,
     evidence,
@@ -156,15 +157,17 @@ class Decision(Entry):
         for call in equal:
             if call.state is UNCONFIRMED:
                 self._give_up(call, "asked_again", epoch)
-        if quoted := parent.id or fingerprint.follows:
-            evidence.note_use(self, branch.calls[quoted], epoch)
+        quote = parents.quote_of(branch, fingerprint) if parent.link == "unresolved" else None
+        if used := quote.call if quote else parent.id:
+            evidence.note_use(self, branch.calls[used], epoch)
         if repeat and repeat.action is Action.REPLAY:
             evidence.note_replay(self, branch, repeat.earlier, equal, epoch)
             key = request.key or b""  # Or else the client with the old key could end this request.
             self.add(facts.Claimed(request.rollout, repeat.earlier.id, attempt, sender, key, retry))
             return self._next_step(request.rollout, attempt)
 
-        if quoted:
+        named = fingerprint.follows if parent.reason == "no_match" else None
+        if quoted := parent.id or named:
             self._prove(branch.calls[quoted], "quoted")
         if not 0 < branch.begun_in <= epoch:
             self.add(facts.Began(request.rollout, epoch))
@@ -179,13 +182,14 @@ class Decision(Entry):
                 request.key,
                 parent,
                 replaces,
-                steps=steps if not index or explainable(branch) else b"",
-                quotes=None if parent.id else fingerprint.follows,
+                steps=steps if not index or explainable(branch) else steps[-ENDING_BYTES:],
+                quotes=named,
                 retry=retry,
+                quote=quote,
             )
         )
         branch = self.book.branch(request.rollout)  # A new rollout has only now got one.
-        evidence.note_new_call(self, branch, branch.calls[attempt], equal)
+        evidence.note_new_call(self, branch, branch.calls[attempt], fingerprint.steps, equal)
         if command.in_pause:
             self.add(facts.Interrupted(request.rollout, attempt))
         if equal and (orphan := adoption.choose(equal, parent, replaces, evicted=evicted)):

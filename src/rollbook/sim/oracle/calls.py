@@ -35,11 +35,31 @@ def _check_parent(evidence: Evidence, row: Row, exchange: Exchange, has_equals: 
     elif link.link == "unresolved":
         right = has_equals or not prompt.parent or evidence.may_be_forgotten(prompt.parent, exchange.timeline)
     else:
-        # If a restore took the true parent, a call with the same request and reply is the one candidate.
         right = bool(link.id and evidence.belongs(link.id, exchange.timeline))
-        right &= link.id == prompt.parent or (has_equals and not present)
+        right &= link.id == prompt.parent or bool(
+            link.id
+            and prompt.parent
+            and not present
+            and _stands_in(evidence, link.id, prompt.parent, exchange)
+        )
     if not right:
         raise Violation("parent", f"{exchange} continues {prompt.parent}, but its link is {link}.")
+
+
+def _stands_in(evidence: Evidence, linked: str, parent: str, quote: Exchange) -> bool:
+    """An equal reply went to an agent of a timeline that lacks `parent`, whose quote is the same bytes."""
+    calls = evidence.history.calls
+    made = calls[parent].exchange
+    return calls[linked].mark.chain == calls[parent].mark.chain and (
+        evidence.may_be_forgotten(parent, quote.timeline)
+        or not evidence.belongs(linked, made.timeline)
+        or any(
+            send.ready_at < NEVER
+            and send.timeline > made.timeline
+            and not evidence.surely_has(parent, send.timeline, NEVER)
+            for send in evidence.sends[linked]
+        )
+    )
 
 
 def check_final(evidence: Evidence) -> None:

@@ -175,6 +175,10 @@ class Testimony:
             for each in self._sure
             if each.replay and self._delivered_by(each) < began_at and (not live or each.taken_at < began_at)
         }
+        # A proven reply that only a socket took again is left behind by yet another repeat of its request.
+        again = {each.prompt.digest for each in self.exchanges if not each.replay}
+        doubted = {call for call in taken if self.request(call) in again and self.proven(call).may}
+        taken = (taken - doubted) | {self._parents.get(call) or "" for call in doubted}
         quoted = {self._parents[call] for call in self._parents if call not in self._restored}
         return self._with_lost_ancestors(may), self.with_ancestors(self._must_quote | taken | quoted)
 
