@@ -57,7 +57,7 @@ class Worker:
 
     def __init__(self, answers, probes_first):
         self.requests = []
-        self.timeline, self.homes, self.glances = 3, [], 0
+        self.timeline, self.homes, self.more, self.glances = 3, [], {}, 0
         self._answers = list(answers)
         self._probes_left = probes_first
 
@@ -68,7 +68,7 @@ class Worker:
         assert request.headers["Authorization"] == f"Bearer {TOKEN}"
         if request.path == "/v1/timeline":
             self.glances += 1
-            return web.json_response({"timeline": self.timeline, "homes": self.homes})
+            return web.json_response({"timeline": self.timeline, "homes": self.homes} | self.more)
         self.requests.append((request.raw_path, await request.json() if request.can_read_body else None))
         while self._probes_left > 0:
             await asyncio.sleep(0.01)
@@ -152,8 +152,14 @@ def test_a_block_commits_its_own_attempt_with_its_final_metadata(worker):
     assert attempt.committed.state == "committed"
     assert only.requests[0][1].pop("request_id")
     assert only.requests == [
-        ("/v1/checkpoints/step/prepare", {"drain_s": 2, "pause_limit_s": 28, "on_doubt": "refuse"}),
-        ("/v1/checkpoints/step/commit", {"epoch": 7, "metadata": {"step": 1, "snapshot": "s"}}),
+        (
+            "/v1/checkpoints/step/prepare",
+            {"drain_s": 2, "pause_limit_s": 28, "on_doubt": "refuse", "timeline": 3},
+        ),
+        (
+            "/v1/checkpoints/step/commit",
+            {"epoch": 7, "timeline": 3, "metadata": {"step": 1, "snapshot": "s"}},
+        ),
     ]
 
 
@@ -176,7 +182,7 @@ def test_a_block_whose_commit_is_malformed_ends_its_pause(worker, without, answe
     only = worker(checkpoint("prepared"), *answers, checkpoint("aborted"))
     with pytest.raises(error), Rollbook(only.url, TOKEN).checkpoint("step") as attempt:
         attempt.without = without
-    assert only.requests[-1] == ("/v1/checkpoints/step/abort", {"epoch": 7})
+    assert only.requests[-1] == ("/v1/checkpoints/step/abort", {"epoch": 7, "timeline": 3})
 
 
 @pytest.mark.parametrize("abort", [checkpoint("aborted"), (409, checkpoint("refused"))])
@@ -186,7 +192,7 @@ def test_a_block_that_raises_aborts_and_keeps_its_own_error(worker, abort, error
     with pytest.raises(type(error)) as caught, Rollbook(only.url, TOKEN).checkpoint("step"):
         raise error
     assert caught.value is error
-    assert only.requests[1:] == [("/v1/checkpoints/step/abort", {"epoch": 7})]
+    assert only.requests[1:] == [("/v1/checkpoints/step/abort", {"epoch": 7, "timeline": 3})]
 
 
 def test_metadata_that_is_not_json_aborts(worker):
@@ -220,18 +226,13 @@ def test_the_commit_of_another_attempt_is_not_taken_for_ours(worker):
 
 
 def test_an_epoch_or_timeline_that_is_not_given_is_looked_up_once(worker):
-    only = worker(
-        checkpoint("committed"),
-        STATUS,
-        NOT_NOW,
-        {"timeline": 4},
-        checkpoint("prepared"),
-        checkpoint("committed"),
-    )
+    only = worker(NOT_NOW, {"timeline": 4}, checkpoint("prepared"), checkpoint("committed"))
     book = Rollbook(only.url, TOKEN)
     assert book.restore("step") == 4
     book.commit("step")
-    assert [body for _, body in only.requests if body] == [{"from_timeline": 3}] * 2 + [{"epoch": 7}]
+    restore = {"timeline": 3, "request_id": only.requests[0][1]["request_id"]}
+    assert [body for _, body in only.requests if body] == [restore, restore, {"epoch": 7, "timeline": 4}]
+    assert only.glances == 1
 
 
 def timelines_named(worker):
@@ -553,3 +554,23 @@ def test_commands_exit_with_what_happened(worker, arguments, answer, code, said)
     )
     assert result.exit_code == code
     assert said in result.output
+
+
+@pytest.mark.parametrize(("age_s", "sent"), [(0, 2), (3600, 3), (None, 3)])
+def test_a_client_that_missed_its_timeline_learns_whether_a_restore_came_since(worker, age_s, sent):
+    only = worker({"rollout": "r", "state": "finished"} | STATUS)
+    book, only.timeline = Rollbook(only.url, TOKEN), "no number"
+    book.base_url("r")
+    only.timeline, only.more = 3, {"age_s": age_s}
+    book.status()
+    book.finish("r")
+    assert only.requests[-1][1]["timeline"] == sent
+
+
+def test_a_client_that_missed_the_clusters_name_asks_again(worker):
+    only = worker(STATUS)
+    book, only.timeline = Rollbook(only.url, TOKEN), "no number"
+    book.status()
+    assert book.base_url("r") == f"{only.url}/r/r/v1"
+    only.timeline, only.more = 3, {"named": ["http://policy.test:7000"]}
+    until(lambda: book.base_url("r") == "http://policy.test:7000/r/r/v1", "the name")

@@ -39,7 +39,9 @@ class Loader:
         self._worker = worker
         self._view = worker.process.view
 
-    async def load(self, name: str, location: str, whole: bool | None = None) -> Checkpoint:
+    async def load(
+        self, name: str, location: str, whole: bool | None = None, timeline: int | None = None
+    ) -> Checkpoint:
         archive = Archive(location)
         manifest = await archive.manifest(name)
         loaded = replace(manifest.checkpoint, loaded_from=manifest.identity[0])
@@ -49,10 +51,10 @@ class Loader:
         def begin(run: Run, stored: Checkpoint | None) -> Change | None:
             return None if _present(manifest, run, stored) else retention.begin_load(run, loaded)
 
-        reading = await self._view.read(name)
+        reading = await self._view.read(name, timeline=timeline)
         if not _present(manifest, reading.run, reading.stored):
             await archive.require_files(manifest)
-            reading = await self._view.update(begin, name)
+            reading = await self._view.update(begin, name, timeline=timeline)
         if found := _present(manifest, reading.run, reading.stored):
             return await self._load_rest(found) if whole else found
         begun = retention.load_under_way(reading.run, loaded)

@@ -79,6 +79,7 @@ class _Operator:
                 typer.echo(f"{time.monotonic() - began:5.1f} s  {plain(waiting)}", err=True)
             said = waiting
             time.sleep(POLL_S)
+        self.book.enter_timeline(self.book.status().timeline)  # A trainer may have restored meanwhile.
 
 
 def _until_stopped(hosts: "Hosts", name: str) -> str | None:

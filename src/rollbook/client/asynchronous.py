@@ -4,8 +4,8 @@ import asyncio
 import itertools
 import os
 import uuid
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping
-from contextlib import aclosing, asynccontextmanager
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Iterator, Mapping
+from contextlib import aclosing, asynccontextmanager, contextmanager
 from copy import copy
 from functools import cached_property
 from typing import Any, Literal
@@ -37,7 +37,8 @@ from rollbook.client.records import (
 )
 from rollbook.client.rolling import ROLL_LIMIT_S, Roll
 from rollbook.client.samples import Ending, Sample
-from rollbook.client.transport import Listing, Rows, Transport, parse
+from rollbook.client.timeline import Timeline
+from rollbook.client.transport import ANSWER_LIMIT_S, Listing, Rows, Transport, parse
 from rollbook.client.verification import Verification
 from rollbook.config import archive_location
 
@@ -151,14 +152,19 @@ class AsyncRollbook(ClientBase):
         return [hold for answer in answers for hold in answer]
 
     async def _begin(self, name: str, action: str, body: dict[str, Any]) -> Checkpoint:
-        request_id = self._unanswered.pop(name, None) or uuid.uuid4().hex
+        body = await self._own(body)
+        with self._request_id(name) as request_id:
+            return await self._step(name, action, body | {"request_id": request_id})
+
+    @contextmanager
+    def _request_id(self, key: str) -> Iterator[str]:
+        """It is used again after an unknown outcome, or the next try would find this one in its way."""
+        request_id = self._unanswered.pop(key, None) or uuid.uuid4().hex
         try:
-            prepared = await self._step(name, action, body | {"request_id": request_id})
-        except Unavailable:
-            self._unanswered[name] = request_id  # Or the next try would find its own pause in the way.
+            yield request_id
+        except (Unavailable, asyncio.CancelledError):
+            self._unanswered[key] = request_id
             raise
-        self._timeline.first_seen(prepared.timeline)
-        return prepared
 
     async def commit(
         self,
@@ -192,14 +198,16 @@ class AsyncRollbook(ClientBase):
         return await self._step(name, "abort", await self._attempt(name, epoch))
 
     async def restore(self, name: str, *, from_timeline: int | None = None) -> int:
-        """Start a new timeline from a committed checkpoint, and return its number. Stop the agents first."""
-        if from_timeline is None:
-            # A status is only what that worker last heard, and a stale timeline would make this look like
-            # the repeat of an earlier restore. Looking up a checkpoint makes it read the control store.
-            await self.get_checkpoint(name)
-            from_timeline = (await self.status()).timeline
+        """Start a new timeline from a committed checkpoint, and return its number. Stop the agents first.
+
+        It leaves `from_timeline`, or else the client's own.
+        """
         path = f"{_checkpoint(name)}/restore"
-        _, answer = await self._transport.request("POST", path, {"from_timeline": from_timeline})
+        if from_timeline is None:
+            with self._request_id(path) as request_id:
+                answer = await self._take_up(self._transport, path, {"request_id": request_id})
+        else:
+            _, answer = await self._transport.request("POST", path, {"from_timeline": from_timeline})
         timeline = parse(Restored, answer).timeline
         self.enter_timeline(timeline)
         return timeline
@@ -236,7 +244,23 @@ class AsyncRollbook(ClientBase):
         await Transport(self._cluster, min(self._timeout_s, timeout_s)).request("GET", "/v1/weights")
         transport = Transport(self._cluster, timeout_s)
         path = f"{_checkpoint(name)}/{action}"
-        return (await transport.request("POST", path, _given(**body), answer_limit_s=timeout_s))[1]
+        if action == "load":
+            return await self._take_up(transport, path, _given(**body), timeout_s)
+        return (
+            await transport.request("POST", path, await self._own(_given(**body)), answer_limit_s=timeout_s)
+        )[1]
+
+    async def _take_up(
+        self, transport: Transport, path: str, body: dict[str, Any], limit_s: float = ANSWER_LIMIT_S
+    ) -> Any:
+        """A load or a restore. A cluster that replaces a lost one has not reached this client's timeline."""
+        try:
+            return (await transport.request("POST", path, await self._own(body), answer_limit_s=limit_s))[1]
+        except RequestRejected as error:
+            if error.code != "unknown_timeline":
+                raise
+        body = body | {"timeline": await Timeline().resolve(self._transport)}
+        return (await transport.request("POST", path, body, answer_limit_s=limit_s))[1]
 
     async def get_checkpoint(self, name: str) -> Checkpoint:
         _, answer = await self._transport.request("GET", _checkpoint(name))
@@ -322,7 +346,7 @@ class AsyncRollbook(ClientBase):
     async def set_weights(self, version: str | int, *, request_id: str | None = None) -> str | None:
         """Label the calls admitted from now on, unless their engine names a version. Returns the run's."""
         body = {"version": version, "request_id": request_id or uuid.uuid4().hex}
-        _, answer = await self._transport.request("POST", "/v1/weights", body)
+        _, answer = await self._transport.request("POST", "/v1/weights", await self._own(body))
         return parse(WeightVersion, answer).version
 
     async def engines(self) -> Engines:
@@ -334,7 +358,7 @@ class AsyncRollbook(ClientBase):
         """Send new calls to exactly these model servers. Generations under way on the others finish."""
         urls = [upstreams] if isinstance(upstreams, str) else list(upstreams)
         body = {"upstreams": urls, "request_id": request_id or uuid.uuid4().hex}
-        _, answer = await self._transport.request("PUT", "/v1/engines", body)
+        _, answer = await self._transport.request("PUT", "/v1/engines", await self._own(body))
         return parse(Engines, answer)
 
     async def abandon(
@@ -387,7 +411,8 @@ class AsyncRollbook(ClientBase):
             if error.code != "unknown_checkpoint":
                 raise
             attempt = {}  # It may be a load that was cut short.
-        await self._transport.request("DELETE", _checkpoint(name) + query(**attempt, force=force or None))
+        options = await self._own(attempt | {"force": force or None})
+        await self._transport.request("DELETE", _checkpoint(name) + query(**options))
 
     async def delete_checkpoints(
         self, names: Iterable[str], *, force: bool = False, dry_run: bool = False
@@ -395,7 +420,7 @@ class AsyncRollbook(ClientBase):
         """Any that is being prepared, or that the cluster's `archive` has not got yet, is `kept`."""
         batches = _batches(_distinct(names), DELETIONS_AT_ONCE)
         epochs = {each.name: each.epoch async for each in self.checkpoints(metadata=False)}
-        options = {"force": force, "dry_run": dry_run}
+        options = await self._own({"force": force, "dry_run": dry_run})
         bodies = [
             options | {"names": batch, "epochs": {name: epochs[name] for name in batch if name in epochs}}
             for batch in batches
@@ -407,7 +432,7 @@ class AsyncRollbook(ClientBase):
     ) -> list[Deletion]:
         """Delete, once, the checkpoints before the last `count` that committed, of those with `prefix`."""
         body = {"keep_last": count, "prefix": prefix, "force": force, "dry_run": dry_run}
-        return await self._delete("checkpoints", [body])
+        return await self._delete("checkpoints", [await self._own(body)])
 
     async def _delete(self, kind: str, bodies: Iterable[dict[str, Any]]) -> list[Deletion]:
         answers = [await self._transport.request("POST", f"/v1/{kind}/delete", body) for body in bodies]
@@ -440,7 +465,8 @@ class AsyncRollbook(ClientBase):
     ) -> Verification:
         """Check every copy and checkpoint, and repair from peers. `progress` gets the report so far."""
         findings: list[Any] = []
-        async with aclosing(self._transport.stream("/v1/verify", _given(mib_s=mib_s))) as batches:
+        body = await self._own(_given(mib_s=mib_s))
+        async with aclosing(self._transport.stream("/v1/verify", body)) as batches:
             async for batch in batches:
                 for step in batch:
                     findings = findings + step["findings"]
@@ -467,13 +493,18 @@ class AsyncRollbook(ClientBase):
 
     async def _change_host(self, name: str, verb: str, body: dict[str, Any]) -> Hosts:
         _, answer = await self._transport.request(
-            "POST", f"/v1/hosts/{_segment(name, 'host name')}/{verb}", body
+            "POST", f"/v1/hosts/{_segment(name, 'host name')}/{verb}", await self._own(body)
         )
         return parse(Hosts, answer)
 
     async def _attempt(self, name: str, epoch: int | None) -> dict[str, Any]:
         """Name one attempt, so that a delayed copy of the request cannot act on a later one."""
-        return {"epoch": (await self.get_checkpoint(name)).epoch if epoch is None else epoch}
+        attempt = {"epoch": (await self.get_checkpoint(name)).epoch if epoch is None else epoch}
+        return await self._own(attempt) if self._timeline.used else attempt
+
+    async def _own(self, body: dict[str, Any]) -> dict[str, Any]:
+        """With the client's timeline, so that it changes nothing once another has restored the run."""
+        return body | {"timeline": await self.timeline()}
 
     async def _step(self, name: str, action: str, body: dict[str, Any]) -> Checkpoint:
         status, answer = await self._transport.request("POST", f"{_checkpoint(name)}/{action}", body)

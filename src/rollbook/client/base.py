@@ -29,7 +29,7 @@ class ClientBase:
         self._cluster = Cluster.at(urls, token, ca)
         self._timeout_s = timeout_s
         self._unanswered: dict[str, str] = {}
-        """The request id of each checkpoint whose last `prepare` has an unknown outcome."""
+        """The request id of each `prepare`, `open` or `restore` whose last try has an unknown outcome."""
         self._timeline = Timeline()
         self._health = Health()
 

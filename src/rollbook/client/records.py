@@ -195,6 +195,8 @@ class Restored(Record):
 
 class Present(Record):
     timeline: int
+    age_s: float | None = None
+    """The time since the restore that began it."""
     homes: list[list[str]] = []
     """For each shard, the workers of the host that leads it whenever it can."""
     named: list[str] = []

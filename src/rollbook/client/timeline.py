@@ -1,12 +1,12 @@
-"""Which timeline a client works in, and so names in each request about a rollout.
+"""Which timeline a client works in, and so names in each request that changes anything or reads a rollout.
 
 A restore brings rollouts back under their old ids. What a program knew of them before it, such as a reward,
 is then untrue. So a client stays in the timeline of its first use until its own program moves it, and a
 program that has not heard of a restore gets 410.
 """
 
+import time
 from collections.abc import Sequence
-from contextlib import suppress
 
 from rollbook.client.cluster import Cluster, Homes
 from rollbook.client.errors import RollbookError
@@ -16,22 +16,33 @@ from rollbook.client.transport import SILENT_AFTER_S, Transport, parse
 
 GLANCE_S = SILENT_AFTER_S + 1
 """Long enough to pass over one silent worker."""
+GLANCE_AGAIN_S = 1.0
+"""While the cluster is down, a batch of URLs waits for one glance, and not for one each."""
 
 
 class Timeline:
     def __init__(self) -> None:
         self.number: int | None = None
         self._glanced = False
+        self._missed_at = 0.0
+        """When a glance last failed. The times here are of the wall clock, since a client can be pickled."""
+        self._blind_since: float | None = None
+        """When it first gave out a URL or a key, if it did not know the timeline then."""
         self._told: Homes | None = None
         self.homes: Homes = ()
         """They come with the timeline. The first `glance` fixes them, so that a rollout keeps its worker."""
         self.named_urls: Sequence[str] = ()
 
-    def first_seen(self, present: int) -> int:
+    @property
+    def used(self) -> bool:
+        """The client is in a timeline, though it may have yet to learn which."""
+        return self.number is not None or self._blind_since is not None
+
+    def first_seen(self, present: int) -> None:
         """The run is in `present`. That is news only to a client that is in no timeline yet."""
-        if self.number is None:
+        self._missed_at = 0.0
+        if not self.used:
             self.number = present
-        return self.number
 
     def named(self, timeline: int | None) -> None:
         """A program that names a later timeline has heard of the restore."""
@@ -40,6 +51,7 @@ class Timeline:
 
     async def resolve(self, transport: Transport, given: int | None = None) -> int:
         """The timeline for one request and all of its retries."""
+        self._missed_at = 0.0
         if given is not None:
             return given
         if self.number is not None:
@@ -50,17 +62,23 @@ class Timeline:
         _, answer = await transport.request("GET", "/v1/timeline")
         present = parse(Present, answer)
         self._told, self.named_urls = present.homes, present.named
-        return self.first_seen(present.timeline)
+        if self.number is None:
+            since, age_s = self._blind_since, present.age_s
+            restored = since is not None and age_s is not None and age_s < time.time() - since
+            self.number = present.timeline - restored
+        return self.number
 
     def glance(self, cluster: Cluster, timeout_s: float) -> None:
         """Learn it before an agent starts, since the client's first request may come after a restore.
 
-        URLs and keys are given out even while the cluster is down, so this tries briefly, and only once.
+        URLs and keys are given out even while the cluster is down, so this tries briefly. An answer that
+        comes later says whether the run has been restored since.
         """
-        if self._glanced:
-            return
-        if self._told is None:
-            with suppress(RollbookError):
+        if self._told is None and not 0 <= time.time() - self._missed_at < GLANCE_AGAIN_S:
+            try:
                 run_apart(self._ask(Transport(cluster, min(timeout_s, GLANCE_S))))
+            except RollbookError:
+                self._missed_at = time.time()
+                self._blind_since = self._blind_since or self._missed_at
         if not self._glanced:  # Another thread may have given out a URL meanwhile.
             self.homes, self._glanced = cluster.usable(self._told or ()), True

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from rollbook.core.cluster.metadata import slim
 from rollbook.core.cluster.placement import Placement, first_placement
-from rollbook.core.cluster.run import Change, Checkpoint, Run, latest_attempt
+from rollbook.core.cluster.run import Change, Checkpoint, Run, latest_attempt, require_timeline
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
 from rollbook.protocol.checkpoint_list import CHANGES_KEY, Changes, CheckpointList, key_of
@@ -169,14 +169,16 @@ class View:
             self._announce()
         return new
 
-    async def read(self, name: str | None = None) -> Reading:
-        return await self.update(lambda run, stored: None, name)
+    async def read(self, name: str | None = None, *, timeline: int | None = None) -> Reading:
+        return await self.update(lambda run, stored: None, name, timeline=timeline)
 
     async def update(
         self,
         decide: Callable[[Run, Checkpoint | None], Change | None],
         name: str | None = None,
         last: Reading | None = None,
+        *,
+        timeline: int | None = None,
     ) -> Reading:
         """Read, decide and compare-and-set, until it succeeds or `decide` has nothing to change.
 
@@ -184,8 +186,14 @@ class View:
         `ControlUnavailable`, or being cancelled, leaves it unknown whether a change was made.
 
         `last`, an earlier reading of `name`, saves the first read if nothing has been written since.
+        With `timeline`, nothing is decided in any other.
         """
-        if last and last.run.serial == self.run.serial and (change := decide(last.run, last.stored)):
+
+        def judge(reading: Reading) -> Change | None:
+            require_timeline(reading.run.timeline, timeline)
+            return decide(reading.run, reading.stored)
+
+        if last and last.run.serial == self.run.serial and (change := judge(last)):
             with suppress(ControlUnavailable):
                 if written := await self._write(last, change, name):
                     return written
@@ -194,7 +202,7 @@ class View:
         while True:
             try:
                 reading = await self._read(name)
-                change = decide(reading.run, reading.stored)
+                change = judge(reading)
                 if not change:
                     return reading
                 if written := await self._write(reading, change, name):

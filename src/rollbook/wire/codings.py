@@ -18,8 +18,16 @@ def _inflate(data: bytes, most: int) -> bytes:
 
 
 def _unzstd(data: bytes, most: int) -> bytes:
-    with zstandard.ZstdDecompressor(max_window_size=2 * limits.BODY_BYTES).stream_reader(data) as stream:
-        return stream.read(most)
+    """One frame. Only the reader can stop early, and only the other way tells where the frame ended."""
+    decompressor = zstandard.ZstdDecompressor(max_window_size=2 * limits.BODY_BYTES)
+    with decompressor.stream_reader(data) as reader:
+        if len(plain := reader.read(most)) == most:
+            return plain
+    stream = decompressor.decompressobj()
+    plain = stream.decompress(data)
+    if not stream.eof or stream.unused_data:
+        raise zstandard.ZstdError
+    return plain
 
 
 DECODERS: dict[str, Callable[[bytes, int], bytes]] = {"gzip": _inflate, "deflate": _inflate, "zstd": _unzstd}

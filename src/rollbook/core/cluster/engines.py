@@ -30,6 +30,7 @@ def in_force(run: Run, configured: bytes, started: int) -> EngineList | None:
     return listed if listed and (listed.configured == configured or listed.serial > started) else None
 
 
-def forget_outdated(run: Run, configured: bytes, started: int) -> Change | None:
-    outdated = run.engines and not in_force(run, configured, started)
-    return Change(replace(run, engines=None)) if outdated else None
+def replace_outdated(run: Run, configured: Sequence[str], started: int) -> Change | None:
+    """The edited file's list goes in the record, since the workers that run on have read the old file."""
+    outdated = run.engines and not in_force(run, digest(configured), started)
+    return set_engines(run, configured, digest(configured), None) if outdated else None

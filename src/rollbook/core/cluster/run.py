@@ -34,6 +34,7 @@ ROLL_S = 600.0
 MAX_ROLL_S = 86400.0
 _ORIGINS_KEPT = 16
 REQUESTS_KEPT = 16
+_BEGINNINGS_KEPT = 64
 
 _ADVICE: dict[Reason, str] = {
     "worker_unreachable": "Prepare again: a lost worker stops counting within seconds.",
@@ -174,6 +175,9 @@ class Origin(Struct, frozen=True):
     """The timeline that it ended."""
     taken_in: int = 0
     """As in `facts.Restored`."""
+    request_id: str | None = None
+    at: float | None = None
+    """Seconds since 1970, by the clock of the worker that restored."""
 
 
 class EngineList(Struct, frozen=True):
@@ -198,7 +202,7 @@ class Run(Struct, frozen=True):
     pause: Pause | None = None
     weight_version: str | None = None
     weight_requests: tuple[str, ...] = ()
-    """The ids of the latest requests that set it, so that a late repeat does not undo a newer one."""
+    """The ids of this timeline's latest requests that set it, so that a late repeat undoes no newer one."""
     engines: EngineList | None = None
     engine_requests: tuple[str, ...] = ()
     """As `weight_requests`."""
@@ -224,6 +228,8 @@ class Run(Struct, frozen=True):
     """It stays 1 while any checkpoint's record may still hold bulky metadata."""
     rolling: Rolling | None = None
     """Never together with `pause`."""
+    beginnings: tuple[bytes, ...] = ()
+    """Digests of this timeline's latest requests to prepare or open, which outlast their names' records."""
 
     def enrols(self, incarnation: Incarnation) -> bool:
         return self.roster.get(incarnation.worker) == incarnation.number
@@ -262,6 +268,19 @@ class Change(NamedTuple):
     """The name whose record is removed."""
 
 
+def require_timeline(present: int, named: int | None) -> None:
+    """A request that names none means the present one."""
+    if named and named < present:
+        raise ApiError(
+            410,
+            "timeline_ended",
+            f"A restore ended timeline {named}, and may have undone rollouts that were read from it. "
+            f"Go back to the trainer's state at the restored checkpoint, and ask for timeline {present}.",
+        )
+    if named and named > present:
+        raise ApiError(400, "unknown_timeline", f"The run is in timeline {present}.")
+
+
 def latest_attempt(run: Run, stored: Checkpoint | None, name: str) -> Checkpoint | None:
     return run.attempt if run.attempt and run.attempt.name == name else stored
 
@@ -279,21 +298,30 @@ def whole(checkpoint: Checkpoint) -> Checkpoint:
 
 
 def begin(run: Run, stored: Checkpoint | None, pause: Pause | Rolling) -> Change | None:
-    """Close the gate for `pause` or open a roll, or note that its checkpoint was refused beforehand."""
+    """Close the gate for `pause` or open a roll, or note that its checkpoint was refused beforehand.
+
+    A request's id makes one attempt: a late copy must not start a pause that nobody will end.
+    """
     attempt = replace(pause.checkpoint, epoch=run.epoch, timeline=run.timeline)
     latest = latest_attempt(run, stored, attempt.name)
     if latest and latest.state not in ("refused", "aborted"):
         return None
-    if latest and attempt.request_id and attempt.request_id == latest.request_id:
-        return None  # A late copy of a request must not start a pause that nobody will end.
+    if attempt.request_id:
+        if (
+            latest
+            and attempt.request_id == latest.request_id
+            and latest.timeline >= pause.checkpoint.timeline
+        ):
+            return None
+        run = _spend(run, attempt)
     outdated = pause.checkpoint.timeline != run.timeline  # What it found was in a timeline that has ended.
     if outdated:
         attempt = replace(attempt, doubted=())
     if other := run.attempt:
-        return Change(None, attempt.refused("busy", f"Checkpoint {other.name} is {other.state}."))
+        return Change(run, attempt.refused("busy", f"Checkpoint {other.name} is {other.state}."))
     if run.base_is_loading:
         what = f"The ended rollouts of {run.origins[-1].name} are still being loaded."
-        return Change(None, attempt.refused("still_loading", what))
+        return Change(run, attempt.refused("still_loading", what))
     if attempt.state == "refused":
         if outdated:
             attempt = attempt.refused("restored", "The run was restored meanwhile.")
@@ -302,6 +330,14 @@ def begin(run: Run, stored: Checkpoint | None, pause: Pause | Rolling) -> Change
         attempt = replace(attempt, weight_version=run.weight_version)
         return Change(replace(run, rolling=replace(pause, checkpoint=attempt)))
     return Change(replace(run, pause=replace(pause, checkpoint=attempt)))
+
+
+def _spend(run: Run, attempt: Checkpoint) -> Run:
+    digest = blake2b(f"{attempt.name} {attempt.request_id}".encode(), digest_size=8).digest()
+    if digest in run.beginnings:
+        what = f"This `request_id` has had its attempt, and {attempt.name} has since been tried or deleted."
+        raise ApiError(409, "request_spent", f"{what} Give a new attempt a new id.")
+    return replace(run, beginnings=(*run.beginnings, digest)[-_BEGINNINGS_KEPT:])
 
 
 def advance(run: Run, outcome: Checkpoint) -> Change | None:
@@ -381,14 +417,19 @@ def _without(run: Run, gone: Incarnation) -> Run:
     return replace(run, roster={worker: n for worker, n in run.roster.items() if worker != gone.worker})
 
 
-def restore(run: Run, checkpoint: Checkpoint) -> Change:
+def restore(
+    run: Run, checkpoint: Checkpoint, request_id: str | None = None, at: float | None = None
+) -> Change:
     # A loaded checkpoint can be ahead of this cluster.
     timeline, epoch = max(run.timeline, checkpoint.timeline) + 1, max(run.epoch, checkpoint.epoch) + 1
     taken_in = checkpoint.timeline if checkpoint.loaded_from == run.cluster else 0
-    origin = Origin(timeline, epoch, checkpoint.name, checkpoint.scope, run.timeline, taken_in)
+    origin = Origin(
+        timeline, epoch, checkpoint.name, checkpoint.scope, run.timeline, taken_in, request_id, at
+    )
     origins = (*run.origins, origin)[-_ORIGINS_KEPT:]
     what = f"Checkpoint {checkpoint.name} was restored during the {'roll' if run.rolling else 'pause'}."
     run = replace(run, weight_version=checkpoint.weight_version)
+    run = replace(run, weight_requests=(), engine_requests=(), beginnings=())  # Its steps will be done again.
     return Change(
         replace(run, timeline=timeline, epoch=epoch, origins=origins, pause=None, rolling=None),
         run.attempt.refused("restored", what) if run.attempt else None,

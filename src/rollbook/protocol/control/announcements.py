@@ -11,9 +11,13 @@ from rollbook.protocol.waiting import every, now
 _NAMES_SHOWN = 8
 
 
-async def set_weights(process: Process, version: str, request_id: str | None) -> str | None:
+async def set_weights(
+    process: Process, version: str, request_id: str | None, timeline: int | None = None
+) -> str | None:
     """Returns the run's version, once every worker in the roster labels new calls with it."""
-    reading = await process.view.update(lambda run, _: barrier.set_weights(run, version, request_id))
+    reading = await process.view.update(
+        lambda run, _: barrier.set_weights(run, version, request_id), timeline=timeline
+    )
     await tell_everyone(process, "The version is set")
     return reading.run.weight_version
 

@@ -18,8 +18,10 @@ from rollbook.core.errors import ApiError
 from rollbook.core.tally import Tally
 from rollbook.core.worker.gate import Report
 from rollbook.protocol import timing
+from rollbook.protocol.control import records
 from rollbook.protocol.control.announcements import announce, some_of
 from rollbook.protocol.control.metadata import Ask, attach
+from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.fanout import Fanout
 from rollbook.protocol.messages import Alive, Ping, Poll, Polled
 from rollbook.protocol.process import Process
@@ -48,10 +50,13 @@ class _Refusal(Exception):
 
 
 class Coordinator:
-    def __init__(self, process: Process, session: Session) -> None:
+    def __init__(self, process: Process, session: Session, timeline: int | None = None) -> None:
+        """`timeline` is the one that the request names."""
         self._process = process
         self._session = session
         self._view = process.view
+        self._timeline = timeline
+        self._excluded = False
 
     async def find(self, name: str) -> Checkpoint:
         return (await self._view.read(name)).latest(name)
@@ -66,12 +71,12 @@ class Coordinator:
             attempt = refusal.of(attempt)
         pause = Pause(attempt, limit_s, on_doubt)
         reading = await self._view.update(
-            lambda run, stored: barrier.begin(run, stored, pause), name, reading
+            lambda run, stored: barrier.begin(run, stored, pause), name, reading, timeline=self._timeline
         )
         attempt = reading.latest(name)
         if attempt.state not in ("preparing", "prepared"):
             raise NotReached(attempt)
-        if request_id and attempt.request_id not in (None, request_id):
+        if request_id and attempt.request_id != request_id:
             # Sharing the attempt would let one trainer commit while the other was still taking snapshots.
             raise NotReached(pause.checkpoint.refused("busy", "Another request is preparing this name."))
         drained = now() + (drain_s if attempt.state == "preparing" else 0)
@@ -87,21 +92,24 @@ class Coordinator:
     ) -> Checkpoint:
         """A pause's `on_doubt` is by default the one that it was prepared with."""
         pause = self._view.run.pause if self._view.run.epoch == epoch else None
+        pause = pause if self._timeline in (None, self._view.run.timeline) else None
         with beside(self._view.read(name)) as reading:
             if pause and (pause.checkpoint.name, pause.checkpoint.state) == (name, "prepared"):
                 attempt = pause.checkpoint  # It is still prepared, or it is over. A release suits both.
             else:
-                attempt = attempt_of(await reading, name, epoch)
-            if attempt.state == "committed":
-                return attempt
-            if attempt.state != "prepared":
-                raise NotReached(attempt)
-            return await self._drive(
-                attempt, reading, "committed", lambda run: self._release(run, metadata, without, on_doubt)
-            )
+                attempt = attempt_of(await reading, name, epoch, self._timeline)
+            if attempt.state == "prepared":
+                attempt = await self._drive(
+                    attempt, reading, "committed", lambda run: self._release(run, metadata, without, on_doubt)
+                )
+        if attempt.state != "committed":
+            raise NotReached(attempt)
+        if without and not self._excluded:
+            await require_without(self._session, attempt, without)
+        return attempt
 
     async def abort(self, name: str, epoch: int | None) -> Checkpoint:
-        attempt = attempt_of(reading := await self._view.read(name), name, epoch)
+        attempt = attempt_of(reading := await self._view.read(name), name, epoch, self._timeline)
         if attempt.is_open:
             aborted = replace(attempt, state="aborted")
             reading = await self._view.update(lambda run, _: barrier.advance(run, aborted), name, reading)
@@ -232,6 +240,7 @@ class Coordinator:
             attach(attempt, ask, run.shards)
         ) as attaching:  # Only now, so that no client waits for it.
             await exclude(self._session.ledger, ask, attempt.epoch, without)
+            self._excluded = True
             seal = commands.Seal(run.epoch, keep_doubts=on_doubt == "keep")
             votes, answers = await self._conclude(run, votes, seal, on_doubt, timing.EVIDENCE)
             attempt = await attaching
@@ -348,8 +357,11 @@ class Coordinator:
             raise _Refusal("restored", "The run was restored meanwhile.") from error
 
 
-def attempt_of(reading: Reading, name: str, epoch: int | None) -> Checkpoint:
+def attempt_of(reading: Reading, name: str, epoch: int | None, timeline: int | None) -> Checkpoint:
+    """A restore ends any open attempt, so one of `timeline` can be changed only while that lasts."""
     attempt = reading.latest(name)
+    if attempt.timeline != timeline:
+        barrier.require_timeline(reading.run.timeline, timeline)
     if epoch not in (None, attempt.epoch):
         raise NotReached(attempt)
     return attempt
@@ -372,6 +384,15 @@ async def exclude(ledger: Ledger, ask: Ask, epoch: int, rollouts: Sequence[str])
             await ask(shard, commands.Exclude(epoch, own[at : at + _EXCLUDED_AT_ONCE]))
 
     await every(tell(shard, own) for shard, own in ledger.by_shard(rollouts).items())
+
+
+async def require_without(session: Session, committed: Checkpoint, rollouts: Sequence[str]) -> None:
+    """For a commit that another request has made, which may have named fewer of them."""
+    named = set(rollouts)
+    pages = records.checkpoint_rollouts(Shards(session), committed)
+    if listed := [each.rollout async for page in pages for each in page if each.rollout in named]:
+        message = f"An earlier commit of this attempt did not name {some_of(listed)} in `without`."
+        raise ApiError(409, "without_changed", message)
 
 
 def doubt_detail(doubts: dict[str, str]) -> str:

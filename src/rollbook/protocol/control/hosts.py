@@ -31,24 +31,24 @@ async def register(process: Process, site: Site, seats: tuple[str, ...]) -> None
         await asyncio.sleep(timing.PING)
 
 
-async def add(view: View, host: str, site: Site | None, ports: int) -> None:
-    await _change(view, lambda run: hosts.add(run, host, site, ports))
+async def add(view: View, host: str, site: Site | None, ports: int, timeline: int | None = None) -> None:
+    await _change(view, lambda run: hosts.add(run, host, site, ports), timeline)
 
 
-async def drain(view: View, host: str) -> None:
-    await _change(view, lambda run: hosts.drain(run, host))
+async def drain(view: View, host: str, timeline: int | None = None) -> None:
+    await _change(view, lambda run: hosts.drain(run, host), timeline)
 
 
-async def remove(view: View, host: str) -> None:
-    await _change(view, lambda run: hosts.remove(run, view.placements, host))
+async def remove(view: View, host: str, timeline: int | None = None) -> None:
+    await _change(view, lambda run: hosts.remove(run, view.placements, host), timeline)
 
 
-async def _change(view: View, decide: Callable[[Run], Change | None]) -> None:
+async def _change(view: View, decide: Callable[[Run], Change | None], timeline: int | None) -> None:
     await view.refresh()
     # A shard with no record yet has its place from the list of hosts.
     if not view.placements or not all(placement.serial for placement in view.placements):
         raise ApiError(503, "ledger_unavailable", "The ledger is being created. Try again.")
-    await view.update(lambda run, _: decide(run))
+    await view.update(lambda run, _: decide(run), timeline=timeline)
 
 
 def describe(view: View) -> dict[str, Any]:

@@ -9,22 +9,41 @@ from rollbook.core.cluster.run import Change, Checkpoint, Run, committed
 from rollbook.core.errors import ApiError
 from rollbook.protocol.control.announcements import tell_everyone
 from rollbook.protocol.process import Process
-from rollbook.protocol.view import View
 from rollbook.protocol.waiting import every
 from rollbook.protocol.workers.ledger import Ledger
 
 
-async def restore(process: Process, ledger: Ledger, name: str, from_timeline: int | None) -> int:
-    """Returns the new timeline, once no worker can take a call into the old one."""
+async def restore(
+    process: Process,
+    ledger: Ledger,
+    name: str,
+    from_timeline: int | None,
+    named: int | None = None,
+    request_id: str | None = None,
+) -> int:
+    """Returns the new timeline, once no worker can take a call into the old one.
+
+    With `from_timeline`, any restore of `name` from there counts as this one. With only `named`, the
+    request's timeline, another trainer's does not: that trainer is now at work in the new one.
+    """
     view = process.view
     reading = await view.read(name)
-    start = reading.run.timeline if from_timeline is None else from_timeline
+    if from_timeline is not None and named not in (None, from_timeline):
+        raise ApiError(400, "invalid_request", "`timeline` and `from_timeline` name different timelines.")
+    if from_timeline is None and named is None:
+        _require_new(reading.run, name, request_id)
+    start = (named or reading.run.timeline) if from_timeline is None else from_timeline
+    request_id = request_id or process.new_id()
     try:
-        timeline = await _leave_timeline(view, ledger, start, committed(reading.latest(name)))
+        checkpoint = committed(reading.latest(name))
+        timeline = await _leave_timeline(process, ledger, start, checkpoint, request_id)
     except ApiError:
         # Another try may have done it, even of a checkpoint that has since been deleted.
         if not (origin := (await view.read()).run.restore_of(name, start)):
+            barrier.require_timeline(view.run.timeline, named)
             raise
+        if from_timeline is None and origin.request_id != request_id:
+            barrier.require_timeline(view.run.timeline, named)
         timeline = origin.timeline
     await tell_everyone(process, "Restored")
     # A worker that was dropped without hearing of it gets no further than the shards.
@@ -32,7 +51,16 @@ async def restore(process: Process, ledger: Ledger, name: str, from_timeline: in
     return timeline
 
 
-async def _leave_timeline(view: View, ledger: Ledger, start: int, checkpoint: Checkpoint) -> int:
+def _require_new(run: Run, name: str, request_id: str | None) -> None:
+    """An id alone does not tell a repeat, which must restore nothing, from the same step done again."""
+    if request_id and (last := run.origins[-1:]) and (last[0].name, last[0].request_id) == (name, request_id):
+        what = f"A restore with this `request_id` began timeline {run.timeline}."
+        raise ApiError(409, "timeline_changed", f"{what} To restore again, name that as `timeline`.")
+
+
+async def _leave_timeline(
+    process: Process, ledger: Ledger, start: int, checkpoint: Checkpoint, request_id: str
+) -> int:
     name = checkpoint.name
     shards = () if checkpoint.rest else ledger.shards
     cuts = await every(ledger.ask(shard, commands.FindCut(checkpoint.scope), 0) for shard in shards)
@@ -45,6 +73,6 @@ async def _leave_timeline(view: View, ledger: Ledger, start: int, checkpoint: Ch
         if not stored or (stored.state, stored.scope) != ("committed", checkpoint.scope):
             # The shards may be freeing its calls.
             raise ApiError(404, "checkpoint_deleted", f"Checkpoint {name} was deleted meanwhile.")
-        return barrier.restore(run, checkpoint)
+        return barrier.restore(run, checkpoint, request_id, process.unix_time())
 
-    return (await view.update(write, name)).run.timeline
+    return (await process.view.update(write, name)).run.timeline

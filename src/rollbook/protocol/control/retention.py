@@ -23,8 +23,12 @@ _AT_ONCE = 64
 
 
 class CheckpointDeleter:
-    def __init__(self, view: View, *, must_be_saved: bool, dry_run: bool) -> None:
+    def __init__(
+        self, view: View, *, must_be_saved: bool, dry_run: bool, timeline: int | None = None
+    ) -> None:
+        """`timeline` is the one that the request names."""
         self._view = view
+        self._timeline = timeline
         self._must_be_saved = must_be_saved
         self._dry_run = dry_run
 
@@ -44,14 +48,14 @@ class CheckpointDeleter:
             tried = True
             return retention.delete(run, target.name)
 
-        await self._view.update(decide, target.name)
+        await self._view.update(decide, target.name, timeline=self._timeline)
         if tried and outcome.state == "deleted":
             logger.info("Deleted checkpoint %s.", target.name)
         return outcome
 
     async def keep_last(self, count: int, prefix: str) -> list[Outcome]:
         """The outcome for each older one."""
-        run = (await self._view.read()).run
+        run = (await self._view.read(timeline=self._timeline)).run
         attempts = await self._view.checkpoints()
         needed, outcomes = retention.restore_point(run, attempts), []
         for each in retention.surplus(attempts, count, prefix):

@@ -25,6 +25,7 @@ from rollbook.protocol.control.coordinator import (
     attempt_of,
     doubt_detail,
     exclude,
+    require_without,
     sealed,
 )
 from rollbook.protocol.control.metadata import attach
@@ -40,7 +41,9 @@ _AT_ONCE = 128
 
 
 class Roller:
-    def __init__(self, process: Process, session: Session) -> None:
+    def __init__(self, process: Process, session: Session, timeline: int | None = None) -> None:
+        """`timeline` is the one that the request names."""
+        self._timeline = timeline
         self._process = process
         self._session = session
         self._ledger = session.ledger
@@ -57,10 +60,12 @@ class Roller:
             name, "rolling", run.epoch, run.timeline, request_id=request_id, rolling=True, id=id
         )
         roll = Rolling(asked, limit_s)
-        reading = await self._view.update(lambda run, stored: barrier.begin(run, stored, roll), name, reading)
+        reading = await self._view.update(
+            lambda run, stored: barrier.begin(run, stored, roll), name, reading, timeline=self._timeline
+        )
         if (attempt := reading.latest(name)).state != "rolling":
             raise NotReached(attempt)
-        if request_id and attempt.request_id not in (None, request_id):
+        if request_id and attempt.request_id != request_id:
             raise NotReached(asked.refused("busy", "Another request has opened this name."))
         with beside(announce(self._process)) as announced:
             progress, _ = await self._report(attempt)
@@ -131,7 +136,7 @@ class Roller:
         """Of either kind. A pause's commit comes first, since every rollout waits for it."""
         try:
             with self._session.scheduler.claim():
-                coordinator = Coordinator(self._process, self._session)
+                coordinator = Coordinator(self._process, self._session, self._timeline)
                 return await coordinator.commit(name, epoch, metadata, without, on_doubt)
         except NotReached as missed:
             if (attempt := missed.checkpoint).state != "rolling" or epoch not in (None, attempt.epoch):
@@ -149,6 +154,8 @@ class Roller:
             await announce(self._process)
         except NotReached as missed:  # A repeat of this request may have got there first.
             latest = missed.checkpoint
+            if without and (latest.state, latest.epoch) == ("committed", attempt.epoch):
+                await require_without(self._session, latest, without)
         if (latest.state, latest.epoch) != ("committed", attempt.epoch):
             raise NotReached(latest)
         return latest
@@ -214,12 +221,14 @@ class Roller:
 
     def _known(self, name: str, epoch: int | None) -> Checkpoint | None:
         """The open roll as this worker last heard. If it has ended since, its shards say so."""
-        roll = self._view.run.rolling
+        roll = self._view.run.rolling if self._timeline in (None, self._view.run.timeline) else None
         named = roll and roll.checkpoint.name == name and epoch in (None, roll.checkpoint.epoch)
         return roll.checkpoint if roll and named else None
 
     async def find(self, name: str, epoch: int | None) -> Checkpoint:
-        attempt = self._known(name, epoch) or attempt_of(await self._view.read(name), name, epoch)
+        attempt = self._known(name, epoch) or attempt_of(
+            await self._view.read(name), name, epoch, self._timeline
+        )
         if attempt.state != "rolling":
             raise NotReached(attempt)
         return attempt

@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator
 from msgspec.structs import replace
 
 from rollbook.core import commands
+from rollbook.core.cluster.run import require_timeline
 from rollbook.core.errors import ApiError
 from rollbook.protocol.workers.ledger import TimelineEnded
 from rollbook.protocol.workers.session import Session
@@ -27,16 +28,7 @@ class Shards:
         self._pinned = True
         if timeline > self.timeline:  # This worker may be the last to hear of a restore.
             self.timeline = (await self.session.view.read()).run.timeline
-        if timeline < self.timeline:
-            raise ApiError(
-                410,
-                "timeline_ended",
-                f"A restore ended timeline {timeline}, and may have undone rollouts that were read from it. "
-                "Go back to the trainer's state at the restored checkpoint, and ask for "
-                f"timeline {self.timeline}.",
-            )
-        if timeline > self.timeline:
-            raise ApiError(400, "unknown_timeline", f"The run is in timeline {self.timeline}.")
+        require_timeline(self.timeline, timeline)
 
     async def ask(self, shard: int, command: commands.Command, timeline: int) -> commands.Answer:
         try:

@@ -24,17 +24,17 @@ def follow(process: Process, configured: Sequence[str], use: Callable[[Sequence[
         if (
             not started
             and (started := view.run.serial)
-            and engines.forget_outdated(view.run, digest, started)
+            and engines.replace_outdated(view.run, configured, started)
         ):
             logger.info("The file's `upstreams` have changed, so they replace the list that was set before.")
-            process.crew.spawn(forget())
+            process.crew.spawn(take_over())
         if (listed := engines.in_force(view.run, digest, started)) != used:
             used = listed
             use(listed.urls if listed else configured)
 
-    async def forget() -> None:
+    async def take_over() -> None:
         def decide(run: Run, _: object) -> Change | None:
-            return engines.forget_outdated(run, digest, started)
+            return engines.replace_outdated(run, configured, started)
 
         trouble = Trouble(logger, "Going back to the file's `upstreams`")
         while decide(view.run, None):

@@ -18,7 +18,8 @@ _PARSED_AT_ONCE = 2**18
 
 
 async def prepare(request: Request) -> Checkpoint:
-    body, coordinator = await request.body(forms.Prepare), await request.coordinator()
+    body = await request.body(forms.Prepare)
+    coordinator = await request.coordinator(body.timeline)
     with request.worker.scheduler.claim():
         return await coordinator.prepare(
             request.checkpoint, body.drain_s, body.pause_limit_s, body.on_doubt, body.request_id
@@ -28,28 +29,35 @@ async def prepare(request: Request) -> Checkpoint:
 async def commit(request: Request) -> Checkpoint:
     body = await intake.read(request.http, limits.BODY_BYTES)
     if len(body) > _PARSED_AT_ONCE:
-        epoch, metadata, without, on_doubt = await asyncio.to_thread(forms.parse_commit, body)
+        epoch, metadata, without, on_doubt, timeline = await asyncio.to_thread(forms.parse_commit, body)
     else:
-        epoch, metadata, without, on_doubt = forms.parse_commit(body)
-    roller = await request.roller()
+        epoch, metadata, without, on_doubt, timeline = forms.parse_commit(body)
+    roller = await request.roller(request.named_timeline(timeline))
     return await roller.commit(request.checkpoint, epoch, metadata, without, on_doubt)
 
 
 async def abort(request: Request) -> Checkpoint:
-    body, coordinator = await request.body(forms.Abort), await request.coordinator()
+    body = await request.body(forms.Abort)
+    coordinator = await request.coordinator(body.timeline)
     return await coordinator.abort(request.checkpoint, body.epoch)
 
 
 async def restore(request: Request) -> dict[str, int]:
     body, worker = await request.body(forms.Restore), request.worker
     ledger = (await worker.enrolled()).ledger
-    timeline = await restoring.restore(worker.process, ledger, request.checkpoint, body.from_timeline)
+    timeline = await restoring.restore(
+        worker.process, ledger, request.checkpoint, body.from_timeline, body.timeline, body.request_id
+    )
     return {"timeline": timeline}
 
 
 async def save(request: Request) -> dict[str, Any]:
-    location = _archive(request, "to", (await request.body(forms.Save)).to)
-    checkpoint = whole(await request.find_checkpoint())
+    body = await request.body(forms.Save)
+    location = _archive(request, "to", body.to)
+    await request.worker.enrolled()
+    checkpoint = whole(
+        (await request.view.read(request.checkpoint, timeline=body.timeline)).latest(request.checkpoint)
+    )
     saved = await Archivist(request.worker).save(checkpoint, location)
     sizes = {"archive": location, "bytes": saved.total, "new_bytes": saved.written}
     return forms.checkpoint_json(await request.as_shown(checkpoint)) | sizes
@@ -58,7 +66,7 @@ async def save(request: Request) -> dict[str, Any]:
 async def load(request: Request) -> Checkpoint:
     body = await request.body(forms.Load)
     location = _archive(request, "from", body.source)
-    return await Loader(request.worker).load(request.checkpoint, location, body.whole)
+    return await Loader(request.worker).load(request.checkpoint, location, body.whole, body.timeline)
 
 
 def _archive(request: Request, field: str, given: str | None) -> str:

@@ -1,15 +1,21 @@
 """The requests about the run as a whole: its weights, its timeline, its state and its disks."""
 
+import asyncio
 from contextlib import aclosing, suppress
 from typing import Any
 
 from aiohttp import web
 
+from rollbook.core.cluster.run import require_timeline
 from rollbook.core.commands import ListDoubts
+from rollbook.core.errors import ApiError
 from rollbook.core.limits import MIB
+from rollbook.protocol import timing
 from rollbook.protocol.control import announcements
 from rollbook.protocol.control import status as reports
 from rollbook.protocol.control.verification import Verification
+from rollbook.protocol.ports import ControlUnavailable
+from rollbook.protocol.waiting import beside
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.request import Request
 
@@ -17,7 +23,10 @@ from rollbook.server.control_api.request import Request
 async def set_weights(request: Request) -> dict[str, str | None]:
     body, worker = await request.body(forms.Weights), request.worker
     await worker.enrolled()
-    return {"version": await announcements.set_weights(worker.process, str(body.version), body.request_id)}
+    version = await announcements.set_weights(
+        worker.process, str(body.version), body.request_id, body.timeline
+    )
+    return {"version": version}
 
 
 async def weights(request: Request) -> dict[str, str | None]:
@@ -25,13 +34,33 @@ async def weights(request: Request) -> dict[str, str | None]:
 
 
 async def timeline(request: Request) -> dict[str, Any]:
-    """A shard confirms it, so it does not lag behind a restore, and needs no control store."""
-    shards = await request.shards()
-    await shards.ask(shards.numbers[0], ListDoubts(), shards.timeline)
     config, view = request.config, request.view
+    present = await _present_timeline(request)
+    began = next((origin.at for origin in view.run.origins if origin.timeline == present), None)
+    age_s = began and max(request.worker.process.unix_time() - began, 0)
     sites, hosts = config.sites() | view.run.sites, [each.favourite for each in view.placements]
     homes = [config.worker_urls(host, sites[host]) if host in sites else [] for host in hosts]
-    return {"timeline": shards.timeline, "homes": homes, "named": config.named_urls()}
+    return {"timeline": present, "age_s": age_s, "homes": homes, "named": config.named_urls()}
+
+
+async def _present_timeline(request: Request) -> int:
+    """A shard or the control store confirms it, so it does not lag behind a restore, and needs only one."""
+
+    async def by_shard() -> int:
+        shards = await request.shards()
+        await shards.ask(shards.numbers[0], ListDoubts(), shards.timeline)
+        return shards.timeline
+
+    async def by_control() -> int:
+        await asyncio.sleep(timing.HEARTBEAT)  # Every new client asks, and a shard does it for less.
+        await request.view.read()
+        return request.view.run.timeline
+
+    with beside(by_shard()) as shard, beside(by_control()) as control:
+        for answer in asyncio.as_completed([shard, control]):
+            with suppress(ApiError, ControlUnavailable):
+                return await answer
+        return await shard
 
 
 async def status(request: Request) -> dict[str, Any]:
@@ -39,8 +68,11 @@ async def status(request: Request) -> dict[str, Any]:
 
 
 async def verify(request: Request) -> web.StreamResponse:
-    rate = (await request.body_alone(forms.Verify)).mib_s * MIB
+    body = await request.body(forms.Verify)
+    rate = body.mib_s * MIB
     await request.worker.enrolled()
+    if body.timeline:
+        require_timeline(await _present_timeline(request), body.timeline)
     async with aclosing(Verification(request.worker.process, rate).run()) as steps:
         with suppress(ConnectionError):  # Hanging up is how it is stopped.
             return await request.stream([step] async for step in steps)

@@ -12,14 +12,14 @@ from rollbook.server.control_api.request import Request
 
 async def checkpoint(request: Request) -> dict[str, Any]:
     body = await request.body_or_query(forms.DeleteCheckpoint)
-    deleter = _checkpoint_deleter(request, force=body.force, dry_run=body.dry_run)
+    deleter = _checkpoint_deleter(request, body)
     outcome = _unless_kept(await deleter.delete(Target(request.checkpoint, body.epoch)))
     return {"name": outcome.name, "state": outcome.state, "dry_run": body.dry_run}
 
 
 async def checkpoints(request: Request) -> dict[str, Any]:
-    body = await request.body_alone(forms.DeleteCheckpoints)
-    deleter = _checkpoint_deleter(request, force=body.force, dry_run=body.dry_run)
+    body = await request.body(forms.DeleteCheckpoints)
+    deleter = _checkpoint_deleter(request, body)
     if body.keep_last:
         outcomes = await deleter.keep_last(body.keep_last, body.prefix)
     else:
@@ -29,23 +29,27 @@ async def checkpoints(request: Request) -> dict[str, Any]:
 
 
 async def rollout(request: Request) -> dict[str, Any]:
-    body = await request.body_or_query(forms.DeleteRollout)
+    body = await request.body_or_query(forms.Deletion)
     outcome = _unless_kept(*await _delete_rollouts(request, [request.rollout], body))
     return {"rollout": outcome.name, "state": outcome.state, "dry_run": body.dry_run}
 
 
 async def rollouts(request: Request) -> dict[str, Any]:
-    body = await request.body_alone(forms.DeleteRollouts)
+    body = await request.body(forms.DeleteRollouts)
     outcomes = await _delete_rollouts(request, _distinct("rollout", body.rollouts), body)
     return {"results": outcomes, "dry_run": body.dry_run}
 
 
-def _checkpoint_deleter(request: Request, *, force: bool, dry_run: bool) -> CheckpointDeleter:
-    must_be_saved = bool(request.config.archive) and not force
-    return CheckpointDeleter(request.view, must_be_saved=must_be_saved, dry_run=dry_run)
+def _checkpoint_deleter(
+    request: Request, body: forms.DeleteCheckpoint | forms.DeleteCheckpoints
+) -> CheckpointDeleter:
+    must_be_saved = bool(request.config.archive) and not body.force
+    return CheckpointDeleter(
+        request.view, must_be_saved=must_be_saved, dry_run=body.dry_run, timeline=body.timeline
+    )
 
 
-async def _delete_rollouts(request: Request, ids: list[str], body: forms.DeleteRollout) -> list[Outcome]:
+async def _delete_rollouts(request: Request, ids: list[str], body: forms.Deletion) -> list[Outcome]:
     return await RolloutDeleter(await request.shards_in(body.timeline)).delete(ids, dry_run=body.dry_run)
 
 

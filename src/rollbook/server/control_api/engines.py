@@ -26,21 +26,22 @@ async def _listed(request: Request) -> dict[str, Any]:
 
 
 async def change(request: Request) -> dict[str, Any]:
-    body, config = await request.body_alone(forms.Engines), request.config
+    body, config = await request.body(forms.Engines), request.config
     given = {public_url(url): url for url in map(_checked, model_servers(body.upstreams))}
     if config.engine.api_key and any(public != url for public, url in given.items()):
         raise ApiError(400, "invalid_request", "The cluster has an API key, so its URLs take no password.")
-    configured = engines.digest(config.upstreams)
 
     def decide(run: Run, _: object) -> Change | None:
         # Listings hide passwords, so a list that was read and edited must not lose them.
         before = (*config.upstreams, *(run.engines.urls if run.engines else ()))
         logins = {public_url(url).rstrip("/"): url.rstrip("/") for url in before}
         urls = [logins.get(url, url) for url in given.values()]
+        # Another host may have read a later file than this one has.
+        configured = run.engines.configured if run.engines else engines.digest(config.upstreams)
         return engines.set_engines(run, urls, configured, body.request_id)
 
     await request.worker.enrolled()
-    await request.view.update(decide)
+    await request.view.update(decide, timeline=body.timeline)
     await announcements.tell_everyone(request.worker.process, "The model servers are set")
     return await _listed(request)
 

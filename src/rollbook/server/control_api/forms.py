@@ -25,6 +25,7 @@ Timeline = Annotated[int, Meta(ge=1)] | None
 
 class Body(Struct, forbid_unknown_fields=True):
     request_id: Id | None = None
+    timeline: Timeline = None
 
 
 class Prepare(Body):
@@ -121,19 +122,11 @@ class DeleteCheckpoints(Deletion):
             raise ValueError("`prefix` goes with `keep_last`, and each key of `epochs` is one of `names`")
 
 
-class DeleteRollout(Deletion):
-    timeline: Timeline = None
-
-
-class DeleteRollouts(DeleteRollout, kw_only=True):
+class DeleteRollouts(Deletion, kw_only=True):
     rollouts: Annotated[list[str], Meta(max_length=DELETIONS)]
 
 
-class AboutRollout(Body):
-    timeline: Timeline = None
-
-
-class Cancel(AboutRollout):
+class Cancel(Body):
     last_call: Id | None = None
 
 
@@ -141,7 +134,7 @@ class Finish(Cancel):
     metadata: Raw = field(default_factory=lambda: Raw(b"{}"))
 
 
-class Ack(AboutRollout, kw_only=True):
+class Ack(Body, kw_only=True):
     call: Id
 
 
@@ -186,8 +179,8 @@ def parse_query(query: Mapping[str, str], kind: type[Q]) -> Q:
         raise ApiError(400, "invalid_request", f"The request's query is not valid: {error}.") from None
 
 
-def parse_commit(body: bytes) -> tuple[int | None, bytes, list[str], OnDoubt | None]:
-    """Its epoch, its metadata, the rollouts in `without` and its `on_doubt`."""
+def parse_commit(body: bytes) -> tuple[int | None, bytes, list[str], OnDoubt | None, int | None]:
+    """Its epoch, its metadata, the rollouts in `without`, its `on_doubt` and its timeline."""
     commit = parse(body, _UnreadCommit)
     if len(commit.metadata) > METADATA_BYTES:
         raise too_large("The checkpoint's metadata", METADATA_BYTES)
@@ -195,7 +188,7 @@ def parse_commit(body: bytes) -> tuple[int | None, bytes, list[str], OnDoubt | N
         raise too_complex(f"{WITHOUT} rollouts in `without`")
     names = dict.fromkeys(parse(b'{"without":%b}' % without, Commit).without)
     rollouts = [checked_name("rollout", name) for name in names]
-    return commit.epoch, one_line(bytes(commit.metadata)), rollouts, commit.on_doubt
+    return commit.epoch, one_line(bytes(commit.metadata)), rollouts, commit.on_doubt, commit.timeline
 
 
 def error_json(error: ApiError) -> bytes:

@@ -6,6 +6,7 @@ from typing import Any
 
 from aiohttp import web
 from msgspec import json
+from msgspec.structs import replace
 
 from rollbook.config import Config
 from rollbook.core import limits
@@ -22,6 +23,8 @@ from rollbook.server import arrival, intake
 from rollbook.server.control_api import forms
 from rollbook.server.control_api.list_forms import LINES, ListForm
 
+_GUARDS = ("timeline", "epoch", "dry_run", "force")
+
 
 class Request:
     def __init__(self, http: web.Request, worker: Worker, config: Config) -> None:
@@ -36,28 +39,42 @@ class Request:
         self.host = names.get("host", "")
 
     async def body(self, kind: type[forms.B]) -> forms.B:
+        body = await self._body(kind)
+        return replace(body, timeline=self.named_timeline(body.timeline))
+
+    async def _body(self, kind: type[forms.B]) -> forms.B:
         return forms.parse(await intake.read(self.http, limits.CONTROL_BODY_BYTES), kind)
 
+    def named_timeline(self, in_body: int | None) -> int | None:
+        """The query of a request with a body may have `timeline`. Any other guard there would go unread."""
+        if others := sorted(self.http.query.keys() - {"timeline"}):
+            message = f"This request takes its options in the body, and its query has {others[0]!r}."
+            raise ApiError(400, "invalid_request", message)
+        queried = self.query(forms.TimelineQuery).timeline
+        if in_body and queried not in (None, in_body):
+            raise ApiError(400, "invalid_request", "The query and the body name different timelines.")
+        return in_body or queried
+
     def query(self, kind: type[forms.Q]) -> forms.Q:
-        return forms.parse_query(self.http.query, kind)
+        query = self.http.query
+        for name in kind.__struct_fields__:
+            if name in _GUARDS and len(set(query.getall(name, ()))) > 1:
+                raise ApiError(400, "invalid_request", f"The query gives `{name}` more than one value.")
+        return forms.parse_query(query, kind)
 
     async def body_or_query(self, kind: type[forms.B]) -> forms.B:
         """Many clients cannot give a DELETE a body, and a `dry_run` that went unread would do harm."""
-        body = await self.body(kind)
-        if self.http.query and body != kind():
+        if self.http.query.keys() <= {"timeline"}:
+            return await self.body(kind)
+        if await self._body(kind) != kind():
             raise ApiError(400, "invalid_request", "Give the options in the query or the body, not in both.")
-        return self.query(kind) if self.http.query else body
+        return self.query(kind)
 
-    async def body_alone(self, kind: type[forms.B]) -> forms.B:
-        if self.http.query:
-            raise ApiError(400, "invalid_request", "This request takes its options in the body.")
-        return await self.body(kind)
+    async def coordinator(self, timeline: int | None = None) -> Coordinator:
+        return Coordinator(self.worker.process, await self.worker.enrolled(), timeline)
 
-    async def coordinator(self) -> Coordinator:
-        return Coordinator(self.worker.process, await self.worker.enrolled())
-
-    async def roller(self) -> Roller:
-        return Roller(self.worker.process, await self.worker.enrolled())
+    async def roller(self, timeline: int | None = None) -> Roller:
+        return Roller(self.worker.process, await self.worker.enrolled(), timeline)
 
     async def with_progress(self, checkpoint: Checkpoint) -> Checkpoint:
         return (
@@ -72,10 +89,8 @@ class Request:
 
     async def shards_in(self, timeline: int | None = None) -> Shards:
         """For a request about rollouts, in the timeline that its body or its query names."""
-        shards, queried = await self.shards(), self.query(forms.TimelineQuery).timeline
-        if timeline and queried not in (None, timeline):
-            raise ApiError(400, "invalid_request", "The query and the body name different timelines.")
-        if timeline := timeline or queried:
+        shards = await self.shards()
+        if timeline := timeline or self.query(forms.TimelineQuery).timeline:
             await shards.require_timeline(timeline)
         else:
             self.worker.require_present(arrival.current().earliest)

@@ -14,18 +14,21 @@ from rollbook.server.control_api.request import Request
 
 
 async def begin(request: Request) -> Checkpoint:
-    body, roller = await request.body(forms.Open), await request.roller()
+    body = await request.body(forms.Open)
+    roller = await request.roller(body.timeline)
     return await roller.open(request.checkpoint, body.limit_s, body.request_id)
 
 
 async def hold(request: Request) -> dict[str, Any]:
-    body, roller = await request.body(forms.Hold), await request.roller()
+    body = await request.body(forms.Hold)
+    roller = await request.roller(body.timeline)
     rollouts = [checked_name("rollout", name) for name in body.rollouts]
     return _answer(await roller.hold(request.checkpoint, body.epoch, rollouts, body.on_doubt))
 
 
 async def release(request: Request) -> dict[str, Any]:
-    body, roller = await request.body(forms.Release), await request.roller()
+    body = await request.body(forms.Release)
+    roller = await request.roller(body.timeline)
     rollouts = [
         Released(checked_name("rollout", each.rollout), each.token, each.ok) for each in body.rollouts
     ]

@@ -16,7 +16,7 @@ from rollbook.wire.kept_json import one_line
 
 
 async def abandon(request: Request) -> dict[str, str]:
-    return await _declare(request, await request.body(forms.AboutRollout), abandon=True)
+    return await _declare(request, await request.body(forms.Body), abandon=True)
 
 
 async def cancel(request: Request) -> dict[str, str]:
@@ -35,7 +35,7 @@ async def ack(request: Request) -> dict[str, str]:
     return await _declare(request, body, ack=body.call)
 
 
-async def _declare(request: Request, body: forms.AboutRollout, **word: Any) -> dict[str, str]:
+async def _declare(request: Request, body: forms.Body, **word: Any) -> dict[str, str]:
     # The same id on another kind of request is another request.
     request_id = body.request_id and f"{request.http.path.rpartition('/')[2]} {body.request_id}"
     declared = Declare(request.rollout, 0, request_id=request_id, **word)

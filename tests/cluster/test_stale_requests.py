@@ -1,0 +1,186 @@
+"""A request from before a restore, a late copy of one, or one whose guard is misplaced, changes nothing."""
+
+import json
+import time
+
+import pytest
+import zstandard
+
+from rollbook import RequestRejected, Rollbook, TimelineEnded
+from tests.support.http import bearer, fetch
+
+
+def present(scene):
+    return scene.cluster.get("/v1/timeline").ok()["timeline"]
+
+
+def state_of(cluster):
+    paths = "/v1/weights", "/v1/checkpoints"
+    return [cluster.get(path).body for path in paths], cluster.get("/v1/engines").ok()["upstreams"]
+
+
+def test_no_request_of_an_ended_timeline_changes_anything(scene, tmp_path):
+    cluster, base, new = scene.cluster, scene.checkpoint().take(), scene.checkpoint()
+    cluster.post(f"{base.path}/save", to=str(tmp_path / "archive")).ok()
+    old, timeline = present(scene), base.restore().ok()["timeline"]
+    new.prepare().ok()
+    before = state_of(cluster)
+    requests = [
+        ("POST", "/v1/checkpoints/stale/prepare", {}),
+        ("POST", "/v1/checkpoints/stale/open", {}),
+        ("POST", f"{new.path}/hold", {"rollouts": []}),
+        ("POST", f"{new.path}/release", {"rollouts": []}),
+        ("POST", f"{new.path}/commit", {}),
+        ("POST", f"{new.path}/abort", {}),
+        ("POST", f"{base.path}/restore", {}),
+        ("POST", f"{base.path}/save", {"to": str(tmp_path / "other")}),
+        ("POST", f"{base.path}/load", {"from": str(tmp_path / "archive")}),
+        ("DELETE", base.path, {}),
+        ("POST", "/v1/checkpoints/delete", {"names": [base.name]}),
+        ("POST", "/v1/checkpoints/delete", {"keep_last": 1}),
+        ("POST", "/v1/weights", {"version": "stale"}),
+        ("PUT", "/v1/engines", {"upstreams": [f"{scene.upstream.url}/stale"]}),
+        ("POST", "/v1/hosts/h0/add", {}),
+        ("POST", "/v1/hosts/h0/drain", {}),
+        ("POST", "/v1/hosts/h0/remove", {}),
+        ("POST", "/v1/verify", {}),
+    ]
+    for method, path, body in requests:
+        assert cluster.request(method, path, body | {"timeline": old}).error == (410, "timeline_ended"), path
+        assert cluster.request(method, f"{path}?timeline={old}", body).error == (410, "timeline_ended"), path
+        assert cluster.request(method, path, body | {"timeline": timeline + 1}).error[1] == "unknown_timeline"
+    assert (state_of(cluster), present(scene)) == (before, timeline)
+    assert new.commit(timeline=timeline).ok()["state"] == "committed"
+
+
+def test_a_trainer_that_slept_through_a_restore_changes_nothing(scene):
+    old, new = (Rollbook.from_dir(scene.cluster.dir) for _ in range(2))
+    base, later = scene.checkpoint().take().name, scene.checkpoint().name
+    old.set_weights("10")
+    timeline = new.restore(base)
+    new.set_weights("11")
+    new.prepare(later)
+    before = state_of(scene.cluster)
+    for request in (
+        lambda: old.set_weights("stale"),
+        lambda: old.set_engines(f"{scene.upstream.url}/stale"),
+        lambda: old.prepare("stale"),
+        lambda: old.open("stale"),
+        lambda: old.commit(later),
+        lambda: old.abort(later),
+        lambda: old.keep_last(1),
+        lambda: old.delete_checkpoint(base),
+        lambda: old.delete_checkpoints([base]),
+        lambda: old.restore(base),  # It is no repeat of the other's.
+    ):
+        with pytest.raises(TimelineEnded):
+            request()
+    assert state_of(scene.cluster) == before
+    assert old.restore(base, from_timeline=timeline) == old.timeline() == timeline + 1
+
+
+def test_a_client_of_a_lost_cluster_restores_in_one_that_has_not_reached_its_timeline(scene):
+    book, base = Rollbook.from_dir(scene.cluster.dir), scene.checkpoint().take()
+    book.enter_timeline((timeline := present(scene)) + 5)
+    with pytest.raises(RequestRejected, match="unknown_timeline"):
+        book.set_weights("1")
+    assert book.restore(base.name) == book.timeline() == timeline + 1
+
+
+def test_a_restore_is_repeated_only_by_its_own_request_id(scene):
+    base, old = scene.checkpoint().take(), present(scene)
+    answers = [base.restore(timeline=old, request_id="once").ok() for _ in range(2)]
+    assert answers == [{"timeline": old + 1}] * 2
+    assert base.restore(timeline=old, request_id="other").error == (410, "timeline_ended")
+    assert base.restore(request_id="once").error == (409, "timeline_changed")
+    assert base.restore(timeline=old + 1, request_id="once").ok() == {"timeline": old + 2}
+
+
+def test_the_present_timeline_says_how_old_it_is(scene):
+    base, began = scene.checkpoint().take(), time.time()
+    base.restore().ok()
+    assert 0 < scene.cluster.get("/v1/timeline").ok()["age_s"] < time.time() - began
+
+
+def test_a_request_id_counts_only_in_its_own_timeline(scene):
+    cluster, again = scene.cluster, scene.checkpoint()
+    cluster.post("/v1/weights", version="120").ok()
+    base = scene.checkpoint().take()
+    for _ in range(2):
+        assert cluster.post("/v1/weights", version="121", request_id=base.name).ok() == {"version": "121"}
+        assert again.prepare(request_id="the next step").ok()["state"] == "prepared"
+        base.restore().ok()
+
+
+@pytest.mark.parametrize("verb", ["prepare", "open"])
+@pytest.mark.parametrize("since", ["tried again", "deleted", "refused and tried again"])
+def test_a_late_copy_begins_no_attempt(scene, verb, since):
+    checkpoint, other = scene.checkpoint(), scene.checkpoint()
+
+    def begin(request_id):
+        return scene.cluster.post(f"{checkpoint.path}/{verb}", request_id=request_id)
+
+    if since.startswith("refused"):
+        other.prepare().ok()
+        assert begin("first").json["reason"] == "busy"
+        other.abort().ok()
+    else:
+        begin("first").ok()
+        checkpoint.abort().ok()
+    if since == "deleted":
+        scene.cluster.request("DELETE", checkpoint.path).ok()
+    else:
+        begin("second").ok()
+        checkpoint.abort().ok()
+    assert begin("first").error == (409, "request_spent")
+    other.take()
+
+
+@pytest.mark.parametrize("verb", ["prepare", "open"])
+def test_a_request_with_an_id_does_not_join_an_attempt_that_had_none(scene, verb):
+    path = f"{scene.checkpoint().path}/{verb}"
+    scene.cluster.post(path).ok()
+    assert scene.cluster.post(path, request_id="another trainer").json["reason"] == "busy"
+
+
+def test_a_guard_in_the_query_is_not_ignored(scene):
+    cluster, checkpoint, agent, timeline = scene.cluster, scene.checkpoint(), scene.agent(), present(scene)
+    epoch = checkpoint.prepare().ok()["epoch"]
+    for path in (
+        f"{checkpoint.path}/commit?epoch={epoch + 1}",
+        f"{checkpoint.path}/abort?epoch={epoch + 1}",
+        f"{checkpoint.path}/prepare?request_id=other",
+        f"{checkpoint.path}/restore?from_timeline={timeline}",
+        f"{checkpoint.path}/commit?timeline={timeline}&timeline={timeline + 1}",
+        f"/v1/rollouts/{agent.rollout}/finish?last_call=x",
+    ):
+        assert cluster.post(path).error == (400, "invalid_request"), path
+    assert checkpoint.show()["state"] == "prepared"
+
+
+@pytest.mark.parametrize("spoil", [lambda body: body[:-1], lambda body: zstandard.compress(b"{}") + body])
+def test_a_zstd_body_that_is_not_one_whole_frame_is_refused(scene, spoil):
+    cluster, checkpoint = scene.cluster, scene.checkpoint().take()
+    body = spoil(zstandard.compress(json.dumps({"dry_run": True}).encode()))
+    headers = bearer(cluster.token) | {"Content-Encoding": "zstd"}
+    answer = fetch("DELETE", cluster.next_worker() + checkpoint.path, body, headers)
+    assert (answer.status, checkpoint.show()["state"]) == (400, "committed")
+
+
+@pytest.mark.parametrize("verb", ["prepare", "open"])
+def test_a_repeated_commit_cannot_name_more_rollouts_in_without(scene, verb):
+    checkpoint, agents = scene.checkpoint(), scene.agents(2)
+    a, b = (agent.rollout for agent in agents)
+    for agent in agents:
+        agent.turn()
+    scene.cluster.post(f"{checkpoint.path}/{verb}").ok()
+    if verb == "open":
+        uncut = [each["rollout"] for each in scene.cluster.get(f"{checkpoint.path}/uncut").rows()]
+        holds = scene.cluster.post(f"{checkpoint.path}/hold", rollouts=uncut).ok()["rollouts"]
+        released = [{"rollout": each["rollout"], "token": each["token"]} for each in holds]
+        scene.cluster.post(f"{checkpoint.path}/release", rollouts=released).ok()
+    checkpoint.commit(without=[a]).ok()
+    for _ in range(2):
+        assert checkpoint.commit(without=[a, b]).error == (409, "without_changed")
+        assert checkpoint.commit(without=[a]).ok()["counts"]["without"] == 1
+        checkpoint.restore().ok()
