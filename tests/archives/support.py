@@ -40,6 +40,12 @@ def files(location, pattern="*/*"):
     return set(Path(location).glob(pattern))
 
 
+def rot(file):
+    data = bytearray(file.read_bytes())
+    data[len(data) // 2] ^= 1
+    file.write_bytes(data)
+
+
 def rollbook(*arguments, code=0):
     done = subprocess.run([ROLLBOOK, *map(str, arguments)], capture_output=True, text=True, check=False)
     assert done.returncode == code, done.stdout + done.stderr

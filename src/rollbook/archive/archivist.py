@@ -15,7 +15,7 @@ from rollbook.archive import files
 from rollbook.archive.doomed import doomed_files
 from rollbook.archive.errands import Errands
 from rollbook.archive.files import Archive, Damaged, Manifest, Part
-from rollbook.archive.parts import SavePart
+from rollbook.archive.parts import CheckPart, SavePart
 from rollbook.archive.turns import turn
 from rollbook.core import commands
 from rollbook.core.cluster.metadata import slim
@@ -40,40 +40,79 @@ class Saved(NamedTuple):
 class Archivist:
     def __init__(self, worker: Worker) -> None:
         self._worker = worker
-        self._view = worker.process.view
 
     async def save(self, checkpoint: Checkpoint, location: str) -> Saved:
+        archive = Archive(location)
+        async with turn(archive.store, "save") as marker:
+            return await Save(self._worker, archive, marker, slim(checkpoint)).run()
+
+
+class Save:
+    def __init__(self, worker: Worker, archive: Archive, marker: str, checkpoint: Checkpoint) -> None:
+        self._worker, self._view, self._errands = worker, worker.process.view, Errands(worker)
+        self._archive, self._marker, self._checkpoint = archive, marker, checkpoint
+        self._sound: dict[str, bool] = {}
+        """By its index, each part that this save has written or read back."""
+        self._written = 0
+
+    async def run(self) -> Saved:
         """It answers only from what it reads back, and in the order that `doomed.py` explains."""
-        archive, written, checkpoint = Archive(location), 0, slim(checkpoint)
-        async with turn(archive.store, "save"):
-            for _ in range(_ROUNDS):
-                try:
-                    present = await self._own_manifest(archive, checkpoint)
-                    repairing = present is not None
-                except Damaged:
-                    present, repairing = None, True
-                doomed = await doomed_files(archive)
-                sizes = {file: size for file, size in (await archive.sizes()).items() if file not in doomed}
-                if present and present.files.items() <= sizes.items():
-                    for folder in (files.DATA, files.MANIFESTS):
-                        await archive.store.flush(folder)
-                    return Saved(sum(present.files.values()), written)
-                kept, jobs = await self._plan(archive, checkpoint, sizes, doomed)
-                moved = await Errands(self._worker).share(jobs)
-                metadata = await self._save_metadata(archive, checkpoint, doomed)
-                written += sum(each.written for each in moved)
-                written += metadata[1] if metadata and sizes.get(metadata[0]) != metadata[1] else 0
-                saved_at = present.saved_at if present else time.time()
-                parts = kept + [each.part for each in moved]
-                parts.sort(key=lambda part: (part.block, part.shard))
-                manifest = Manifest(checkpoint, self._view.run.cluster, saved_at, parts, metadata)
-                await _publish(archive, manifest, repairing=repairing)
-        message = f"The files of {checkpoint.name} keep going from {location} as they are saved. Try again."
+        archive, name = self._archive, self._checkpoint.name
+        await self._errands.require_shared(archive.location, self._marker)
+        for _ in range(_ROUNDS):
+            try:
+                present = await self._own_manifest()
+                repairing = present is not None
+            except Damaged:
+                present, repairing = None, True
+            doomed = await doomed_files(archive)
+            sizes = {file: size for file, size in (await archive.sizes()).items() if file not in doomed}
+            if present and present.files.items() <= sizes.items() and await self._is_sound(present):
+                for folder in (files.DATA, files.MANIFESTS):
+                    await archive.store.flush(folder)
+                await self._errands.require_shared(archive.location, self._marker, files.manifest_file(name))
+                return Saved(sum(present.files.values()), self._written)
+            parts = await self._save_parts(sizes, doomed)
+            metadata = await self._save_metadata(doomed)
+            saved_at = present.saved_at if present else await self._first_saved(parts)
+            manifest = Manifest(self._checkpoint, self._view.run.cluster, saved_at, parts, metadata)
+            await _publish(archive, manifest, repairing=repairing)
+        message = f"The files of {name} keep going from {archive.location} as they are saved. Try again."
         raise ApiError(503, "archive_busy", message)
 
-    async def _save_metadata(
-        self, archive: Archive, checkpoint: Checkpoint, doomed: frozenset[str]
-    ) -> tuple[str, int] | None:
+    async def _is_sound(self, manifest: Manifest) -> bool:
+        try:
+            await self._archive.checkpoint(manifest)
+        except Damaged:
+            return False
+        return await self._sound_among(manifest.parts) == manifest.parts
+
+    async def _sound_among(self, parts: list[Part]) -> list[Part]:
+        """A file of the right size may have rotted, so it is read."""
+        unread = [part for part in parts if part.index not in self._sound]
+        jobs = [CheckPart(self._archive.location, (self._marker,), part) for part in unread]
+        found = {part.index for moved in await self._errands.share(jobs) for part in moved.parts}
+        self._sound |= {part.index: part.index in found for part in unread}
+        return [part for part in parts if self._sound[part.index]]
+
+    async def _first_saved(self, parts: list[Part]) -> float:
+        """If its commit is undated, a repair of its manifest must not make it the newest."""
+        if self._checkpoint.committed_at:
+            return time.time()
+        packs = {file for part in parts for file in part.files if file != part.index}
+        entries = await self._archive.store.entries(files.DATA)
+        return max((entries[file].modified for file in packs & entries.keys()), default=time.time())
+
+    async def _save_parts(self, sizes: dict[str, int], doomed: frozenset[str]) -> list[Part]:
+        kept, jobs = await self._plan(sizes, doomed)
+        moved = await self._errands.share(jobs)
+        self._written += sum(each.written for each in moved)
+        new = [part for each in moved for part in each.parts]
+        self._sound |= {part.index: True for part in new}
+        return sorted(kept + new, key=lambda part: (part.block, part.shard))
+
+    async def _save_metadata(self, doomed: frozenset[str]) -> tuple[str, int] | None:
+        archive, checkpoint = self._archive, self._checkpoint
         if not checkpoint.attached:
             return None
         file = files.metadata_file(checkpoint.attached.digest, doomed)
@@ -84,11 +123,13 @@ class Archivist:
             if present and await asyncio.to_thread(archive.decode, file, present, bytes) == metadata:
                 return file, len(present)
         await archive.store.write(file, data)
+        self._written += len(data)
         return file, len(data)
 
-    async def _own_manifest(self, archive: Archive, checkpoint: Checkpoint) -> Manifest | None:
+    async def _own_manifest(self) -> Manifest | None:
+        archive, checkpoint = self._archive, self._checkpoint
         present = await archive.find(checkpoint.name)
-        if present and present.identity != checkpoint.identity(self._view.run.cluster):
+        if present and not present.describes(checkpoint, self._view.run.cluster):
             raise ApiError(
                 409,
                 "name_taken",
@@ -97,36 +138,36 @@ class Archivist:
             )
         return present
 
-    async def _plan(
-        self, archive: Archive, checkpoint: Checkpoint, sizes: dict[str, int], doomed: frozenset[str]
-    ) -> tuple[list[Part], list[SavePart]]:
+    async def _plan(self, sizes: dict[str, int], doomed: frozenset[str]) -> tuple[list[Part], list[SavePart]]:
         """The parts that an earlier save has written, and the jobs for the rest."""
-        base = await self._base(archive, checkpoint)
+        base, checkpoint = await self._base(), self._checkpoint
         earlier = {(part.shard, part.block): part for part in base.parts} if base else {}
         since = base.checkpoint.epoch if base and _precedes(base.checkpoint, checkpoint) else None
-        ledger, query = (
-            (await self._worker.enrolled()).ledger,
-            commands.ListBlocks(checkpoint.scope, since or 0),
-        )
-        kept, jobs = [], []
+        ledger = (await self._worker.enrolled()).ledger
+        query = commands.ListBlocks(checkpoint.scope, since or 0)
+        unchanged, jobs = [], {}
         for shard, blocks in enumerate(await every(ledger.ask(shard, query, 0) for shard in ledger.shards)):
             assert isinstance(blocks, commands.Blocks)
             for block, changed in blocks.changed.items():
                 part = earlier.get((shard, block))
                 if part and since and not changed and part.files.items() <= sizes.items():
-                    kept.append(part)
-                else:
-                    jobs.append(SavePart(archive.location, checkpoint.scope, shard, block, part, doomed))
-        return kept, sorted(jobs, key=lambda job: job.block)  # So that all shards are read at once.
+                    unchanged.append(part)
+                jobs[block, shard] = SavePart(
+                    self._archive.location, (self._marker,), checkpoint.scope, shard, block, part, doomed
+                )
+        for part in (kept := await self._sound_among(unchanged)):
+            del jobs[part.block, part.shard]
+        return kept, [jobs[key] for key in sorted(jobs)]  # So that all shards are read at once.
 
-    async def _base(self, archive: Archive, checkpoint: Checkpoint) -> Manifest | None:
+    async def _base(self) -> Manifest | None:
         """The manifest of this cluster's that is likely to have most of the checkpoint."""
-        names = set(await archive.names())
+        names, cluster = set(await self._archive.names()), self._view.run.cluster
         known = [each for each in await self._view.checkpoints() if each.name in names]
-        for each in sorted(known, key=lambda each: (_precedes(each, checkpoint), each.epoch), reverse=True):
+        known.sort(key=lambda each: (_precedes(each, self._checkpoint), each.epoch), reverse=True)
+        for each in known:
             try:
-                manifest = await archive.find(each.name)
-                if manifest and manifest.writer == self._view.run.cluster:
+                manifest = await self._archive.find(each.name)
+                if manifest and manifest.writer == cluster and manifest.describes(each, cluster):
                     return manifest
             except Damaged as error:
                 logger.warning("%s A save goes on without it.", error)
@@ -145,4 +186,6 @@ async def _publish(archive: Archive, manifest: Manifest, *, repairing: bool) -> 
 
 
 def _precedes(earlier: Checkpoint, later: Checkpoint) -> bool:
-    return earlier.scope.timeline == later.scope.timeline and earlier.epoch <= later.epoch
+    """Each load of a checkpoint may put its rollouts in other blocks."""
+    in_line = earlier.scope.timeline == later.scope.timeline and earlier.epoch <= later.epoch
+    return in_line and not earlier.loaded_from

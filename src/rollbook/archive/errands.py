@@ -7,7 +7,9 @@ from collections.abc import Sequence
 
 from msgspec import msgpack
 
-from rollbook.archive.parts import LoadPart, Moved, SavePart, load_part, save_part
+from rollbook.archive import parts
+from rollbook.archive.files import Archive
+from rollbook.archive.parts import CheckPart, Job, LoadPart, Look, Moved, SavePart
 from rollbook.core import commands
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
@@ -17,7 +19,7 @@ from rollbook.protocol.workers.worker import Worker
 
 logger = logging.getLogger(__name__)
 
-Job = SavePart | LoadPart
+_UNSHARED = "archive_unshared"
 _PART_S = 600
 """A worker that leaves the roster is given up on at once. This is for one whose storage hangs."""
 
@@ -28,16 +30,57 @@ class Errands:
         self._view = worker.process.view
 
     async def run(self, packed: bytes) -> Reply:
-        job: Job = msgpack.decode(packed, type=Job)
         try:
-            ledger = (await self._worker.enrolled()).ledger
-            moved = await (save_part(ledger, job) if isinstance(job, SavePart) else load_part(ledger, job))
+            moved = await self._do(msgpack.decode(packed, type=Look | CheckPart | SavePart | LoadPart))
         except ApiError as error:
             return commands.Refused(error.status, error.code, error.message)
         except Exception:  # A transfer holds no state of the gate's, so it must not take calls down with it.
             logger.exception("A part of an archive failed.")
             return commands.Refused(500, "archive_failed", f"See the log of {self._worker.process.name}.")
         return Ran(msgpack.encode(moved))
+
+    async def _do(self, job: Job) -> Moved:
+        store, host = Archive(job.location).store, self._worker.process.host
+        for file in job.witness:
+            if await store.read(file) is None:
+                raise ApiError(503, _UNSHARED, f"Host {host} does not see {file} in {job.location}.")
+        match job:
+            case CheckPart():
+                return await parts.check_part(job)
+            case SavePart():
+                return await parts.save_part((await self._worker.enrolled()).ledger, job)
+            case LoadPart():
+                return await parts.load_part((await self._worker.enrolled()).ledger, job)
+        return Moved()
+
+    async def require_shared(self, location: str, *witness: str) -> None:
+        """Another host must see these files. One that lacks its mount writes to its own disk unawares."""
+        run, own = self._view.run, self._worker.process.host
+        if len(run.hosts) == 1:
+            return
+        others = {host: worker for worker in run.roster if (host := worker.partition("/")[0]) != own}
+        asking = [
+            asyncio.ensure_future(self._send(each, Look(location, witness))) for each in others.values()
+        ]
+        replies = []
+        try:
+            for reply in asyncio.as_completed(asking):
+                replies.append(await reply)
+                if isinstance(replies[-1], Ran):
+                    return
+        finally:
+            for each in asking:
+                each.cancel()
+        for each_reply in replies:
+            if isinstance(each_reply, commands.Refused) and each_reply.code == _UNSHARED:
+                message = (
+                    f"No other host sees what host {own} writes to {location}. {each_reply.message} "
+                    "Check that every host has the same directory mounted there, or the same S3 endpoint."
+                )
+                raise ApiError(424, "archive_unavailable", message)
+            if isinstance(each_reply, commands.Refused) and each_reply.status != 503:
+                raise each_reply.error()
+        raise ApiError(503, "ledger_unavailable", "No other host could look at the archive. Try again.")
 
     async def share(self, jobs: Sequence[Job], most_workers: int | None = None) -> list[Moved]:
         """Each worker takes one job at a time. One that fails for a passing reason leaves it to the rest."""

@@ -12,24 +12,25 @@ by its content and never changes, so checkpoints share them. The index has each 
 import asyncio
 import math
 from collections import defaultdict
-from collections.abc import Container, Iterable
+from collections.abc import AsyncIterator, Container, Iterable
 from hashlib import sha256
 from typing import Annotated, TypeVar
 from zlib import crc32
 
 import zstandard
 from msgspec import Meta, MsgspecError, Struct, msgpack
+from msgspec.structs import replace
 
 from rollbook.archive.stores import open_store
-from rollbook.core.cluster.metadata import filled
+from rollbook.core.cluster.metadata import filled, slim
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import Cut
 from rollbook.core.errors import ApiError
 from rollbook.core.facts import SavedRollout
-from rollbook.core.saved import SavedCall
+from rollbook.core.saved import Place, SavedCall
 from rollbook.core.tally import Tally
 
-FORMAT = 2
+FORMAT = 3
 MANIFESTS, DATA = "checkpoints", "data"
 _MAGIC = b"RBA"
 _PADDING = bytes.fromhex("502a4d18 00000000")
@@ -63,8 +64,35 @@ class Manifest(Struct, frozen=True):
     """The file that has what is attached to the checkpoint, and its size."""
 
     @property
-    def identity(self) -> tuple[str, int]:
-        return self.checkpoint.identity(self.writer)
+    def origin(self) -> str:
+        """The cluster that committed it."""
+        return self.checkpoint.loaded_from or self.writer
+
+    @property
+    def loaded(self) -> Checkpoint:
+        """Its record as a load begins. One that has no id gets one from its contents."""
+        own = self.checkpoint
+        id = own.id or digest_of(msgpack.encode([_outline(own), total(own.cuts)]))
+        return replace(own, loaded_from=self.origin, id=id)
+
+    @property
+    def division(self) -> str:
+        """What tells this list of parts from another of the same checkpoint."""
+        return digest_of(" ".join(part.index for part in self.parts).encode())
+
+    def describes(self, checkpoint: Checkpoint, holder: str) -> bool:
+        """Whether this is the checkpoint of which the cluster `holder` has that record.
+
+        A cluster's id and an epoch both recur once its directories are put back from a copy. So where an
+        earlier release gave the checkpoint no id, only its contents can tell.
+        """
+        own = self.checkpoint
+        if (self.origin, own.epoch) != (checkpoint.loaded_from or holder, checkpoint.epoch):
+            return False
+        if own.id and checkpoint.id:
+            return own.id == checkpoint.id
+        same_rows = bool(checkpoint.rest) or total(own.cuts) == total(checkpoint.cuts)
+        return same_rows and _outline(own) == _outline(checkpoint)
 
     @property
     def files(self) -> dict[str, int]:
@@ -79,6 +107,13 @@ class Damaged(ApiError):
 
 def total(shares: Iterable[Part | Cut]) -> Tally:
     return sum((share.tally for share in shares), Tally())
+
+
+def _outline(checkpoint: Checkpoint) -> tuple[object, ...]:
+    """What a load leaves as it is. The times of its stall differ between any two attempts."""
+    each = slim(checkpoint)
+    metadata = each.attached.digest if each.attached else each.metadata
+    return each.name, each.state, each.timeline, each.counts, each.stall, each.weight_version, metadata
 
 
 def manifest_file(name: str) -> str:
@@ -124,17 +159,18 @@ def encode_index(rollouts: list[SavedRollout], avoiding: Container[str]) -> byte
 
 
 def oldest_first(manifests: Iterable[Manifest]) -> list[Manifest]:
-    """Epochs order the checkpoints of one cluster, however they were saved. Only clocks order clusters.
+    """By the times of their commits, which no repair changes. See `Run.committed_at`.
 
-    So a checkpoint is dated by the earliest save of itself or of a later one, of the cluster that committed
-    it or of one that loaded it and saved it.
+    Earlier releases noted no such time. One of their checkpoints is dated by the earliest save of itself or
+    date of a later epoch, of the cluster that committed it or of one that loaded it and saved it.
     """
     earliest: dict[str, float] = defaultdict(lambda: math.inf)
     dated = []
     for manifest in sorted(manifests, key=lambda each: each.checkpoint.epoch, reverse=True):
-        cluster, epoch = manifest.identity
-        earliest[cluster] = min(manifest.saved_at, earliest[cluster], earliest[manifest.writer])
-        dated.append(((earliest[cluster], epoch), manifest))
+        cluster, checkpoint = manifest.origin, manifest.checkpoint
+        date = checkpoint.committed_at or min(manifest.saved_at, earliest[cluster], earliest[manifest.writer])
+        earliest[cluster] = min(date, earliest[cluster])
+        dated.append(((date, checkpoint.epoch), manifest))
     return [manifest for _, manifest in sorted(dated, key=lambda each: each[0])]
 
 
@@ -228,18 +264,29 @@ class Archive:
 
     async def rows(self, part: Part, calls: Iterable[SavedCall]) -> dict[str, bytes]:
         """The checked rows of these calls of `part`, by id."""
-        by_pack: dict[str, list[tuple[int, SavedCall]]] = defaultdict(list)
+        return {id: row async for pack in self._packs(part, calls) for id, row in pack.items()}
+
+    async def check(self, part: Part) -> None:
+        """Read all of it that a load would, and raise what that would."""
+        calls = [call for rollout in await self.rollouts(part) for call in rollout.calls]
+        async for _ in self._packs(part, calls):
+            pass
+
+    async def _packs(self, part: Part, calls: Iterable[SavedCall]) -> AsyncIterator[dict[str, bytes]]:
+        by_pack: dict[str, list[tuple[SavedCall, Place]]] = defaultdict(list)
         for call in calls:
             if not call.place or call.place.offset + call.size > part.files.get(
                 pack_file(call.place.pack), 0
             ):
                 raise Damaged(self.location, part.index, f"has no place for the row of {call.id}")
-            by_pack[pack_file(call.place.pack)].append((call.place.offset, call))
-        rows = {}
+            by_pack[pack_file(call.place.pack)].append((call, call.place))
         for file, wanted in by_pack.items():
-            found = await self.store.read_ranges(file, [(offset, call.size) for offset, call in wanted])
-            for (_, call), row in zip(wanted, found, strict=True):
-                if (len(row), crc32(row)) != (call.size, call.crc):
-                    raise Damaged(self.location, file, f"has a damaged row, that of {call.id}")
-                rows[call.id] = row
-        return rows
+            yield await self.rows_in(file, wanted)
+
+    async def rows_in(self, file: str, wanted: list[tuple[SavedCall, Place]]) -> dict[str, bytes]:
+        """The checked rows at these places, which must lie within the pack."""
+        found = await self.store.read_ranges(file, [(place.offset, call.size) for call, place in wanted])
+        for (call, _), row in zip(wanted, found, strict=True):
+            if (len(row), crc32(row)) != (call.size, call.crc):
+                raise Damaged(self.location, file, f"has a damaged row, that of {call.id}")
+        return {call.id: row for (call, _), row in zip(wanted, found, strict=True)}

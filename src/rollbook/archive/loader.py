@@ -19,7 +19,9 @@ from rollbook.core.cluster.metadata import filled
 from rollbook.core.cluster.placement import shard_with
 from rollbook.core.cluster.run import Change, Checkpoint, Rest, Run, latest_attempt
 from rollbook.core.errors import ApiError
+from rollbook.protocol.control import records
 from rollbook.protocol.control.metadata import Metadata
+from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.waiting import every
@@ -44,27 +46,50 @@ class Loader:
     ) -> Checkpoint:
         archive = Archive(location)
         manifest = await archive.manifest(name)
-        loaded = replace(manifest.checkpoint, loaded_from=manifest.identity[0])
         if whole is None:
             whole = files.total(_ended(manifest)).rows <= WAITED_CALLS
+        reading = await self._view.read(name, timeline=timeline)
+        found = _present(manifest, reading.run, reading.stored)
+        lost = found if found and not found.rest and not await self._is_sound(found) else None
 
         def begin(run: Run, stored: Checkpoint | None) -> Change | None:
-            return None if _present(manifest, run, stored) else retention.begin_load(run, loaded)
+            if (latest := _present(manifest, run, stored)) and latest != lost:
+                return _redirected(run, latest, location)
+            return retention.begin_load(run, manifest.loaded, replacing=bool(latest))
 
-        reading = await self._view.read(name, timeline=timeline)
-        if not _present(manifest, reading.run, reading.stored):
+        if not found or lost or _redirected(reading.run, found, location):
             await archive.require_files(manifest)
-            reading = await self._view.update(begin, name, timeline=timeline)
-        if found := _present(manifest, reading.run, reading.stored):
+        reading = await self._view.update(begin, name, timeline=timeline)
+        if (found := _present(manifest, reading.run, reading.stored)) and found != lost:
             return await self._load_rest(found) if whole else found
-        begun = retention.load_under_way(reading.run, loaded)
+        begun = retention.load_under_way(reading.run, manifest.loaded)
         assert begun
         metadata = (await archive.checkpoint(manifest)).metadata
         begun = await Metadata(self._worker).attach(filled(begun, metadata))
-        if not whole:
+        if not whole and not found:
             return await self._load_live(manifest, begun, location)
         await self._import(begun, location, manifest.parts)
-        return await self._seal(manifest, begun, location)
+        return await self._seal(manifest, begun, location, lost)
+
+    async def _is_sound(self, checkpoint: Checkpoint) -> bool:
+        """Whether the ledger has all that the record says."""
+        session = await self._worker.enrolled()
+        try:
+            await Metadata(self._worker).fill(checkpoint)
+            if await self._cuts(commands.FindCut(checkpoint.scope)) != checkpoint.cuts:
+                return False
+            async for _ in records.checkpoint_calls(Shards(session), checkpoint, with_data=True):
+                pass
+        except ApiError as error:
+            if error.code not in ("checkpoint_lost", "checkpoint_deleted"):
+                raise
+            return False
+        return True
+
+    async def _cuts(self, command: commands.Command) -> tuple[commands.Cut, ...]:
+        ledger = (await self._worker.enrolled()).ledger
+        answers = await every(ledger.ask(shard, command, 0) for shard in ledger.shards)
+        return tuple(cut for cut in answers if isinstance(cut, commands.Cut))
 
     async def _load_live(self, manifest: Manifest, loaded: Checkpoint, location: str) -> Checkpoint:
         await self._import(loaded, location, [part for part in manifest.parts if part.ended is None])
@@ -72,51 +97,71 @@ class Loader:
         digests = await asyncio.to_thread(_by_shard, ended, len(ledger.shards))
         expected = [commands.Expect(loaded.scope.timeline, bytes(digests[shard])) for shard in ledger.shards]
         await every(ledger.ask(shard, command, 0) for shard, command in enumerate(expected))
-        return await self._note(manifest, replace(loaded, cuts=(), rest=Rest(location, len(ended))))
+        rest = Rest(location, len(ended), division=manifest.division)
+        return await self._note(manifest, replace(loaded, cuts=(), rest=rest))
 
     async def _load_rest(self, loaded: Checkpoint) -> Checkpoint:
-        """One part at a time for each host, which leaves the keepers room for calls."""
+        """It follows the record, which other tries may point at another archive or list of parts."""
         if loaded.rest:  # Its record may still be of format 1.
             loaded = await Metadata(self._worker).attach(loaded)
-        if not loaded.rest:
-            return loaded
-        manifest = await Archive(loaded.rest.location).manifest(loaded.name)
-        ended, width = _ended(manifest), len(self._view.run.hosts)
-        if manifest.identity != loaded.identity("") or len(ended) != loaded.rest.parts:
-            raise Damaged(loaded.rest.location, files.manifest_file(loaded.name), "has been replaced")
         while rest := loaded.rest:
-            if parts := ended[rest.loaded :][: width * _ROUNDS_NOTED]:
+            manifest = await Archive(rest.location).manifest(loaded.name)
+            if not manifest.describes(loaded, self._view.run.cluster):
+                raise Damaged(rest.location, files.manifest_file(loaded.name), "is now another checkpoint's")
+            if manifest.division == rest.division:
+                loaded = await self._load_parts(manifest, loaded, rest)
+            else:
+                loaded = await self._start_again(manifest, loaded, rest)
+        return loaded
+
+    async def _load_parts(self, manifest: Manifest, loaded: Checkpoint, first: Rest) -> Checkpoint:
+        """One part at a time for each host, which leaves the keepers room for calls."""
+        counted, width = manifest.parts if first.all_parts else _ended(manifest), len(self._view.run.hosts)
+        while (rest := loaded.rest) and _source(rest) == _source(first):
+            if parts := counted[rest.loaded :][: width * _ROUNDS_NOTED]:
                 await self._import(loaded, rest.location, parts, width)
                 further = replace(rest, loaded=rest.loaded + len(parts), problem=None)
                 loaded = await self._note(manifest, replace(loaded, rest=further))
-                if loaded.rest and loaded.rest.location != rest.location:
-                    return await self._load_rest(loaded)  # It was deleted, and loaded from another archive.
-            else:
+                continue
+            try:
                 loaded = await self._seal(manifest, loaded, rest.location)
+            except Damaged:  # `rollbook recover` may have lost parts that were in.
+                await self._start_again(manifest, loaded, rest)
+                raise
         return loaded
+
+    async def _start_again(self, manifest: Manifest, loaded: Checkpoint, rest: Rest) -> Checkpoint:
+        """The shards pass over what they have."""
+        again = Rest(rest.location, len(manifest.parts), 0, rest.problem, manifest.division, all_parts=True)
+        return await self._note(manifest, replace(loaded, rest=again), loaded)
 
     async def _import(
         self, loaded: Checkpoint, location: str, parts: list[Part], width: int | None = None
     ) -> None:
-        await Errands(self._worker).share([LoadPart(location, loaded.scope, part) for part in parts], width)
+        jobs = [LoadPart(location, (), loaded.scope, part) for part in parts]
+        await Errands(self._worker).share(jobs, width)
 
-    async def _seal(self, manifest: Manifest, loaded: Checkpoint, location: str) -> Checkpoint:
-        ledger = (await self._worker.enrolled()).ledger
-        answers = await every(ledger.ask(shard, commands.Freeze(loaded.scope), 0) for shard in ledger.shards)
-        cuts = tuple(cut for cut in answers if isinstance(cut, commands.Cut))
-        if files.total(cuts) != files.total(manifest.checkpoint.cuts):
-            file = files.manifest_file(loaded.name)
-            raise Damaged(location, file, "has digests that its calls do not match")
-        return await self._note(manifest, replace(loaded, cuts=cuts, rest=None))
+    async def _seal(
+        self, manifest: Manifest, loaded: Checkpoint, location: str, lost: Checkpoint | None = None
+    ) -> Checkpoint:
+        """It counts first, since a sealed timeline takes nothing more."""
+        for command in commands.CountLoaded(loaded.scope), commands.Freeze(loaded.scope):
+            if files.total(cuts := await self._cuts(command)) != files.total(manifest.checkpoint.cuts):
+                file = files.manifest_file(loaded.name)
+                raise Damaged(location, file, "has digests that its calls do not match")
+        return await self._note(manifest, replace(loaded, cuts=cuts, rest=None), lost)
 
-    async def _note(self, manifest: Manifest, loaded: Checkpoint) -> Checkpoint:
-        """Returns the record, which another try may have taken further."""
+    async def _note(
+        self, manifest: Manifest, loaded: Checkpoint, over: Checkpoint | None = None
+    ) -> Checkpoint:
+        """Returns the record, which another try may have taken further. The record `over` is not further."""
 
         def write(run: Run, stored: Checkpoint | None) -> Change | None:
-            if (found := _present(manifest, run, stored)) and (found == loaded or _ahead(found, loaded)):
+            found = _present(manifest, run, stored)
+            if found and (found == loaded or (found != over and _ahead(found, loaded))):
                 return None
             # Writing the run too makes this lose to, or beat, any other decision about the name.
-            return retention.note_load(run, loaded)
+            return retention.note_load(run, loaded, replacing=bool(found and found.scope != loaded.scope))
 
         stored = (await self._view.update(write, loaded.name)).stored
         assert stored
@@ -159,7 +204,7 @@ def _present(manifest: Manifest, run: Run, stored: Checkpoint | None) -> Checkpo
     latest = latest_attempt(run, stored, name)
     if not latest or latest.state in ("refused", "aborted"):
         return None
-    if latest.identity(run.cluster) != manifest.identity:
+    if not manifest.describes(latest, run.cluster):
         message = f"This cluster has another checkpoint named {name}, which is {latest.state}."
         raise ApiError(409, "name_taken", message)
     return latest
@@ -168,8 +213,19 @@ def _present(manifest: Manifest, run: Run, stored: Checkpoint | None) -> Checkpo
 def _ahead(found: Checkpoint, loaded: Checkpoint) -> bool:
     if not found.rest or not loaded.rest:
         return not found.rest
-    # Another archive may divide the checkpoint otherwise, so a load keeps to the first that was noted.
-    return found.rest.location != loaded.rest.location or found.rest.loaded > loaded.rest.loaded
+    return _source(found.rest) != _source(loaded.rest) or found.rest.loaded > loaded.rest.loaded
+
+
+def _source(rest: Rest) -> tuple[str, str, bool]:
+    """What its counts are of."""
+    return rest.location, rest.division, rest.all_parts
+
+
+def _redirected(run: Run, found: Checkpoint, location: str) -> Change | None:
+    """A load goes on from the archive that was named last, since the first may be damaged or gone."""
+    if not found.rest or found.rest.location == location:
+        return None
+    return Change(run, replace(found, rest=replace(found.rest, location=location, problem=None)))
 
 
 def _ended(manifest: Manifest) -> list[Part]:

@@ -18,7 +18,7 @@ class Offline:
     def __init__(self, archive: Archive, manifest: Manifest) -> None:
         self._archive = archive
         self._manifest = manifest
-        self._scope = replace(manifest.checkpoint, loaded_from=manifest.identity[0]).scope
+        self._scope = manifest.loaded.scope
         self._rows: dict[str, bytes] = {}
         """Those of the part that is being read."""
         self.timeline = manifest.checkpoint.timeline

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections import defaultdict
+from collections.abc import Iterator
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -31,8 +32,23 @@ Owned = tuple[str, SavedCall]
 """A call and its rollout."""
 
 
-class SavePart(Struct, tag=True):
+class Job(Struct, tag=True):
     location: str
+    witness: tuple[str, ...]
+    """Files that the worker must be able to see first, which shows that its host shares the archive."""
+
+
+class Look(Job):
+    """Nothing more than that."""
+
+
+class CheckPart(Job):
+    """It gives the part back only if that is sound."""
+
+    part: Part
+
+
+class SavePart(Job):
     scope: Scope
     shard: int
     block: int
@@ -42,14 +58,13 @@ class SavePart(Struct, tag=True):
     """Files that a prune may yet delete. They are not used, and nothing is written under their names."""
 
 
-class LoadPart(Struct, tag=True):
-    location: str
+class LoadPart(Job):
     scope: Scope
     part: Part
 
 
 class Moved(Struct):
-    part: Part
+    parts: list[Part] = []
     written: int = 0
     """Bytes added to the archive."""
 
@@ -62,31 +77,54 @@ def calls_of(rollouts: list[SavedRollout]) -> list[Owned]:
     return [(rollout.id, call) for rollout in rollouts for call in rollout.calls]
 
 
+async def check_part(job: CheckPart) -> Moved:
+    try:
+        await Archive(job.location).check(job.part)
+    except Damaged as error:
+        logger.warning("%s A save writes what it needs of that again.", error)
+        return Moved()
+    return Moved([job.part])
+
+
 async def save_part(ledger: Ledger, job: SavePart) -> Moved:
     archive = Archive(job.location)
     rollouts, tally = await _read_block(ledger, job)
+    if not rollouts:
+        return Moved()
     calls = calls_of(rollouts)
-    places, sizes = await _archived(archive, job, calls)
+    earlier = await _earlier_places(archive, job)
+    places, sizes = await _archived(archive, job, calls, earlier)
     written = 0
-    for batch in batches(
-        [each for each in calls if each[1].id not in places], _row_size, PACK_BYTES, len(calls)
-    ):
+    for batch in _packs([each for each in calls if each[1].id not in places], earlier):
         pack = await _read_rows(ledger, job, batch)
         digest, offset = await asyncio.to_thread(files.pack_digest, pack, job.doomed), 0
-        await archive.store.write(files.pack_file(digest), pack)
+        written += await _put(archive, files.pack_file(digest), pack)
         sizes[files.pack_file(digest)] = len(pack)
-        written += len(pack)
         for _, call in batch:
             places[call.id] = Place(digest, offset)
             offset += call.size
     placed = [replace(r, calls=[replace(call, place=places[call.id]) for call in r.calls]) for r in rollouts]
     index = await asyncio.to_thread(files.encode_index, placed, job.doomed)
-    name = files.index_file(index)
-    if await archive.store.read(name) != index:
-        await archive.store.write(name, index)
-        written += len(index)
+    written += await _put(archive, name := files.index_file(index), index)
     ended = b"".join(rollout_digest(r.id) for r in rollouts) if all(r.ended for r in rollouts) else None
-    return Moved(Part(job.shard, job.block, name, sizes | {name: len(index)}, tally, ended), written)
+    return Moved([Part(job.shard, job.block, name, sizes | {name: len(index)}, tally, ended)], written)
+
+
+async def _put(archive: Archive, file: str, data: bytes) -> int:
+    """Returns how much it had to write."""
+    if await archive.store.read(file) == data:
+        return 0
+    await archive.store.write(file, data)
+    return len(data)
+
+
+def _packs(calls: list[Owned], earlier: dict[str, Place]) -> Iterator[list[Owned]]:
+    """The rows of a damaged pack stay together, so that it is mended for older checkpoints too."""
+    by_pack: dict[str | None, list[Owned]] = defaultdict(list)
+    for each in calls:
+        by_pack[earlier[each[1].id].pack if each[1].id in earlier else None].append(each)
+    for inside in by_pack.values():
+        yield from batches(inside, _row_size, PACK_BYTES, len(inside))
 
 
 async def _read_block(ledger: Ledger, job: SavePart) -> tuple[list[SavedRollout], Tally]:
@@ -101,28 +139,37 @@ async def _read_block(ledger: Ledger, job: SavePart) -> tuple[list[SavedRollout]
     return rollouts, tally
 
 
+async def _earlier_places(archive: Archive, job: SavePart) -> dict[str, Place]:
+    try:
+        rollouts = await archive.rollouts(job.earlier) if job.earlier else []
+    except Damaged as error:
+        logger.warning("%s A save writes its rows again.", error)
+        return {}
+    return {call.id: call.place for _, call in calls_of(rollouts) if call.place}
+
+
 async def _archived(
-    archive: Archive, job: SavePart, calls: list[Owned]
+    archive: Archive, job: SavePart, calls: list[Owned], earlier: dict[str, Place]
 ) -> tuple[dict[str, Place], dict[str, int]]:
-    """The places of the rows that the archive has, and the sizes of the packs that they are in.
+    """The places of the rows that the archive has sound, and the sizes of the packs that they are in.
 
     A loaded call remembers its place, so a cluster's first save adds nothing to its predecessor's rows.
     """
-    saved: dict[str, Place | None] = {}
-    if earlier := job.earlier:
-        try:
-            saved = {call.id: call.place for _, call in calls_of(await archive.rollouts(earlier))}
-        except Damaged as error:
-            logger.warning("%s A save writes its rows again.", error)
     by_pack: dict[str, list[tuple[SavedCall, Place]]] = defaultdict(list)
     for _, call in calls:
-        if (place := saved.get(call.id) or call.place) and files.pack_file(place.pack) not in job.doomed:
+        if (place := earlier.get(call.id) or call.place) and files.pack_file(place.pack) not in job.doomed:
             by_pack[files.pack_file(place.pack)].append((call, place))
     places, sizes = dict[str, Place](), dict[str, int]()
     for pack, inside in by_pack.items():
         size = await archive.store.size(pack)
-        expected = earlier.files.get(pack, size) if earlier else size
-        if size == expected and all(place.offset + call.size <= size for call, place in inside):
+        expected = job.earlier.files.get(pack, size) if job.earlier else size
+        if size != expected or any(place.offset + call.size > size for call, place in inside):
+            continue
+        try:
+            await archive.rows_in(pack, inside)
+        except Damaged as error:
+            logger.warning("%s A save writes its rows again.", error)
+        else:
             places |= {call.id: place for call, place in inside}
             sizes[pack] = size
     return places, sizes
@@ -154,7 +201,7 @@ async def load_part(ledger: Ledger, job: LoadPart) -> Moved:
         for piece in batch:
             shards[ledger.shard_of(piece.id)].append(piece)
         await every(send(shard, own, rows) for shard, own in shards.items())
-    return Moved(job.part)
+    return Moved()
 
 
 def _pieces(rollout: SavedRollout) -> list[SavedRollout]:

@@ -30,8 +30,8 @@ class Busy(ApiError):
 
 
 @asynccontextmanager
-async def turn(store: Store, kind: Literal["save", "prune"]) -> AsyncIterator[None]:
-    """Any number of saves, or any number of prunes, may have a turn at once."""
+async def turn(store: Store, kind: Literal["save", "prune"]) -> AsyncIterator[str]:
+    """Any number of saves, or any number of prunes, may have a turn at once. Gives the marker's name."""
     mine, other = f"{_FOLDER}/{uuid.uuid4().hex}.{kind}", "prune" if kind == "save" else "save"
     over, marking = asyncio.Event(), Trouble(logger, f"Renewing or removing the marker of a {kind}")
 
@@ -53,7 +53,7 @@ async def turn(store: Store, kind: Literal["save", "prune"]) -> AsyncIterator[No
                 await store.delete(name)
             elif name.endswith(f".{other}"):
                 raise Busy(other)
-        yield
+        yield mine
     finally:
         over.set()
         await renewing

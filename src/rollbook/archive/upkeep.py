@@ -19,12 +19,13 @@ class Pruned(NamedTuple):
     """A save may be using the spare files, so they are left to the next prune."""
 
 
-async def verify(archive: Archive, manifest: Manifest) -> None:
-    """Read all that a load would, and raise what it would."""
-    await archive.require_files(manifest)
-    await archive.checkpoint(manifest)
-    for part in manifest.parts:
-        await archive.rows(part, (call for rollout in await archive.rollouts(part) for call in rollout.calls))
+async def verify(archive: Archive, *manifests: Manifest) -> None:
+    """Read all that loading them would, and raise what it would."""
+    for manifest in manifests:
+        await archive.require_files(manifest)
+        await archive.checkpoint(manifest)
+    for part in {part.index: part for manifest in manifests for part in manifest.parts}.values():
+        await archive.check(part)
 
 
 async def prune(archive: Archive, keep: int | None, drop: Sequence[str], *, dry_run: bool = False) -> Pruned:
@@ -39,8 +40,7 @@ async def prune(archive: Archive, keep: int | None, drop: Sequence[str], *, dry_
     kept = await archive.manifests(leaving_out=drop)
     old, kept = (kept[:-keep], kept[-keep:]) if keep else ([], kept)
     if old:  # Good checkpoints must not make way for broken ones.
-        for manifest in kept:
-            await archive.require_files(manifest)
+        await verify(archive, *kept)
     dropped = [*dict.fromkeys(drop), *(manifest.checkpoint.name for manifest in old)]
     ours = {file: size for file, size in (await archive.sizes()).items() if _OURS.fullmatch(file)}
     spare = _unneeded(ours, kept)

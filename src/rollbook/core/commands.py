@@ -563,6 +563,12 @@ class Expect(Message):
     """Their digests, end to end."""
 
 
+class CountLoaded(Message):
+    """What a frozen timeline has so far. Answered by `Cut`."""
+
+    scope: Scope
+
+
 class Freeze(Message):
     """Seal a frozen timeline. Answered by `Cut`."""
 
@@ -641,6 +647,7 @@ Query = (
     | ListEndings
     | ListBlocks
     | ReadBlock
+    | CountLoaded
 )
 Page = CallPage | RolloutPage | OutlinePage
 Change = Arrive | Record | Settle | Batch | Declare | Delete | Exclude | Seal | Import | Expect | Freeze

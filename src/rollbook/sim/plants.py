@@ -12,7 +12,7 @@ from functools import cache
 from types import CodeType
 from typing import Any, NamedTuple
 
-from rollbook.archive.archivist import Archivist
+from rollbook.archive.archivist import Save
 from rollbook.core.cluster import retention, run
 from rollbook.core.saved import SavedCall
 from rollbook.core.shard import (
@@ -377,7 +377,7 @@ PLANTS = {
     "no_scrub": Plant(Log.scrub, "if start < self.durable else 0", "if False else 0"),
     # --- Archives ---
     # A save reuses a block that has changed.
-    "changed_block_not_saved": Plant(Archivist._plan, "and not changed ", ""),
+    "changed_block_not_saved": Plant(Save._plan, "and not changed ", ""),
     # A repeated step of a load adds its calls again.
     "import_repeated": Plant(transfer.unimported, "if not branch or call.id not in branch.calls", ""),
     # A load drops the rollouts' endings.

@@ -57,8 +57,13 @@ def _why_unsaved(run: Run, checkpoint: Checkpoint) -> str:
 
 def delete(run: Run, name: str) -> Change:
     loading = _other_loads(run, name)
-    unsaved = tuple(other for other in run.unsaved if other != name)
-    return Change(replace(run, deletions=run.deletions + 1, loading=loading, unsaved=unsaved), deleted=name)
+    unsaved = but(run.unsaved, name)
+    run = replace(run, deletions=run.deletions + 1, loading=loading, unsaved=unsaved)
+    return Change(replace(run, loaded_unsaved=but(run.loaded_unsaved, name)), deleted=name)
+
+
+def but(names: tuple[str, ...], name: str) -> tuple[str, ...]:
+    return tuple(other for other in names if other != name)
 
 
 def load_under_way(run: Run, checkpoint: Checkpoint) -> Checkpoint | None:
@@ -69,19 +74,25 @@ def load_under_way(run: Run, checkpoint: Checkpoint) -> Checkpoint | None:
     return replace(checkpoint, loaded_after=after) if 0 <= after <= run.deletions else None
 
 
-def begin_load(run: Run, checkpoint: Checkpoint) -> Change | None:
+def begin_load(run: Run, checkpoint: Checkpoint, *, replacing: bool = False) -> Change | None:
+    """With `replacing`, the cluster has a record of it whose rows are lost, and that stays until the end."""
     if load_under_way(run, checkpoint):
         return None
-    deletions = run.deletions + (checkpoint.name in run.loading)  # It displaces the load of another.
+    deletions = run.deletions + (replacing or checkpoint.name in run.loading)  # Or the load of another.
     loading = run.loading | {checkpoint.name: replace(checkpoint, loaded_after=deletions).scope}
     return Change(replace(run, deletions=deletions, loading=loading))
 
 
-def note_load(run: Run, loaded: Checkpoint) -> Change:
+def note_load(run: Run, loaded: Checkpoint, *, replacing: bool = False) -> Change:
     """Record the checkpoint. That ends its load, unless it has a `rest`."""
-    if run.loading.get(loaded.name) != loaded.scope:  # The shards may be freeing its calls.
-        raise ApiError(404, "checkpoint_deleted", f"Checkpoint {loaded.name} was deleted as it was loaded.")
-    return Change(run if loaded.rest else replace(run, loading=_other_loads(run, loaded.name)), loaded)
+    name = loaded.name
+    if run.loading.get(name) != loaded.scope:  # The shards may be freeing its calls.
+        raise ApiError(404, "checkpoint_deleted", f"Checkpoint {name} was deleted as it was loaded.")
+    if not loaded.rest:
+        run = replace(
+            run, loading=_other_loads(run, name), loaded_unsaved=(*but(run.loaded_unsaved, name), name)
+        )
+    return Change(replace(run, deletions=run.deletions + replacing), loaded)
 
 
 def _other_loads(run: Run, name: str) -> dict[str, Scope]:

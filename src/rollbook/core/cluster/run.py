@@ -33,6 +33,7 @@ MAX_PAUSE_S = 28.0
 ROLL_S = 600.0
 MAX_ROLL_S = 86400.0
 _ORIGINS_KEPT = 16
+_TICK_S = 0.001
 REQUESTS_KEPT = 16
 _BEGINNINGS_KEPT = 64
 
@@ -78,6 +79,10 @@ class Rest(Struct, frozen=True):
     parts: int
     loaded: int = 0
     problem: str | None = None
+    division: str = ""
+    """Of the manifest whose parts these count. Saving a checkpoint again may divide it otherwise."""
+    all_parts: bool = False
+    """It counts the parts with live rollouts too, since the load has had to start again."""
 
 
 class Attachment(Struct, frozen=True):
@@ -124,7 +129,8 @@ class Checkpoint(Struct, frozen=True):
     id: str = ""
     """Random. A cluster's id and an epoch both recur once its directories are put back from a copy."""
     committed_at: float | None = None
-    """Seconds since 1970, by the clock of the worker that committed it. Unknown before format 3."""
+    """Seconds since 1970, by the committing worker's clock or just after `Run.committed_at`. Unknown before
+    format 3."""
 
     @property
     def is_open(self) -> bool:
@@ -135,12 +141,9 @@ class Checkpoint(Struct, frozen=True):
         """A loaded checkpoint's frozen timeline follows from what it is, so every try at the load agrees."""
         if not self.loaded_from:
             return Scope(self.timeline, self.epoch)
-        digest = blake2b(f"{self.loaded_from} {self.epoch}".encode(), digest_size=7).digest()
+        identity = f"{self.loaded_from} {self.epoch} {self.id}".rstrip()
+        digest = blake2b(identity.encode(), digest_size=7).digest()
         return Scope(-1 - int.from_bytes(digest) - self.loaded_after, self.epoch)
-
-    def identity(self, holder: str) -> tuple[str, int]:
-        """What tells it from every other checkpoint of any cluster. `holder` has this record of it."""
-        return self.loaded_from or holder, self.epoch
 
     def refused(self, reason: Reason, what: str) -> "Checkpoint":
         advice = _DRAIN_ADVICE if (reason, self.state) == ("pause_limit", "preparing") else _ADVICE[reason]
@@ -210,6 +213,12 @@ class Run(Struct, frozen=True):
     """The epoch of the last checkpoint that the `archive` setting has dealt with."""
     unsaved: tuple[str, ...] = ()
     """The checkpoints that it gave up on, by name."""
+    autosaved_to: str = ""
+    """The archive that those two speak of. Earlier releases did not say."""
+    loaded_unsaved: tuple[str, ...] = ()
+    """The loaded checkpoints that it has yet to deal with. Their epochs may be any."""
+    committed_at: float = 0
+    """The latest of any checkpoint committed or restored here. No clock dates the next one earlier."""
     deletions: int = 0
     """Rises whenever a checkpoint or a load is deleted, so that shards look for what to free."""
     loading: dict[str, Scope] = {}
@@ -428,7 +437,8 @@ def restore(
     )
     origins = (*run.origins, origin)[-_ORIGINS_KEPT:]
     what = f"Checkpoint {checkpoint.name} was restored during the {'roll' if run.rolling else 'pause'}."
-    run = replace(run, weight_version=checkpoint.weight_version)
+    latest = max(run.committed_at, checkpoint.committed_at or 0)
+    run = replace(run, weight_version=checkpoint.weight_version, committed_at=latest)
     run = replace(run, weight_requests=(), engine_requests=(), beginnings=())  # Its steps will be done again.
     return Change(
         replace(run, timeline=timeline, epoch=epoch, origins=origins, pause=None, rolling=None),
@@ -444,4 +454,7 @@ def set_weights(run: Run, version: str, request_id: str | None) -> Change | None
 
 
 def _end_epoch(run: Run, outcome: Checkpoint) -> Change:
+    if outcome.state == "committed" and outcome.committed_at is not None:
+        at = max(outcome.committed_at, run.committed_at + _TICK_S)
+        run, outcome = replace(run, committed_at=at), replace(outcome, committed_at=at)
     return Change(replace(run, epoch=run.epoch + 1, pause=None, rolling=None), outcome)

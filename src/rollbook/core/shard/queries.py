@@ -7,7 +7,7 @@ from rollbook.core.facts import Ended
 from rollbook.core.shard import evidence, replies, transfer
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.lookup import Page
-from rollbook.core.shard.summary import LOADING, NEVER
+from rollbook.core.shard.summary import LOADING, NEVER, Timeline
 from rollbook.core.tally import Tally
 
 # A page is built without yielding to other requests, so these bound the delay that a listing causes.
@@ -27,6 +27,10 @@ def answer(book: Book, query: commands.Query) -> Answer:
         return _ancestry(book, query)
     if isinstance(query, commands.ListReplies):
         return replies.sent(book, query.rollout)
+    if isinstance(query, commands.CountLoaded):
+        frozen = book.summary.timelines.get(query.scope.timeline) or Timeline()
+        gone = missing_seal(book, query.scope) if frozen.released else None
+        return gone or commands.Cut(0, frozen.tally(query.scope.epoch))
     refusal = missing_seal(book, query.scope) if query.scope else None
     if refusal and not (refusal is commands.LOADING and isinstance(query, commands.ListRollouts)):
         return refusal

@@ -1,0 +1,138 @@
+"""A save or a load answers for the files and the rows themselves, and not for a record of them."""
+
+import shutil
+
+import pytest
+
+from rollbook.core.shard.summary import BLOCK_ROLLOUTS
+from tests.archives.support import files, listing, load, loaded, rollbook, rot, save
+from tests.cluster.test_recover import recover
+from tests.support.cluster import health
+from tests.support.scene import Checkpoint
+from tests.support.waiting import until
+
+ROWS = "/calls?include=reply,tokens"
+
+
+@pytest.mark.parametrize("kind", ["pack", "index", "metadata"])
+def test_a_save_mends_a_rotted_file_that_it_would_reuse(new_scene, tmp_path, kind):
+    scene, location, metadata = new_scene(), tmp_path / "archive", {"bulky": "x" * 2000}
+    agent = scene.agent()
+
+    def take():
+        (checkpoint := scene.checkpoint()).prepare().ok()
+        checkpoint.commit(metadata=metadata).ok()
+        return checkpoint
+
+    agent.turn()
+    save(first := take(), location).ok()
+    [file] = files(location, f"data/*.{kind}")
+    later = [first, take()]
+    if kind != "index":
+        agent.turn()
+        later.append(take())
+    for checkpoint in later:
+        rot(file)
+        assert save(checkpoint, location).ok()["new_bytes"]
+        rollbook("archive", "verify", location)
+
+
+def test_a_prune_drops_nothing_for_the_sake_of_a_rotted_checkpoint(new_scene, tmp_path):
+    scene, location = new_scene(), tmp_path / "archive"
+    save(scene.checkpoint().take(), location).ok()
+    scene.agent().turn()
+    save(scene.checkpoint().take(), location).ok()
+    [pack], before = files(location, "data/*.pack"), files(location)
+    rot(pack)
+    assert pack.name in rollbook("archive", "prune", location, "--keep", 1, code=1)
+    assert files(location) == before
+
+
+def test_a_host_that_does_not_share_the_archive_saves_nothing_to_its_own_disk(
+    new_scene, tmp_path, monkeypatch
+):
+    """To each process, `/proc/self/cwd` is its own working directory."""
+    shared, own, location = tmp_path / "shared", tmp_path / "own", "/proc/self/cwd/archive"
+    shared.mkdir(), own.mkdir()
+    monkeypatch.chdir(shared)
+    scene = new_scene(hosts=3)
+    for agent in scene.agents(12):
+        agent.turn()
+    checkpoint = scene.checkpoint().take()
+    blind, sound, _ = scene.cluster.hosts
+    blind.kill()
+    monkeypatch.chdir(own)
+    blind.restart()
+    scene.cluster.wait_until_healthy()
+
+    answer = scene.cluster.post(f"{checkpoint.path}/save", at=blind.workers[0], to=location)
+    assert answer.error == (424, "archive_unavailable")
+    assert "No other host sees what host h0 writes" in answer.json["error"]["message"]
+    scene.cluster.post(f"{checkpoint.path}/save", at=sound.workers[0], to=location).ok()
+    rollbook("archive", "verify", shared / "archive", checkpoint.name)
+    assert not files(own / "archive")
+
+
+def half_loaded(new_scene, location):
+    """A cluster whose load waits for a rotted pack: (it, the first cluster's checkpoint, that pack)."""
+    old, new = new_scene(), new_scene()
+    for agent in old.agents(3 * BLOCK_ROLLOUTS):  # One of the two shards has a whole block of them.
+        agent.tell("finish", last_call=agent.ask().id).ok()
+    old.agent().turn()
+    save(checkpoint := old.checkpoint().take(), location).ok()
+    rot(pack := max(files(location, "data/*.pack"), key=lambda file: file.stat().st_size))
+    new.cluster.post(f"{checkpoint.path}/load", **{"from": str(location)}, whole=False).ok()
+    (arrived := Checkpoint(new, checkpoint.name)).restore().ok()
+    until(lambda: arrived.show()["loading"]["problem"], "the damage to be named")
+    return arrived, checkpoint, pack
+
+
+@pytest.mark.parametrize("how", ["repaired", "divided otherwise", "from another archive"])
+def test_a_load_that_met_damage_ends_with_any_sound_copy(new_scene, tmp_path, how):
+    location, other = tmp_path / "archive", tmp_path / "other"
+    arrived, original, pack = half_loaded(new_scene, location)
+    if how == "repaired":
+        for agent in original.scene.agents(2 * BLOCK_ROLLOUTS):
+            agent.tell("cancel").ok()
+        pack.unlink()
+        save(original, location).ok()
+    else:
+        save(original, tmp_path / "way").ok()
+        save(loaded(new_scene(hosts=3), original, tmp_path / "way"), other).ok()
+    if how == "divided otherwise":
+        shutil.copytree(other, location, dirs_exist_ok=True)
+    if how == "from another archive":
+        shutil.rmtree(location)
+        load(arrived.scene, original, other).ok()
+    until(lambda: not arrived.show()["loading"], lambda: f"the load to end: {arrived.show()}")
+    assert listing(arrived.cluster, arrived.path + ROWS) == listing(original.cluster, original.path + ROWS)
+    arrived.scene.checkpoint().take()
+
+
+def test_a_load_brings_back_a_checkpoint_that_the_ledger_has_lost(new_scene, tmp_path):
+    scene, location, old_disk = new_scene(), tmp_path / "archive", tmp_path / "ledger"
+    cluster, agents = scene.cluster, scene.agents(8)
+    ledger = cluster.hosts[0].dir / "ledger"
+    for agent in agents:
+        agent.turn()
+    cluster.stop()
+    shutil.copytree(ledger, old_disk)
+    cluster.start()
+    last = [agent.turn() for agent in agents]
+    save(checkpoint := scene.checkpoint().take(), location).ok()
+    rows = listing(cluster, checkpoint.path + ROWS)
+    lose_the_rest(cluster, ledger, old_disk)
+    assert checkpoint.restore().error == (500, "checkpoint_lost")
+
+    loaded(scene, checkpoint, location).restore().ok()
+    assert listing(cluster, checkpoint.path + ROWS) == rows
+    assert agents[0].link(agents[0].turn()) == ("verified", last[0])
+
+
+def lose_the_rest(cluster, ledger, old_disk):
+    [host] = cluster.hosts
+    host.kill()
+    shutil.rmtree(ledger)
+    old_disk.rename(ledger)
+    host.restart()
+    until(lambda: recover(cluster, "--accept-loss") and health(cluster.workers[0]), cluster.logs)
