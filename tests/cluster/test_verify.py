@@ -55,7 +55,7 @@ class Ledger:
 
     def has_cards(self, host):
         with closing(sqlite3.connect(self.index(host))) as database:
-            return database.execute("SELECT 1 FROM items_2 WHERE key >= x'72'").fetchone()
+            return database.execute("SELECT 1 FROM items_3 WHERE key >= x'72'").fetchone()
 
     def verify(self, *options):
         command = [ROLLBOOK, "verify", "--dir", self.cluster.dir, "--mib-s", "1000", *options]
@@ -131,10 +131,10 @@ def test_a_copy_that_differs_under_sound_checksums_is_outvoted(ledger):
 
 
 def test_every_copy_of_an_index_is_made_again_in_turn(ledger):
-    forgetful = Database(ledger.index(0))  # Its checksums and links stay sound.
+    forgetful = Database(ledger.index(0))  # Its digests stay sound.
     forgetful.write({forgetful.scan(b"n", b"o", 1)[0][0]: None})
     with closing(sqlite3.connect(ledger.index(1))) as database, database:
-        assert database.execute("UPDATE items_2 SET crc = crc + 1 WHERE key >= x'72'").rowcount
+        assert database.execute("UPDATE items_3 SET value = zeroblob(9) WHERE key >= x'72'").rowcount
     ledger.index(2).unlink()
     assert brief(ledger.findings(0)) == [(f"h{n}", "index", "repaired") for n in range(3)]
     ledger.assert_sound()

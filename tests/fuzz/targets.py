@@ -93,7 +93,7 @@ def frame_bytes(data):
 
 class _File:
     def __init__(self, data):
-        self.data, self.uncache = data, AsyncMock()
+        self.data, self.uncache, self.unreadable_to = data, AsyncMock(), 0
 
     def segments(self):
         return [0]
@@ -108,7 +108,7 @@ class _File:
 def log_recovery(script):
     """Recovery keeps exactly the intact prefix, and knows all that later intact frames vouch for."""
     data = _damaged(script)
-    log = Log(_File(data), AsyncMock(get={}.get), Crew())
+    log = Log(_File(data), AsyncMock(get={}.get, inherit=AsyncMock(return_value=False)), Crew())
     _loop.run_until_complete(log.load())
     intact = max(end for end in ENDS if data[:end] == LOG[:end])
     later = [start for start, end in pairwise(ENDS) if data[start:end] == LOG[start:end]]

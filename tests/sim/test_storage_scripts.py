@@ -1,10 +1,12 @@
 """Scripts for trimmed logs, deletions and lost arrivals. Each must fail once its fix is undone."""
 
 import asyncio
+from copy import copy
 from types import SimpleNamespace
 from unittest.mock import patch
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from rollbook.core.cluster import retention, run
 from rollbook.core.cluster.placement import host_of, keeper_name
@@ -439,6 +441,23 @@ async def a_copy_is_removed_while_it_is_read(stage):
     heal()
     await stage.until(lambda: not drive.files)
     await asyncio.sleep(1)
+
+
+@script(Plant(Keeper._is_replaced, "sound >= 2 and ", ""), "was removed", hosts=4)
+async def a_copy_is_not_removed_on_the_word_of_a_placement_alone(stage):
+    await some_calls(stage, 2)
+    placement = stage.cluster.store.placements[0]
+    host, other = (each for each in placement.voters if each != stage.leader)
+    [spare] = set(stage.cluster.hosts) - set(placement.voters)
+    keeper, restart = stage.program(keeper_name(host)), stage.faults.crash(keeper_name(other))
+    placements = [replace(placement, voters=(stage.leader, other, spare))]
+    believed = SimpleNamespace(**vars(keeper._process) | {"view": SimpleNamespace(placements=placements)})
+    believed.host, misled = host, copy(keeper)
+    misled._process = believed
+    await stage.start(keeper_name(host), misled._match_placements())
+    assert stage.cluster.drives[host].files, "One of the two running copies was removed."
+    restart()
+    await stage.health()
 
 
 @script(

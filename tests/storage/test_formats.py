@@ -186,6 +186,7 @@ def test_an_index(tmp_path):
         connection.executescript("\n".join(STORED["index"]))
     connection.close()
     index = Database(tmp_path / "i")
+    index.inherit(True)
     shelf = Shelf(index)
     assert shelf.card("r") == CARD
     assert (shelf.by_number(0, 9), shelf.by_age(9)) == ([(1, "r")], [(5, "r")])

@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from rollbook.adapters import index
 from rollbook.adapters.index import Database
 
 PAGE = 4096
@@ -92,3 +93,65 @@ def test_a_write_does_not_paper_over_damage(tmp_path, sound):
     (tmp_path / "i").write_bytes(data.replace(model[keys[50]], bytes(90)))
     with pytest.raises(OSError, match="made again from the log"):
         Database(tmp_path / "i").write({keys[50] + b"\0": b"new"})
+
+
+def image(database, path):
+    database._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    return path.read_bytes()
+
+
+@pytest.mark.parametrize("running", [False, True])
+def test_no_page_that_missed_a_write_gives_an_old_answer(tmp_path, sound, running):
+    """Only a whole earlier index may pass, and only at a start, since its mark says how far it goes."""
+    old_model, old = sound
+    keys, path = sorted(old_model), tmp_path / "i"
+    changes = {keys[20] + b"new": b"card", keys[60]: bytes(90), keys[100]: None}
+    model = {key: value for key, value in (old_model | changes).items() if value}
+    path.write_bytes(old)
+    (database := Database(path)).write(changes)
+    new, noticed = image(database, path), 0
+    for at in range(PAGE, min(len(old), len(new)), PAGE):
+        (path := tmp_path / str(at)).write_bytes(new)
+        database = Database(path) if running else None
+        path.write_bytes(new[:at] + old[at : at + PAGE] + new[at + PAGE :])
+        try:
+            database = database or Database(path)
+            database.forget_pages()
+            found = dict(database.scan(b"r", b"s", 999))
+        except OSError:
+            noticed += 1
+        else:
+            assert found == model or (found == old_model and not running)
+    assert noticed
+
+
+def test_a_read_between_a_commit_and_its_return_is_no_damage(tmp_path, sound):
+    model, data = sound
+    (tmp_path / "i").write_bytes(data)
+    database, key = Database(tmp_path / "i"), min(model)
+    before = database._root
+    database.write({key: b"new"})
+    database._root = before
+    assert database.get(key) == b"new"
+
+
+def test_a_deep_tree_with_items_of_any_size_shrinks_to_nothing(tmp_path):
+    random, database = Random(0), Database(tmp_path / "i")
+    model = {random.randbytes(200): bytes(random.choice([1] * 50 + [9000])) for _ in range(3000)}
+    keys = list(model)
+    for at in range(0, 3000, 500):
+        database.write({key: model[key] for key in keys[at : at + 500]})
+    assert database.scan(b"", b"\xff" * 201, 9999) == sorted(model.items())
+    for at in range(0, 3000, 700):
+        database.write(dict.fromkeys(keys[at : at + 700]))
+        assert [key for key in keys[::7] if database.get(key)] == keys[at + 700 :: 7]
+    assert database._writer.execute("SELECT count(*) FROM nodes_3").fetchone() == (1,)
+
+
+def test_a_full_disk_is_no_reason_to_delete_it(tmp_path, sound, monkeypatch):
+    (tmp_path / "i").write_bytes(sound[1])
+    with monkeypatch.context() as patch:
+        patch.setattr(index, "_SCHEMA", "PRAGMA max_page_count = 1; CREATE TABLE more (data);")
+        with pytest.raises(OSError, match="cannot be written: database or disk is full"):
+            Database(tmp_path / "i")
+    assert dict(Database(tmp_path / "i").scan(b"r", b"s", 999)) == sound[0]

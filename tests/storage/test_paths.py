@@ -90,8 +90,8 @@ async def test_a_read_that_stops_at_a_bad_block_is_not_the_end_of_the_log(tmp_pa
         return pread(fd, min(length, 4096 - offset), offset)
 
     monkeypatch.setattr(os, "pread", up_to_the_bad_block)
-    with pytest.raises(OSError, match="bad block"):
-        await segments.read(0, 20_000)
+    assert len(await segments.read(0, 20_000)) == 10_000
+    assert segments.unreadable_to >= 10_000
 
 
 def test_a_directory_whose_name_could_not_be_synced_is_made_again(tmp_path, monkeypatch):

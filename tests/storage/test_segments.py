@@ -1,16 +1,22 @@
 """A log on real files. `one_file` is a shard from before logs had segments, and what its listings were."""
 
 import asyncio
+import errno
 import json
+import os
 import shutil
+import sqlite3
 import threading
+from contextlib import closing
 from pathlib import Path
 from zlib import crc32
 
 import pytest
+from msgspec import msgpack
 
 from rollbook.adapters import disk
 from rollbook.adapters.disk import Directory
+from rollbook.adapters.index import remove_index
 from rollbook.core import commands, facts
 from rollbook.core.call import Incarnation
 from rollbook.core.shard import upkeep
@@ -147,9 +153,7 @@ async def test_a_missing_segment_is_mended_or_shows(tmp_path, which):
     shutil.copytree(tmp_path / "a", path)
     segment(path, peer.segments[which]).unlink()
     log = await opened(path, peer)
-    if which == 0:
-        assert not log.end and log.floor >= peer.indexed
-    elif which == 3:
+    if which == 3:
         assert log.end == peer.segments[3]  # It is an old disk, which a takeover allows for.
     else:
         await scrub(log)
@@ -161,6 +165,104 @@ async def test_a_missing_segment_is_mended_or_shows(tmp_path, which):
     await scrub(alone)
     assert (alone.end, alone.unmended) == (peer.end, None)
     assert await listings(alone) == LISTINGS
+
+
+@pytest.mark.parametrize("which", range(2))
+async def test_a_segment_that_no_copy_has_fails_only_its_readers_until_it_is_put_back(tmp_path, which):
+    sound, path = await shelved(tmp_path / "a"), tmp_path / "b"
+    shutil.copytree(tmp_path / "a", path)
+    segment(path, sound.segments[which]).unlink()
+    for _ in range(2):
+        log = await opened(path)
+        assert log.whole and log.end >= sound.end and not log.floor
+        await roll(log)
+    with pytest.raises(Unreadable):
+        await listings(log)
+    shutil.copy(segment(tmp_path / "a", sound.segments[which]), path)
+    await log.scrub()
+    assert not log.unmended
+    assert await listings(log) == LISTINGS
+
+
+@pytest.mark.parametrize("which", range(2))
+async def test_what_lies_beyond_a_loss_that_is_accepted_is_set_aside(tmp_path, which):
+    sound, path = await shelved(tmp_path / "a"), tmp_path / "b"
+    shutil.copytree(tmp_path / "a", path, ignore=shutil.ignore_patterns("*.index*"))
+    flip(segment(path, sound.segments[1]), 50) if which else segment(path, 0).unlink()
+    files = {file.name: file.read_bytes() for file in path.glob("*.*.log")}
+    log = await opened(path)
+    assert log.floor > log.end
+    await log.set_aside("term-9")
+    log.append_own(9, 0, [facts.Elected("c")], b"")
+    await log.drain()
+    assert {file.name: file.read_bytes() for file in path.glob("set-aside-shard-0000-term-9/*")} == files
+    assert (await opened(path)).end == log.end
+
+
+def break_block(monkeypatch, file, at):
+    """As on a real disk, it cannot be read, or written in part, until all of it is written."""
+    bad, read, write = [range(at, min(at + 4096, file.stat().st_size))], os.pread, os.pwrite
+
+    def meets(fd, offset, length):
+        same = bad and os.readlink(f"/proc/self/fd/{fd}") == str(file)
+        return same and offset < bad[0].stop and offset + length > at
+
+    def pread(fd, length, offset):
+        if meets(fd, offset, length):
+            raise OSError(errno.EIO, "Input/output error")
+        return read(fd, length, offset)
+
+    def pwrite(fd, data, offset):
+        if meets(fd, offset, len(data)):
+            if offset > at or offset + len(data) < bad[0].stop:
+                raise OSError(errno.EIO, "Input/output error")
+            bad.clear()
+        return write(fd, data, offset)
+
+    monkeypatch.setattr(os, "pread", pread)
+    monkeypatch.setattr(os, "pwrite", pwrite)
+
+
+@pytest.mark.parametrize("finder", [scrub, listings])
+async def test_a_block_that_cannot_be_read_is_mended(tmp_path, monkeypatch, caplog, finder):
+    peer, path = await shelved(tmp_path / "a"), tmp_path / "b"
+    shutil.copytree(tmp_path / "a", path)
+    break_block(monkeypatch, segment(path, 0), 4096)
+    log = await opened(path, peer)
+    assert len(await log.raw(0, 9000)) == 9000
+    await finder(log)
+    assert log.mended and f"cannot read {segment(path, 0)} at byte 4096" in caplog.text
+    await scrub(log)
+    assert segment(path, 0).read_bytes() == segment(tmp_path / "a", 0).read_bytes()
+
+
+async def test_a_last_block_that_cannot_be_read_is_not_taken_for_a_torn_write(tmp_path, monkeypatch):
+    sound = await shelved(tmp_path / "a")
+    last = segment(tmp_path / "a", sound.segments[-1])
+    break_block(monkeypatch, last, (last.stat().st_size - 1) // 4096 * 4096)
+    log = await opened(tmp_path / "a")
+    assert log.end < log.floor
+
+
+@pytest.mark.parametrize("damaged", [False, True])
+async def test_an_index_of_format_2_serves_only_if_the_log_cannot_make_one(tmp_path, damaged):
+    sound, path = await shelved(tmp_path / "a"), tmp_path / "b"
+    shutil.copytree(tmp_path / "a", path)
+    remove_index(path / "shard-0000.index")
+    items = [(b"", b""), (b"@", msgpack.encode(sound._mark()[:2])), *sound._index.scan(b"a", b"z", 999)]
+    if damaged:
+        flip(segment(path, 0), 10)
+    else:  # As if its pages were old.
+        items = [each for each in items if each[0][:1] != b"r"]
+    with closing(sqlite3.connect(path / "shard-0000.index")) as database, database:
+        database.execute("CREATE TABLE items_2 (key BLOB PRIMARY KEY, value BLOB, next BLOB, crc INT)")
+        for item, (following, _) in zip(items, [*items[1:], items[0]], strict=True):
+            row = (*item, following)
+            database.execute("INSERT INTO items_2 VALUES (?, ?, ?, ?)", (*row, crc32(msgpack.encode(row))))
+    for _ in range(2):
+        log = await opened(path)
+        assert (log.end, log.floor) == (sound.end, 0)
+        assert await listings(log) == LISTINGS
 
 
 async def test_a_damaged_row_is_never_served_and_is_mended_once_a_peer_answers(tmp_path):

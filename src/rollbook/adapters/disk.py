@@ -1,11 +1,14 @@
 """Shard logs as files. They are read and written in threads, so a slow disk never delays a heartbeat."""
 
 import asyncio
+import errno
+import logging
 import os
 import weakref
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from itertools import groupby, pairwise
 from operator import itemgetter
 from pathlib import Path
@@ -18,9 +21,13 @@ from rollbook.core.shard.shelf import Changes
 from rollbook.durable import sync_directory
 from rollbook.protocol.waiting import fail
 
+logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 STALL_S = 20
+_BLOCK = 4096
+_BAD_BLOCK = (errno.EIO, errno.ENODATA, errno.EILSEQ, errno.EBADMSG, errno.EUCLEAN)
+"""How disks and file systems say that they do not have the bytes that they were given."""
 
 _in_thread = Threads("disk").run
 _in_turn = Threads("index", most=1).run
@@ -60,12 +67,32 @@ def _put(fd: int, offset: int, data: bytes) -> None:
         written += os.pwrite(fd, memoryview(data)[written:], offset + written)
 
 
-def _get(fd: int, offset: int, length: int) -> bytes:
-    """Short only at the file's end. A read that meets a bad block is short too, and the next one fails."""
-    data = os.pread(fd, length, offset)
-    while 0 < len(data) < length and (more := os.pread(fd, length - len(data), offset + len(data))):
-        data += more
-    return data
+def _get(fd: int, offset: int, length: int, bad: Callable[[int], None]) -> bytes:
+    """Short only at the file's end. A block that cannot be read gives zeros, and `bad` gets its offset."""
+    parts, end, step = [], offset + length, length
+    while offset < end:
+        try:
+            part = os.pread(fd, min(step, end - offset), offset)
+        except OSError as error:
+            if error.errno not in _BAD_BLOCK:
+                raise
+            if step > (step := _BLOCK - offset % _BLOCK):
+                continue  # The bad one may be a later block.
+            bad(offset - offset % _BLOCK)
+            part = bytes(max(0, min(offset + step, end, os.fstat(fd).st_size) - offset))
+            step = _BLOCK
+        if not part:
+            break
+        parts.append(part)
+        offset += len(part)
+    return b"".join(parts)
+
+
+def _overwrite(fd: int, offset: int, data: bytes, bad: Callable[[int], None]) -> None:
+    """In whole blocks, since the kernel must read one to write a part of it, and it may be unreadable."""
+    end = offset + len(data)
+    head = _get(fd, offset - offset % _BLOCK, offset % _BLOCK, bad).ljust(offset % _BLOCK, b"\0")
+    _put(fd, offset - len(head), head + data + _get(fd, end, -end % _BLOCK, bad))
 
 
 class _Open:
@@ -89,10 +116,29 @@ class Segments:
     def __init__(self, stem: Path) -> None:
         self._stem = stem
         self._unless_stalled = _Watch().run
-        self._starts = sorted(
-            int(p.stem.partition(".")[2] or 0) for p in paths.inside(stem.parent, f"{stem.name}.*log")
-        )
+        self._starts = self._listed()
         self._last = _Open(self._path(self._starts[-1])) if self._starts else None
+        self.unreadable_to = 0
+        self._bad_files: set[int] = set()
+
+    def _listed(self) -> list[int]:
+        files = paths.inside(self._stem.parent, f"{self._stem.name}.*log")
+        starts = (file.stem.partition(".")[2] or "0" for file in files)
+        return sorted(int(start) for start in starts if start.isdecimal())
+
+    def expect(self, start: int) -> None:
+        if start < self._starts[0]:
+            self._starts.insert(0, start)
+
+    async def relist(self) -> None:
+        found, starts = await _in_thread(self._listed), self._starts
+        starts[:] = sorted({*starts, *(each for each in found if starts and starts[0] < each < starts[-1])})
+
+    def _note_bad(self, holder: int, offset: int) -> None:
+        self.unreadable_to = max(self.unreadable_to, holder + offset + _BLOCK)
+        if holder not in self._bad_files:
+            self._bad_files.add(holder)
+            logger.warning("The disk cannot read %s at byte %d.", self._path(holder), offset)
 
     def _path(self, start: int) -> Path:
         return self._stem.with_suffix(f".{start}.log" if start else ".log")
@@ -116,9 +162,10 @@ class Segments:
     def _read(self, spans: list[tuple[int, int, int]]) -> list[bytes]:
         found = [b""] * len(spans)
         for holder, inside in groupby(sorted(enumerate(spans), key=itemgetter(1)), lambda each: each[1][0]):
+            bad = partial(self._note_bad, holder)
             with suppress(FileNotFoundError), self._path(holder).open("rb", buffering=0) as file:
                 for at, (_, start, length) in inside:
-                    found[at] = _get(file.fileno(), start - holder, length) if start >= holder else b""
+                    found[at] = _get(file.fileno(), start - holder, length, bad) if start >= holder else b""
         return found
 
     async def uncache(self, position: int) -> None:
@@ -138,9 +185,28 @@ class Segments:
         for at, until in pairwise([start, *(each for each in self._starts if start < each < end), end]):
             holder = self._holder(at)
             segment = await self._unless_stalled(_Open, self._path(holder))
-            await self._unless_stalled(_put, segment.fd, at - holder, data[at - start : until - start])
+            part, bad = data[at - start : until - start], partial(self._note_bad, holder)
+            await self._unless_stalled(_overwrite, segment.fd, at - holder, part, bad)
+
+    async def set_aside(self, start: int, label: str) -> None:
+        await _in_thread(self._set_aside, start, self._stem.with_name(f"set-aside-{self._stem.name}-{label}"))
+
+    def _set_aside(self, start: int, folder: Path) -> None:
+        folder.mkdir(mode=0o700, exist_ok=True)
+        for holder in self._starts[self._starts.index(self._holder(start)) :] if self._starts else ():
+            path = self._path(holder)
+            with suppress(FileNotFoundError):
+                if holder >= start:
+                    path.rename(folder / path.name)
+                else:  # The log goes on in this one.
+                    (data,) = self._read([(holder, holder, path.stat().st_size)])
+                    copy = _Open(folder / path.name)
+                    _put(copy.fd, 0, data)
+        sync_directory(folder)
+        logger.warning("What could not be used of %s is kept in %s.", self._stem.name, folder)
 
     async def truncate(self, size: int) -> None:
+        self.unreadable_to = min(self.unreadable_to, size)
         while self._starts and self._starts[-1] >= size:
             await self._unless_stalled(self._remove, self._starts.pop())
         self._last = await self._unless_stalled(self._cut, self._starts[-1], size) if self._starts else None
@@ -170,6 +236,11 @@ class IndexFile:
 
     async def clear(self) -> None:
         await _in_thread(self._database.clear)
+
+    async def inherit(self, *, wanted: bool) -> bool:
+        if found := self._database.has_earlier:
+            await _in_turn(self._database.inherit, wanted)
+        return found and wanted
 
     async def check(self) -> None:
         await _in_thread(self._database.check)

@@ -1,36 +1,46 @@
 """A shard's index, in SQLite. Damage deletes it and stops the keeper, which then makes it again from the log.
 
 Reads are made on the event loop: one takes microseconds, and a thread would cost more. SQLite has no
-checksums, and a damaged page can lose items without a trace. So each item has a checksum and names the next
-key, and a key counts as absent only if the item before it says so.
+checksums, and cannot tell a page that the disk failed to write from the latest. So every read is checked
+by a hash tree, whose root stays in memory. At a start, an old root gives either damage or a whole earlier
+index, which says how far it goes.
 """
 
 import os
 import sqlite3
 import weakref
-from collections.abc import Mapping
-from contextlib import closing
-from itertools import pairwise
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import closing, contextmanager, suppress
+from functools import lru_cache, partial
+from itertools import islice
 from pathlib import Path
-from typing import Any, NamedTuple
 from zlib import crc32
 
 from msgspec import msgpack
 
+from rollbook.adapters import hash_tree
+from rollbook.adapters.hash_tree import Change, Item, Link, Mismatch
+
 _CACHE = "PRAGMA cache_size = -256;"  # In KiB. The kernel caches the file anyway.
+_CACHED_NODES = 64
 _SCHEMA = """
     PRAGMA auto_vacuum = FULL;
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
-    PRAGMA journal_size_limit = 1048576;
+    PRAGMA wal_autocheckpoint = 32;
+    PRAGMA journal_size_limit = 262144;
     DROP TABLE IF EXISTS items_1;
-    CREATE TABLE IF NOT EXISTS items_2 (key BLOB PRIMARY KEY, value BLOB, next BLOB, crc INT) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS items_3 (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS nodes_3 (number INTEGER PRIMARY KEY, data BLOB);
 """
-_PUT = "REPLACE INTO items_2 VALUES (?, ?, ?, ?)"
-_AROUND = """
-    SELECT * FROM (SELECT * FROM items_2 WHERE key < ?1 ORDER BY key DESC LIMIT 1)
-    UNION ALL SELECT * FROM (SELECT * FROM items_2 WHERE key >= ?1 AND key < ?2 ORDER BY key LIMIT ?3)
-"""
+_ROOT = 0
+"""The row that has the root's link."""
+_INHERITED_AT_ONCE = 10_000
+_NO_DAMAGE = (
+    *("SQLITE_FULL", "SQLITE_NOMEM", "SQLITE_CANTOPEN", "SQLITE_BUSY", "SQLITE_READONLY"),
+    *("SQLITE_IOERR_WRITE", "SQLITE_IOERR_FSYNC", "SQLITE_IOERR_TRUNCATE", "SQLITE_IOERR_SHM"),
+)
+"""The machine is short of something or cannot write, and the index is as it was."""
 
 
 def remove_index(path: Path) -> None:
@@ -43,115 +53,132 @@ def uncache(path: Path) -> None:
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-class _Item(NamedTuple):
-    key: bytes
-    value: bytes
-    next: bytes
-    """The following item's key, or nothing for the last."""
+class _Tables:
+    def __init__(self, path: Path) -> None:
+        self.connection = sqlite3.connect(path, check_same_thread=False)
+        self.execute = self.connection.execute
+        weakref.finalize(self, self.connection.close)
 
-    @property
-    def crc(self) -> int:
-        return crc32(msgpack.encode(self))
+    def items(self, start: bytes, most: int) -> list[Item]:
+        return self.execute(
+            "SELECT * FROM items_3 WHERE key >= ? ORDER BY key LIMIT ?", (start, most)
+        ).fetchall()
 
+    def change(self, changes: list[Change]) -> None:
+        each = self.connection.executemany
+        each("DELETE FROM items_3 WHERE key = ?", [(key,) for key, value in changes if value is None])
+        each("REPLACE INTO items_3 VALUES (?, ?)", [item for item in changes if item[1] is not None])
 
-_HEAD = _Item(b"", b"", b"")
-"""It is always there, so every key has an item before it."""
+    def get(self, number: int) -> object:
+        rows = self.execute("SELECT data FROM nodes_3 WHERE number = ?", (number,)).fetchall()
+        return rows[0][0] if rows else None
+
+    def add(self, data: bytes) -> int:
+        return self.execute("INSERT INTO nodes_3 (data) VALUES (?)", (data,)).lastrowid or 0
+
+    def remove(self, number: int) -> None:
+        self.execute("DELETE FROM nodes_3 WHERE number = ?", (number,))
 
 
 class Database:
-    """`write` and `clear` may run in another thread, one at a time."""
+    """`write`, `clear` and `inherit` may run in another thread, one at a time."""
 
     def __init__(self, path: Path) -> None:
         self._path = path
         os.close(os.open(path, os.O_RDWR | os.O_CREAT, 0o600))
-        self._writer, self._reader = (sqlite3.connect(path, check_same_thread=False) for _ in range(2))
-        for connection in (self._reader, self._writer):
-            weakref.finalize(self, connection.close)
-        try:
-            with self._writer:
-                self._writer.executescript(_CACHE + _SCHEMA)
-                self._writer.execute("INSERT OR IGNORE INTO items_2 VALUES (?, ?, ?, ?)", (*_HEAD, _HEAD.crc))
-            self._reader.executescript(_CACHE)
-        except (sqlite3.Error, UnicodeError) as error:
-            raise self._damaged(error) from error
+        with self._guarded():
+            self._writer, self._reader = _Tables(path), _Tables(path)
+            self._writer.connection.executescript(_CACHE + _SCHEMA)
+            self._reader.execute(_CACHE)
+            if not isinstance(root := self._reader.get(_ROOT) or b"", bytes):
+                raise Mismatch("its root is damaged")
+            tables = self._reader.execute("SELECT name FROM sqlite_master").fetchall()
+        self.has_earlier = ("items_2",) in tables
+        self._root = self._coming = root
+        """They differ while a change is being committed."""
+        self._node = lru_cache(_CACHED_NODES)(partial(hash_tree.read, self._reader))
 
-    def _damaged(self, why: object) -> OSError:
-        remove_index(self._path)
-        return OSError(f"{self._path} is unusable, and will be made again from the log: {why}")
+    @contextmanager
+    def _guarded(self) -> Iterator[None]:
+        try:
+            yield
+        except (sqlite3.Error, UnicodeError, OverflowError, FileNotFoundError, Mismatch) as error:
+            if getattr(error, "sqlite_errorname", "").startswith(_NO_DAMAGE):
+                raise OSError(f"{self._path} cannot be written: {error}") from error
+            remove_index(self._path)
+            message = f"{self._path} is unusable, and will be made again from the log: {error}"
+            raise OSError(message) from error
 
     def check(self) -> None:
         """It may run in another thread. A connection of its own has no pages cached."""
-        try:
+        with self._guarded():
             uncache(self._path)
             with closing(sqlite3.connect(f"{self._path.absolute().as_uri()}?mode=ro", uri=True)) as fresh:
                 (verdict,) = fresh.execute("PRAGMA quick_check(1)").fetchone()
-        except (sqlite3.Error, UnicodeError, FileNotFoundError) as error:
-            raise self._damaged(error) from error
-        if verdict != "ok":
-            raise self._damaged(verdict.splitlines()[-1])
+            if verdict != "ok":
+                raise Mismatch(verdict.splitlines()[-1])
 
     def forget_pages(self) -> None:
+        self._node.cache_clear()
         self._reader.execute("PRAGMA shrink_memory")
 
     def get(self, key: bytes) -> bytes | None:
         found = self.scan(key, key + b"\0", 1)
         return found[0][1] if found else None
 
-    def scan(self, start: bytes, end: bytes, most: int) -> list[tuple[bytes, bytes]]:
-        return [item[:2] for item in self._around(self._reader, start, end, most)[1:] if item.key < end]
+    def scan(self, start: bytes, end: bytes, most: int) -> list[Item]:
+        def under(root: Link) -> list[Item]:
+            return list(islice(hash_tree.between(self._node, self._node(b"", root), start, end), most))
 
-    def _around(self, connection: sqlite3.Connection, start: bytes, end: bytes, most: int) -> list[_Item]:
-        """The item before `start`, and the first `most` from there to `end`."""
-        try:
-            rows = connection.execute(_AROUND, (start, end, most)).fetchall()
-        except (sqlite3.Error, UnicodeError) as error:
-            raise self._damaged(error) from error
-        items = [_Item._make(row[:3]) for row in rows]
-        if not items or any(item.crc != row[3] for item, row in zip(items, rows, strict=True)):
-            raise self._damaged("an item does not match its checksum")
-        first, last = items[0], items[-1]
-        linked = all(item.next == following.key for item, following in pairwise(items))
-        stops_short = len(items) <= most and b"" < last.next < end
-        if not linked or first.key >= start or b"" < first.next < start or stops_short:
-            raise self._damaged("an item is missing")
-        return items
+        with self._guarded():
+            with suppress(Mismatch):  # A commit may have just changed what this root leads to.
+                return under(self._root)
+            return under(self._coming)
 
     def write(self, changes: Mapping[bytes, bytes | None]) -> None:
-        items = self._linked(changes)
-        self._commit(
-            ("DELETE FROM items_2 WHERE key = ?", [(key,) for key, item in items.items() if not item]),
-            (_PUT, [(*item, item.crc) for item in items.values() if item]),
-        )
-
-    def _linked(self, changes: Mapping[bytes, bytes | None]) -> dict[bytes, _Item | None]:
-        """The changes as items, with those before them whose links change."""
-        items: dict[bytes, _Item | None] = {}
-        before, done = self._around(self._writer, b"\0", b"\1", 1)[0], b""
-        for key, value in sorted(changes.items()):
-            old = None
-            if b"" < before.next <= key:  # Otherwise no stored item lies between it and the last change.
-                found = self._around(self._writer, key, key + b"\0", 1)
-                before = found[0] if found[0].key > done else before
-                old = found[1] if before.next == key else None
-            following, done = (old or before).next, key
-            if value is not None:
-                if not old:
-                    items[before.key] = before._replace(next=key)
-                before = items[key] = _Item(key, value, following)
-            elif old:
-                before = before._replace(next=following)
-                items[before.key], items[key] = before, None
-        return items
+        self._commit(lambda: hash_tree.changed(self._writer, self._root, sorted(changes.items())))
 
     def clear(self) -> None:
-        self._commit(("DELETE FROM items_2", [()]), (_PUT, [(*_HEAD, _HEAD.crc)]))
+        self._commit(self._emptied)
 
-    def _commit(self, *statements: tuple[str, list[Any]]) -> None:
+    def _emptied(self) -> Link:
+        self._writer.execute("DELETE FROM items_3")
+        self._writer.execute("DELETE FROM nodes_3")
+        return b""
+
+    def inherit(self, wanted: bool) -> None:
+        """Drop the index of format 2. If it is `wanted`, its items first take the place of these."""
+
+        def convert() -> Link:
+            root = self._root
+            if wanted:
+                root, items = self._emptied(), self._earlier_items()
+                while batch := list(islice(items, _INHERITED_AT_ONCE)):
+                    root = hash_tree.changed(self._writer, root, batch)
+            self._writer.execute("DROP TABLE items_2")
+            return root
+
+        self._commit(convert)
+        self.has_earlier = False
+
+    def _earlier_items(self) -> Iterator[Change]:
+        """Each has a checksum and names the next key. The first has an empty key, and is not an item."""
+        expected = b""
+        for key, value, following, crc in self._writer.execute("SELECT * FROM items_2 ORDER BY key"):
+            if key != expected or crc != crc32(msgpack.encode((key, value, following))):
+                raise Mismatch("an item is damaged or missing")
+            expected = following
+            if key:
+                yield key, value
+        if expected:
+            raise Mismatch("its last items are missing")
+
+    def _commit(self, change: Callable[[], Link]) -> None:
         try:
-            with self._writer:
-                for statement, rows in statements:
-                    self._writer.executemany(statement, rows)
-        except sqlite3.OperationalError as error:  # The disk is full or failing, and the index is as it was.
-            raise OSError(f"{self._path} cannot be written: {error}") from error
-        except sqlite3.Error as error:
-            raise self._damaged(error) from error
+            with self._guarded(), self._writer.connection:
+                self._writer.execute("BEGIN")
+                self._coming = change()
+                self._writer.execute("REPLACE INTO nodes_3 VALUES (?, ?)", (_ROOT, self._coming))
+            self._root = self._coming
+        finally:
+            self._coming = self._root

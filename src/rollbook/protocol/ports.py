@@ -52,8 +52,17 @@ class LogFile(Protocol):
     An `OSError` means that the disk can no longer be trusted, and stops the keeper.
     """
 
+    unreadable_to: int
+    """The end of the last block that the disk has failed to read. Such a block reads as zeros."""
+
     def segments(self) -> list[int]:
         """The position at which each starts, in order."""
+
+    def expect(self, start: int) -> None:
+        """The first segment starts here, even if it has gone missing."""
+
+    async def relist(self) -> None:
+        """Notice any missing segment that has been put back."""
 
     async def size(self) -> int:
         """Where the last segment ends."""
@@ -73,6 +82,9 @@ class LogFile(Protocol):
     async def mend(self, start: int, data: bytes) -> None:
         """Write over damage, or where the end of a segment or all of it has gone missing."""
 
+    async def set_aside(self, start: int, label: str) -> None:
+        """Keep the segments that have anything from `start` on, for the operator. `truncate` must follow."""
+
     async def truncate(self, size: int) -> None:
         """Drop all from `size` on."""
 
@@ -87,6 +99,9 @@ class IndexFile(Index, Protocol):
         """None deletes a key."""
 
     async def clear(self) -> None: ...
+
+    async def inherit(self, *, wanted: bool) -> bool:
+        """Drop any index of the format before. Returns whether it was `wanted`, and replaced this one."""
 
     async def check(self) -> None:
         """Read all of it from the disk itself. Raises `OSError` if its structure is damaged."""

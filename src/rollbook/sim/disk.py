@@ -114,6 +114,9 @@ class Drive:
     def confirmed_end(self, shard: int) -> int:
         return len(self._confirmed.get(shard, b""))
 
+    def confirmed_bytes(self, shard: int, start: int, end: int) -> bytes:
+        return bytes(self._confirmed[shard][start:end])
+
     def swap_for(self, files: dict[int, File]) -> None:
         self.destroyed += self.files.values()
         self.files = files
@@ -187,9 +190,25 @@ class OpenFile:
         self._shard = shard
         self._file = file
         self._calls = self._last_call_at = -1
+        self.unreadable_to = 0
 
     def segments(self) -> list[int]:
         return list(self._file.segments)
+
+    def expect(self, start: int) -> None:
+        """Its bytes are those that were confirmed, and all read wrong until they are mended."""
+        file = self._file
+        if start < file.first:
+            self._world.counts["disk.first_segment_missed"] += 1
+            file.put(start, self._drive.confirmed_bytes(self._shard, start, file.first))
+            file.flips |= dict.fromkeys(range(start, file.first), 0xFF)
+            file.segments.insert(0, start)
+
+    async def relist(self) -> None:
+        pass
+
+    async def set_aside(self, start: int, label: str) -> None:
+        self._drive.destroyed.append(self._file.copy())
 
     async def size(self) -> int:
         await self._mount.perform(0.02, bool)
@@ -279,7 +298,7 @@ class OpenIndex:
 
     async def write(self, changes: Changes) -> None:
         drive = self._mount.drive
-        position, _ = msgpack.decode(changes[b"@"] or b"")
+        position, *_ = msgpack.decode(changes[b"@"] or b"")
         sound = frames.split(bytes(self._file.data[position:]), position)
         if all(frame.confirmed < sound[0].end for frame in sound):
             drive.world.fail("book", f"{drive.host} builds on a snapshot that it has not seen confirmed.")
@@ -288,6 +307,9 @@ class OpenIndex:
 
     async def clear(self) -> None:
         await self._mount.perform(1, self._items.clear)
+
+    async def inherit(self, *, wanted: bool) -> bool:
+        return False
 
     async def check(self) -> None:
         await self._mount.perform(0.02, bool)

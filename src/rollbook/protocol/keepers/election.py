@@ -106,6 +106,8 @@ class Candidate:
             replica.log.append_copy(reply.first or start, reply.data, first=reply.first is not None)
             if replica.log.backlogged:
                 await replica.log.drain()
+        if replica.log.floor > replica.log.end and source == process.host:  # `rollbook recover` chose it.
+            await replica.log.set_aside(f"term-{won.term}")
         if not replica.log.whole:  # Only `rollbook recover` can choose it. A restart would empty it too.
             await replica.agree(won.term, [], 0)
         if replica.term == won.term:

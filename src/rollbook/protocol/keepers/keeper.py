@@ -56,7 +56,7 @@ from rollbook.protocol.ports import FULL_PACKET_BYTES, ControlUnavailable, Disk
 from rollbook.protocol.process import Process
 from rollbook.protocol.routes import relay
 from rollbook.protocol.view import ControlWentBack
-from rollbook.protocol.waiting import ask, promised, until_tick
+from rollbook.protocol.waiting import ask, every, promised, until_tick
 
 logger = logging.getLogger(__name__)
 
@@ -179,11 +179,21 @@ class Keeper:
             wanted = host in placements[shard].members
             if wanted and shard not in self.replicas:
                 self._adopt(shard, await self._open(shard))
-            elif not wanted and shard in self.replicas and len(placements[shard].voters) == COPIES:
+            elif not wanted and shard in self.replicas and await self._is_replaced(self.replicas[shard]):
                 await self._silence(replica := self.replicas.pop(shard))
                 await replica.log.truncate(0)  # So that a read under way is not taken for damage.
                 await self._disk.remove(shard)
                 logger.info("Removed the copy of shard %d, which was rebuilt elsewhere.", shard)
+
+    async def _is_replaced(self, replica: Replica) -> bool:
+        """The placement may be old, so two voters must say for themselves that they have all of this copy."""
+        process, shard = self._process, replica.shard
+        if len((placement := process.view.placements[shard]).voters) < COPIES:
+            return False
+        voters, own = map(keeper_name, placement.voters), await replica.standing()
+        replies = await every(ask(process.network, each, Survey(shard), timing.SURVEY) for each in voters)
+        sound = sum(isinstance(each, Standing) and each.whole and each.rank >= own.rank for each in replies)
+        return sound >= 2 and process.host not in process.view.placements[shard].members
 
     async def _silence(self, replica: Replica) -> None:
         self._candidates.pop(replica.shard).cancel()

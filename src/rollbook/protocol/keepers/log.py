@@ -50,7 +50,15 @@ CACHED_BYTES = 2**22
 """About the most that a follower leaves in the kernel's cache. Only a leader's copy is read, and pages that
 are used again cost less than fresh ones."""
 _MARK = b"@"
-"""In the index: the position and term of the snapshot that it goes with."""
+
+
+class _Mark(NamedTuple):
+    """In the index: the snapshot that it goes with."""
+
+    position: int = 0
+    term: int = 0
+    first: int | None = None
+    """Where the copy began at that time, so that a lost first segment differs from one that it never had."""
 
 
 class Damaged(OSError):
@@ -165,13 +173,22 @@ class Log:
             await self._index.clear()
             at = segments[0] if segments else 0
         self.segments = [start for start in segments if start < at]
+        if marked and (first := self._mark().first) is not None and first < segments[0]:
+            self.segments.insert(0, first)
         try:
             while at < size:
                 self._fold((await read_frames(self._file.read, at, size))[1])
                 at, self._vouched = self.end, self._confirmed
                 await self._settle()
         except BadFrame:
-            self.floor = await confirmed_beyond(self._file, at, size)
+            floor = await confirmed_beyond(self._file, at, size)
+            # A block that cannot be read is not a torn write, even with nothing beyond it.
+            self.floor = max(floor, at + 1) if self._file.unreadable_to > at else floor
+        # An index of the format before may have an old page, so it serves only if the log cannot make one.
+        if await self._index.inherit(wanted=self.floor > self.end):
+            self.floor = 0
+            await self.load()
+            return
         if marked and self.book.partial:  # The snapshot is cut short, so an earlier one must do.
             await self._index.clear()
             await self.load()
@@ -180,14 +197,20 @@ class Log:
             self.floor = max(self.floor, self._confirmed)
             await self._index.clear()
             self._forget()
+        if self.end and self.first < segments[0]:
+            # Compaction may have dropped it, even if the entry that vouched for that has been cut off since.
+            first = min(max(self.first, self.book.summary.start), segments[0])
+            self.segments = sorted({first, *self.segments[1:]})
+            self._file.expect(first)
         self.durable = self.end
         self._has_junk = self.end < size or any(start >= self.end for start in self._file.segments())
 
+    def _mark(self) -> _Mark:
+        return msgpack.decode(stored, type=_Mark) if (stored := self._index.get(_MARK)) else _Mark()
+
     async def _marked(self, size: int) -> int:
         """Where the snapshot that goes with the index is, or 0 if this log does not have it."""
-        position, term = msgpack.decode(
-            self._index.get(_MARK) or msgpack.encode((0, 0)), type=tuple[int, int]
-        )
+        position, term, _ = self._mark()
         with suppress(BadFrame):
             if (
                 0 < position < size
@@ -308,7 +331,7 @@ class Log:
             while self._step_due:
                 _, snapshot, start = self._steps.popleft()
                 if snapshot and snapshot > self.indexed:
-                    mark = {_MARK: msgpack.encode((snapshot, self._term_at(snapshot)))}
+                    mark = {_MARK: msgpack.encode(_Mark(snapshot, self._term_at(snapshot), self.first))}
                     await self._index.write(self.book.shelf.changes_before(snapshot) | mark)
                     self.book.shelf.indexed(snapshot)
                     self.indexed = snapshot
@@ -334,6 +357,10 @@ class Log:
         self._truncations += 1
         if self.end not in (0, end):
             raise Damaged(f"The frame at {self.end} is damaged.")
+
+    async def set_aside(self, label: str) -> None:
+        """Keep what the files have beyond this copy's end, which its next entry would erase."""
+        await self._file.set_aside(self.end if self.whole else 0, label)
 
     async def drop_index(self) -> None:
         """The keeper must stop after this."""
@@ -371,6 +398,7 @@ class Log:
     async def scrub(self) -> None:
         """Check the file's next chunk, round and round."""
         if unmended := self.unmended:
+            await self._file.relist()
             with self._unmendable.catching(Unreadable):
                 await unmended.retry()
             if self.unmended is unmended:
