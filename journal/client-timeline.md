@@ -33,16 +33,18 @@ restored rollout. So the timeline has to be known when the URL or the key is giv
 | Ask in the constructor | A client is often made long before its work begins, and before the restore that begins it |
 
 `base_url` and `key` now make one blocking request in a client's life, if nothing else has told it the timeline. They give up after 3 s, since both worked
-with no cluster before. A client whose cluster was down just then is unprotected until its next request.
+with no cluster before. A client whose cluster was down just then notes the time, asks again later, and is told how old the timeline is. That compares the clocks of two of the cluster's
+hosts, but only in this rare case.
 
 `/v1/status` was the obvious source, but it asks every keeper and worker, and may lag while the control store is away. `GET /v1/timeline` has one
-shard confirm the worker's timeline.
+shard confirm the worker's timeline, or the control store if that shard is slow, since an operator's requests must work while it is down.
 
 `follow` does not add the client's timeline to a cursor. Naming a later timeline is how a caller says that this cursor is the one saved with the checkpoint.
 Adding it by default would let a cursor from after the checkpoint skip endings in silence. With no cursor it did add it at first, which broke a program
 that restores by other means and then follows from the start. That now reads the present timeline, and the client's own stays as it was.
 
-`prepare` names no timeline, so an old trainer that wakes can still take a checkpoint of the new run. Its `prepared.timeline` shows that.
+Every request that changes anything names the client's timeline, and `View.update` checks it in the compare-and-set. A `restore` sends it with a `request_id`, and
+not as `from_timeline`: an old trainer that restored the same checkpoint as its successor would be taken for a repeat, and be let into the new timeline.
 
 ## Agents that keep their URL
 
