@@ -132,7 +132,8 @@ def test_a_late_copy_begins_no_attempt(scene, verb, since):
     else:
         begin("second").ok()
         checkpoint.abort().ok()
-    assert begin("first").error == (409, "request_spent")
+    late = begin("first")
+    assert (late.status, late.json["state"], late.json["reason"]) == (409, "refused", "request_spent")
     other.take()
 
 

@@ -219,15 +219,7 @@ async def a_dead_original_arrives_after_its_retry(stage):
     assert [row.id for row in await stage.requests.calls(None)] == [retry.exchange.call]
 
 
-@script(
-    Plant(
-        run.begin,
-        "attempt.request_id == latest.request_id",
-        "False",
-        Plant(run._spend, "if digest in", "if False and digest in"),
-    ),
-    "closed the gate again",
-)
+@script(Plant(run.begin, "if attempt.request_id:", "if False:"), "closed the gate again")
 async def a_late_copy_of_a_prepare_starts_no_pause(stage):
     first = await stage.prepare(stage.workers[0], "c", "one")
     assert await stage.prepare(stage.workers[1], "c", "one") == first

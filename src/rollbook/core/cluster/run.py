@@ -24,6 +24,7 @@ Reason = Literal[
     "still_loading",
     "roll_limit",
     "uncut",
+    "request_spent",
 ]
 
 Site = tuple[str, int]
@@ -47,6 +48,7 @@ _ADVICE: dict[Reason, str] = {
     "restored": "Prepare again in the new timeline.",
     "roll_limit": "Discard these snapshots, and open it again with a longer `limit_s`.",
     "uncut": "It is still open. Hold and release them, or name them in `without`, and commit again.",
+    "request_spent": "Give a new attempt a new `request_id`.",
 }
 _ROLL_DOUBT_ADVICE = "Open it again, and commit with on_doubt=keep to go on despite such calls."
 _DRAIN_ADVICE = "It was still preparing, and `drain_s` counts toward the limit. Prepare again with less."
@@ -322,7 +324,10 @@ def begin(run: Run, stored: Checkpoint | None, pause: Pause | Rolling) -> Change
             and latest.timeline >= pause.checkpoint.timeline
         ):
             return None
-        run = _spend(run, attempt)
+        digest = blake2b(f"{attempt.name} {attempt.request_id}".encode(), digest_size=8).digest()
+        if digest in run.beginnings:
+            return None
+        run = replace(run, beginnings=(*run.beginnings, digest)[-_BEGINNINGS_KEPT:])
     outdated = pause.checkpoint.timeline != run.timeline  # What it found was in a timeline that has ended.
     if outdated:
         attempt = replace(attempt, doubted=())
@@ -339,14 +344,6 @@ def begin(run: Run, stored: Checkpoint | None, pause: Pause | Rolling) -> Change
         attempt = replace(attempt, weight_version=run.weight_version)
         return Change(replace(run, rolling=replace(pause, checkpoint=attempt)))
     return Change(replace(run, pause=replace(pause, checkpoint=attempt)))
-
-
-def _spend(run: Run, attempt: Checkpoint) -> Run:
-    digest = blake2b(f"{attempt.name} {attempt.request_id}".encode(), digest_size=8).digest()
-    if digest in run.beginnings:
-        what = f"This `request_id` has had its attempt, and {attempt.name} has since been tried or deleted."
-        raise ApiError(409, "request_spent", f"{what} Give a new attempt a new id.")
-    return replace(run, beginnings=(*run.beginnings, digest)[-_BEGINNINGS_KEPT:])
 
 
 def advance(run: Run, outcome: Checkpoint) -> Change | None:

@@ -73,7 +73,7 @@ class Coordinator:
         reading = await self._view.update(
             lambda run, stored: barrier.begin(run, stored, pause), name, reading, timeline=self._timeline
         )
-        attempt = reading.latest(name)
+        attempt = begun(reading, pause.checkpoint)
         if attempt.state not in ("preparing", "prepared"):
             raise NotReached(attempt)
         if request_id and attempt.request_id != request_id:
@@ -355,6 +355,17 @@ class Coordinator:
             raise _Refusal("ledger_unavailable", error.message) from error
         except TimelineEnded as error:
             raise _Refusal("restored", "The run was restored meanwhile.") from error
+
+
+def begun(reading: Reading, asked: Checkpoint) -> Checkpoint:
+    """The name's attempt after `barrier.begin`, unless that took the request for a late copy."""
+    latest = barrier.latest_attempt(reading.run, reading.stored, asked.name)
+    if asked.request_id and (
+        not latest or (latest.state in ("refused", "aborted") and latest.request_id != asked.request_id)
+    ):
+        what = "This request has had its attempt, and the name has since been tried again or deleted."
+        raise NotReached(replace(asked, doubted=()).refused("request_spent", what))
+    return reading.latest(asked.name)
 
 
 def attempt_of(reading: Reading, name: str, epoch: int | None, timeline: int | None) -> Checkpoint:

@@ -23,6 +23,7 @@ from rollbook.protocol.control.coordinator import (
     Coordinator,
     NotReached,
     attempt_of,
+    begun,
     doubt_detail,
     exclude,
     require_without,
@@ -63,7 +64,7 @@ class Roller:
         reading = await self._view.update(
             lambda run, stored: barrier.begin(run, stored, roll), name, reading, timeline=self._timeline
         )
-        if (attempt := reading.latest(name)).state != "rolling":
+        if (attempt := begun(reading, asked)).state != "rolling":
             raise NotReached(attempt)
         if request_id and attempt.request_id != request_id:
             raise NotReached(asked.refused("busy", "Another request has opened this name."))
