@@ -112,7 +112,7 @@ def test_a_restored_client_counts_afresh(scene):
     call = agent.take(agent.delivered(again))
     agent.turn()
     scene.checkpoint().take().restore().ok()
-    assert twin.ask(first).id != call
+    assert twin.ask(first).id == call
 
 
 def test_a_loop_that_counts_afresh_gets_through_at_the_count_that_it_had_reached(scene):
@@ -121,7 +121,7 @@ def test_a_loop_that_counts_afresh_gets_through_at_the_count_that_it_had_reached
     refusal = agent.ask(first)
     assert (refusal.error, refusal.headers["Retry-After"]) == ((503, "overtaken"), "1")
     retry = agent.generating(again)
-    assert hidden.answer().status == 410
+    assert hidden.answer().error == (503, "call_replaced")
     agent.let_generate()
     agent.wait_for_fate(retry.answer().id, "delivered")
 
@@ -133,7 +133,7 @@ def test_a_loop_around_the_sdk_gets_through_in_one_round_while_its_last_socket_i
     with openai.OpenAI(base_url=url, api_key=scene.cluster.token) as client, ThreadPoolExecutor() as pool:
         reply = pool.submit(client.chat.completions.create, **request)
         try:
-            assert hidden.answer().error == (410, "call_abandoned")
+            assert hidden.answer().error == (503, "call_replaced")
         finally:
             agent.let_generate()
         agent.wait_for_fates("abandoned", "delivered")

@@ -28,11 +28,11 @@ class Run(Shard):
         super().__init__()
         self.epoch, self.travel = 1, travel
 
-    def arrive(self, id, request=None, after=None, *, retry=None, epoch=None):
+    def arrive(self, id, request=None, after=None, *, retry=None, epoch=None, key=None, in_pause=False):
         steps = step("tools", b"none") + (step("assistant", after.encode().ljust(4)) if after else b"")
         fingerprint = Fingerprint((request or id).encode(), after and mark(after), steps)
-        asked = CallRequest("r", fingerprint, retry=retry)
-        return self.ask(commands.Arrive(id, asked, epoch or self.epoch))
+        asked = CallRequest("r", fingerprint, key, retry)
+        return self.ask(commands.Arrive(id, asked, epoch or self.epoch, in_pause=in_pause))
 
     def call(self, id, request=None, after=None, *, outcome=TAKEN, held=False, cause="test", **more):
         answer = self.arrive(id, request, after, **more)

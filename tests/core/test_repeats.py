@@ -36,7 +36,28 @@ def test_a_replaced_try_may_ask_again_unless_a_key_shows_that_its_own_client_did
     assert shard.record("first", Stamp(1)) == shard.arrive("first", retry=0, key=key) == answer
 
 
-def test_so_may_a_replaced_replay(shard):
+@pytest.mark.parametrize("count", [None, 0, 2])
+def test_a_key_alone_does_not_show_which_try_its_client_is_waiting_for(shard, count):
+    shard.arrive("retry", retry=count, key=b"key")
+    shard.arrive("held up", retry=count, key=b"key")
+    assert shard.record("retry", Stamp(1)) == DISPLACED
+    shard.arrive("next retry", retry=count, key=b"key")
+    assert open_calls(shard) == {"next retry"}
+
+
+@pytest.mark.parametrize("count", [None, 0, 1])
+def test_a_late_try_with_a_key_makes_no_call_once_its_reply_has_a_child(shard, count):
+    shard.arrive("retry", retry=count, key=b"key")
+    shard.record("retry", Stamp(1))
+    shard.settle("retry", TAKEN)
+    shard.arrive("child", "next", quote="reply")
+    assert isinstance(shard.arrive("late", retry=count, key=b"key"), commands.Replay)
+    shard.record("late", Stamp(1))
+    shard.settle("late", TAKEN)
+    assert shard.checkpoint() == {"retry": "delivered"}
+
+
+def test_a_replaced_replay_may_ask_again(shard):
     shard.send("x", Stamp(1), CUT)
     shard.arrive("first", retry=1)
     assert isinstance(shard.arrive("second", retry=2), commands.Replay)

@@ -101,7 +101,7 @@ def counts(b):
     turns = [f"{r} hold "]
     b.equal([verdict(b.send(r, turns, marks(n, "k"))) for n in (0, 1)], [OVERTAKEN] * 2, "lower counts")
     new = b.generating(r, r, headers=marks(2, "k"))
-    b.equal(verdict(old)[:2], (410, "call_abandoned"), "once the count has caught up")
+    b.equal(verdict(old)[:2], (503, "call_replaced"), "once the count has caught up")
     new.close()
     b.await_fates(r, "abandoned", "abandoned")
     b.release(r)

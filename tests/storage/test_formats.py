@@ -64,7 +64,7 @@ BRANCH = Branch(
 )
 ROLLOUT = Rollout(
     id="r", number=1, branches={2: BRANCH}, obeyed=("x",), changed_in=3, size=4, oldest=5, resting=True,
-    buried=6,
+    buried=6, obeyed_in=2,
 )  # fmt: skip
 TIMELINE = Timeline(
     base=facts.Restored(2, 9, 1, 4), tallies={Stamp(1): Tally(rows=-2, held=3, digest=2**64 - 1)},

@@ -68,6 +68,9 @@ RESTORED = "restored"
 NO_ROOM = "no_room"
 """The cause of `CUT` when the end of the reply never left this machine, so that no client can have it."""
 
+Unanswered = dict[bytes, list[bytes | None]]
+"""The requests that were waiting for a reply at a checkpoint: their keys, by their digest."""
+
 Proof = Literal["acked", "quoted", "socket"]
 
 # fmt: off
@@ -217,6 +220,10 @@ class Call(Struct, array_like=True, gc=False):
     """A later call of the restored checkpoint quoted its reply, in a history that was changed."""
     replayed_in: int = 0
     """The epoch in which a socket first took a replay of it, if that was since the restore."""
+    diverged: bool = False
+    """It left calls of the restored checkpoint behind."""
+    resent: bool = False
+    """It was sent again after a send that may have arrived, so even a snapshot in its hold may have it."""
 
     def note(self, sighting: Sighting) -> None:
         self.trail = (*self.trail[:_TRAIL_ENDS], *(*self.trail[_TRAIL_ENDS:], sighting)[-_TRAIL_ENDS:])
@@ -228,6 +235,11 @@ class Call(Struct, array_like=True, gc=False):
     @property
     def maybe_received(self) -> bool:
         return self.state not in (OPEN, DROPPED, DISCARDED) or self.sending is not None
+
+    @property
+    def beyond_restored_client(self) -> bool:
+        """It left only after the restored checkpoint's snapshots, so a client that has it is from before."""
+        return self.state is OWED and not (self.sending or self.unconfirmed or self.resent)
 
     @property
     def listed(self) -> bool:

@@ -44,7 +44,7 @@ ABANDONED = Refused(
 DISPLACED = Refused(
     503,
     "call_replaced",
-    "A retry of an equal request took this call's place. If that was another client's, try again.",
+    "Another try of an equal request took this call's place. If you are still waiting, try again.",
     made_call=True,
 )
 UNWANTED = Refused(410, "unwanted", "No request can adopt this call's generation any more.")

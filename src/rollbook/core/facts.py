@@ -8,7 +8,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from rollbook.core.call import Event, Incarnation, Stamp, State, Stored
+from rollbook.core.call import Event, Incarnation, Stamp, State, Stored, Unanswered
 from rollbook.core.lineage import Link, Mark, Quote
 from rollbook.core.saved import SavedCall
 from rollbook.core.tally import Tally
@@ -207,6 +207,7 @@ class SavedRollout(Struct, frozen=True, array_like=True, gc=False):
     begun_in: int = 0
     without: bool = False
     """The checkpoint has no snapshot of it."""
+    unanswered: Unanswered = {}
 
 
 class Imported(_Fact, frozen=True, tag=20):
@@ -289,6 +290,8 @@ class Unconfirmed(RolloutFact, frozen=True, tag=28):
 class LeftBehind(RolloutFact, frozen=True, tag=29):
     calls: list[str]
     epoch: int
+    by: str | None = None
+    """The new call that showed it."""
 
 
 class Used(RolloutFact, frozen=True, tag=30):
@@ -309,7 +312,7 @@ class Counted(RolloutFact, frozen=True, tag=31):
 
 
 class Displaced(RolloutFact, frozen=True, tag=32):
-    """The attempt lost its claim to a retry that may be another client's."""
+    """The attempt lost its claim to a try that may be another client's, or an earlier one of its own."""
 
     attempt: str
 

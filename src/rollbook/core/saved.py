@@ -46,6 +46,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
     tries: Counts = ()
     read_in: int = 0
     quote: Quote | None = None
+    resent: bool = False
 
     @staticmethod
     def of(call: Call, epoch: int) -> "SavedCall":
@@ -73,6 +74,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             tries=counts_as_of(call.tries, epoch),
             read_in=call.read_in if call.read_in <= epoch else 0,
             quote=call.quote,
+            resent=call.resent and call.held_in(epoch),
         )
 
     def revived(self, rollout: str, entry: int) -> Call:
@@ -100,6 +102,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             tries=self.tries,
             read_in=self.read_in,
             quote=self.quote,
+            resent=self.resent,
         )
 
 

@@ -310,8 +310,8 @@ class Adopt(Message):
 
     call: str
     adopter: str
-    keyed: bool
-    """Which error `call` gets, if its worker has yet to hear that it was replaced."""
+    gave_up_before: int
+    """Of the adopter's request. It says which error `call` gets, if its worker has yet to hear of that."""
     wait_s: float
     transfer_s: float
     """How long the asker allows for the row to travel."""

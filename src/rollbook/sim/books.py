@@ -81,7 +81,7 @@ def _contents(book: Book) -> dict[str, object]:
         "rollouts": {
             id: (
                 *(each.number, each.obeyed, each.changed_in, each.size, each.oldest),
-                *(each.resting, each.buried),
+                *(each.resting, each.buried, each.obeyed_in),
                 [book.derived(each, timeline) for timeline in book.summary.timelines],
             )
             for id, each in book.rollouts.items()

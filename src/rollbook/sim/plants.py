@@ -260,7 +260,9 @@ PLANTS = {
     # A request that names no timeline is obeyed though it reached its host before the restore.
     "waiting_word_crosses_restore": Plant(Worker.require_present, "if reached +", "if False and reached +"),
     # A checkpoint omits a rollout whose first call is still generating.
-    "callless_rollout_omitted": Plant(Decision._arrive, "if not 0 < branch.begun_in <= epoch:", "if False:"),
+    "callless_rollout_omitted": Plant(
+        Decision._arrive, "if not self._is_listed(request.rollout, epoch):", "if False:"
+    ),
     # A rollout with no snapshot is listed to resume.
     "without_ignored": Plant(Decision._exclude, "in command.rollouts:", "in ():"),
     # --- Retries with no key ---
@@ -273,7 +275,7 @@ PLANTS = {
         repeats.find_repeat, "call.count < count", "call.count < count + (count > 0)"
     ),
     # A replaced keyless try gets an error that no client retries.
-    "replaced_try_gets_410": Plant(Decision._arrive, "if request.key else commands.DISPLACED", ""),
+    "replaced_try_gets_410": Plant(Decision._arrive, "earlier.count < request.gave_up_before", "True"),
     # A retry is matched to an old abandoned twin, and not to the try before it.
     "stale_twin_absorbs_retry": Plant(repeats.find_repeat, "call.count == count - 1, ", ""),
     # --- Unconfirmed calls ---

@@ -5,7 +5,7 @@ from typing import Literal
 
 from msgspec import Struct, msgpack
 
-from rollbook.core import epochs, facts, limits
+from rollbook.core import epochs, facts
 from rollbook.core.call import (
     DELIVERED,
     IN_DOUBT,
@@ -265,6 +265,7 @@ class Book(Lookup):
             if saved.ended:
                 self._end(branch, saved.ended)
             rollout.resting, branch.begun_in = bool(branch.ended), saved.begun_in or branch.begun_in
+            branch.unanswered = saved.unanswered or branch.unanswered
             if saved.without:
                 timeline.without.setdefault(LOADING, set()).add(rollout.number)
             if branch.ended:
@@ -319,10 +320,11 @@ class Book(Lookup):
                 if branch.index:
                     branch.index.recorded(call)
             case facts.Permitted():
-                claim = branch.calls[fact.call].claim
-                assert claim
+                call = branch.calls[fact.call]
+                assert call.claim
                 shard.ticks += 1
-                claim.stamp, claim.permitted = fact.stamp, shard.ticks
+                call.claim.stamp, call.claim.permitted = fact.stamp, shard.ticks
+                call.resent |= epochs.is_set(call.unconfirmed, None)
             case facts.Moved():
                 self._move(branch.calls[fact.call], fact)
                 if branch.index and fact.event.ends_claim:
@@ -368,7 +370,7 @@ class Book(Lookup):
                         without.discard(rollout.number)
                 self._note_ending(rollout, branch)
             case facts.Obeyed():
-                rollout.obeyed = (*rollout.obeyed, fact.request_id)[-limits.REMEMBERED_REQUESTS :]
+                rollout.note_obeyed(fact.request_id, shard.timeline)
             case facts.Deleted():
                 for call in branch.calls_in(fact.epoch):
                     self.present.add(Stamp(fact.epoch), -Tally.of(call.id, call.parent, held=False))
@@ -390,6 +392,8 @@ class Book(Lookup):
             case facts.LeftBehind():
                 for call in map(branch.calls.__getitem__, fact.calls):
                     call.left_behind = epochs.switched(call.left_behind, fact.epoch, on=True)
+                if fact.by:
+                    branch.calls[fact.by].diverged = True
             case facts.Used():
                 used = branch.calls.get(fact.call)
                 if used and fact.replayed:

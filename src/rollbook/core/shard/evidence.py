@@ -69,14 +69,14 @@ def note_new_call(entry: Entry, branch: Branch, new: Call, steps: bytes, equal: 
 
     `steps` are all of its request's, and `equal` are the earlier calls with the same request.
     """
-    if entry.book.present.base:
+    if not entry.book.present.base or branch.was_open(new.request, new.key):
+        return
+    # Of replies that were replayed, one that is unproven is ranked against its equals like any other.
+    passed = [call for call in equal if not call.replayed_in or _ever_proven(call)]
+    if new.request not in branch.unanswered:
         # A request from before its worker's gate closed can arrive later, and must find them too.
-        last = new.arrived_in <= entry.book.summary.open_epoch
-        # Of replies that were replayed, one that is unproven is ranked against its equals like any other.
-        repeated = [call for call in equal if not call.replayed_in or _ever_proven(call)]
-        _leave_behind(
-            entry, branch, [*repeated, *_passed_over(branch, new, steps, last=last)], new.arrived_in
-        )
+        passed += _passed_over(branch, new, steps, last=new.arrived_in <= entry.book.summary.open_epoch)
+    _leave_behind(entry, branch, passed, new.arrived_in, new.id)
 
 
 def _passed_over(branch: Branch, new: Call, steps: bytes, *, last: bool) -> list[Call]:
@@ -97,19 +97,19 @@ def _passed_over(branch: Branch, new: Call, steps: bytes, *, last: bool) -> list
 def note_replay(entry: Entry, branch: Branch, replayed: Call, equal: Sequence[Call], epoch: int) -> None:
     """A request had several replies, and the restored agent asks for one that was delivered long ago.
 
-    So its snapshot is from before it chose among them, and it goes on from this one.
+    So its snapshot is from before it chose among them, and it goes on from this one. If this one has a
+    child, which only a key can ask for, then the snapshot is from before that too.
     """
     if replayed.inherited and replayed.state is DELIVERED:
-        _leave_behind(
-            entry, branch, [call for call in equal if call is not replayed and _ever_proven(call)], epoch
-        )
+        others = [call for call in equal if call is not replayed and _ever_proven(call)]
+        _leave_behind(entry, branch, [*others, replayed] if replayed.has_child else others, epoch)
 
 
 def _ever_proven(call: Call) -> bool:
     return bool(call.quoted_in or call.acked_in or call.has_child)
 
 
-def _leave_behind(entry: Entry, branch: Branch, calls: list[Call], epoch: int) -> None:
+def _leave_behind(entry: Entry, branch: Branch, calls: list[Call], epoch: int, by: str | None = None) -> None:
     """These and their descendants, as far as they are inherited."""
     passed = {call.id: call for call in calls}
     if any(call.has_child for call in calls):
@@ -118,7 +118,7 @@ def _leave_behind(entry: Entry, branch: Branch, calls: list[Call], epoch: int) -
                 passed[call.id] = call
     epoch = _unsealed(entry, epoch)
     if ids := [id for id, call in passed.items() if call.inherited and not is_set(call.left_behind, epoch)]:
-        entry.add(facts.LeftBehind(calls[0].rollout, ids, epoch))
+        entry.add(facts.LeftBehind(calls[0].rollout, ids, epoch, by))
 
 
 def _unsealed(entry: Entry, epoch: int) -> int:

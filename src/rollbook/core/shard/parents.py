@@ -14,8 +14,22 @@ from rollbook.core.shard.book import Book
 from rollbook.core.shard.divergence import explain
 from rollbook.core.shard.rollout import Branch
 
+_NOT_YET_REPLAYED = Refused(
+    410,
+    DISCARDED_HISTORY.code,
+    "This history continues a reply that was sent after the restored checkpoint's snapshots were taken. "
+    "Restore the agent from its snapshot, which asks for that reply again.",
+)
+
 
 def find(book: Book, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
+    link = _link(book, rollout, fingerprint)
+    if isinstance(link, Link) and (quoted := link.id or fingerprint.follows):
+        return _NOT_YET_REPLAYED if book.branch(rollout).calls[quoted].beyond_restored_client else link
+    return link
+
+
+def _link(book: Book, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
     link = _quoted(book, rollout, fingerprint)
     if not fingerprint.before_prefill or isinstance(link, Refused) or link.reason != "no_match":
         return link
@@ -43,6 +57,7 @@ def _source(branch: Branch, fingerprint: Fingerprint, quote: Quote) -> Quote | N
         for call in branch.replying(quote.gist[Gist.REPLY])
         if call.mark
         and call.maybe_received
+        and not call.beyond_restored_client
         and not call.added_nothing
         and call.request != fingerprint.request
     }

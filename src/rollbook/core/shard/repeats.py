@@ -14,8 +14,6 @@ from rollbook.core.request import CallRequest
 
 
 class Action(Enum):
-    NEW = auto()
-    """A new call, which leaves the earlier one alone."""
     REPLACE = auto()
     """A new call, which takes the earlier one's place."""
     REPLAY = auto()
@@ -29,22 +27,29 @@ class Repeat(NamedTuple):
     earlier: Call
 
 
-def find_repeat(request: CallRequest, parent: Link, equal: Iterable[Call]) -> Repeat | None:
-    """For `REPLACE` and `REPLAY`, the caller first ends any claim that the earlier call has."""
+def find_repeat(
+    request: CallRequest, parent: Link, equal: Iterable[Call], *, was_open: bool
+) -> Repeat | None:
+    """For `REPLACE` and `REPLAY`, the caller first ends any claim that the earlier call has.
+
+    `was_open` says that this very request was waiting for its reply when the restored checkpoint was taken.
+    """
     # An open call is only ever replaced, and its replacement gets a link of its own.
     calls = [
         call
         for call in equal
         if call.listed and not call.retried and (call.state is OPEN or not _continues_another(call, parent))
     ][::-1]  # So that the latest wins a tie.
-    if not calls:
-        return None
     if keyed := [call for call in calls if request.key and call.key == request.key]:
         earlier = max(keyed, key=_need)
         return Repeat(Action.OVERTAKEN if _overtaken(request, earlier) else _action(earlier), earlier)
+    if was_open and request.key:
+        return None
     if not request.key and (later := next((call for call in calls if _overtaken(request, call)), None)):
         return Repeat(Action.OVERTAKEN, later)
-    if _need(needed := max(calls, key=_need)):
+    if was_open:  # What the checkpoint has as delivered went to other requests.
+        calls = [call for call in calls if call.cause != RESTORED or call.state is not DELIVERED]
+    if calls and _need(needed := max(calls, key=_need)):
         return Repeat(Action.REPLAY, needed)
     count = 0 if request.key else request.retry or 0
     # One with a child has reached its client, which is not retrying it.
@@ -62,6 +67,8 @@ def _continues_another(call: Call, parent: Link) -> bool:
     A replay would put that call's link in place of the true one.
     """
     if call.parent.reason == "no_match":
+        if call.inherited and parent.id:
+            return False  # An earlier release could not resolve a prefill, and this one can.
         return parent.reason != "no_match"
     return bool(parent.id and call.parent.id) and parent.id != call.parent.id
 
@@ -94,6 +101,4 @@ def _action(earlier: Call) -> Action:
     """For a marked retry of it."""
     if earlier.sending:
         return Action.WAIT
-    if earlier.state in (OPEN, DROPPED):
-        return Action.REPLACE
-    return Action.NEW if earlier.state is DELIVERED and earlier.has_child else Action.REPLAY
+    return Action.REPLACE if earlier.state in (OPEN, DROPPED) else Action.REPLAY

@@ -25,6 +25,7 @@ from rollbook.core.call import (
     Stamp,
     State,
     Stored,
+    Unanswered,
 )
 from rollbook.core.epochs import counts_as_of, flag_as_of
 from rollbook.core.lineage import Gist
@@ -32,7 +33,7 @@ from rollbook.core.request import CallRequest
 from rollbook.core.shard.call_index import SCANNED_CALLS, CallIndex
 
 DISPLACED = ""
-"""Stands for the call of an attempt that lost its claim to a retry with no key."""
+"""Stands for the call of an attempt that lost its claim to a try that may not be its client's next."""
 
 
 @dataclass(slots=True)
@@ -50,6 +51,8 @@ class Branch:
     """The first epoch whose checkpoint omits it. A deleted branch never changes again."""
     begun_in: int = 0
     """The epoch of its first request, whatever became of that."""
+    unanswered: Unanswered = field(default_factory=dict)
+    """In the checkpoint that it was restored from. To repeat one of these is not to go another way."""
     index: CallIndex | None = field(default=None, compare=False, repr=False)
 
     def indexed(self) -> CallIndex | None:
@@ -79,6 +82,9 @@ class Branch:
         if index := self.indexed():
             return index.inherited.pop(history, []) if forget else index.inherited.get(history, [])
         return [call for call in self.calls.values() if call.inherited and call.quoted_history == history]
+
+    def was_open(self, request: bytes, key: bytes | None) -> bool:
+        return key in self.unanswered.get(request, ())
 
     def note_attempt(self, attempt: str, call: str | None) -> None:
         self.other_attempts[attempt] = call
@@ -135,6 +141,31 @@ class Branch:
         calls = () if self.deleted_by(epoch) else self.calls.values()
         return [call for call in calls if call.in_checkpoint(epoch) or call.unconfirmed_in(epoch)]
 
+    def unanswered_in(self, epoch: int) -> Unanswered:
+        """The requests that the checkpoint lacks, and that an agent in its snapshots may be waiting on."""
+        if self.ended_by(epoch) or self.deleted_by(epoch):
+            return {}
+        # For each, whether it stands even if an equal one came later, which was then a parallel sample.
+        asked = {(request, key): False for request, keys in self.unanswered.items() for key in keys}
+        for call in self.calls.values():
+            name = call.request, call.key
+            if call.in_checkpoint(epoch) or call.unconfirmed_in(epoch):
+                if asked and not asked.get(name, True) and call.cause != RESTORED and call.arrived_in:
+                    del asked[name]
+            elif _was_asked_by(call, epoch) and not call.diverged:
+                asked[name] = asked.get(name, False) or (not call.key and self._outlasted(call, epoch))
+        found: Unanswered = {}
+        for request, key in asked:
+            found.setdefault(request, []).append(key)
+        return found
+
+    def _outlasted(self, call: Call, epoch: int) -> bool:
+        """It was still open at the checkpoint, or until its snapshot dropped the connection."""
+        adoption = call.adoption or Adoption()
+        if adoption.orphaned or (adoption.adopter and self.calls[adoption.adopter].arrived_in > epoch):
+            return True
+        return not any(sighting.epoch <= epoch for sighting in call.trail)
+
     def tombstone(self) -> "Branch":
         """As much of a deleted branch as it takes to turn its late calls away."""
         assert self.ended
@@ -183,12 +214,19 @@ class Branch:
                 tries=call.tries and counts_as_of(call.tries, epoch),
                 inherited=True,
                 replayed_in=0,
+                diverged=False,
                 echoed=call.id in echoed,
             )
             for call in kept
         }
         begun_in = self.begun_by(epoch) or (epoch if kept else 0)
-        return Branch(copies, ended=ended, place=place, begun_in=begun_in)
+        unanswered = self.unanswered_in(epoch) if kept and not ended else {}
+        return Branch(copies, ended=ended, place=place, begun_in=begun_in, unanswered=unanswered)
+
+
+def _was_asked_by(call: Call, epoch: int) -> bool:
+    """A request that arrived in the pause may have been made before its sandbox's snapshot."""
+    return call.arrived_in <= epoch + bool(call.adoption and call.adoption.interrupted)
 
 
 def _echoed(calls: list[Call]) -> set[str | None]:
@@ -222,8 +260,17 @@ class Rollout:
     """If nothing needs its calls, how many rollouts the shard had seen when they were dropped."""
     echoes: bytes = b""
     """As in a grave, of the calls that it no longer has."""
+    obeyed_in: int = 0
+    """The timeline of `obeyed`. A restore undoes what those requests did, so their ids count in no other."""
     touched: int = field(default=0, compare=False)
     """The log position of its last change since it came into memory."""
+
+    def has_obeyed(self, request_id: str | None, timeline: int) -> bool:
+        return timeline == self.obeyed_in and request_id in self.obeyed
+
+    def note_obeyed(self, request_id: str, timeline: int) -> None:
+        earlier = self.obeyed if timeline == self.obeyed_in else ()
+        self.obeyed, self.obeyed_in = (*earlier, request_id)[-limits.REMEMBERED_REQUESTS :], timeline
 
     def calls(self) -> Iterator[Call]:
         """Those of every branch."""
@@ -249,12 +296,19 @@ class Rollout:
     def packed(self) -> "Packed":
         branches = [
             _PackedBranch(
-                t, list(b.calls.values()), b.other_attempts, b.ended, b.place, b.deleted_in, b.begun_in
+                t,
+                list(b.calls.values()),
+                b.other_attempts,
+                b.ended,
+                b.place,
+                b.deleted_in,
+                b.begun_in,
+                b.unanswered,
             )
             for t, b in self.branches.items()
         ]
         rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried, self.echoes
-        return Packed(3, self.id, self.number, branches, *rest)
+        return Packed(3, self.id, self.number, branches, *rest, self.obeyed_in)
 
 
 class _PackedBranch(Struct, array_like=True, gc=False):
@@ -265,6 +319,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
     place: int
     deleted_in: int
     begun_in: int = 0
+    unanswered: Unanswered = {}
 
     def unpacked(self) -> Branch:
         calls = {call.id: call for call in self.calls}
@@ -272,7 +327,9 @@ class _PackedBranch(Struct, array_like=True, gc=False):
         begun_in = self.begun_in or min(
             (call.arrived_in or call.stamp.epoch for call in self.calls), default=0
         )
-        return Branch(calls, self.other_attempts, self.ended, self.place, self.deleted_in, begun_in)
+        return Branch(
+            calls, self.other_attempts, self.ended, self.place, self.deleted_in, begun_in, self.unanswered
+        )
 
 
 class Packed(Struct, array_like=True, gc=False):
@@ -289,11 +346,14 @@ class Packed(Struct, array_like=True, gc=False):
     resting: bool
     buried: int
     echoes: bytes = b""
+    obeyed_in: int = 0
 
     def unpacked(self) -> Rollout:
         branches = {branch.timeline: branch.unpacked() for branch in self.branches}
         rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried, self.echoes
-        return Rollout(self.id, self.number, branches, *rest)
+        # Before format 3, ids had no timeline. They count in the last one that touched the rollout.
+        obeyed_in = self.obeyed_in or (max(branches, default=0) if self.obeyed else 0)
+        return Rollout(self.id, self.number, branches, *rest, obeyed_in)
 
 
 _decode = msgpack.Decoder(Packed).decode

@@ -138,7 +138,9 @@ class Decision(Entry):
         epoch = max(arrived_in, self.book.summary.open_epoch)
         if request.receipts:
             receipts.note(self, request.rollout, request.receipts, epoch, self._prove, parent.id)
-        repeat = find_repeat(request, parent, equal)
+        repeat = find_repeat(
+            request, parent, equal, was_open=branch.was_open(request.fingerprint.request, request.key)
+        )
         if index and (refusal := _over_limit(branch, index.open_calls, repeat)):
             return refusal
         if repeat:
@@ -147,9 +149,12 @@ class Decision(Entry):
                 return commands.Wait()
             if action is Action.OVERTAKEN:
                 return _OVERTAKEN
-            if action is not Action.NEW:
-                evicted = bool(earlier.claim) and adoption.was_interrupted(self.book, earlier, command)
-                self._evict(earlier, "retried", ABANDONED if request.key else commands.DISPLACED)
+            evicted = bool(earlier.claim) and adoption.was_interrupted(self.book, earlier, command)
+            self._evict(
+                earlier,
+                "retried",
+                ABANDONED if earlier.count < request.gave_up_before else commands.DISPLACED,
+            )
             if action is Action.REPLACE:
                 replaces = earlier.id
 
@@ -169,7 +174,7 @@ class Decision(Entry):
         named = fingerprint.follows if parent.reason == "no_match" else None
         if quoted := parent.id or named:
             self._prove(branch.calls[quoted], "quoted")
-        if not 0 < branch.begun_in <= epoch:
+        if not self._is_listed(request.rollout, epoch):
             self.add(facts.Began(request.rollout, epoch))
         steps = fingerprint.steps_after(branch.calls[parent.id].mark if parent.id else None)
         self.add(
@@ -195,6 +200,12 @@ class Decision(Entry):
         if equal and (orphan := adoption.choose(equal, parent, replaces, evicted=evicted)):
             self.add(facts.Adopted(request.rollout, attempt, orphan.id))
         return self._next_step(request.rollout, attempt)
+
+    def _is_listed(self, rollout: str, epoch: int) -> bool:
+        """Earlier releases noted that a rollout had begun, and listed it only once it had a row."""
+        known = self.book.find(rollout)
+        begun = 0 < self.book.branch(rollout).begun_in <= epoch
+        return begun and known is not None and known.number in self.book.present.unended
 
     def _claimed(self, rollout: str, attempt: str) -> Call | None:
         return self.book.branch(rollout).claimed_by(attempt)
@@ -270,7 +281,7 @@ class Decision(Entry):
         branch = book.branch(rollout)
         roll = book.summary.roll
         epoch = max(rolling.epoch_of(book, roll, rollout) if roll else command.epoch, book.summary.open_epoch)
-        if (known := book.find(rollout)) and command.request_id in known.obeyed:
+        if (known := book.find(rollout)) and known.has_obeyed(command.request_id, book.summary.timeline):
             return self._declared(rollout)
         if command.ending == "finished" and branch.ended and branch.ended.ending == "cancelled":
             return Refused(

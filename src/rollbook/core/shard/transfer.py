@@ -45,7 +45,11 @@ def read_block(book: Book, query: commands.ReadBlock) -> commands.BlockPage:
         calls = [SavedCall.of(call, epoch) for call in branch.kept_in(epoch)]
         ended, begun_in = branch.ended_by(epoch), book.begun_by(branch, query.scope)
         if ended or calls or begun_in or number in without:
-            found.append(SavedRollout(rollout, ended, calls, begun_in, number in without and not ended))
+            excluded, unanswered = (
+                number in without and not ended,
+                branch.unanswered_in(epoch) if calls else {},
+            )
+            found.append(SavedRollout(rollout, ended, calls, begun_in, excluded, unanswered))
             size += len(ended.metadata) if ended else 0
     return commands.BlockPage(found, page.next and page.next - first)
 

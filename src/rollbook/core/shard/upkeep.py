@@ -163,6 +163,7 @@ def _card(decision: Entry, rollout: Rollout, unchanged: Card | None) -> Card | N
             if present.other_attempts:  # An empty one would hide what a load brings.
                 rest.branches[shard.timeline] = present
             rest.obeyed, rest.changed_in, rest.buried = rollout.obeyed, rollout.changed_in, shard.numbered
+            rest.obeyed_in = rollout.obeyed_in
             rollout, unchanged = rest, None
     if unchanged:
         return replace(unchanged, timeline=shard.timeline, pin=pin)

@@ -14,11 +14,11 @@ _TRANSFER_S = 0.2
 
 
 class Adoption:
-    def __init__(self, process: Process, orphan: Orphan, call: str, *, keyed: bool) -> None:
+    def __init__(self, process: Process, orphan: Orphan, call: str, gave_up_before: int) -> None:
         self._process, self._orphan = process, orphan
         self._answered: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._granted = False
-        self.draft = process.crew.spawn(self._collect(call, keyed=keyed))
+        self.draft = process.crew.spawn(self._collect(call, gave_up_before))
         """As the abandoned call would have recorded it, or None if it is lost. Cancelling this stops it."""
         self.draft.add_done_callback(self._end)
 
@@ -27,12 +27,12 @@ class Adoption:
         await self._answered
         return self._granted
 
-    async def _collect(self, call: str, *, keyed: bool) -> Draft | None:
+    async def _collect(self, call: str, gave_up_before: int) -> Draft | None:
         process, source, worker = self._process, self._orphan.call, self._orphan.worker
         heard, transfer_s = now(), _TRANSFER_S
         while worker in process.view.run.roster and now() - heard < timing.ADOPTION_SILENCE:
             wait_s = timing.ADOPTION_POLL if self._granted else 0
-            asked = Adopt(source, call, keyed, wait_s, transfer_s)
+            asked = Adopt(source, call, gave_up_before, wait_s, transfer_s)
             reply = await process.routes.ask(worker, asked, timing.PEER + wait_s + transfer_s)
             if reply is None:
                 await asyncio.sleep(timing.HEARTBEAT)

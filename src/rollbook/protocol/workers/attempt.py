@@ -88,6 +88,10 @@ class Attempt:
         self._ticket: Ticket | None = None
         self._delayed_s = 0.0
 
+    @property
+    def retry(self) -> int:
+        return self._request.retry or 0
+
     def stop(self, error: ApiError) -> None:
         """Give up. A send under way runs to its outcome instead, as long as that can be recorded."""
         if self._error or (self._written and not isinstance(error, Fenced | TimelineEnded)):
@@ -245,7 +249,7 @@ class Attempt:
 
     async def _claim(self, orphan: commands.Orphan) -> None:
         """In a pause too, or the orphan could expire. It steps out of the gate's way, as `_reserve` does."""
-        self._adoption = self._orphans.adopt(orphan, self.id, keyed=bool(self._request.key))
+        self._adoption = self._orphans.adopt(orphan, self.id, self._request.gave_up_before)
         self._start()
         if not await self._adoption.granted():
             self._adoption = None

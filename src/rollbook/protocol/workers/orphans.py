@@ -108,8 +108,8 @@ class Orphans:
                     continue
             return
 
-    def adopt(self, orphan: commands.Orphan, call: str, *, keyed: bool) -> Adoption:
-        return Adoption(self._process, orphan, call, keyed=keyed)
+    def adopt(self, orphan: commands.Orphan, call: str, gave_up_before: int) -> Adoption:
+        return Adoption(self._process, orphan, call, gave_up_before)
 
     def drop(self, call: str) -> None:
         if orphan := self._kept.pop(call, None):

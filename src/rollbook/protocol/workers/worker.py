@@ -242,7 +242,7 @@ class Worker:
             return Alive(number)
         if isinstance(request, Adopt):
             if attempt := session.attempts.get(request.call):  # The shard's `Evict` may be late, or lost.
-                attempt.stop((ABANDONED if request.keyed else DISPLACED).error())
+                attempt.stop((ABANDONED if attempt.retry < request.gave_up_before else DISPLACED).error())
             return await session.orphans.hand_over(request)
         if isinstance(request, Ping | Evict):
             if isinstance(request, Evict) and request.answer == UNWANTED:

@@ -93,20 +93,22 @@ def _was_overtaken(world: World, exchange: Exchange) -> bool:
 
 
 def _was_replaced(world: World, exchange: Exchange) -> bool:
-    """By a keyless retry that counts higher. A replay is not tied to any count."""
+    """By a try with its key, or a keyless retry that counts higher. A replay is not tied to any count."""
+    if (key := exchange.prompt.key) and any(each.prompt.key == key for each in _equals(world, exchange)):
+        return True
     retries = [each.retry for each in _equals(world, exchange) if each.retry and not each.prompt.key]
     return any(count > (exchange.retry or 0) or exchange.replay for count in retries)
 
 
 def _was_called_off(world: World, exchange: Exchange) -> bool:
-    """By the trainer or, if it has a key, by a repeat that does not say that it is an earlier try."""
+    """By the trainer or, if it has a key, by a repeat that says that it is a later try."""
     history, rollout, key = world.history, exchange.prompt.rollout, exchange.prompt.key
     if history.cancelling_since < NEVER and rollout in history.doubted:
         return True
     if any(word.rollout == rollout and word.kind != "ack" for word in history.words):
         return True
     return bool(key) and any(
-        each.prompt.key == key and (each.retry is None or each.retry >= (exchange.retry or 0))
+        each.prompt.key == key and (each.retry or 0) > (exchange.retry or 0)
         for each in _equals(world, exchange)
     )
 

@@ -1,0 +1,155 @@
+"""What a restored agent and trainer do again, which must mean what it would have meant with no restore."""
+
+import pytest
+
+from rollbook.core import commands, facts
+from rollbook.core.call import CUT, UNKNOWN, UNSENT, Stamp
+from rollbook.core.lineage import Link
+from tests.core.test_evidence import run
+from tests.core.test_races import A
+
+__all__ = ["run"]
+
+
+def best_of_three(run, keyed):
+    """The agent has gone on from the first sample, and the trainer has acked the second."""
+    run.call("one", "q", key=keyed and b"1", retry=0)
+    run.call("two", "q", key=keyed and b"2", retry=0)
+    run.declare(ack="two")
+    run.call("child", after="one")
+
+
+@pytest.mark.parametrize("restores", [1, 3])
+@pytest.mark.parametrize("keyed", [True, None])
+@pytest.mark.parametrize("third", ["generating", "waiting to retry", "made in the pause"])
+def test_a_request_that_was_open_gets_a_reply_of_its_own_and_leaves_nothing_behind(
+    run, third, keyed, restores
+):
+    best_of_three(run, keyed)
+    paused = third == "made in the pause"
+    run.arrive("third", "q", key=keyed and b"3", retry=0, epoch=run.epoch + paused, in_pause=paused)
+    if third == "waiting to retry":
+        run.settle("third", UNSENT)
+    for _ in range(restores):
+        run.round_trip()
+    run.arrive("dropped", "q", key=keyed and b"3", retry=1)
+    run.settle("dropped", UNSENT)
+    assert isinstance(run.call("three", "q", key=keyed and b"3", retry=2), commands.Generate)
+    run.call("last", after="three")
+    assert run.left_out() == {"dropped": "abandoned"}
+
+
+def test_so_does_a_slow_sample_that_its_equals_overtook(run):
+    run.arrive("slow", "q", retry=0)
+    best_of_three(run, None)
+    run.round_trip()
+    assert isinstance(run.call("three", "q", retry=1), commands.Generate)
+    assert run.left_out() == {"three": "superseded"}
+
+
+def test_it_is_not_given_what_another_key_is_owed(run):
+    run.call("held", "q", key=b"1", held=True)
+    run.arrive("open", "q", key=b"2")
+    run.round_trip()
+    assert isinstance(run.call("second", "q", key=b"2"), commands.Generate)
+    assert isinstance(run.call("first", "q", key=b"1"), commands.Replay)
+
+
+@pytest.mark.parametrize("key", [None, b"drawn afresh"])
+def test_a_side_call_stays_when_another_that_was_open_is_repeated(run, key):
+    run.call("side")
+    run.arrive("open", "other")
+    run.round_trip()
+    run.call("again", "other", key=key)
+    assert not run.left_out()
+
+
+@pytest.mark.parametrize("key", [None, b"key"])
+@pytest.mark.parametrize("answered", ["before the restore", "after it"])
+def test_a_request_that_has_been_answered_since_shows_an_older_snapshot_again(run, answered, key):
+    run.arrive("failed", "q", key=key)
+    run.settle("failed", UNSENT)
+    run.call("side")
+    if answered == "after it":
+        run.round_trip()
+    run.call("a", "q", key=key)
+    run.call("b", after="a")
+    run.round_trip()
+    run.call("again", "q", key=key)
+    assert run.left_out()["b"] == "left_behind"
+
+
+def test_a_request_that_went_another_way_in_a_pause_does_so_again(run):
+    run.call("unread")
+    run.round_trip()
+    run.arrive("in the pause", "other", epoch=run.epoch + 1, in_pause=True)
+    run.round_trip()
+    run.call("again", "other")
+    assert run.left_out() == {"unread": "left_behind"}
+
+
+def test_an_older_snapshot_that_repeats_its_keys_is_replayed_as_far_as_it_goes(run):
+    for id, parent in ("a", None), ("b", "a"), ("c", "b"), ("d", "c"):
+        run.call(id, after=parent, key=id.encode())
+    run.round_trip()
+    for id, parent in ("a", None), ("b", "a"):
+        assert isinstance(run.call(f"{id} again", id, after=parent, key=id.encode()), commands.Replay)
+    run.call("another way", after="b", key=b"c")
+    assert run.left_out() == dict.fromkeys("cd", "left_behind")
+
+
+def test_an_agent_that_outlived_the_restore_cannot_go_on_from_an_owed_reply(run):
+    run.call("held", "q", held=True)
+    run.round_trip()
+    refusal = run.arrive("stale", after="held")
+    assert (refusal.status, refusal.code, run.fates()) == (410, "discarded_history", {"held": "owed"})
+    assert isinstance(run.call("restored", "q"), commands.Replay)
+    run.call("next", after="held")
+    assert run.fates() == {"held": "delivered", "next": "delivered"}
+
+
+@pytest.mark.parametrize("sent", ["before it was held", "since, with no outcome", "since, and cut off"])
+def test_a_restored_agent_that_may_have_an_owed_reply_can(run, sent):
+    if sent == "before it was held":
+        run.call("x", "q", outcome=UNKNOWN)
+    run.call("replay" if sent == "before it was held" else "x", "q", held=True)
+    run.round_trip()
+    if sent == "since, and cut off":
+        run.call("again", "q", outcome=CUT)
+    elif sent == "since, with no outcome":
+        run.arrive("again", "q")
+        run.record("again", Stamp(run.epoch))
+    assert run.fates() == {"x": "owed"}
+    run.call("next", after="x")
+    assert run.fates() == {"x": "delivered", "next": "delivered"}
+
+
+@pytest.mark.parametrize("word", [{"ending": "finished"}, {"ending": "cancelled"}, {"abandon": True}])
+def test_a_request_id_counts_only_in_its_own_timeline(run, word):
+    run.call("a")
+    scope = run.seal()
+    run.declare(request_id="step-7", **word)
+    run.restore(scope)
+    run.arrive("b", after="a")
+    assert run.declare(request_id="step-7", **word).state == word.get("ending", "live")
+    assert run.fates()["b"] == "abandoned"
+    if "abandon" in word:
+        run.arrive("c", after="a")
+        run.declare(request_id="step-7", **word)
+        assert run.fates()["c"] == "open"
+
+
+def test_a_rollout_whose_first_call_an_earlier_release_left_open_is_listed_once_it_asks_again(run):
+    for book in run.book, run.follower:
+        book.apply(facts.Arrived("r", "old", A, 1, b"q", None, Link("root"), None), 0)
+    run.settle("old", UNSENT)
+    run.arrive("retry", "q", retry=1)
+    assert run.listed(run.seal()) == [commands.Resumable("r", None, [])]
+
+
+def test_a_reply_is_still_owed_to_a_request_that_an_earlier_release_could_not_link(run):
+    run.call("held", "q", after="a prefill", held=True)
+    run.call("a")
+    run.declare(ack="a")
+    run.round_trip()
+    assert isinstance(run.call("again", "q", after="a"), commands.Replay)
