@@ -73,6 +73,45 @@ def test_a_host_that_does_not_share_the_archive_saves_nothing_to_its_own_disk(
     assert not files(own / "archive")
 
 
+def test_a_checkpoint_counts_as_saved_only_in_the_archive_that_the_cluster_has_now(new_scene, tmp_path):
+    first, second, source = (tmp_path / name for name in ("first", "second", "source"))
+    scene, stranger = new_scene(options=["--archive", first]), new_scene()
+    save(foreign := stranger.checkpoint().take(), source).ok()
+    scene.agent().turn()
+    kept = [scene.checkpoint().take(), loaded(scene, foreign, source)]
+
+    def verdicts():
+        names = [each.name for each in kept]
+        results = scene.cluster.post("/v1/checkpoints/delete", names=names, dry_run=True).ok()["results"]
+        return {each["reason"] or each["state"] for each in results}
+
+    def saved_in(location):
+        until(lambda: len(files(location, "checkpoints/*.manifest")) == 2, f"both to be in {location}")
+        assert verdicts() == {"deleted"}
+
+    saved_in(first)
+    scene.cluster.stop()
+    scene.cluster.add_options("--archive", second)
+    scene.cluster.start()
+    saved_in(second)
+    until(lambda: not files(second, "busy/*"), "the saves to end")
+    shutil.rmtree(second)
+    assert verdicts() == {"not_saved"}
+
+    kept.append(scene.checkpoint().take())
+    for checkpoint in kept:
+        save(checkpoint, second).ok()
+    until(
+        lambda: "rollbook_cluster_checkpoints_unsaved 0" in metrics(scene.cluster), "the setting to catch up"
+    )
+    rollbook("archive", "prune", second, "--keep", 1)
+    assert verdicts() == {"deleted"}
+
+
+def metrics(cluster):
+    return cluster.get("/metrics").body.decode()
+
+
 def half_loaded(new_scene, location):
     """A cluster whose load waits for a rotted pack: (it, the first cluster's checkpoint, that pack)."""
     old, new = new_scene(), new_scene()

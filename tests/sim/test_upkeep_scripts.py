@@ -172,7 +172,7 @@ async def a_rollout_is_tidied_away_before_its_ending_is_loaded(stage):
 @script(Plant(retention.judge, "if run.base_is_loading and", "if False and"), "Rows are missing", **ARCHIVING)
 async def the_restored_checkpoint_is_deleted_while_it_is_loaded(stage):
     _, finish = await restore_half_loaded(stage)
-    deleter = partial(CheckpointDeleter, must_be_saved=False, dry_run=False)
+    deleter = partial(CheckpointDeleter, dry_run=False)
     await stage.requests.ask("delete", lambda worker, _: deleter(worker.process.view).delete(Target("c")))
     await asyncio.sleep(1)
     await finish()

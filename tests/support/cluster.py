@@ -71,6 +71,10 @@ class Cluster:
         self._up = None
         self._turn = itertools.count()
 
+    def add_options(self, *options):
+        """For the next start."""
+        self._command += map(str, options)
+
     def start(self):
         described = self.dir / "cluster.json"
         described.unlink(missing_ok=True)

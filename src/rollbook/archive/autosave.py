@@ -2,10 +2,13 @@
 
 import asyncio
 import logging
+from contextlib import suppress
 
 from msgspec.structs import replace
 
 from rollbook.archive.archivist import Archivist
+from rollbook.archive.files import Archive, Damaged
+from rollbook.core.cluster import retention
 from rollbook.core.cluster.metadata import slim
 from rollbook.core.cluster.run import Change, Checkpoint, Run
 from rollbook.core.errors import ApiError
@@ -26,14 +29,19 @@ async def save_every_checkpoint(process: Process, archivist: Archivist, location
 
     def due() -> bool:
         """Until the records have been upgraded, they are costly to read."""
-        return view.run.epoch > seen and view.run.first_worker == process.name and view.run.format > 1
+        run = view.run
+        news = run.epoch > seen or bool(run.loaded_unsaved) or run.autosaved_to != location
+        return news and run.first_worker == process.name and run.format > 1
 
     while True:
         await view.changed.until(due)
-        epoch = view.run.epoch
         try:
+            if view.run.autosaved_to != location:
+                await _turn_to(view, location)
+                continue
+            epoch = view.run.epoch
             for each in await view.checkpoints():
-                if each.state == "committed" and not each.loaded_from and each.epoch > view.run.autosaved:
+                if retention.awaits_saving(view.run, each, location):
                     await _save(view, archivist, each, location)
             seen = epoch
             trouble.succeeded()
@@ -53,9 +61,55 @@ async def _save(view: View, archivist: Archivist, checkpoint: Checkpoint, locati
         logger.error("Checkpoint %s will not be saved: %s", checkpoint.name, error)
         given_up = True
 
-    def note(run: Run, stored: Checkpoint | None) -> Change:
-        if given_up and stored and slim(stored) == checkpoint and checkpoint.name not in run.unsaved:
-            run = replace(run, unsaved=(*run.unsaved, checkpoint.name))  # So that no deletion loses it.
-        return Change(replace(run, autosaved=max(run.autosaved, checkpoint.epoch)))
+    def note(run: Run, stored: Checkpoint | None) -> Change | None:
+        if run.autosaved_to != location or not stored or slim(stored) != checkpoint:
+            return None
+        return Change(retention.note_saved(run, checkpoint, given_up=given_up))
 
     await view.update(note, checkpoint.name)
+
+
+async def _turn_to(view: View, location: str) -> None:
+    """The setting has changed, so the kept checkpoints are saved again."""
+    before, known = view.run, await view.checkpoints()
+    loaded = tuple(each.name for each in known if each.loaded_from and not each.rest)
+    unchanged = False  # An earlier release did not note where it saved, so only the archive can say.
+    for each in () if before.autosaved_to else known:
+        if each.epoch == before.autosaved and not each.loaded_from:
+            with suppress(Damaged):
+                manifest = await Archive(location).find(each.name)
+                unchanged = bool(manifest and manifest.describes(each, before.cluster))
+
+    def turn(run: Run, _: Checkpoint | None) -> Change | None:
+        if run.autosaved_to == location or run.deletions != before.deletions:  # The list may be out of date.
+            return None
+        if run.autosaved_to or not unchanged:
+            run = replace(run, autosaved=0, unsaved=())
+        names = tuple(dict.fromkeys(run.loaded_unsaved + loaded))
+        return Change(replace(run, autosaved_to=location, loaded_unsaved=names))
+
+    await view.update(turn)
+
+
+async def why_unsaved(location: str, run: Run, checkpoint: Checkpoint) -> str:
+    """It looks in the archive, which may have been lost since the run's record was written."""
+    archive, what = Archive(location), f"Checkpoint {checkpoint.name}"
+    if checkpoint.rest:  # It has not all left the archive that it came from.
+        return ""
+    try:
+        if (manifest := await archive.find(checkpoint.name)) and manifest.describes(checkpoint, run.cluster):
+            await archive.require_files(manifest)
+            return ""
+        if retention.awaits_saving(run, checkpoint, location):
+            return f"{what} is not in the cluster's archive yet. Ask again once it is."
+        if checkpoint.name in run.unsaved:
+            return f"{what} could not be saved to the cluster's archive: a log says why."
+        if any(_date(each.checkpoint) > _date(checkpoint) for each in await archive.manifests()):
+            return ""  # A prune has dropped it for a newer one.
+    except ApiError as error:
+        return f"{what} cannot be found whole in the cluster's archive. {error.message}"
+    return f"{what} is no longer in the cluster's archive, nor is a newer one. Save it again."
+
+
+def _date(checkpoint: Checkpoint) -> tuple[float, int]:
+    return checkpoint.committed_at or 0, checkpoint.epoch

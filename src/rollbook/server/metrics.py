@@ -22,6 +22,7 @@ from prometheus_client.registry import Collector
 from rollbook.config import Config
 from rollbook.core.call import Event
 from rollbook.core.cluster.placement import host_of
+from rollbook.core.cluster.retention import awaits_saving
 from rollbook.core.cluster.run import Checkpoint, Reason, Run
 from rollbook.core.commands import Progress
 from rollbook.core.worker.engines import State
@@ -64,7 +65,7 @@ class Exporter:
             if status["control"] != "unavailable":
                 await self._read_checkpoints()
             if self._decided_as_of:
-                families += _checkpoints(self._decided, process.view.run, bool(self._config.archive))
+                families += _checkpoints(self._decided, process.view.run, self._config.archive)
         body = generate_latest(_Families(families))
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
@@ -173,14 +174,14 @@ def _roll(roll: dict[str, Any] | None) -> Iterator[Metric]:
         yield _gauges("cluster_roll_rollouts", "Its rollouts in each state.", "state", progress)
 
 
-def _checkpoints(decided: list[Checkpoint], run: Run, archived: bool) -> Iterator[Metric]:
+def _checkpoints(decided: list[Checkpoint], run: Run, archive: str | None) -> Iterator[Metric]:
     latest = decided[-1].reason if decided and decided[-1].state == "refused" else None
     refused = {reason: reason == latest for reason in get_args(Reason)}
     yield _gauges("cluster_checkpoint_refused", "Whether the latest attempt was refused.", "reason", refused)
     committed = [each for each in decided if each.state == "committed"]
     epoch = committed[-1].epoch if committed else 0
     yield _gauge("cluster_checkpoint_epoch", "The epoch of the latest committed checkpoint, or 0.", epoch)
-    unsaved = sum(archived and each.epoch > run.autosaved for each in committed)
+    unsaved = sum(awaits_saving(run, each, archive) for each in committed) if archive else 0
     yield _gauge("cluster_checkpoints_unsaved", "Committed checkpoints that wait for the archive.", unsaved)
     for last in committed[-1:]:
         counts = asdict(last.counts)

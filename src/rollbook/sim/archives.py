@@ -146,7 +146,7 @@ class Archives:
         outcome = await self._ask(
             "delete the loaded",
             pause,
-            lambda w, _: CheckpointDeleter(w.process.view, must_be_saved=False, dry_run=False).delete(target),
+            lambda w, _: CheckpointDeleter(w.process.view, dry_run=False).delete(target),
         )
         self._world.counts[f"archive.delete.{outcome.reason or outcome.state}"] += 1
 

@@ -355,7 +355,7 @@ async def checkpoint_samples(shards: Shards, checkpoint: Checkpoint) -> dict[str
 
 
 def _deleter(worker: Worker) -> CheckpointDeleter:
-    return CheckpointDeleter(worker.process.view, must_be_saved=False, dry_run=False)
+    return CheckpointDeleter(worker.process.view, dry_run=False)
 
 
 async def collect(pages: AsyncIterator[list[T]]) -> list[T]:

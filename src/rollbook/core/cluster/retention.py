@@ -26,7 +26,8 @@ class Target(NamedTuple):
     """Only the attempt with this epoch, so that a late repeat spares the name's next use."""
 
 
-def judge(run: Run, stored: Checkpoint | None, target: Target, *, must_be_saved: bool) -> Outcome:
+def judge(run: Run, stored: Checkpoint | None, target: Target, unsaved: str = "") -> Outcome:
+    """`unsaved` says why the cluster's archive cannot stand in for it, if that matters."""
     name, latest = target.name, latest_attempt(run, stored, target.name)
     if not latest and name not in run.loading:
         return Outcome(name, "absent")
@@ -40,29 +41,38 @@ def judge(run: Run, stored: Checkpoint | None, target: Target, *, must_be_saved:
     if run.base_is_loading and run.loading.get(name) == run.origins[-1].base:
         why = f"The run was restored from {name}, which is still being loaded."
         return Outcome(name, "kept", "still_loading", why)
-    if latest and must_be_saved and (why := _why_unsaved(run, latest)):
-        return Outcome(name, "kept", "not_saved", f"{why} To lose it instead, delete it with `force`.")
+    if unsaved:
+        return Outcome(name, "kept", "not_saved", f"{unsaved} To lose it instead, delete it with `force`.")
     return Outcome(name, "deleted")
 
 
-def _why_unsaved(run: Run, checkpoint: Checkpoint) -> str:
-    if checkpoint.state != "committed" or checkpoint.loaded_from:
-        return ""
-    if checkpoint.epoch > run.autosaved:
-        return f"Checkpoint {checkpoint.name} is not in the cluster's archive yet. Ask again once it is."
-    if checkpoint.name in run.unsaved:
-        return f"Checkpoint {checkpoint.name} could not be saved to the cluster's archive: a log says why."
-    return ""
+def awaits_saving(run: Run, checkpoint: Checkpoint, location: str) -> bool:
+    """Whether the `archive` setting has yet to deal with it."""
+    if checkpoint.state != "committed" or checkpoint.rest:
+        return False
+    if run.autosaved_to != location:
+        return True
+    return (
+        checkpoint.name in run.loaded_unsaved if checkpoint.loaded_from else checkpoint.epoch > run.autosaved
+    )
+
+
+def note_saved(run: Run, checkpoint: Checkpoint, *, given_up: bool) -> Run:
+    name = checkpoint.name
+    run = replace(run, unsaved=_but(run.unsaved, name) + (name,) * given_up)
+    if checkpoint.loaded_from:
+        return replace(run, loaded_unsaved=_but(run.loaded_unsaved, name))
+    return replace(run, autosaved=max(run.autosaved, checkpoint.epoch))
 
 
 def delete(run: Run, name: str) -> Change:
     loading = _other_loads(run, name)
-    unsaved = but(run.unsaved, name)
+    unsaved = _but(run.unsaved, name)
     run = replace(run, deletions=run.deletions + 1, loading=loading, unsaved=unsaved)
-    return Change(replace(run, loaded_unsaved=but(run.loaded_unsaved, name)), deleted=name)
+    return Change(replace(run, loaded_unsaved=_but(run.loaded_unsaved, name)), deleted=name)
 
 
-def but(names: tuple[str, ...], name: str) -> tuple[str, ...]:
+def _but(names: tuple[str, ...], name: str) -> tuple[str, ...]:
     return tuple(other for other in names if other != name)
 
 
@@ -90,7 +100,7 @@ def note_load(run: Run, loaded: Checkpoint, *, replacing: bool = False) -> Chang
         raise ApiError(404, "checkpoint_deleted", f"Checkpoint {name} was deleted as it was loaded.")
     if not loaded.rest:
         run = replace(
-            run, loading=_other_loads(run, name), loaded_unsaved=(*but(run.loaded_unsaved, name), name)
+            run, loading=_other_loads(run, name), loaded_unsaved=(*_but(run.loaded_unsaved, name), name)
         )
     return Change(replace(run, deletions=run.deletions + replacing), loaded)
 

@@ -5,7 +5,7 @@ A deletion only changes what is listed. The shards give the disk back afterwards
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 from rollbook.core import commands
 from rollbook.core.cluster import retention
@@ -21,26 +21,36 @@ logger = logging.getLogger(__name__)
 
 _AT_ONCE = 64
 
+WhyUnsaved = Callable[[Run, Checkpoint], Awaitable[str]]
+"""Looks for a checkpoint in the cluster's archive. With nothing to say, it may be deleted."""
+
 
 class CheckpointDeleter:
     def __init__(
-        self, view: View, *, must_be_saved: bool, dry_run: bool, timeline: int | None = None
+        self, view: View, *, dry_run: bool, why_unsaved: WhyUnsaved | None = None, timeline: int | None = None
     ) -> None:
         """`timeline` is the one that the request names."""
         self._view = view
         self._timeline = timeline
-        self._must_be_saved = must_be_saved
+        self._why_unsaved = why_unsaved
         self._dry_run = dry_run
 
     async def delete(self, target: Target, timeline: int | None = None) -> Outcome:
         """`timeline` is the one in which the checkpoint was found to be spare."""
         outcome, tried = Outcome(target.name, "absent"), False
+        sought, unsaved = None, ""
+        if self._why_unsaved:
+            reading = await self._view.read(target.name, timeline=self._timeline)
+            if (sought := reading.stored) and sought.state == "committed":
+                unsaved = await self._why_unsaved(reading.run, sought)
 
         def decide(run: Run, stored: Checkpoint | None) -> Change | None:
             nonlocal outcome, tried
             if timeline not in (None, run.timeline):
                 raise ApiError(503, "timeline_ended", "The run was restored meanwhile. Ask again.")
-            found = retention.judge(run, stored, target, must_be_saved=self._must_be_saved)
+            changed = self._why_unsaved and stored and stored.state == "committed" and stored != sought
+            why = f"Checkpoint {target.name} has only just been recorded. Ask again." if changed else unsaved
+            found = retention.judge(run, stored, target, why)
             if not (tried and found.state == "absent"):  # That may be our own change, whose answer was lost.
                 outcome = found
             if found.state != "deleted" or self._dry_run:

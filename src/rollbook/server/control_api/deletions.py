@@ -1,7 +1,9 @@
 """Deleting checkpoints and rollouts, one at a time or in batches."""
 
+from functools import partial
 from typing import Any
 
+from rollbook.archive import autosave
 from rollbook.core.cluster.retention import Outcome, Target
 from rollbook.core.errors import ApiError
 from rollbook.core.request import checked_name
@@ -43,9 +45,10 @@ async def rollouts(request: Request) -> dict[str, Any]:
 def _checkpoint_deleter(
     request: Request, body: forms.DeleteCheckpoint | forms.DeleteCheckpoints
 ) -> CheckpointDeleter:
-    must_be_saved = bool(request.config.archive) and not body.force
+    location = request.config.archive
+    why_unsaved = partial(autosave.why_unsaved, location) if location and not body.force else None
     return CheckpointDeleter(
-        request.view, must_be_saved=must_be_saved, dry_run=body.dry_run, timeline=body.timeline
+        request.view, why_unsaved=why_unsaved, dry_run=body.dry_run, timeline=body.timeline
     )
 
 
