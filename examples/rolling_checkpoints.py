@@ -25,7 +25,7 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from uuid import uuid4
 
-from rollbook import AsyncRollbook, stub
+from rollbook import AsyncRollbook, RequestRejected, stub
 
 AGENT = Path(__file__).with_name("shell_agent.py")
 SNAPSHOT_S = 0.1
@@ -129,12 +129,20 @@ class Trainer:
         self.timeline = await self.book.restore(name)
         saved = await self.book.get_checkpoint(name)
         self.state = state = State(**saved.metadata)
-        state.cursor = None if elsewhere else state.cursor
         listed = {each.rollout async for each in self.book.checkpoint_rollouts(name)}
-        ended = {each.rollout for each in await self.book.endings(state.cursor, timeline=self.timeline)}
+        ended = {each.rollout for each in await self.unread_endings()}
         for rollout in state.running.keys() - ended:  # One that is not listed had made no call.
             self.launch(rollout, saved.snapshots[rollout] if rollout in listed else None)
         print(f"restored {name}{' from the archive' * elsewhere}, and {len(listed)} agents", flush=True)
+
+    async def unread_endings(self):
+        try:
+            return await self.book.endings(self.state.cursor, timeline=self.timeline)
+        except RequestRejected as error:
+            if error.code != "invalid_cursor":
+                raise
+        self.state.cursor = None  # The checkpoint was loaded from an archive, by this run or an earlier one.
+        return await self.book.endings(timeline=self.timeline)
 
     async def learn(self):
         state = self.state

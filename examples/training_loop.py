@@ -20,7 +20,7 @@ from pathlib import Path
 import numpy as np
 from openai import AsyncOpenAI
 
-from rollbook import AsyncRollbook, CheckpointRefused
+from rollbook import AsyncRollbook, CheckpointRefused, RequestRejected
 
 STEPS, GROUPS, GROUP_SIZE, TURNS = 3, 2, 4, 4
 
@@ -71,7 +71,11 @@ class Trainer:
         print(f"weights {state.weights:.9f}, samples {state.digest[:16]}")
 
     async def start_or_restore(self):
-        committed = [each async for each in self.book.checkpoints() if each.state == "committed"]
+        committed = [  # One that an operator took has nothing of the trainer's.
+            each
+            async for each in self.book.checkpoints()
+            if each.state == "committed" and "snapshot" in each.metadata
+        ]
         if not committed:
             await self.checkpoint("start")
             return
@@ -82,13 +86,22 @@ class Trainer:
         self.state = State(**saved["trainer"])
         # The restore has cancelled those without a snapshot. One that had made no call starts again.
         listed = {each.rollout async for each in self.book.checkpoint_rollouts(last.name)}
-        ended = {each.rollout for each in await self.book.endings(self.state.cursor, timeline=self.timeline)}
+        ended = {each.rollout for each in await self.unread_endings()}
         self.agents = {
             rollout: saved["agents"][rollout] if rollout in listed else new_agent(task)
             for rollout, task in self.state.tasks.items()
             if rollout not in ended
         }
         print(f"restored {last.name} as timeline {self.timeline}")
+
+    async def unread_endings(self):
+        try:
+            return await self.book.endings(self.state.cursor, timeline=self.timeline)
+        except RequestRejected as error:
+            if error.code != "invalid_cursor":
+                raise
+        self.state.cursor = None  # The checkpoint was loaded from an archive.
+        return await self.book.endings(timeline=self.timeline)
 
     async def checkpoint(self, name):
         self.snapshots.mkdir(exist_ok=True)
@@ -158,6 +171,8 @@ class Trainer:
     async def collect(self):
         ended = []
         async for each in self.book.follow(self.state.cursor, timeline=self.timeline):
+            if each.rollout not in self.state.tasks:  # With no cursor, earlier steps' come again.
+                continue
             ended.append(each)
             # Its group needs another try, unless the restored checkpoint has that already.
             if each.state == "cancelled" and (again := f"{each.rollout}.again") not in self.state.tasks:

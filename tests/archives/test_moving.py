@@ -143,6 +143,33 @@ def test_loads_at_once_on_every_worker_leave_a_serving_cluster_alone(new_scene, 
     assert not set(new.checkpoint().take().kinds()) & set(calls)
 
 
+def test_a_cursor_holds_across_restores_and_is_refused_across_a_load(new_scene, tmp_path):
+    scene, location = new_scene(), tmp_path / "archive"
+
+    def follow(cursor, restored):
+        return scene.cluster.get(
+            f"/v1/endings?cursor={cursor}&timeline={restored.restore().ok()['timeline']}"
+        )
+
+    def one_unread():
+        """The cursor after those that have ended, and a checkpoint with one more."""
+        cursor = json.loads(scene.cluster.get("/v1/endings").body.splitlines()[-1])["cursor"]
+        (unread := scene.agent()).tell("cancel").ok()
+        checkpoint = scene.checkpoint().take()
+        *rows, _ = map(json.loads, follow(cursor, checkpoint).body.splitlines())
+        assert [row["rollout"] for row in rows] == [unread.rollout]
+        return cursor, checkpoint
+
+    for agent in scene.agents(6):
+        agent.tell("cancel").ok()
+    for _ in range(2):  # The second cursor is itself from after a load.
+        cursor, checkpoint = one_unread()
+        save(checkpoint, location).ok()
+        scene.cluster.request("DELETE", checkpoint.path).ok()
+        assert follow(cursor, loaded(scene, checkpoint, location)).error == (400, "invalid_cursor")
+        assert follow(cursor, scene.checkpoint().take()).error == (400, "invalid_cursor")
+
+
 def test_a_host_that_is_dead_stops_neither_a_save_nor_a_load(new_scene, tmp_path):
     old, new = new_scene(hosts=3), new_scene(hosts=3)
     new.rollouts = old.rollouts

@@ -245,6 +245,23 @@ def test_a_crash_loses_no_task_and_trains_on_nothing_unread(lab):
     assert listed[rollouts["held"]].held[0] in lab.read[rollouts["held"]]
 
 
+def test_a_checkpoint_that_was_loaded_back_trains_on_nothing_twice(lab):
+    first, book, tasks = Trainer(lab), Rollbook.from_dir(lab.cluster.dir), ["learned", "unread", "live"]
+    lab.start(first, *tasks)
+    lab.finish(first, "learned")
+    cursor = first("learn", None)
+    lab.finish(first, "unread")
+    lab.play(2, "live")
+    first("checkpoint", "step-1", cursor)
+    first.kill()
+    book.save("step-1", lab.directory / "archive")
+    book.delete_checkpoints(["step-1"])
+    book.load("step-1", lab.directory / "archive")
+    second = Trainer(lab)
+    lab.run_to_the_end(second, second("restore", "step-1"))
+    lab.check(*tasks)
+
+
 def test_an_old_trainer_and_an_agent_that_keeps_its_url_are_stopped(lab):
     old, tasks = Trainer(lab), ["restored", "survivor"]
     lab.start(old, *tasks)

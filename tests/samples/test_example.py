@@ -1,12 +1,14 @@
 """examples/training_loop.py, run as its docstring says."""
 
+import os
+import re
 import signal
 import subprocess
 import sys
 from pathlib import Path
 
 from rollbook import Rollbook
-from tests.support.cluster import running_cluster
+from tests.support.cluster import ROLLBOOK, running_cluster
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "training_loop.py"
 ROLLOUTS = 8
@@ -62,3 +64,24 @@ def test_a_run_that_crashes_twice_ends_as_one_that_never_did(tmp_path):
         lines = train(cluster)
         assert any(line.endswith("starts again") for line in lines)
         assert lines[-1] == result
+
+
+def test_it_resumes_after_the_recipe_for_a_full_disk_and_from_an_archive(tmp_path):
+    manual = (EXAMPLE.parents[1] / "docs/operations/failures.md").read_text()
+    recipe = re.search(r"## Full disks.*?```sh\n(.*?)```", manual, re.DOTALL)[1]
+    (tmp_path / "snapshot-sandboxes").symlink_to("/bin/true")
+    path = os.environ | {"PATH": f"{Path(ROLLBOOK).parent}:{os.environ['PATH']}"}
+    with running_cluster(tmp_path / "steady", hosts=1, workers=1) as cluster:
+        result = train(cluster)[-1]
+    with running_cluster(tmp_path / "run1", hosts=1, workers=1) as cluster:
+        book = Rollbook.from_dir(cluster.dir)
+        train(cluster, "--keep-all", "--crash-in-step=2", status=-signal.SIGKILL)
+        subprocess.run(["sh", "-ec", recipe], cwd=tmp_path, env=path, check=True, timeout=60)
+        assert [each.name for each in book.checkpoints()] == ["start", "step-2.1"]
+        with book.checkpoint("an-operators"):
+            pass
+        book.save("step-2.1", tmp_path / "archive")
+        book.delete_checkpoints(["step-2.1"])
+        book.load("step-2.1", tmp_path / "archive")
+        lines = train(cluster)
+        assert (lines[0], lines[-1]) == ("restored step-2.1 as timeline 2", result)

@@ -510,6 +510,8 @@ class ListEndings(Message):
     start: int
     lazy: bool
     """With nothing new, answer `Wait`, which costs no log entry and may be out of date."""
+    read_in: int = 0
+    """The timeline that gave out `start`, if that may be another."""
 
 
 class EndingPage(Message):

@@ -81,13 +81,15 @@ class Harvest:
                 assert row.data
                 yield row.data
 
-    async def endings(self, places: Places, wait_s: float) -> tuple[list[tuple[Ended, Places]], Places, bool]:
+    async def endings(
+        self, places: Places, wait_s: float, read_in: int = 0
+    ) -> tuple[list[tuple[Ended, Places]], Places, bool]:
         """Rollouts that ended after `places`, each with the places after it; the last places; and whether
-        more are ready. It waits up to `wait_s` for the first."""
+        more are ready. It waits up to `wait_s` for the first. Timeline `read_in` gave out the places."""
         shards, deadline, lazy = self._shards, now() + wait_s, False
         reached, found, more = list(places), list[tuple[Ended, Places]](), False
         while True:
-            queries = [commands.ListEndings(place, lazy) for place in reached]
+            queries = [commands.ListEndings(place, lazy, read_in) for place in reached]
             pages = await every(shards.ask(at, query, shards.timeline) for at, query in enumerate(queries))
             for shard, page in enumerate(pages):
                 if isinstance(page, commands.EndingPage):

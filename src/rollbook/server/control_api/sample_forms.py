@@ -222,7 +222,7 @@ async def ending_lines(shards: Shards, query: FeedQuery, end: dict[str, Any]) ->
     run = shards.session.view.run
     timeline, places = _read_cursor(query.cursor, run) if query.cursor else (None, (0,) * run.shards)
     await shards.require_timeline(query.timeline or timeline)
-    found, places, more = await Harvest(shards).endings(places, query.wait_s)
+    found, places, more = await Harvest(shards).endings(places, query.wait_s, timeline or 0)
 
     def position(places: Places) -> dict[str, Any]:
         cursor = ".".join(["1", run.cluster, *map(str, (shards.timeline, *places))])
