@@ -1,7 +1,7 @@
 # Weight versions, updates and routed experts
 
-**Decision:** the engine's word wins. Otherwise a call gets the trainer's version as of the moment when it was last sent
-to the engine. No setting names the engine.
+**Decision:** the engine's word wins. Otherwise a request to the engine gets the trainer's version if that stayed the same
+from its sending to its answer, and no version if it did not. No setting names the engine.
 
 ## No engine setting
 
@@ -17,11 +17,12 @@ SGLang's `weight_version` is that of the *last* token, so we take the first of i
 | On completion | Tokens from old weights get the new label, and a staleness limit lets them through |
 | On arrival | A call queued in a checkpoint misses the version set in that pause |
 | On admission, once | A generation that was aborted and made again wholly by new weights keeps the old label |
-| **Before each try** | Can be too old, but never too new if the trainer sets it with the engines paused |
+| Before each try | Can be too old, but never too new if the trainer sets it with the engines paused |
+| **Before and after each try** | Where the two differ there is no label, though the old one may have been right |
 
 "Too old" was seen on a real vLLM 0.32. We had expected 503s during its pause, as later versions document. It held the
 retry instead, and reported no version, so a version set 2 s after the pause came too late for that call. Relabelling
-on completion would risk the first fault above. The manual says to set the version as soon as the engines pause.
+on completion would risk the first fault above. Nothing in such a server's answer says whether it held the request, so that call gets no label.
 
 It lives in the run's record, which workers already follow, so a call pays nothing for it. A checkpoint takes it at the
 commit, because the calls that follow a reopening are the ones that a restored run has to match.

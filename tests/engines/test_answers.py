@@ -117,7 +117,8 @@ def test_a_child_stores_only_its_own_experts_and_keeps_those_that_sampled_its_pa
     assert rows.last_tokens([first, second]) == (rows.ids_text(tokens[:2005]), 2005, tokens[2005:])
 
 
-async def test_a_retried_generation_has_the_version_of_its_last_start():
+@pytest.mark.parametrize("at_the_end, label", [("2", "2"), ("3", None)])
+async def test_a_retried_generation_has_the_version_that_lasted_through_its_last_try(at_the_end, label):
     version = ["1"]
 
     def updating(then, response):
@@ -128,10 +129,10 @@ async def test_a_retried_generation_has_the_version_of_its_last_start():
         return step
 
     aborted = updating("2", web.json_response(answer(finish_reason="abort")))
-    server, _ = scripted(aborted, updating("3", web.json_response(answer())))
+    server, _ = scripted(aborted, updating(at_the_end, web.json_response(answer())))
     with server as url:
         async with Upstreams([f"{url}/v1"], Engine(), lambda: version[0]) as upstreams:
-            assert (await upstreams.generate("r", BODY)).weight_version == "2"
+            assert (await upstreams.generate("r", BODY)).weight_version == label
 
 
 @pytest.mark.parametrize("step", [answer(finish_reason="abort"), lambda: web.Response(status=503)])

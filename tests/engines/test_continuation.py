@@ -1,5 +1,6 @@
 """An aborted reply goes on, and wherever the abort falls it ends as if there had been none."""
 
+import asyncio
 import itertools
 import json
 import struct
@@ -40,6 +41,7 @@ class Reciter:
         self.release = None
         """One up to 0.32 says `tool_calls` once a call has parsed, whatever ended the reply."""
         self.version, self.context = 0, CONTEXT
+        self.paths, self.paused, self.silent_on = Counter(), False, None
 
     def decode(self, tokens):
         return b"".join(self.pieces[token] for token in tokens).decode(errors="replace")
@@ -50,7 +52,18 @@ class Reciter:
                 {"data": [{"id": "m", "owned_by": "vllm", "max_model_len": self.context}]}
             )
 
-        app = web.Application()
+        async def is_paused(_):
+            return web.json_response({"is_paused": self.paused})
+
+        @web.middleware
+        async def watch(request, handler):
+            self.paths[request.path] += 1
+            while request.path == self.silent_on:
+                await asyncio.sleep(0.01)
+            return await handler(request)
+
+        app = web.Application(middlewares=[watch])
+        app.router.add_get("/is_paused", is_paused)
         app.router.add_get("/v1/models", models)
         app.router.add_post("/v1/completions", self.complete)
         app.router.add_post("/v1/chat/completions", self.complete)
@@ -188,7 +201,9 @@ async def test_each_piece_has_the_trainers_version_of_its_time(name):
     engine = Reciter(name, PROSE)
     engine.aborts = [2, 2, 9]
     async with asking(engine.serve()) as upstreams:
-        upstreams._weight_version = lambda: engine.version and str(engine.version)
+        versions = [None]
+        upstreams._weight_version = lambda: versions[-1]
+        upstreams.tally.count = lambda outcome: versions.append(str(engine.version))  # After each abort.
         made = await ask(upstreams, "chat", {})
     assert made.spans == (Span(None, 0, 2), Span("2", 2, 9), Span("3", 9, len(engine.tokens)))
 

@@ -38,7 +38,7 @@ def current(scene):
 def version_of(agent, answer):
     call = answer.id
     shown, stored = agent.rows()[call], agent.rows("?include=tokens")[call]
-    assert shown["weight_version"] == stored["weight_versions"][0]["version"]
+    assert shown["weight_version"] == (stored["weight_versions"] or [{"version": None}])[0]["version"]
     return shown["weight_version"]
 
 
@@ -72,7 +72,7 @@ def test_the_engines_own_version_wins(scene):
     assert b"engine's" not in answer.body
 
 
-def test_a_carried_call_keeps_the_old_version_and_a_queued_one_gets_the_new(scene):
+def test_a_carried_call_claims_no_version_and_a_queued_one_gets_the_new(scene):
     carried, queued = scene.agents(2)
     checkpoint = scene.checkpoint()
     publish(scene, "before")
@@ -83,7 +83,17 @@ def test_a_carried_call_keeps_the_old_version_and_a_queued_one_gets_the_new(scen
     publish(scene, "during")
     assert checkpoint.commit().ok()["weight_version"] == "during"
     carried.let_generate()
-    assert (version_of(carried, first.answer()), version_of(queued, second.answer())) == ("before", "during")
+    assert (version_of(carried, first.answer()), version_of(queued, second.answer())) == (None, "during")
+
+
+def test_a_call_claims_no_version_if_that_changed_and_changed_back(scene):
+    agent = scene.agent()
+    publish(scene, "policy")
+    exchange = agent.generating()
+    publish(scene, "reference")
+    publish(scene, "policy")
+    agent.let_generate()
+    assert version_of(agent, exchange.answer()) is None
 
 
 def test_a_restore_brings_the_checkpoints_version_back(scene):

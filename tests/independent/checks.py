@@ -534,14 +534,25 @@ def seen(h):
                 yield fine, (t["number"], brief(row), h.by_tag[h.tag(row)])
 
 
-@check("weights: a row has the version in force when it went to the model")
+def labels_allowed(weights, asked, made, answered):
+    """For a generation that was asked for no earlier than `asked`, and read no later than `answered`.
+
+    It has none if the version changed while the model had it, and else the one in force when it went there.
+    """
+    changes = [(0, 0, None), *weights, (float("inf"), float("inf"), None)]
+    news = [after for now, after in pairwise(changes) if now[2] != after[2]]
+    if any(made["start"] < began and done < made["end"] for began, done, _ in news):
+        return [None]
+    allowed = [now[2] for now, after in pairwise(changes) if now[0] < made["start"] and after[1] > asked]
+    return allowed + [None] * any(asked < done and began < answered for began, done, _ in news)
+
+
+@check("weights: a row has the version in force while the model had it, and none if that changed")
 def weights(h):
-    changes = [(0, 0, None), *h.weights, (float("inf"), float("inf"), None)]
     for row, request in links(h) if h.weights else ():
-        end = h.generation(row)["start"]
-        start = min(a["began"] for a in h.by_tag[request["tag"]])
-        spans = pairwise(changes)
-        allowed = [now[2] for now, after in spans if now[0] < end and after[1] > start]
+        made, tries = h.generation(row), h.by_tag[request["tag"]]
+        answered = max(made["end"] + 1, *(a["ended"] for a in tries))
+        allowed = labels_allowed(h.weights, min(a["began"] for a in tries), made, answered)
         yield row.get("weight_version") in allowed, (allowed, brief(row))
 
 

@@ -7,7 +7,7 @@ import functools
 from collections import Counter, defaultdict
 from itertools import groupby, pairwise
 
-from tests.independent.checks import archives, brief
+from tests.independent.checks import archives, brief, labels_allowed
 from tests.independent.engine import END, STOP, ids_of
 
 CHECKS = {"archives: a fresh cluster has the saved roll's rows, tokens, rollouts and samples": archives}
@@ -387,19 +387,18 @@ def joined(h):
         yield fine and a["text"] == made.removesuffix(END).removesuffix(STOP), (a, made, length, len(parts))
 
 
-@check("aborts: no generation starts again, and each piece has the weight version of its start")
+@check("aborts: no generation starts again, and each piece has the weight version that lasted through it")
 def went_on(h):
-    changes = [(0, 0, None), *h.weights, (NEVER, NEVER, None)]
     by_tag = grouped(h.attempts, lambda a: a["tag"])
     for a, parts, row in h.received():
         tries = by_tag[a["tag"]]
         if len(tries) == 1 and not h.faults_in(a["began"] - 10, a["at"]):
             yield sum(not piece["before"] for piece in h.made[a["tag"]]) == 1, (a, h.made[a["tag"]])
         since = min(b["began"] for b in tries)
-        for piece in parts:
-            allowed = [
-                now[2] for now, after in pairwise(changes) if now[0] < piece["start"] and after[1] > since
-            ]
+        for piece, answered in zip(
+            parts, [*(later["start"] for later in parts[1:]), a["ended"]], strict=True
+        ):
+            allowed = labels_allowed(h.weights, since, piece, answered)
             told = [r["version"] for r in row["weight_versions"] if r["start"] <= piece["before"] < r["end"]]
             yield (told or [None])[0] in allowed, (allowed, row["weight_versions"], piece)
             since = piece["end"]

@@ -13,7 +13,7 @@ import msgspec
 from cachetools import LRUCache
 
 from rollbook.adapters import engine_questions as questions
-from rollbook.adapters.engine_http import Server
+from rollbook.adapters.engine_questions import Server
 from rollbook.adapters.rendering import Format
 from rollbook.adapters.upstream import Rejected
 from rollbook.core.errors import ApiError

@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable
 
 from rollbook.adapters import engine_questions as questions
 from rollbook.adapters import reply_parsers
-from rollbook.adapters.engine_http import Server
+from rollbook.adapters.engine_questions import Server
 from rollbook.core.errors import ApiError
 from rollbook.wire import rows
 from rollbook.wire.engine import Generation, Interrupted, token_limit, with_prompt

@@ -9,7 +9,7 @@ from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import lru_cache
 from hashlib import sha256
-from typing import Any
+from typing import Any, NamedTuple
 
 from rollbook.adapters.engine_http import Answer, Server, Unreached
 from rollbook.adapters.engine_probe import EngineProbe
@@ -19,7 +19,7 @@ from rollbook.core.errors import ApiError
 from rollbook.core.worker.engines import AILING, Health, Sighting
 from rollbook.protocol.waiting import now
 from rollbook.protocol.workers.lookout import Probe, Sign
-from rollbook.wire.setbacks import Hung
+from rollbook.wire.setbacks import Hung, Unanswered
 
 log = logging.getLogger(__name__)
 
@@ -36,6 +36,9 @@ RETRY_ELSEWHERE = 2
 """From this retry on, the SDKs' last, a call avoids its rollout's server, whatever that says of itself."""
 REMOVED_CHECK_S = 15.0
 """A removed server that still has generations is examined when it has finished none for this long."""
+QUESTION_S = 30.0
+"""For a question that needs no generation. One that does may wait in a queue, or through an update."""
+_GENERATING = (b"/chat/completions", b"/completions")
 _FORGET_S = 120.0
 """A call may have questions for a server after its generation there, so a removed one is kept for a while."""
 _RANKINGS = 4096
@@ -79,6 +82,7 @@ class _Try:
     journey: _Journey | None
     limit: TimeLimit
     generates: bool
+    question: bool
     began: float
     sent: bool = False
 
@@ -151,6 +155,19 @@ class Member:
         return Sighting(self.url, moment - self.replied, 0.0 if waiting else moment - self.waited, longest_s)
 
 
+class Informant(NamedTuple):
+    """A server as it is asked about itself: as `Server`, but raising `Unanswered` in place of a long wait.
+
+    One that was removed may still be asked about the replies that it made.
+    """
+
+    pool: "Pool"
+    member: Member
+
+    async def exchange(self, path: bytes, body: bytes | None, *, root: bool = False) -> Answer:
+        return await self.pool.ask(self.member, path, body, root=root)
+
+
 class Pool:
     """Its last three methods are those of `lookout.Servers`."""
 
@@ -202,24 +219,39 @@ class Pool:
             return ranking[0]
         return min(ranking, key=lambda url: (self.members[url].shunned, tries.get(url, 0)))
 
-    async def exchange(self, url: str, path: bytes, body: bytes | None) -> Answer:
+    def informant(self, url: str) -> Informant:
+        return Informant(self, self.members[url])
+
+    async def generate(self, url: str, path: bytes, body: bytes) -> Answer:
         """Like `Server.exchange`. Raises `Hung` if it was given up for another server."""
         if not (member := self.listed.get(url)):
             raise Unreached("it was removed")
+        this = _Try(_journey.get(), TimeLimit(), generates=True, question=False, began=now())
+        return await self._exchange(member, this, path, body, root=False)
+
+    async def ask(self, member: Member, path: bytes, body: bytes | None, *, root: bool) -> Answer:
+        generates = path in _GENERATING
+        limit = TimeLimit(now() + QUESTION_S + self._settings.update_patience_s * generates)
+        this = _Try(_journey.get(), limit, generates, question=True, began=now())
+        return await self._exchange(member, this, path, body, root=root)
+
+    async def _exchange(
+        self, member: Member, this: _Try, path: bytes, body: bytes | None, *, root: bool
+    ) -> Answer:
         timers = []
-        this = _Try(_journey.get(), TimeLimit(), body is not None, now())
         try:
             with this.limit:
                 member.tries.add(this)
                 timers = self._guard(member, this)
-                answer = await member.server.exchange(path, body, sending=this.send)
+                answer = await member.server.exchange(path, body, root=root, sending=this.send)
         except BaseException as error:
             if this.generates:
                 member.waited = now()
             if isinstance(error, Unreached):
                 member.avoid(f"could not be reached ({error})")
             elif isinstance(error, TimeoutError):
-                raise (Hung() if this.sent else Unreached("timed out")) from None
+                silence = Unanswered() if this.question else Hung()
+                raise (silence if this.sent else Unreached("timed out")) from None
             raise
         finally:
             member.tries.discard(this)
@@ -267,9 +299,12 @@ class Pool:
         for member in self.listed.values():
             member.ailing = member.url in ailing
         for member in self.listed.values():
-            if member.ailing and ailing[member.url].move and self._has_other(member):
+            if member.ailing and self._has_other(member):
                 for this in member.tries:
-                    _move(this)
+                    if this.generates and ailing[member.url].move:
+                        _move(this)
+                    elif not this.generates and ailing[member.url].state == "hung":
+                        this.limit.hasten()  # It costs nothing to ask another.
 
 
 def _move(this: _Try) -> None:

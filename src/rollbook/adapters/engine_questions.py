@@ -2,9 +2,9 @@
 
 import re
 from contextlib import suppress
-from typing import Any
+from typing import Any, Protocol
 
-from rollbook.adapters.engine_http import Server, Unfinished
+from rollbook.adapters.engine_http import Answer, Unfinished
 from rollbook.wire.engine import ASK_FOR, read_generation
 from rollbook.wire.jsontext import dumps, loads
 from rollbook.wire.setbacks import Dropped, Failed, error_in, failure
@@ -16,6 +16,12 @@ _NOT_IMPLEMENTED = 501
 _SLACK_TOKENS = 32
 """SGLang keeps a few tokens of the context for itself, and refuses a request that would need them."""
 _LIMIT = re.compile(r"max_tokens=(\d+)")
+
+
+class Server(Protocol):
+    """A worker's is the pool's `Informant`, so that no question outlasts a server's health."""
+
+    async def exchange(self, path: bytes, body: bytes | None, *, root: bool = False) -> Answer: ...
 
 
 async def ask(server: Server, path: bytes, body: Any = None, *, root: bool = False) -> tuple[int, bytes]:

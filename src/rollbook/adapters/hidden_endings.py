@@ -11,11 +11,12 @@ from typing import Any
 from cachetools import TTLCache
 
 from rollbook.adapters import engine_questions as questions
-from rollbook.adapters.engine_http import Server
+from rollbook.adapters.engine_http import Unreached
+from rollbook.adapters.engine_questions import Server
 from rollbook.core.errors import ApiError
 from rollbook.wire.engine import Generation, Interrupted, token_limit
 from rollbook.wire.jsontext import loads
-from rollbook.wire.setbacks import Aborted, Paused, Setback, unusable
+from rollbook.wire.setbacks import Aborted, Paused, Setback, Unanswered, unusable
 
 _FIRST_FRANK = (0, 33)
 _FINGERPRINT = re.compile(r"vllm-(\d{1,9})\.(\d{1,9})")
@@ -41,7 +42,7 @@ class HiddenEndings:
             if await _is_at_limit(server, loads(body), made):
                 choice["finish_reason"] = "length"
                 return
-        except Paused:
+        except (Aborted, Paused, Unanswered, Unreached):  # An abort of a question has none of its tokens.
             raise Aborted from None  # That is nearly always what ended it, but it may be whole.
         choice["finish_reason"] = "abort"
         raise Interrupted(made)

@@ -8,7 +8,7 @@ from functools import partial
 from typing import Any
 
 from rollbook.adapters import engine_questions as questions
-from rollbook.adapters.engine_http import Server
+from rollbook.adapters.engine_questions import Server
 from rollbook.wire import rows
 from rollbook.wire.engine import Generation
 from rollbook.wire.engine_tokens import Parsed, ToolCall

@@ -155,7 +155,7 @@ class TokenIn(Upstreams):
         return conversation.as_chat(made, parsed, call)
 
     async def _question(self, rollout: str, question: Question[T]) -> T:
-        return await self._ask(rollout, lambda url: question(self.pool.members[url].server))
+        return await self._ask(rollout, lambda url: question(self.pool.informant(url)))
 
     async def _off_loop(self, work: Callable[..., T], *arguments: Any) -> T:
         with _rendering():

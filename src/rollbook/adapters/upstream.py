@@ -10,7 +10,7 @@ from functools import lru_cache, partial
 from typing import Self, TypeVar
 
 from rollbook.adapters.continuation import CannotContinue, Continuation
-from rollbook.adapters.engine_http import Unfinished, Unreached
+from rollbook.adapters.engine_http import Answer, Unfinished, Unreached
 from rollbook.adapters.engine_pauses import Pauses
 from rollbook.adapters.engine_pool import Pool
 from rollbook.adapters.hidden_endings import HiddenEndings
@@ -59,6 +59,8 @@ class Upstreams:
         """`weight_version` gives the one that the trainer last set."""
         self._settings = settings
         self._weight_version = weight_version
+        self._version: str | None = None
+        self._updates = 0
         self.pool = Pool(urls, settings)
         self.scheduler = Scheduler(time.monotonic, time.thread_time)
         self.tally = Tally()
@@ -72,6 +74,11 @@ class Upstreams:
 
     async def __aexit__(self, *_: object) -> None:
         self.pool.close()
+
+    def note_weights(self) -> None:
+        """Call it whenever the trainer's version may have changed, so that no change is missed."""
+        if (version := self._weight_version()) != self._version:
+            self._version, self._updates = version, self._updates + 1
 
     def expecting(self, rollout: str) -> AbstractContextManager[None]:
         return self.pool.members[self.pool.choose(rollout, {})].server.expecting()
@@ -102,7 +109,6 @@ class Upstreams:
     async def _generate(self, rollout: str, body: bytes, *, chat: bool, skip_experts: int = 0) -> Generation:
         tries = Tries(self.tally, rollout)
         aborted: Continuation | None = None
-        may_be_paused = False
 
         async def piece(url: str, body: bytes, chat: bool, skip_more: int) -> Generation:
             return await self._piece(url, body, chat, skip_experts + skip_more)
@@ -111,7 +117,7 @@ class Upstreams:
             nonlocal aborted
             if aborted:
                 try:
-                    made = await aborted.finish(self.pool.members[url].server, partial(piece, url))
+                    made = await aborted.finish(self.pool.informant(url), partial(piece, url))
                     self.tally.count_abort("continued")
                     return made
                 except CannotContinue as why:
@@ -124,16 +130,8 @@ class Upstreams:
                 raise
 
         async def once(url: str) -> Generation:
-            nonlocal may_be_paused
-            if may_be_paused:  # A request that it held would get the new weights under the old label.
-                await self._pauses.wait_out(self.pool.members[url].probe, self._settings.update_patience_s)
-                may_be_paused = False
-            try:
-                with tries.at(_public(url)):
-                    return (await reply(url))._replace(restarts=tries.restarts)
-            except Aborted as abort:
-                may_be_paused = not (isinstance(abort, Interrupted) and abort.named_version)
-                raise
+            with tries.at(_public(url)):
+                return (await reply(url))._replace(restarts=tries.restarts)
 
         return await self._ask(rollout, once)
 
@@ -142,21 +140,27 @@ class Upstreams:
         experts_from = skip_experts if self._settings.routed_experts else None
         if experts_from is not None:
             body = asking_for_experts(body, experts_from)
-        # Read before each request: a carried call keeps the old version, and later tokens get the new one.
-        version = self._weight_version()
-        answer = await self._exchange(url, b"/chat/completions" if chat else b"/completions", body)
+        path, server = b"/chat/completions" if chat else b"/completions", self.pool.informant(url)
+        self.note_weights()
+        updates = self._updates
+        answer = await _checked(self.pool.generate(url, path, body))
+        self.note_weights()
+        # A server may hold a request through an update or go on with it, so either weights may have made it.
+        version = self._version if self._updates == updates else None
         await self.scheduler.for_reply()
         try:
             made = read_generation(answer, chat=chat, experts_from=experts_from)
             if chat:
-                await self._endings.reveal(self.pool.members[url].server, body, made)
+                await self._endings.reveal(server, body, made)
         except Interrupted as interrupted:
             interrupted.made = interrupted.made.labelled(version)
             raise
         return made.labelled(version)
 
     async def models(self, rollout: str) -> bytes:
-        return await self._ask(rollout, lambda url: self._exchange(url, b"/models", None))
+        return await self._ask(
+            rollout, lambda url: _checked(self.pool.informant(url).exchange(b"/models", None))
+        )
 
     async def _ask(self, rollout: str, once: Callable[[str], Awaitable[T]]) -> T:
         tries: Counter[str] = Counter()
@@ -164,6 +168,7 @@ class Upstreams:
         waited = 0.0  # Time spent generating is left out, or an abort would end any long generation.
         while True:
             url = self.pool.choose(rollout, tries)
+            member = self.pool.members[url]
             if tries[url]:
                 delay = min(_BACK_OFF_S * tries[url], _LONGEST_BACK_OFF_S) * random.uniform(0.75, 1.25)
                 await asyncio.sleep(delay)
@@ -180,21 +185,25 @@ class Upstreams:
                 failures += not setback.passing
                 if isinstance(setback, Interrupted):  # A long reply may last through any number of updates.
                     waited = max(0.0, waited - (now() - began))
+                if isinstance(setback, Aborted) and not setback.named_version:
+                    # Another server may be about to pause, and would hold the rest through the update.
+                    tries[url] -= await self._pauses.wait_out(member, self._settings.update_patience_s)
             impatient = waited >= self._settings.update_patience_s
             if failures > _RETRIES or unreached >= len(self.pool.members) + _RETRIES or impatient:
                 what = f"No model server gave a reply in {sum(tries.values())} tries."
                 raise ApiError(503, "upstream_unavailable", f"{what} The last, {_public(url)}, {problem}.")
 
-    async def _exchange(self, url: str, path: bytes, body: bytes | None) -> bytes:
-        try:
-            status, headers, answer = await self.pool.exchange(url, path, body)
-        except Unfinished as error:
-            raise Dropped(f"did not finish its answer ({error})") from None
-        if 400 <= status < 500:
-            raise Rejected(status, answer, headers)
-        if status != 200:
-            raise failure(status, answer)
-        return answer
+
+async def _checked(exchange: Awaitable[Answer]) -> bytes:
+    try:
+        status, headers, answer = await exchange
+    except Unfinished as error:
+        raise Dropped(f"did not finish its answer ({error})") from None
+    if 400 <= status < 500:
+        raise Rejected(status, answer, headers)
+    if status != 200:
+        raise failure(status, answer)
+    return answer
 
 
 @lru_cache(1024)

@@ -76,6 +76,7 @@ async def serve(config: Config, host: str, index: int) -> None:
         )
         control_api.add_routes(app, worker, config)
         page_api.add_routes(app, worker, config)
+        process.view.listeners.append(upstreams.note_weights)
         engine_list.follow(process, config.upstreams, upstreams.pool.use)
         worker.lookout = Lookout(process, upstreams.pool, config.engine.update_patience_s)
         worker.lookout.start()

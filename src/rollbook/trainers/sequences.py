@@ -17,6 +17,8 @@ class Sequence:
     truncated: bool
     versions: list[str]
     """Of the weights that generated its trained tokens."""
+    unlabelled: bool = False
+    """Some of those tokens have no version, so they may be as old as the rollout."""
 
 
 def sequences(result: Result) -> list[Sequence]:
@@ -40,6 +42,8 @@ def sequences(result: Result) -> list[Sequence]:
                 calls=len(sample.spans),
                 truncated=trained[-1].finish_reason == "length",
                 versions=[each.version for each in ranges if each.version is not None],
+                unlabelled=any(span.weight_version is None for span in trained)
+                or any(each.version is None for each in ranges),
             )
         )
     return found

@@ -49,7 +49,8 @@ def outputs(result: Result, step: int, seconds: float) -> list[AgentLoopOutput]:
     """One for each sample. verl counts the rollout's reward once in its group, and trains on them all."""
     found = []
     for sequence in sequences(result):
-        steps = [int(version) for version in sequence.versions if version.isdecimal()] or [step]
+        steps = [int(version) for version in sequence.versions if version.isdecimal()]
+        steps += [step] * (sequence.unlabelled or not steps)
         extra = {"min_global_steps": min(steps), "max_global_steps": max(steps), "rollout": result.rollout}
         found.append(
             AgentLoopOutput(

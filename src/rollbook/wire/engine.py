@@ -87,7 +87,6 @@ class Interrupted(Aborted):
         super().__init__()
         self.made = made
         self.named_version = any(span.version for span in made.spans)
-        """The engine says itself which weights it has."""
 
 
 def token_limit(request: dict[str, Any]) -> Any:

@@ -34,6 +34,8 @@ class Setback(Exception):
 
 class Aborted(Setback):
     outcome, passing = "aborted", True
+    named_version = False
+    """The engine says itself which weights it has."""
 
     def __init__(self) -> None:
         super().__init__("aborted the generation")
@@ -62,6 +64,15 @@ class Hung(Setback):
 
     def __init__(self) -> None:
         super().__init__("had hung")
+
+
+class Unanswered(Setback):
+    """A question was taken back, or ran out of time. Whoever asked it still has what was generated."""
+
+    outcome, loses_tokens = "hung", False
+
+    def __init__(self) -> None:
+        super().__init__("left a question unanswered")
 
 
 def unusable(why: str, code: str = "bad_upstream_reply") -> ApiError:

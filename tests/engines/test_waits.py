@@ -1,0 +1,75 @@
+"""No wait for one model server outlasts that server's health or its place on the list."""
+
+import asyncio
+from contextlib import ExitStack, asynccontextmanager
+
+import pytest
+
+from rollbook.adapters import engine_pool
+from rollbook.adapters.upstream import Upstreams
+from rollbook.config import Engine
+from rollbook.core.errors import ApiError
+from rollbook.core.worker.engines import Health
+from rollbook.wire.engine_extras import Span
+from tests.engines.test_continuation import Reciter, ask
+
+
+@asynccontextmanager
+async def two_servers():
+    """Rollout `r` goes to the first, which aborts its reply once."""
+    engines = [Reciter("vllm", "Plain text."), Reciter("vllm", "Plain text.")]
+    with ExitStack() as stack:
+        for engine in engines:
+            engine.url = stack.enter_context(engine.serve()) + "/v1"
+        async with Upstreams([each.url for each in engines], Engine()) as upstreams, asyncio.timeout(20):
+            first, second = sorted(engines, key=lambda each: upstreams.pool.ranking("r").index(each.url))
+            first.aborts = [2]
+            try:
+                yield upstreams, first, second
+            finally:
+                first.silent_on = second.silent_on = None
+
+
+async def asked(engine, path, times=1):
+    while engine.paths[path] < times:
+        await asyncio.sleep(0.01)
+
+
+async def test_the_rest_waits_for_the_server_that_aborted_it_and_has_the_new_version():
+    async with two_servers() as (upstreams, first, second):
+        first.paused, upstreams._weight_version = True, lambda: "old"
+        call = asyncio.create_task(ask(upstreams, "ids", {}))
+        await asyncio.wait(
+            [call, asyncio.create_task(asked(first, "/is_paused", 3))], return_when="FIRST_COMPLETED"
+        )
+        upstreams._weight_version, first.paused = lambda: "new", False
+        assert (await call).spans == (Span("old", 0, 2), Span("new", 2, len(first.tokens)))
+        assert not second.requests
+
+
+async def test_the_rest_leaves_a_paused_server_that_is_removed():
+    async with two_servers() as (upstreams, first, second):
+        first.paused = True
+        upstreams.pool.use([first.url])
+        call = asyncio.create_task(ask(upstreams, "ids", {}))
+        await asked(first, "/is_paused", 2)
+        upstreams.pool.use([second.url])
+        assert ((await call).token_ids, second.generated) == (first.tokens, len(first.tokens) - 2)
+
+
+async def test_a_question_is_taken_back_from_a_server_that_has_hung():
+    async with two_servers() as (upstreams, first, second):
+        second.silent_on = "/detokenize"
+        call = asyncio.create_task(ask(upstreams, "ids", {}))
+        await asked(second, "/detokenize")
+        upstreams.pool.obey([Health(second.url, "hung")])
+        made = await call
+        assert (made.token_ids, made.restarts, first.generated) == (first.tokens, 0, len(first.tokens))
+
+
+async def test_questions_that_no_server_answers_end_in_a_503(monkeypatch):
+    monkeypatch.setattr(engine_pool, "QUESTION_S", 0.05)
+    async with two_servers() as (upstreams, first, second):
+        first.silent_on = second.silent_on = "/v1/models"
+        with pytest.raises(ApiError, match=r"unanswered|timed out"):
+            await upstreams.models("r")
