@@ -25,8 +25,8 @@ A prune also reads the manifests twice, and deletes only what neither reading ne
 
 A repair rewrote `saved_at`, so `--keep 1` kept the checkpoint that was repaired last. Keeping the first time is not enough, because a
 repair may delete the manifest, and old checkpoints may first be saved after new ones. Epochs alone are not enough either, since a
-successor that goes on from an earlier checkpoint has lower epochs than those that it left behind. So epochs order one cluster's, and first
-saves order clusters. One case is left: a cluster's last manifest, deleted and saved again by that same cluster, counts as newer than another cluster's.
+successor that goes on from an earlier checkpoint has lower epochs than those that it left behind. Nor do they order one cluster's, whose directories may be put back from a copy. So checkpoints are
+[ordered by their commits](bugs/prune-drops-the-newest.md). Only those of earlier releases go by epoch within a cluster, and by first save between clusters.
 
 ## Fencing a prune
 

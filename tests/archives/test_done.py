@@ -148,6 +148,14 @@ def test_a_load_that_met_damage_ends_with_any_sound_copy(new_scene, tmp_path, ho
     arrived.scene.checkpoint().take()
 
 
+@pytest.mark.xfail(
+    strict=True, reason="A checkpoint's digests need each shard's share of the missing rollouts."
+)
+def test_a_run_can_checkpoint_while_its_past_is_still_being_loaded(new_scene, tmp_path):
+    arrived, _, _ = half_loaded(new_scene, tmp_path / "archive")
+    assert arrived.scene.checkpoint().prepare().json["reason"] is None
+
+
 def test_a_load_brings_back_a_checkpoint_that_the_ledger_has_lost(new_scene, tmp_path):
     scene, location, old_disk = new_scene(), tmp_path / "archive", tmp_path / "ledger"
     cluster, agents = scene.cluster, scene.agents(8)
