@@ -38,13 +38,24 @@ class Reciter:
         self.pieces = {END: b""} | {10 + at: data[at : at + 2] for at in range(0, len(data), 2)}
         self.tokens = [*list(self.pieces)[1:], END]
         self.aborts, self.requests, self.generated = [], [], 0
+        self.derenders = True
         self.release = None
         """One up to 0.32 says `tool_calls` once a call has parsed, whatever ended the reply."""
         self.version, self.context = 0, CONTEXT
-        self.paths, self.paused, self.silent_on = Counter(), False, None
+        self.step, self.special, self.forces = 0, {END: b"<end>"}, True
+        """SGLang makes `step` more tokens for an aborted request. Text hides the `special` ones."""
+        self.paths, self.failing, self.paused, self.silent_on = Counter(), Counter(), False, None
 
-    def decode(self, tokens):
-        return b"".join(self.pieces[token] for token in tokens).decode(errors="replace")
+    def decode(self, tokens, *, special=False):
+        pieces = self.pieces | {token: name * special for token, name in self.special.items()}
+        return b"".join(pieces[token] for token in tokens).decode(errors="replace")
+
+    async def detokenize(self, request):
+        body = await request.json()
+        text = self.decode(
+            body["tokens"], special=not (self.sglang and body.get("skip_special_tokens", True))
+        )
+        return web.json_response({"text" if self.sglang else "prompt": text})
 
     def serve(self):
         async def models(_):
@@ -60,7 +71,14 @@ class Reciter:
             self.paths[request.path] += 1
             while request.path == self.silent_on:
                 await asyncio.sleep(0.01)
-            return await handler(request)
+            if request.path.endswith("derender") and not self.derenders:
+                return web.Response(status=404)
+            if self.failing[request.path]:
+                self.failing[request.path] -= 1
+                return web.Response(status=500)
+            return await (self.detokenize if request.path == "/detokenize" and self.parses else handler)(
+                request
+            )
 
         app = web.Application(middlewares=[watch])
         app.router.add_get("/is_paused", is_paused)
@@ -76,6 +94,7 @@ class Reciter:
         while True:
             if self.aborts[:1] == [start + len(made)]:
                 del self.aborts[0]
+                made += [*self.tokens, *self.tokens][start + len(made) :][: self.step]
                 return made, self.decode(made), "abort", None
             made.append(self.tokens[start + len(made)])
             text = self.decode(made)
@@ -84,7 +103,9 @@ class Reciter:
                     keep = body.get("no_stop_trim" if self.sglang else "include_stop_str_in_output", 0)
                     return made, text[: at + len(stop) * keep], "stop", stop
             if made[-1] == END:
-                return made, text, "stop", None
+                return made, text, "stop", END if self.sglang else None
+            if made[-1] in body.get("stop_token_ids", ()):
+                return made, self.decode(made[:-1]), "stop", made[-1]
             if len(made) == body.get("max_tokens") or len(PROMPT) + start + len(made) == self.context:
                 return made, text, "length", None
 
@@ -95,13 +116,20 @@ class Reciter:
         if forced := body.get("allowed_token_ids"):
             reply = answer_of(tokens=forced, finish_reason="stop" if forced == [END] else "length")
             return web.json_response(reply)
+        if bias := body.get("logit_bias"):
+            [token] = map(int, bias) if self.forces else [self.tokens[0]]
+            reply = answer_of(tokens=[token] * (1 if token == END else 2))
+            return web.json_response(reply)
         self.requests.append(body)
         prompt = body.get("prompt") or body.get("input_ids") or PROMPT
         made, text, reason, stop = self.sample(body, len(prompt) - len(PROMPT))
         self.generated += len(made)
         self.version += reason == "abort"
         choice = {"index": 0, "finish_reason": reason, "matched_stop" if self.sglang else "stop_reason": stop}
-        values, names = [-token / 64 for token in made], [f"t{token}" for token in made]
+        values, names = (
+            [-token / 64 for token in made],
+            [self.special.get(token, b"t%d" % token).decode() for token in made],
+        )
         if chat:
             raw = body.get("separate_reasoning") is False or not self.parses
             choice["message"] = {"role": "assistant", "content": text} if raw else markup.parse(text)
@@ -176,6 +204,64 @@ async def test_an_abort_anywhere_changes_nothing_and_wastes_no_token(name, route
             engine.aborts, engine.generated = list(aborts), 0
             assert seen(await ask(upstreams, route, fields)) == seen(whole), aborts
             assert (engine.aborts, engine.generated) == ([], len(places))
+
+
+@pytest.mark.parametrize("step", [1, 3])
+@pytest.mark.parametrize(
+    "route, text, fields",
+    [
+        *(
+            (route, PROSE, fields)
+            for route in ("chat", "ids")
+            for fields in ({}, {"max_tokens": 9}, STOPS, KEPT, {"stop_token_ids": [20]})
+        ),
+        ("ids", PROSE, {"stop": ["Obs"], "min_tokens": 11}),
+        ("chat", WORK, {"tools": TOOLS}),
+    ],
+)
+async def test_an_ending_in_the_step_that_sglang_adds_to_an_abort_counts(step, route, text, fields):
+    engine = Reciter("sglang", text)
+    engine.step = step
+    async with asking(engine.serve(), routed_experts=True) as upstreams:
+        whole = await ask(upstreams, route, fields)
+        places = range(len(whole.token_ids))
+        for aborts in (*([at] for at in places), *(list(places[at::step]) for at in range(step))):
+            engine.aborts = list(aborts)
+            assert seen(await ask(upstreams, route, fields)) == seen(whole), aborts
+
+
+@pytest.mark.parametrize("forces, parses, restarts", [(True, True, 0), (False, True, 1), (True, False, 1)])
+async def test_sglang_is_asked_which_special_token_ends_a_reply(forces, parses, restarts):
+    """With no answer, or no way to get its text, a reply that may have ended starts again."""
+    engine = Reciter("sglang", "Plain text.", parses=parses)
+    engine.special[14], engine.step, engine.forces = b"<tag>", 1, forces
+    engine.aborts = [2] * forces + [len(engine.tokens) - 1]
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "ids", {})
+    assert (made.token_ids, made.restarts) == (engine.tokens, restarts)
+
+
+async def text_after(engine, aborts, **fields):
+    engine.aborts = aborts
+    async with asking(engine.serve()) as upstreams:
+        return (await ask(upstreams, "chat", fields)).completion["choices"][0]["message"]["content"]
+
+
+async def test_a_last_token_that_has_the_stop_string_twice_is_cut_at_the_first():
+    assert await text_after(Reciter("vllm", "Tests pass\n\n"), [2], stop=["\n"], tools=TOOLS) == "Tests pass"
+
+
+async def test_a_torn_character_shows_no_special_token():
+    engine = Reciter("vllm", "Go__ é on.")
+    engine.special[12], engine.derenders = b"<tag>", False
+    assert await text_after(engine, [3]) == "Go é on."
+
+
+@pytest.mark.parametrize("failures", [1, 99])
+async def test_a_torn_character_is_whole_although_the_server_fails_to_give_text(failures):
+    engine = Reciter("vllm", "Go on: é.")
+    engine.failing["/detokenize"], engine.derenders = failures, False
+    assert await text_after(engine, [4]) == "Go on: é."
 
 
 async def test_an_abort_behind_a_tool_call_goes_on_too():

@@ -60,6 +60,8 @@ async def test_the_engines_reason_reaches_the_agent_and_the_log_as_plain_text(ca
         (lambda: web.Response(status=504, text="<h1>Gateway Time-out</h1>"), "generation_timed_out"),
         (error(503, "Request running timeout reached.", nested=False), "generation_timed_out"),
         (error(500, "Out of range float values are not JSON compliant: nan"), "numerical_failure"),
+        (error(400, "Out of range float values are not JSON compliant: nan"), "numerical_failure"),
+        (answer(logprobs=[-1, math.nan], finish_reason="abort"), "numerical_failure"),
         (answer(matched_stop="NaN happened"), "numerical_failure"),
         (answer(logprobs=[-1, math.nan]), "numerical_failure"),
         (answer(logprobs=[-1, 24.25]), "bad_upstream_reply"),
@@ -77,6 +79,13 @@ async def test_a_failure_that_depends_on_what_was_generated_ends_the_call(step, 
             await upstreams.generate("r", BODY)
     assert (caught.value.status, caught.value.code, len(seen)) == (502, code, 1)
     assert upstreams.outcomes == {code: 1}
+
+
+async def test_a_refusal_that_only_quotes_nan_is_the_agents():
+    async with asking(scripted(error(400, "temperature must not be nan"))[0]) as upstreams:
+        with pytest.raises(ApiError) as caught:
+            await upstreams.generate("r", BODY)
+    assert caught.value.status == 400
 
 
 def test_logprobs_at_either_end_are_read_as_the_engine_meant_them():

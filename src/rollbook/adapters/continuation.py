@@ -9,13 +9,14 @@ from collections.abc import Awaitable, Callable
 from rollbook.adapters import engine_questions as questions
 from rollbook.adapters import reply_parsers
 from rollbook.adapters.engine_questions import Server
+from rollbook.adapters.last_step import LastSteps
 from rollbook.core.errors import ApiError
 from rollbook.wire import rows
 from rollbook.wire.engine import Generation, Interrupted, token_limit, with_prompt
 from rollbook.wire.engine_tokens import Conversation
 from rollbook.wire.fields import Json
 from rollbook.wire.jsontext import dumps, loads
-from rollbook.wire.partial import Partial, obstacle
+from rollbook.wire.partial import HALF_A_CHARACTER, CannotContinue, Partial, obstacle
 from rollbook.wire.setbacks import Dropped, Failed
 
 Generate = Callable[[bytes, bool, int], Awaitable[Generation]]
@@ -24,18 +25,17 @@ Generate = Callable[[bytes, bool, int], Awaitable[Generation]]
 _TEXT_LIMIT = 16
 """Both engines' default for a text completion."""
 _TAIL_TOKENS = 8
-_HALF_A_CHARACTER = "\ufffd"
-
-
-class CannotContinue(Exception):
-    """The reply has to start again. Its text is a word for why."""
 
 
 class Continuation:
     """It keeps what it has through any setback, so `finish` can be tried again, on any server."""
 
-    def __init__(self, body: bytes, aborted: Generation, *, chat: bool) -> None:
-        self._body, self._aborted, self._chat = body, aborted, chat
+    def __init__(
+        self, body: bytes, aborted: Generation, steps: LastSteps, *, chat: bool, experts: bool
+    ) -> None:
+        """With `experts`, the reply must have its routed experts."""
+        self._body, self._aborted, self._steps = body, aborted, steps
+        self._chat, self._experts = chat, experts
         self._request: Json = loads(body)
         self._request.pop("prompt", None)
         self._reply: Partial | None = None
@@ -55,15 +55,21 @@ class Continuation:
         reply = self._reply
         while not self._ended:
             await self._mend(server, reply)
-            left = None if self._limit is None else self._limit - len(reply.token_ids)
-            if (self._unsearched and reply.find_stop()) or left == 0:
+            if reply.sglang and reply.aborted:
+                if await self._steps.settle(server, self._request, reply, self._limit):
+                    break
+            elif self._unsearched and reply.find_stop():
+                break
+            if (left := None if self._limit is None else self._limit - len(reply.token_ids)) == 0:
                 break
             # One token at a time, for as long as the join may lie inside a stop string or a character.
             self._stepped = self._torn or reply.may_be_in_stop()
             await self._extend(reply, generate, 1 if self._stepped else left)
         self._ended = True
-        if reply.choice["finish_reason"] == "abort":  # Its very last token came with an abort.
-            reply.choice = reply.choice | {"finish_reason": "length"}
+        if reply.aborted:  # Its very last token came with an abort.
+            reply.end(len(reply.token_ids), reply.text, None)
+        if self._experts and not reply.has_experts:
+            raise CannotContinue("unsupported")
         return await self._as_chat(server, reply) if self._chat else reply.whole()
 
     async def _begin(self, server: Server) -> Partial:
@@ -75,7 +81,7 @@ class Continuation:
         if why := obstacle(request, sglang=sglang):
             raise CannotContinue(why)
         self._limit = await self._find_limit(server, sglang=sglang)
-        if self._limit is not None and self._limit <= len(aborted.token_ids):
+        if not sglang and self._limit is not None and self._limit <= len(aborted.token_ids):
             raise CannotContinue("unsupported")
         if not self._chat:
             return Partial(request, aborted, str(choice.get("text") or ""))
@@ -111,14 +117,19 @@ class Continuation:
 
     async def _mend(self, server: Server, reply: Partial) -> None:
         """A character whose bytes are in two pieces is in the text of neither."""
-        tail = await self._text_of(server, reply.token_ids[-_TAIL_TOKENS:]) or ""
-        if (torn := tail.endswith(_HALF_A_CHARACTER)) or self._torn:
-            reply.text = await self._text_of(server, reply.token_ids) or reply.text
-        self._torn = torn
+        if (tail := await self._text_of(server, reply.token_ids[-_TAIL_TOKENS:])) is None:
+            last = reply.names(len(reply.token_ids) - 1)
+            if self._torn or last == [""] or HALF_A_CHARACTER in "".join((reply.text[-1:], *last)):
+                raise CannotContinue("unsupported")
+        elif (torn := tail.endswith(HALF_A_CHARACTER)) or self._torn:
+            if (text := await self._text_of(server, reply.shown_ids)) is None:
+                raise CannotContinue("unsupported")
+            reply.text, self._torn = text, torn
 
     async def _text_of(self, server: Server, tokens: list[int]) -> str | None:
-        asked = {key: self._request.get(key) for key in ("model", "skip_special_tokens")}
-        return await questions.text_of(server, tokens, {k: v for k, v in asked.items() if v is not None})
+        return await questions.text_of(
+            server, tokens, *map(self._request.get, ("model", "skip_special_tokens"))
+        )
 
     async def _extend(self, reply: Partial, generate: Generate, most: int | None) -> None:
         body, chat = self._next_request(reply, most)

@@ -5,14 +5,15 @@ from contextlib import suppress
 from typing import Any, Protocol
 
 from rollbook.adapters.engine_http import Answer, Unfinished
-from rollbook.wire.engine import ASK_FOR, read_generation
+from rollbook.wire.engine import ASK_FOR, Generation, read_generation
 from rollbook.wire.jsontext import dumps, loads
-from rollbook.wire.setbacks import Dropped, Failed, error_in, failure
+from rollbook.wire.setbacks import Aborted, Dropped, Failed, Paused, error_in, failure
 
 KNOWN_S = 60
 """How long an answer is relied on, since a server can be started again with other settings."""
 GREETING = [{"role": "user", "content": "Say hello."}]
 _NOT_IMPLEMENTED = 501
+_TRIES = 3
 _SLACK_TOKENS = 32
 """SGLang keeps a few tokens of the context for itself, and refuses a request that would need them."""
 _LIMIT = re.compile(r"max_tokens=(\d+)")
@@ -67,11 +68,16 @@ def room_for_reply(card: dict[str, Any], used: int) -> int:
     return int(card["max_model_len"]) - used - (0 if is_vllm(card) else _SLACK_TOKENS)
 
 
-async def text_of(server: Server, tokens: list[int], fields: dict[str, Any]) -> str | None:
-    with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
-        match await look_up(server, b"/detokenize", fields | {"tokens": tokens}, root=True):
-            case {"prompt": str(text)} | {"text": str(text)}:
-                return text
+async def text_of(server: Server, tokens: list[int], model: Any, skip_special: Any) -> str | None:
+    """Only SGLang's route skips special tokens, which it does unless it is told not to."""
+    asked = {"model": model, "skip_special_tokens": skip_special, "tokens": tokens}
+    for _ in range(_TRIES):
+        with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
+            body = {key: value for key, value in asked.items() if value is not None}
+            match await look_up(server, b"/detokenize", body, root=True):
+                case {"prompt": str(text)} | {"text": str(text)}:
+                    return text
+            break
     return None
 
 
@@ -86,13 +92,30 @@ async def reply_limit(server: Server, model: Any, asked: int | None) -> int | No
     return int(found[1]) if found else None
 
 
+async def generated(server: Server, body: dict[str, Any]) -> Generation | None:
+    """The answer to a chat or text completion that is no call's. An abort of it is raised as a pause."""
+    chat = "prompt" not in body
+    status, answer = await ask(server, b"/chat/completions" if chat else b"/completions", body)
+    try:
+        return read_generation(answer, chat=chat) if status == 200 else None
+    except Aborted:
+        raise Paused("aborted a question") from None
+
+
+async def ends_on_sglang(server: Server, model: Any, token: int) -> bool | None:
+    """Whether `token` ends a reply there. Some releases say `length` for an end token at the limit."""
+    body = {"model": model or "default", "prompt": [token], "max_tokens": 2, "logit_bias": {str(token): 100}}
+    made = await generated(server, body | ASK_FOR | {"logprobs": 0, "temperature": 0})
+    if not made or made.token_ids[:1] != [token]:
+        return None
+    return len(made.token_ids) == 1 and made.completion["choices"][0]["finish_reason"] == "stop"
+
+
 async def ends_a_reply(server: Server, model: Any, token: int) -> bool | None:
     """Whether `token` is vLLM's end-of-sequence token. It is made to generate that token and no other."""
     body = {"model": model, "messages": GREETING, "max_tokens": 1, "allowed_token_ids": [token], **ASK_FOR}
-    status, answer = await ask(server, b"/chat/completions", body)
-    if status != 200:
+    if not (made := await generated(server, body)):
         return None
-    made = read_generation(answer)
     choice = made.completion["choices"][0]
     if choice["finish_reason"] == "stop" and choice.get("stop_reason") is None:
         return made.token_ids[-1:] == [token]  # There is only one such token.

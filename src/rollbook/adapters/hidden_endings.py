@@ -42,7 +42,7 @@ class HiddenEndings:
             if await _is_at_limit(server, loads(body), made):
                 choice["finish_reason"] = "length"
                 return
-        except (Aborted, Paused, Unanswered, Unreached):  # An abort of a question has none of its tokens.
+        except (Paused, Unanswered, Unreached):
             raise Aborted from None  # That is nearly always what ended it, but it may be whole.
         choice["finish_reason"] = "abort"
         raise Interrupted(made)

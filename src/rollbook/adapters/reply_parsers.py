@@ -49,7 +49,7 @@ async def vllms(server: Server, request: Json, aborted: Generation) -> Parser | 
         stop, stopped = reply.stop, reply.choice["finish_reason"] == "stop"
         hides_last = stopped and not isinstance(stop, str) and not reply.keeps_stop
         parsed = await _derender(server, asked, prompt, reply.token_ids[: -1 if hides_last else None])
-        return _cut(parsed, stop, reply.keeps_stop) if parsed and isinstance(stop, str) else parsed
+        return _cut(parsed, stop, reply) if parsed and isinstance(stop, str) else parsed
 
     return parse if await _derender(server, asked, prompt[-1:], aborted.token_ids[:1]) else None
 
@@ -65,15 +65,17 @@ async def _derender(server: Server, request: Json, prompt: list[int], reply: lis
     return None
 
 
-def _cut(parsed: Parsed, stop: str, keep: bool) -> Parsed:
+def _cut(parsed: Parsed, stop: str, reply: Partial) -> Parsed:
     """The tokens run to the end of the stop string or past it, and the text must not."""
 
-    def cut(text: str) -> str:
-        return text[: text.rindex(stop) + len(stop) * keep] if stop in text else text
+    def cut(text: str, before: str) -> str:
+        passed = max(0, reply.text.count(stop) - reply.keeps_stop - before.count(stop))  # By `min_tokens`.
+        *kept, _ = text.split(stop, passed + 1)
+        return stop.join(kept) + stop * reply.keeps_stop if kept else text
 
     if parsed.content or not parsed.reasoning:
-        return parsed._replace(content=cut(parsed.content))
-    return parsed._replace(reasoning=cut(parsed.reasoning))
+        return parsed._replace(content=cut(parsed.content, parsed.reasoning or ""))
+    return parsed._replace(reasoning=cut(parsed.reasoning, ""))
 
 
 async def sglangs(server: Server, request: Json, aborted: Generation, text: str) -> Parser | None:

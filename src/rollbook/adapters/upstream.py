@@ -9,11 +9,12 @@ from contextlib import AbstractContextManager
 from functools import lru_cache, partial
 from typing import Self, TypeVar
 
-from rollbook.adapters.continuation import CannotContinue, Continuation
+from rollbook.adapters.continuation import Continuation
 from rollbook.adapters.engine_http import Answer, Unfinished, Unreached
 from rollbook.adapters.engine_pauses import Pauses
 from rollbook.adapters.engine_pool import Pool
 from rollbook.adapters.hidden_endings import HiddenEndings
+from rollbook.adapters.last_step import LastSteps
 from rollbook.adapters.template_limits import TemplateLimits
 from rollbook.adapters.tries import Tally, Tries
 from rollbook.config import Engine, public_url
@@ -21,8 +22,9 @@ from rollbook.core.errors import ApiError
 from rollbook.protocol.waiting import now
 from rollbook.protocol.workers.scheduler import Scheduler
 from rollbook.wire.engine import Generation, Interrupted, asking_for_experts, read_generation
+from rollbook.wire.partial import CannotContinue
 from rollbook.wire.pins import Pins, noting
-from rollbook.wire.setbacks import Aborted, Dropped, Setback, failure
+from rollbook.wire.setbacks import Aborted, Dropped, Setback, failure, is_refusal
 
 T = TypeVar("T")
 
@@ -65,6 +67,7 @@ class Upstreams:
         self.scheduler = Scheduler(time.monotonic, time.thread_time)
         self.tally = Tally()
         self._endings = HiddenEndings()
+        self._steps = LastSteps()
         self._pauses = Pauses()
         self._pins = Pins(settings.model, settings.sampling.given())
         self._template = TemplateLimits()
@@ -126,7 +129,8 @@ class Upstreams:
             try:
                 return await self._piece(url, body, chat, skip_experts)
             except Interrupted as interrupted:
-                aborted = Continuation(body, interrupted.made, chat=chat)
+                experts = self._settings.routed_experts
+                aborted = Continuation(body, interrupted.made, self._steps, chat=chat, experts=experts)
                 raise
 
         async def once(url: str) -> Generation:
@@ -155,6 +159,7 @@ class Upstreams:
         except Interrupted as interrupted:
             interrupted.made = interrupted.made.labelled(version)
             raise
+        self._steps.learn(server, body, made)
         return made.labelled(version)
 
     async def models(self, rollout: str) -> bytes:
@@ -199,7 +204,7 @@ async def _checked(exchange: Awaitable[Answer]) -> bytes:
         status, headers, answer = await exchange
     except Unfinished as error:
         raise Dropped(f"did not finish its answer ({error})") from None
-    if 400 <= status < 500:
+    if is_refusal(status, answer):
         raise Rejected(status, answer, headers)
     if status != 200:
         raise failure(status, answer)

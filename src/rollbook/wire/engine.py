@@ -148,7 +148,9 @@ def _aborted(completion: Any, *rest: Any) -> Aborted:
         return Unstarted()
     try:
         return Interrupted(_read(completion, *rest))
-    except ApiError:
+    except ApiError as error:
+        if error.code == "numerical_failure":
+            raise
         return Aborted()
 
 

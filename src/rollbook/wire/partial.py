@@ -4,6 +4,7 @@ Each piece after the first is asked for with all the tokens so far as its prompt
 input, so whatever it counts or matches in its output has to be made up for here.
 """
 
+import re
 from typing import Any
 
 from rollbook.wire import rows
@@ -13,6 +14,7 @@ from rollbook.wire.engine_tokens import chat_logprobs
 from rollbook.wire.fields import Json, mapping
 from rollbook.wire.jsontext import dumps, loads
 from rollbook.wire.origins import has_media
+from rollbook.wire.setbacks import ABORTS
 
 _GRAMMARS = (
     *("structured_outputs", "regex", "ebnf", "json_schema", "structural_tag"),
@@ -25,6 +27,13 @@ _WITH_MEMORY = (
 )
 """What these do depends on where the prompt ended."""
 _LISTS = ("content", "tokens", "token_logprobs", "top_logprobs", "text_offset")
+_MARKUP = re.compile(r"<.+>|\[.+\]")
+"""How every special token is spelled."""
+HALF_A_CHARACTER = "\ufffd"
+
+
+class CannotContinue(Exception):
+    """The reply has to start again. Its text is a word for why."""
 
 
 def obstacle(request: Json, *, sglang: bool) -> str | None:
@@ -52,15 +61,21 @@ class Partial:
         """That of the latest piece."""
         self.sglang = "matched_stop" in self.choice
         self.token_ids: list[int] = []
+        self.piece_start = 0
+        """Where the latest piece starts in `token_ids`."""
+        self._hidden: set[int] = set()
+        """The special tokens that the engine left out of its text."""
         self._logprobs: list[float] = []
         self._listed: Json = {}
         self._spans: list[Span] = []
         self.experts: Experts | None = None
+        self.has_experts = False
+        """The latest piece came with them."""
         self.text = ""
         self._joint = 0
         """Where the latest piece starts in `text`."""
         stop = request.get("stop") or ()
-        self._stops = [each for each in ([stop] if isinstance(stop, str) else stop) if each]
+        self.stops = [each for each in ([stop] if isinstance(stop, str) else stop) if each]
         self.keeps_stop = bool(request.get("no_stop_trim" if self.sglang else "include_stop_str_in_output"))
         self.add(first, text)
 
@@ -74,6 +89,10 @@ class Partial:
         """The string or token that the engine, or `find_stop`, says it ended at."""
         return matched_stop(self.choice)
 
+    @property
+    def aborted(self) -> bool:
+        return self.choice["finish_reason"] in ABORTS
+
     def add(self, piece: Generation, text: str) -> None:
         self.choice, start = piece.completion["choices"][0], len(self.token_ids)
         for span in piece.spans or (Span(None, 0, len(piece.token_ids)),):
@@ -85,7 +104,9 @@ class Partial:
         self.token_ids += piece.token_ids
         self._logprobs += piece.logprobs
         self._list(loads(dumps(self.choice.get("logprobs") or {})))
-        self._joint, self.text = len(self.text.rstrip("\ufffd")), self.text + text
+        self._joint, self.text = len(self.text.rstrip(HALF_A_CHARACTER)), self.text + text
+        self.piece_start, self.has_experts = start, bool(piece.experts)
+        self._hidden |= {token for token, name in self.markup(start).items() if name not in text}
         if new := piece.experts:
             # A piece has the rows up to its end, from where it was asked to start or else from the first.
             old = self.experts
@@ -105,12 +126,27 @@ class Partial:
             if isinstance(logprobs.get(key), list):
                 self._listed.setdefault(key, []).extend(logprobs[key])
 
+    def names(self, start: int) -> list[str]:
+        """How the logprobs spell the tokens from `start` on."""
+        if "content" in self._listed:
+            return [str(entry.get("token")) for entry in self._listed["content"][start:]]
+        return [*map(str, self._listed.get("tokens", [])[start:])]
+
+    def markup(self, start: int) -> dict[int, str]:
+        """The tokens from `start` on that may be special, with their spellings."""
+        named = zip(self.token_ids[start:], self.names(start), strict=False)
+        return {token: name for token, name in named if _MARKUP.fullmatch(name)}
+
+    @property
+    def shown_ids(self) -> list[int]:
+        return [token for token in self.token_ids if token not in self._hidden]
+
     def may_be_in_stop(self) -> bool:
         """Whether the text ends with the start of a stop string, which the engine would then miss."""
         text = self.text
         return any(
             stop.startswith(text[at:])
-            for stop in self._stops
+            for stop in self.stops
             for at in range(max(0, len(text) - len(stop) + 1), len(text))
             if text[at] == stop[0]
         )
@@ -119,14 +155,28 @@ class Partial:
         """Ends the reply if the latest piece, of one token, has completed a stop string."""
         if len(self.token_ids) <= (self._request.get("min_tokens") or 0):
             return False
-        places = ((self.text.find(stop, max(0, self._joint - len(stop) + 1)), stop) for stop in self._stops)
+        if found := self.to_first_stop(self.text, self._joint):
+            self.end(len(self.token_ids), *found)
+        return bool(found)
+
+    def to_first_stop(self, text: str, old: int) -> tuple[str, str] | None:
+        """`text` as it is cut by the first stop string that ends after `old` characters, and that string."""
+        places = ((text.find(stop, max(0, old - len(stop) + 1)), stop) for stop in self.stops)
         if not (found := [(at + len(stop), at, stop) for at, stop in places if at >= 0]):
-            return False
+            return None
         end, start, stop = min(found)
-        self.text = self.text[: end if self.keeps_stop else start]
-        self.choice = self.choice | {"finish_reason": "stop"}
+        return text[: end if self.keeps_stop else start], stop
+
+    def end(self, count: int, text: str, stop: str | int | None) -> None:
+        """It ends with its first `count` tokens, which say `text`. With no `stop`, it was at its limit."""
+        if self.experts and count < len(self.token_ids):
+            self.experts = self.experts.rows(0, self.experts.shape[0] - len(self.token_ids) + count)
+        for listed in *self._listed.values(), self.token_ids, self._logprobs:
+            del listed[count:]
+        self._spans = [Span(s.version, s.start, min(s.end, count)) for s in self._spans if s.start < count]
+        self.text = text
+        self.choice = self.choice | {"finish_reason": "length" if stop is None else "stop"}
         self.choice["matched_stop" if self.sglang else "stop_reason"] = stop
-        return True
 
     def settings(self, most: int | None, *, stops: bool) -> Json:
         """What changes in the request for a next piece of at most so many tokens. None drops a field."""

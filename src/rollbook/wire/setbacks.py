@@ -12,12 +12,14 @@ from rollbook.text import plain
 from rollbook.wire.jsontext import loads
 
 _WHOLE = ("stop", "length", "tool_calls", "function_call", "content_filter", "repetition")
-_ABORTS = ("abort", "server_interrupted")
+ABORTS = ("abort", "server_interrupted")
 """The second is SGLang's word for Kimi K3."""
 _SGLANG_NAN = "NaN happened"
 """SGLang puts an end-of-turn token in place of a broken one, and reports a stop at this string."""
 _BAD_CALLS = ("malformed_tool_call", "incomplete_tool_call")
 _NOT_A_NUMBER = re.compile(r"\bnans?\b|out of range float", re.IGNORECASE)
+_NOT_JSON = "Out of range float values are not JSON compliant"
+"""vLLM answers 400 for any `ValueError`, such as this one of its encoder's for a logprob that is NaN."""
 _TOO_LONG = "running timeout"
 _GATEWAY_TIMEOUTS = (504, 524)
 _REASON_CHARACTERS = 300
@@ -82,7 +84,7 @@ def unusable(why: str, code: str = "bad_upstream_reply") -> ApiError:
 def check_ending(choice: dict[str, Any]) -> None:
     """Raises a `Setback` or a 502 unless the engine says that the generation came to its own end."""
     reason = choice.get("finish_reason")
-    if reason in _ABORTS:
+    if reason in ABORTS:
         raise Aborted
     if reason == "error":
         raise Failed("hit an error part way")
@@ -93,8 +95,13 @@ def check_ending(choice: dict[str, Any]) -> None:
         raise unusable(f"it ended with {_quoted(_SGLANG_NAN)}", "numerical_failure")
 
 
+def is_refusal(status: int, body: bytes) -> bool:
+    """Whether the server blames the request."""
+    return 400 <= status < 500 and not error_in(body)[1].startswith(_NOT_JSON)
+
+
 def failure(status: int, body: bytes) -> Setback | ApiError:
-    """What to raise for an answer that is neither a 200 nor a 4xx."""
+    """What to raise for an answer that is neither a 200 nor a refusal."""
     kind, reason = error_in(body)
     said = f"answered {status}: {_quoted(reason)}" if reason else f"answered {status}"
     if kind in _BAD_CALLS:
