@@ -14,7 +14,7 @@ from rollbook.core.commands import DISCARDED_HISTORY, Scope
 from rollbook.core.lineage import Fingerprint, Link, step
 from rollbook.core.request import CallRequest
 from rollbook.core.shard import rollout
-from rollbook.core.shard.evidence import judge
+from rollbook.core.shard.verdicts import judge
 from rollbook.core.worker.samples import LeftOut, sift
 from tests.core.test_races import A, Shard, mark
 

@@ -142,3 +142,13 @@ def test_more_replays_may_be_open_at_once_than_requests_are_remembered(shard, mo
         assert shard.record(f"{request}-again", Stamp(1)) == Done()
         shard.settle(f"{request}-again", TAKEN)
     assert shard.checkpoint() == dict.fromkeys("abcd", "delivered")
+
+
+def test_a_retry_takes_an_open_try_before_one_that_was_abandoned_before_that_began(shard):
+    shard.arrive("first round", retry=0)
+    shard.settle("first round", UNSENT)
+    shard.arrive("second round", retry=0)
+    shard.arrive("retry", retry=1)
+    assert open_calls(shard) == {"retry"}
+    shard.arrive("another client's", retry=1)
+    assert open_calls(shard) == {"retry", "another client's"}

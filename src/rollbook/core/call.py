@@ -65,6 +65,8 @@ WORKER_LOST = "worker_lost"
 """The cause when a claim ends because its holder was fenced."""
 RESTORED = "restored"
 """The cause of a call's state, while that is the one that a restore gave it."""
+ASKED_AGAIN = "asked_again"
+"""The cause when a restored client repeats the request of an unconfirmed call, and so lacks its reply."""
 NO_ROOM = "no_room"
 """The cause of `CUT` when the end of the reply never left this machine, so that no client can have it."""
 
@@ -216,14 +218,18 @@ class Call(Struct, array_like=True, gc=False):
     adoption: Adoption | None = None
     quote: Quote | None = None
     """If its link is unresolved."""
-    echoed: bool = False
-    """A later call of the restored checkpoint quoted its reply, in a history that was changed."""
+    went_on: bool = False
+    """Though nothing may prove it, the restored checkpoint shows that its agent went on after it."""
     replayed_in: int = 0
     """The epoch in which a socket first took a replay of it, if that was since the restore."""
     diverged: bool = False
     """It left calls of the restored checkpoint behind."""
     resent: bool = False
     """It was sent again after a send that may have arrived, so even a snapshot in its hold may have it."""
+    superseded_by: str | None = None
+    """In the restored checkpoint, if the restore weakened that call. It stands until this one is replayed."""
+    outdated: bool = False
+    """It was abandoned, and a new equal call has come since that may be the same client's."""
 
     def note(self, sighting: Sighting) -> None:
         self.trail = (*self.trail[:_TRAIL_ENDS], *(*self.trail[_TRAIL_ENDS:], sighting)[-_TRAIL_ENDS:])
@@ -284,6 +290,9 @@ class Call(Struct, array_like=True, gc=False):
 
     def unconfirmed_in(self, epoch: int) -> bool:
         return is_set(self.unconfirmed, epoch)
+
+    def superseded_in(self, epoch: int | None) -> str | None:
+        return None if 0 < self.replayed_in <= (epoch or self.replayed_in) else self.superseded_by
 
     def held_in(self, epoch: int) -> bool:
         return self.stamp.held and self.stamp.epoch == epoch

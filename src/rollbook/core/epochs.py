@@ -23,6 +23,11 @@ def switched(flag: Flag, epoch: int, *, on: bool) -> Flag:
     return earlier if is_set(earlier, None) == on else (*earlier, epoch)
 
 
+def postponed(flag: Flag, epoch: int, *, was: bool) -> Flag:
+    """What it became in the epoch before `epoch` counts only from `epoch` on. Until then it `was` so."""
+    return switched(switched(flag, epoch - 1, on=was), epoch, on=is_set(flag, None))
+
+
 def flag_as_of(flag: Flag, epoch: int) -> Flag:
     """What checkpoint `epoch` passes on to a restore or an archive."""
     return flag[: bisect_right(flag, epoch)][-1:] if is_set(flag, epoch) else ()

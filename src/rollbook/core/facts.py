@@ -67,6 +67,7 @@ class Arrived(RolloutFact, frozen=True, tag=5):
     """A call that the client named and so has, but which is not the parent because the history changed."""
     retry: int = 0
     quote: Quote | None = None
+    outdates: tuple[str, ...] = ()
 
 
 class Claimed(RolloutFact, frozen=True, tag=6):
@@ -440,11 +441,14 @@ class Dismissed(_Fact, frozen=True, tag=56):
 
 
 class ProofPostponed(RolloutFact, frozen=True, tag=57):
-    """These calls were first quoted or acked in a hold that is now cut, so that counts from `epoch`."""
+    """These calls were first proven in a hold that is now cut, so that counts from `epoch`."""
 
     quoted: list[str]
     acked: list[str]
     epoch: int
+    read: list[str] = []
+    behind: dict[str, bool] = {}
+    """Likewise for a change to whether these are left behind, which each was or was not before the hold."""
 
 
 RollFact = Held | Lapsed | RolloutCut | Doubted | Dismissed

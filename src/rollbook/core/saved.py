@@ -47,6 +47,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
     read_in: int = 0
     quote: Quote | None = None
     resent: bool = False
+    superseded_by: str | None = None
 
     @staticmethod
     def of(call: Call, epoch: int) -> "SavedCall":
@@ -75,6 +76,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             read_in=call.read_in if call.read_in <= epoch else 0,
             quote=call.quote,
             resent=call.resent and call.held_in(epoch),
+            superseded_by=call.superseded_in(epoch),
         )
 
     def revived(self, rollout: str, entry: int) -> Call:
@@ -103,6 +105,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             read_in=self.read_in,
             quote=self.quote,
             resent=self.resent,
+            superseded_by=self.superseded_by,
         )
 
 

@@ -26,6 +26,7 @@ from rollbook.core.shard import (
     takeover,
     transfer,
     upkeep,
+    verdicts,
 )
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.lookup import Lookup
@@ -277,7 +278,7 @@ PLANTS = {
     # A replaced keyless try gets an error that no client retries.
     "replaced_try_gets_410": Plant(Decision._arrive, "earlier.count < request.gave_up_before", "True"),
     # A retry is matched to an old abandoned twin, and not to the try before it.
-    "stale_twin_absorbs_retry": Plant(repeats.find_repeat, "call.count == count - 1, ", ""),
+    "stale_twin_absorbs_retry": Plant(repeats._try_before, "if call.count == count - 1", ""),
     # --- Unconfirmed calls ---
     # A reply whose client reset is taken to be unread.
     "reset_means_unread": Plant(evidence.note_outcome, "event in (CUT, UNKNOWN)", "event is UNKNOWN"),
@@ -291,13 +292,13 @@ PLANTS = {
     "unconfirmed_never_discarded": Plant(Decision._arrive, "if call.state is UNCONFIRMED:", "if False:"),
     # --- Samples ---
     # Replies after `last_call` are trained on.
-    "unproven_tail_trained": Plant(evidence.judge, "and tail_is_suspect", "and False"),
+    "unproven_tail_trained": Plant(verdicts.judge, "and tail_is_suspect", "and False"),
     # The last reply is left out though the trainer named no `last_call`.
-    "every_tail_left_out": Plant(evidence.judge, "and tail_is_suspect", "and ended"),
+    "every_tail_left_out": Plant(verdicts.judge, "and tail_is_suspect", "and ended"),
     # Among equal requests, the retry count is ignored.
-    "later_delivery_wins": Plant(evidence.judge, "count_in(call.tries, epoch)", "0"),
+    "later_delivery_wins": Plant(verdicts.judge, "count_in(call.tries, epoch)", "0"),
     # Among equal requests, a quote is ignored.
-    "quote_does_not_outrank": Plant(evidence.judge, 'rank = proofs[call.id] != "socket"', "rank = False"),
+    "quote_does_not_outrank": Plant(verdicts.judge, 'rank = proofs[call.id] != "socket"', "rank = False"),
     # A restored agent asks something else, and the reply that it never read is still trained on.
     "rerun_not_noticed": Plant(evidence._passed_over, "in filter(None, histories)", "in ()"),
     # An agent repeats an older request, and what had followed it is still trained on.
@@ -311,13 +312,13 @@ PLANTS = {
     # An archive loses the retry counts.
     "counts_not_saved": Plant(SavedCall.revived, "tries=self.tries", "tries=()"),
     # A quote from after a checkpoint proves a call in it.
-    "later_proof_counts": Plant(evidence._by_then, "0 < since <= (epoch or since)", "0 < since"),
+    "later_proof_counts": Plant(verdicts._by_then, "0 < since <= (epoch or since)", "0 < since"),
     # A call that enters as the gate closes proves its parent only for later checkpoints.
     "quote_dated_late": Plant(
         Attempt._arrive,
         "self._epoch,",
         "self._gate.open_epoch,",
-        Plant(evidence._proofs, " or call.id in parents", ""),
+        Plant(verdicts._proofs, " or call.id in parents", ""),
     ),
     # Both branches of a fork train on the turns that they share.
     "shared_turns_trained_twice": Plant(samples._sample, "split is None,", "True,"),

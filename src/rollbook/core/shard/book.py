@@ -7,6 +7,7 @@ from msgspec import Struct, msgpack
 
 from rollbook.core import epochs, facts
 from rollbook.core.call import (
+    ASKED_AGAIN,
     DELIVERED,
     IN_DOUBT,
     TAKEN,
@@ -343,6 +344,8 @@ class Book(Lookup):
                 branch.note_adoption(fact)
             case facts.Acked(by_agent=True):
                 branch.calls[fact.call].read_in = fact.epoch
+                if hold := self._hold(fact.rollout):
+                    hold.read.append(fact.call)
             case facts.Acked():
                 branch.calls[fact.call].acked_in = fact.epoch
                 if hold := self._hold(fact.rollout):
@@ -352,6 +355,11 @@ class Book(Lookup):
                     branch.calls[id].quoted_in = fact.epoch
                 for id in fact.acked:
                     branch.calls[id].acked_in = fact.epoch
+                for id in fact.read:
+                    branch.calls[id].read_in = fact.epoch
+                for id, was in fact.behind.items():
+                    call = branch.calls[id]
+                    call.left_behind = epochs.postponed(call.left_behind, fact.epoch, was=was)
             case facts.Withdrawn():
                 branch.note_attempt(fact.attempt, None)
             case facts.Displaced():
@@ -391,7 +399,7 @@ class Book(Lookup):
                 self._note_ending(rollout, branch)
             case facts.LeftBehind():
                 for call in map(branch.calls.__getitem__, fact.calls):
-                    call.left_behind = epochs.switched(call.left_behind, fact.epoch, on=True)
+                    self._set_behind(call, fact.epoch, on=True)
                 if fact.by:
                     branch.calls[fact.by].diverged = True
             case facts.Used():
@@ -400,11 +408,17 @@ class Book(Lookup):
                     used.replayed_in = used.replayed_in or fact.epoch
                 while used and used.inherited:
                     used.inherited = fact.replayed and used.id == fact.call
-                    used.left_behind = epochs.switched(used.left_behind, fact.epoch, on=False)
+                    self._set_behind(used, fact.epoch, on=False)
                     used = branch.calls.get(used.parent.id or "")
             case facts.Counted():
                 call = branch.calls[fact.call]
                 call.tries = epochs.raised(call.tries, fact.epoch, fact.retry)
+
+    def _set_behind(self, call: Call, epoch: int, *, on: bool) -> None:
+        was = epochs.is_set(call.left_behind, None)
+        if was != on and (hold := self._hold(call.rollout)):
+            hold.behind.setdefault(call.id, was)
+        call.left_behind = epochs.switched(call.left_behind, epoch, on=on)
 
     def _arrive(self, branch: Branch, fact: facts.Arrived) -> None:
         self.summary.arrivals += 1
@@ -434,6 +448,8 @@ class Book(Lookup):
             parent.has_child, parent.quoted_in = True, min(parent.quoted_in or epoch, epoch)
         if fact.replaces:
             branch.calls[fact.replaces].retried = True
+        for id in fact.outdates:
+            branch.calls[id].outdated = True
 
     def _move(self, call: Call, fact: facts.Moved) -> None:
         if fact.event is not TAKEN:
@@ -461,6 +477,8 @@ class Book(Lookup):
         ):
             call.cause = fact.cause
         call.state, call.stamp = fact.state, fact.stamp
+        if fact.cause == ASKED_AGAIN and (hold := self._hold(call.rollout)):
+            hold.discarded.append(call.id)
         if fact.event is TAKEN:
             call.restored_leaf = False
         if call.sending and fact.cause == WORKER_LOST:

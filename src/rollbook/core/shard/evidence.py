@@ -1,4 +1,4 @@
-"""What the ledger knows of whether an agent has a reply, and which calls may therefore be trained on.
+"""What the ledger knows of whether an agent has a reply.
 
 A socket shows only that a kernel had a reply. The agent's own requests and the trainer's word outrank it:
 
@@ -7,16 +7,15 @@ A socket shows only that a kernel had a reply. The agent's own requests and the 
 | acknowledged it  | It is *proven*         | It stays delivered, and is *left out*         |
 | cannot tell      | It is delivered        | It was *unconfirmed*, and is now simply out   |
 
-The first half of this file notes evidence as it comes, and the second judges by it. Each note has the epoch
+This file notes evidence as it comes, and `verdicts.py` judges by it. Each note has the epoch
 in which it was made, which is never a sealed one. So a checkpoint is judged the same way for ever, and
 passes exactly its own evidence on to a restore or an archive.
 """
 
 from collections.abc import Sequence
-from typing import NamedTuple
 
 from rollbook.core import facts
-from rollbook.core.call import CUT, DELIVERED, NO_ROOM, TAKEN, UNKNOWN, Call, Event, Proof
+from rollbook.core.call import CUT, DELIVERED, NO_ROOM, TAKEN, UNKNOWN, Call, Event
 from rollbook.core.epochs import count_in, is_set
 from rollbook.core.lineage import answers_same_turns, ends_in_assistant_turn, last_assistant_step
 from rollbook.core.shard.entry import Entry
@@ -89,7 +88,7 @@ def _passed_over(branch: Branch, new: Call, steps: bytes, *, last: bool) -> list
         call
         for history in filter(None, histories)
         for call in branch.inherited_after(history, forget=last)
-        if not (_ever_proven(call) or call.echoed or call.replayed_in)
+        if not (_ever_proven(call) or call.went_on or call.replayed_in)
         and not (prefilled and answers_same_turns(call.steps, steps))
     ]
 
@@ -123,69 +122,3 @@ def _leave_behind(entry: Entry, branch: Branch, calls: list[Call], epoch: int, b
 
 def _unsealed(entry: Entry, epoch: int) -> int:
     return max(epoch, entry.book.summary.open_epoch)
-
-
-class Verdict(NamedTuple):
-    proof: Proof
-    left_out: str | None = None
-    detail: str | None = None
-    """The call that superseded it."""
-
-
-def judge(calls: Sequence[Call], ended: facts.Ended | None, epoch: int | None) -> dict[str, Verdict]:
-    """On each delivered one of a rollout's calls, which are those of checkpoint `epoch` or of the present.
-
-    A call is never left out unless all that descend from it are.
-    """
-    delivered = [call for call in calls if call.state is DELIVERED]
-    proofs = _proofs(delivered, epoch)
-    # A receipt speaks for its own reply alone, and not for those that were delivered before it.
-    last_proven = max((call.delivery for call in delivered if proofs[call.id] != "socket"), default=-1)
-    for call in delivered:
-        if proofs[call.id] == "socket" and _by_then(call.read_in, epoch):
-            proofs[call.id] = "acked"
-    behind = _left_behind(delivered, proofs, epoch)
-    best: dict[bytes, tuple[tuple[bool, int, int], str]] = {}
-    for call in delivered:
-        rank = proofs[call.id] != "socket", count_in(call.tries, epoch), call.delivery
-        if call.id not in behind and (call.request not in best or rank > best[call.request][0]):
-            best[call.request] = rank, call.id
-    # Otherwise the trainer has not said where the agent stopped, and a last reply is never quoted.
-    tail_is_suspect = ended and (ended.ending == "cancelled" or ended.named_last_call)
-
-    def verdict(call: Call, proof: Proof) -> Verdict:
-        if call.id in behind:
-            return Verdict(proof, "left_behind")
-        if proof == "socket" and (instead := best[call.request][1]) != call.id:
-            return Verdict(proof, "superseded", instead)
-        if proof == "socket" and tail_is_suspect and call.delivery > last_proven:
-            return Verdict(proof, "unproven")
-        return Verdict(proof)
-
-    return {call.id: verdict(call, proofs[call.id]) for call in delivered}
-
-
-def _by_then(since: int, epoch: int | None) -> bool:
-    return 0 < since <= (epoch or since)
-
-
-def _proofs(delivered: list[Call], epoch: int | None) -> dict[str, Proof]:
-    """A child is itself a quote. Stored checkpoints have some whose quote is dated an epoch after them."""
-    parents = {call.parent.id for call in delivered}
-
-    def proof(call: Call) -> Proof:
-        if _by_then(call.acked_in, epoch):
-            return "acked"
-        return "quoted" if _by_then(call.quoted_in, epoch) or call.id in parents else "socket"
-
-    return {call.id: proof(call) for call in delivered}
-
-
-def _left_behind(delivered: list[Call], proofs: dict[str, Proof], epoch: int | None) -> set[str]:
-    behind, needed = set[str](), set[str | None]()
-    for call in reversed(delivered):
-        if is_set(call.left_behind, epoch) and proofs[call.id] != "acked" and call.id not in needed:
-            behind.add(call.id)
-        else:
-            needed.add(call.parent.id)
-    return behind

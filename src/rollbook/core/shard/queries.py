@@ -4,7 +4,7 @@ from rollbook.core import commands, limits
 from rollbook.core.call import DELIVERED, IN_DOUBT, Call
 from rollbook.core.commands import Answer, Row, Scope
 from rollbook.core.facts import Ended
-from rollbook.core.shard import evidence, replies, transfer
+from rollbook.core.shard import replies, transfer, verdicts
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.lookup import Page
 from rollbook.core.shard.summary import LOADING, NEVER, Timeline
@@ -70,10 +70,11 @@ def undecided(book: Book, seal: commands.Seal) -> dict[str, str]:
 
 def _ended_in_doubt(book: Book, epoch: int) -> dict[str, str]:
     """Lost workers' doubts that only an ending in the pause has settled, which a restore would undo."""
-    changes = book.present.unconfirmed.items()
+    changes, without = book.present.unconfirmed.items(), book.present.without_in(epoch)
     return {
         call.id: rollout
         for number in sorted({number for (number, since), change in changes if since > epoch and change < 0})
+        if number not in without
         for _, rollout in book.with_numbers([number], PAGE_CALLS).rollouts
         for call in book.branch(rollout).calls.values()
         if call.given_up_when_lost and call.unconfirmed_in(epoch)
@@ -209,13 +210,13 @@ def _outlines(book: Book, query: commands.ListOutlines) -> commands.OutlinePage:
         ended, calls = branch.ended_by(epoch), branch.calls_in(epoch)
         size += len(ended.metadata) if ended else 0
         if calls or query.chosen:
-            verdicts = evidence.judge(calls, ended, epoch)
-            steps = [_step(call, scope, verdicts.get(call.id)) for call in calls]
+            judged = verdicts.judge(calls, ended, epoch)
+            steps = [_step(call, scope, judged.get(call.id)) for call in calls]
             found.append(commands.Outline(rollout, ended, steps, branch.live))
     return commands.OutlinePage(found, _after(page))
 
 
-def _step(call: Call, scope: Scope | None, verdict: evidence.Verdict | None) -> commands.Step:
+def _step(call: Call, scope: Scope | None, verdict: verdicts.Verdict | None) -> commands.Step:
     """Only a delivered call has a verdict. Any other is left out for its fate."""
     fate = call.state.fate
     return commands.Step(
@@ -224,7 +225,7 @@ def _step(call: Call, scope: Scope | None, verdict: evidence.Verdict | None) -> 
         fate,
         *(
             verdict
-            or evidence.Verdict("socket", fate, call.cause if fate in ("abandoned", "in_doubt") else None)
+            or verdicts.Verdict("socket", fate, call.cause if fate in ("abandoned", "in_doubt") else None)
         ),
         reasoned=bool(call.mark and call.mark.reasoning),
         sending=call.state is not DELIVERED and call.sending is not None,

@@ -54,11 +54,29 @@ def find_repeat(
     count = 0 if request.key else request.retry or 0
     # One with a child has reached its client, which is not retrying it.
     if lower := [call for call in calls if call.count < count and not call.has_child]:
-        earlier = max(lower, key=lambda call: (call.count == count - 1, call.state is DROPPED))
+        earlier = _try_before(lower, count)
         return Repeat(_action(earlier), earlier)
     # A restored client's counts have nothing to do with those before the restore.
     restored = (call for call in calls if call.cause == RESTORED and not (call.claim or call.has_child))
     return next((Repeat(Action.REPLAY, call) for call in restored if count), None)
+
+
+def _try_before(lower: list[Call], count: int) -> Call:
+    """An abandoned call comes first, unless its client may have begun again with one that is still unsent.
+
+    Replacing another client's call costs that client a retry. Sparing a try that was given up makes it a row.
+    """
+    lower = [call for call in lower if call.count == count - 1] or lower
+    if not (abandoned := [call for call in lower if call.state is DROPPED]):
+        return lower[0]
+    unsent = [call for call in lower if call.state is OPEN and not call.sending and not call.key]
+    return ([call for call in abandoned if not call.outdated] or unsent or abandoned)[0]
+
+
+def outdated_by(request: CallRequest, equal: Iterable[Call]) -> tuple[str, ...]:
+    """For a new call that replaces none: the abandoned ones that it may be the unmarked repeat of."""
+    abandoned = (call for call in equal if call.state is DROPPED and not (call.retried or call.outdated))
+    return () if request.key else tuple(call.id for call in abandoned)
 
 
 def _continues_another(call: Call, parent: Link) -> bool:

@@ -23,6 +23,12 @@ class Hold(Struct, array_like=True, gc=False):
     quoted: list[str] = []
     acked: list[str] = []
     """The calls that were first quoted, and first acked, since it began."""
+    read: list[str] = []
+    """Those that got their receipts."""
+    behind: dict[str, bool] = {}
+    """Those that were left behind or used, and whether each was left behind before."""
+    discarded: list[str] = []
+    """The unconfirmed calls that were asked for again."""
 
 
 class Roll(Struct, array_like=True):

@@ -157,10 +157,15 @@ def _release(entry: Entry, roll: Roll, release: commands.Released) -> HoldOutcom
 
 
 def _postpone_proof(entry: Entry, roll: Roll, id: str) -> None:
-    """A sandbox runs again before its release, so it may have read a reply that its snapshot had not."""
-    hold = roll.holds[id]
-    if hold.quoted or hold.acked:
-        entry.add(facts.ProofPostponed(id, list(hold.quoted), list(hold.acked), roll.epoch + 1))
+    """A sandbox runs again before its release, so its snapshot may lack whatever it did in the hold."""
+    hold, later = roll.holds[id], roll.epoch + 1
+    if hold.quoted or hold.acked or hold.read or hold.behind:
+        entry.add(
+            facts.ProofPostponed(id, [*hold.quoted], [*hold.acked], later, [*hold.read], {**hold.behind})
+        )
+    for call in hold.discarded:
+        entry.add(facts.Unconfirmed(id, call, roll.epoch, on=True))
+        entry.add(facts.Unconfirmed(id, call, later, on=False))
 
 
 def _lapse(entry: Entry, id: str) -> None:

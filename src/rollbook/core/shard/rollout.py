@@ -30,6 +30,7 @@ from rollbook.core.call import (
 from rollbook.core.epochs import counts_as_of, flag_as_of
 from rollbook.core.lineage import Gist
 from rollbook.core.request import CallRequest
+from rollbook.core.shard import verdicts
 from rollbook.core.shard.call_index import SCANNED_CALLS, CallIndex
 
 DISPLACED = ""
@@ -184,7 +185,7 @@ class Branch:
         named = {call.quote.call for call in rows if call.quote}
         parents = {call.parent.id for call in rows}
         parents |= {call.id for call in rows if call.id in named and 0 < call.quoted_in <= epoch}
-        echoed = _echoed(kept)
+        went_on, beaten = _echoed(kept) | _side_calls(rows, epoch), verdicts.superseded(rows, epoch)
 
         def state(call: Call) -> State:
             if call.unconfirmed_in(epoch):
@@ -215,7 +216,8 @@ class Branch:
                 inherited=True,
                 replayed_in=0,
                 diverged=False,
-                echoed=call.id in echoed,
+                went_on=call.id in went_on,
+                superseded_by=beaten.get(call.id),
             )
             for call in kept
         }
@@ -227,6 +229,17 @@ class Branch:
 def _was_asked_by(call: Call, epoch: int) -> bool:
     """A request that arrived in the pause may have been made before its sandbox's snapshot."""
     return call.arrived_in <= epoch + bool(call.adoption and call.adoption.interrupted)
+
+
+def _side_calls(rows: list[Call], epoch: int) -> set[str]:
+    """The first calls of threads that were answered before a reply that the agent is known to have read.
+
+    Its process was running then. That another thread starts after a restore says nothing against them.
+    """
+    quoted = {call.parent.id or (call.quote and call.quote.call) for call in rows}
+    read = (c for c in rows if c.id in quoted or 0 < c.quoted_in <= epoch or 0 < c.acked_in <= epoch)
+    last = max((call.delivery for call in read), default=0)
+    return {call.id for call in rows if call.delivery < last and call.quoted_history == "root"}
 
 
 def _echoed(calls: list[Call]) -> set[str | None]:

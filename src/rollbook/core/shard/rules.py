@@ -6,6 +6,7 @@ the permission to send that another asks for, meet in the same log, and whicheve
 
 from rollbook.core import commands, facts, limits
 from rollbook.core.call import (
+    ASKED_AGAIN,
     CUT,
     DELIVERED,
     DENIED,
@@ -42,7 +43,7 @@ from rollbook.core.shard import (
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.divergence import explainable
 from rollbook.core.shard.entry import Entry
-from rollbook.core.shard.repeats import Action, Repeat, find_repeat
+from rollbook.core.shard.repeats import Action, Repeat, find_repeat, outdated_by
 from rollbook.core.shard.rollout import DISPLACED, Branch
 from rollbook.core.tally import Tally
 
@@ -161,7 +162,7 @@ class Decision(Entry):
         fingerprint = request.fingerprint
         for call in equal:
             if call.state is UNCONFIRMED:
-                self._give_up(call, "asked_again", epoch)
+                self._give_up(call, ASKED_AGAIN, epoch)
         quote = parents.quote_of(branch, fingerprint) if parent.link == "unresolved" else None
         if used := quote.call if quote else parent.id:
             evidence.note_use(self, branch.calls[used], epoch)
@@ -191,6 +192,7 @@ class Decision(Entry):
                 quotes=named,
                 retry=retry,
                 quote=quote,
+                outdates=outdated_by(request, equal) if equal and not replaces else (),
             )
         )
         branch = self.book.branch(request.rollout)  # A new rollout has only now got one.

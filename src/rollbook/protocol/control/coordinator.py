@@ -6,6 +6,7 @@ It keeps no state between requests, so any of them may be repeated on any worker
 import asyncio
 import math
 from collections.abc import Awaitable, Callable, Iterable, Sequence
+from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -14,7 +15,7 @@ from rollbook.core import commands
 from rollbook.core.cluster import run as barrier
 from rollbook.core.cluster.run import Change, Checkpoint, Counts, Pause, Reason, Run, Stall
 from rollbook.core.commands import OnDoubt
-from rollbook.core.errors import ApiError
+from rollbook.core.errors import ApiError, TurnedAway
 from rollbook.core.tally import Tally
 from rollbook.core.worker.gate import Report
 from rollbook.protocol import timing
@@ -339,9 +340,14 @@ class Coordinator:
         return answers
 
     async def _cancel(self, attempt: Checkpoint, shard: int, rollouts: list[str]) -> None:
-        """They end inside this checkpoint, because their snapshots may or may not have the replies."""
+        """They end inside this checkpoint, because their snapshots may or may not have the replies.
+
+        One that the trainer has ended in the pause can no longer do so, and a restore has to cancel it.
+        """
         for rollout in rollouts if await self._name_doubted(attempt, rollouts) else ():
             await self._ask(attempt, shard, commands.Declare(rollout, attempt.epoch, ending="cancelled"))
+            with suppress(TurnedAway):  # Another request has sealed it meanwhile.
+                await self._ask(attempt, shard, commands.Exclude(attempt.epoch, [rollout]))
 
     async def _name_doubted(self, attempt: Checkpoint, rollouts: list[str]) -> bool:
         """Returns whether the pause is still on."""

@@ -6,8 +6,6 @@ from rollbook.sim.oracle.evidence import Evidence, Violation
 _WINDOW_S = 10.0
 _SLACK_S = 2.0
 """For a worker to hear of a reopening or a release, when nothing is at fault."""
-_SETTLE_S = 0.1
-"""Likewise, for a shard to hear of a call's outcome."""
 
 
 def check_adoptions(evidence: Evidence) -> None:
@@ -58,18 +56,8 @@ def _check_not_wasted(evidence: Evidence, dropped: Exchange) -> None:
     marked = retry.prompt == dropped.prompt and (retry.prompt.key or retry.retry == (dropped.retry or 0) + 1)
     in_time = dropped.dropped_at < retry.sent_at and retry.arrived_at < dropped.dropped_at + _WINDOW_S / 2
     alone = all(each.sent_at > retry.admitted_at for each in rest)
-    plain = marked and alone and not _may_replace_a_twin(evidence, retry, dropped)
-    if plain and in_time and retry.generated and retry.basis == dropped.basis:
+    if marked and alone and in_time and retry.generated and retry.basis == dropped.basis:
         raise Violation("adoption", f"{retry} was generated afresh, though a snapshot had dropped {dropped}.")
-
-
-def _may_replace_a_twin(evidence: Evidence, retry: Exchange, dropped: Exchange) -> bool:
-    """Until a call is known to be abandoned, a keyless retry prefers an older one with the same count."""
-    unnoticed = not retry.prompt.key and retry.arrived_at < dropped.orphaned_at + _SETTLE_S
-    return unnoticed and any(
-        each.sent_at < dropped.sent_at and (each.retry or 0) == (dropped.retry or 0)
-        for each in _equals(evidence, dropped)
-    )
 
 
 def _check_not_kept(evidence: Evidence, orphan: Exchange) -> None:

@@ -30,7 +30,7 @@ class Moment(NamedTuple):
     over: bool = False
     """The rollout was not cut and is in that checkpoint, so it had ended."""
     hold: tuple[float, float] | None = None
-    """For a rollout that was cut, the same two times for its hold. Quotes and acks count only until then."""
+    """For a rollout that was cut, the same two times for its hold. Evidence counts only until then."""
 
     @property
     def live(self) -> bool:
@@ -179,10 +179,11 @@ class Evidence:
     def surely_given_up(self, call: str, moment: Moment) -> bool:
         prompt = self.history.calls[call].exchange.prompt
         key = moment.timeline, prompt.rollout
+        before_hold = moment._replace(began_at=moment.hold[0]) if moment.hold else moment
         return any(
             word.kind != "ack" and word.answered_at < moment.began_at for word in self.words[key]
         ) or any(
-            each.prompt.digest == prompt.digest and self.surely_arrived(each, moment)
+            each.prompt.digest == prompt.digest and self.surely_arrived(each, before_hold)
             for each in self.by_rollout[key]
         )
 

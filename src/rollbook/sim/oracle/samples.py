@@ -112,21 +112,24 @@ def _check_reasons(name: str, testimony: Testimony, found: Yield) -> None:
     proven = {call: testimony.proven(call) for call in found.parents}
     had = {call: testimony.had(call) for call in found.parents}
     behind = {call: testimony.left_behind(call) for call in found.parents}
+    still = {call: testimony.still_superseded(call) for call in found.parents}
     equals = defaultdict(list)
     for call in found.parents:
         equals[testimony.request(call)].append(call)
     closed = testimony.closed()
     for call in found.parents:
         twins = [each for each in equals[testimony.request(call)] if each != call]
+        rivals = [each for each in twins if not still[each].may], twins
+        must, may = (_superseded(testimony, call, each, had, behind) for each in rivals)
         reasons = {
-            "superseded": _superseded(testimony, call, twins, had, behind),
+            "superseded": Bounds(must.must or still[call].must, may.may or still[call].may),
             "unproven": _unproven(testimony, call, proven, closed),
             "left_behind": behind[call],
         }
         if reason := given.get(call):
             if reason not in reasons or not reasons[reason].may or testimony.vouched_for(call).must:
                 raise Violation("left_out", f"{name} wrongly leaves out {call} as {reason}.")
-            if all(given.get(each) == "superseded" for each in (call, *twins)):
+            if all(given.get(each) == "superseded" and not still[each].may for each in (call, *twins)):
                 raise Violation("left_out", f"{name} leaves out {call} and all its equals as superseded.")
             continue
         due = [reason for reason, bounds in reasons.items() if bounds.must]

@@ -7,6 +7,7 @@ each answer is a pair of bounds.
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 
+from rollbook.core.worker.samples import LeftOut
 from rollbook.sim.history import NEVER, Exchange, Word
 from rollbook.sim.oracle.evidence import Bounds, Evidence, Moment
 
@@ -27,26 +28,32 @@ class Testimony:
         self.words = [word for word in evidence.words[key] if word.asked_at < until]
         self.base: Testimony | None = None
         self._restored: set[str] = set()
+        self._left_out: dict[str, LeftOut] = {}
+        """In the checkpoint that was restored."""
         if start := evidence.history.starts.get(moment.timeline):
             before = start.base.samples.get(rollout)
             self.base = Testimony(
                 evidence, evidence.moment(start.base, rollout), rollout, before.parents if before else {}
             )
             self._restored = {*self.base._parents, *start.base.unconfirmed}
+            self._left_out = {each.call: each for each in before.left_out} if before else {}
         self.sends: dict[str, list[Exchange]] = defaultdict(list)
         """Every request that had each call, in this timeline or one that it came from."""
         for exchange in (each for past in self.pasts() for each in past.exchanges if each.call):
             self.sends[exchange.call].append(exchange)
-        self._sure = [each for each in self.exchanges if evidence.surely_arrived(each, moment)]
-        self._equal_replies = Counter(self._calls[call].mark.chain for call in self.sends)
-        self._may_quote = {each.prompt.quote.chain for each in self.exchanges if each.prompt.quote}
-        self._must_quote = {each.prompt.parent for each in self._sure if self._is_plain_quote(each)}
         self._proof_surely_by, self._proof_by = moment.hold or (moment.began_at, until)
-        self._may_prove, self._must_prove = self._proving_quotes()
+        self._timely = [each for each in self.exchanges if each.arrived_at < self._proof_by]
+        self._sure = [each for each in self._timely if evidence.surely_arrived(each, moment)]
+        """The requests that may have come in time to be evidence, and those that surely did."""
+        if moment.hold:
+            self._sure = [each for each in self._sure if each.admitted_at < self._proof_surely_by]
+        self._equal_replies = Counter(self._calls[call].mark.chain for call in self.sends)
+        self._may_quote = {each.prompt.quote.chain for each in self._timely if each.prompt.quote}
+        self._must_quote = {each.prompt.parent for each in self._sure if self._is_plain_quote(each)}
         self._linked = set(parents.values())
         self._may_ack = self.with_ancestors(word.ack for past in self.pasts() for word in past.words)
         self._must_ack = self.with_ancestors(word.ack for past in self.pasts() for word in past.answered())
-        self._may_read, self._must_read = self._read(until)
+        self._may_read, self._must_read = self._read()
         self._may_use, self._must_use = self._used()
 
     def pasts(self) -> Iterator["Testimony"]:
@@ -57,14 +64,6 @@ class Testimony:
 
     def answered(self) -> list[Word]:
         return [word for word in self.words if word.answered_at < self._proof_surely_by]
-
-    def _proving_quotes(self) -> tuple[set[bytes | None], set[str | None]]:
-        """The histories that may have been quoted in time to prove a call, and the calls that surely were."""
-        if not self._moment.hold:
-            return set(self._may_quote), self._must_quote
-        may = {_chain(each) for each in self.exchanges if each.arrived_at < self._proof_by}
-        early = (each for each in self._sure if each.admitted_at < self._proof_surely_by)
-        return may, {each.prompt.parent for each in early if self._is_plain_quote(each)}
 
     def ancestry(self, call: str | None) -> Iterator[str]:
         """The call, and then each that it descends from."""
@@ -84,8 +83,8 @@ class Testimony:
 
     def quoted(self, call: str) -> Bounds:
         chain = self._calls[call].mark.chain
-        must = call in self._linked or any(call in past._must_prove for past in self.pasts())
-        return Bounds(must, any(chain in past._may_prove for past in self.pasts()))
+        must = call in self._linked or any(call in past._must_quote for past in self.pasts())
+        return Bounds(must, any(chain in past._may_quote for past in self.pasts()))
 
     def acked(self, call: str) -> Bounds:
         return Bounds(
@@ -101,16 +100,16 @@ class Testimony:
         """By its agent's receipt, which proves that reply and says nothing of those before it."""
         return Bounds(call in self._must_read, call in self._may_read)
 
-    def _read(self, until: float) -> tuple[set[str | None], set[str | None]]:
+    def _read(self) -> tuple[set[str | None], set[str | None]]:
         """A restore forgets receipts, unless the rollout had ended. None counts after an ending."""
         evidence, moment, rollout = self._evidence, self._moment, self._rollout
         may = {
             word.ack
             for word in evidence.receipts[moment.timeline, rollout]
-            if (at := word.asked_at) < until
+            if (at := word.asked_at) < self._proof_by
             and not evidence.ended(Moment(moment.timeline, at, at, at), rollout).must
         }
-        must = evidence.surely_read(moment, rollout)
+        must = evidence.surely_read(moment._replace(began_at=self._proof_surely_by), rollout)
         if self.base:
             ended = evidence.ended(self.base._moment, rollout)
             may |= self.base._may_read if ended.may else set()
@@ -125,6 +124,37 @@ class Testimony:
     def vouched_for(self, call: str) -> Bounds:
         """It is acked, or an acked call descends from it."""
         return Bounds(call in self._must_ack, call in self._may_ack)
+
+    def still_superseded(self, call: str) -> Bounds:
+        """A restore alone changes no verdict, even if the rival is now owed or has lost its receipt."""
+        if not self.base or not (was := self._left_out.get(call)):
+            return Bounds(False, False)
+        untouched = all(each.prompt.digest != self.request(call) for each in self.exchanges)
+        had, before = self.had(call), self.base.still_superseded(call)
+        must = was.reason == "superseded" and untouched and not had.may and not self._may_lose(was.detail)
+        return Bounds(must, (was.reason == "superseded" or before.may) and not had.must)
+
+    def _may_lose(self, call: str | None) -> bool:
+        return call in self._parents and self.left_behind(call or "").may
+
+    def _went_on_after(self, call: str) -> Bounds:
+        """It began a thread, and the checkpoint proves a reply that was delivered later."""
+        if not (base := self.base) or call not in base._parents or self._calls[call].exchange.prompt.quote:
+            return Bounds(False, False)
+        others = [each for each in base._parents if each != call]
+        return Bounds(
+            any(base.proven(each).must and base.surely_before(call, each) for each in others),
+            any(base.proven(each).may and not base.surely_before(each, call) for each in others),
+        )
+
+    def _repeats_an_open_request(self, exchange: Exchange) -> bool:
+        """An equal request may have been waiting for its reply when a checkpoint before this was taken."""
+        return any(
+            each.prompt.digest == exchange.prompt.digest and each.call not in past._parents
+            for past in self.pasts()
+            if past is not self
+            for each in past.exchanges
+        )
 
     def counts(self, call: str) -> tuple[int, int]:
         """The least and the most that its retry count can be."""
@@ -194,22 +224,26 @@ class Testimony:
             return Bounds(False, False)
         before, vouched, proven = self.base.left_behind(call), self.vouched_for(call), self.proven(call)
         requests, own = set(map(self.request, self.ancestry(call))), self._calls[call].exchange.prompt
+        went_on = self._went_on_after(call)
         must = before.must or any(
-            each.prompt.digest in requests or (not proven.may and self._has_parent_of(each, call))
+            each.prompt.digest in requests
+            or (not proven.may and not went_on.may and self._has_parent_of(each, call))
             for each in self._sure
-            if not each.replay
+            if not each.replay and not self._repeats_an_open_request(each)
         )
         may = before.may or any(
             each.prompt.digest in requests
-            or (not proven.must and _chain(each) == (own.quote and own.quote.chain))
-            for each in self.exchanges
+            or (not proven.must and not went_on.must and _chain(each) == (own.quote and own.quote.chain))
+            for each in self._timely
             if not each.replay
         )
-        # A replay of another reply to the request is a repeat too.
+        # A replay of another reply to the request is a repeat too, as is one that only a key gets.
         line = set(self.ancestry(call))
         may |= any(
-            each.replay and each.prompt.digest in requests and each.call not in line
-            for each in self.exchanges
+            each.replay
+            and each.prompt.digest in requests
+            and (each.call not in line or bool(each.prompt.key))
+            for each in self._timely
         )
         must |= any(self._replays_a_twin(each, line) for each in self._sure)
         return Bounds(

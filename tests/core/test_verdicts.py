@@ -1,0 +1,123 @@
+"""A restore alone changes no verdict, and neither does what a sandbox does after its snapshot in a hold."""
+
+import pytest
+
+from rollbook.core import commands, facts
+from rollbook.core.call import UNKNOWN, Stamp
+from rollbook.core.cluster import run as barrier
+from rollbook.core.shard.entry import Entry
+from tests.core.test_evidence import run
+from tests.core.test_races import A
+from tests.core.test_receipts import proofs, read
+
+__all__ = ["run"]
+
+
+@pytest.mark.parametrize("then", ["waits", "is restored again", "is finished"])
+def test_a_reply_stays_superseded_by_one_that_is_owed(run, then):
+    run.call("given up", "q")
+    run.call("held", "q", held=True)
+    run.round_trip()
+    if then == "is restored again":
+        run.round_trip()
+    elif then == "is finished":
+        run.declare(ending="finished")
+    assert run.left_out()["given up"] == run.left_out(run.seal())["given up"] == "superseded"
+
+
+@pytest.mark.parametrize("then", [None, "quoted", "replayed"])
+def test_a_reply_stays_superseded_by_one_that_had_a_receipt_until_the_agent_shows_otherwise(run, then):
+    run.call("read", "q")
+    run.call("unread", "q")
+    read(run, "read")
+    for _ in range(3):
+        assert run.left_out() == {"unread": "superseded"}
+        run.round_trip()
+    before = run.seal()
+    if then:
+        run.call("next", after="unread") if then == "quoted" else run.call("again", "q")
+    assert run.left_out(before) == {"unread": "superseded"}
+    for _ in range(2):
+        assert run.left_out() == {"read" if then else "unread": "superseded"}
+        run.round_trip()
+
+
+def test_a_side_call_stays_if_the_agent_read_a_later_reply(run):
+    run.call("a")
+    run.call("title")
+    run.call("b", after="a")
+    run.call("c", after="b")
+    run.call("unread")
+    for id in "summary", "another":
+        run.round_trip()
+        run.call(id)
+        run.declare(ack=id)
+        assert run.left_out() == {"unread": "left_behind"}
+
+
+def roll(run, in_the_hold, *, ok=True):
+    """Returns the checkpoint, and leaves a rollout whose hold failed to be cut in a second one."""
+
+    def note(fact):
+        for book in run.book, run.follower:
+            Entry(book, 0).add(fact)
+
+    def release(held, ok):
+        run.ask(commands.Release(run.epoch, [commands.Released("r", held.outcomes[0].token, ok)]))
+
+    run.ask(commands.ListDoubts())
+    note(facts.RollOpened(run.epoch))
+    held = run.ask(commands.Hold(run.epoch, ["r"]))
+    in_the_hold()
+    release(held, ok)
+    if not ok:
+        release(run.ask(commands.Hold(run.epoch, ["r"])), True)
+    scope = run.seal()
+    note(facts.RollEnded())
+    return scope
+
+
+@pytest.mark.parametrize("ok", [True, False])
+def test_a_receipt_in_a_hold_counts_from_the_next_checkpoint(run, ok):
+    run.call("first", "q")
+    run.call("second", "q")
+    during = roll(run, lambda: read(run, "first"), ok=ok)
+    assert proofs(run) == {"first": "acked", "second": "superseded"}
+    assert proofs(run, during) == ({"first": "superseded", "second": "socket"} if ok else proofs(run))
+
+
+def test_so_does_a_call_that_goes_another_way(run):
+    run.call("side")
+    run.round_trip()
+    during = roll(run, lambda: run.arrive("late"))
+    assert (run.left_out(during), run.left_out()["side"]) == ({}, "left_behind")
+    run.restore(during)
+    assert not run.left_out()
+
+
+def test_so_does_a_quote_of_a_call_that_was_left_behind(run):
+    run.call("a")
+    run.round_trip()
+    run.call("b")
+    during = roll(run, lambda: run.arrive("late", after="a"))
+    assert (run.left_out(during), run.left_out()) == ({"a": "left_behind"}, {"late": "open"})
+
+
+def test_so_does_a_repeat_of_an_unconfirmed_call(run):
+    run.call("x", "q", outcome=UNKNOWN)
+    run.round_trip()
+    during = roll(run, lambda: run.arrive("late", "q"))
+    assert (run.unconfirmed(during), run.unconfirmed(run.seal())) == (["x"], [])
+
+
+@pytest.mark.parametrize("deleted", [False, True])
+def test_a_doubt_does_not_refuse_a_checkpoint_whose_restore_will_cancel_the_rollout(run, deleted):
+    run.arrive("x")
+    run.record("x", Stamp(1))
+    run.change(barrier.evict(run.run, A, "died"))
+    run.declare(epoch=2, ending="cancelled")
+    if deleted:
+        run.ask(commands.Delete("r", 2))
+    run.ask(commands.Exclude(1, ["r"]))
+    scope = run.seal()
+    assert (run.cut.without, run.listed(scope)) == (1, [])
