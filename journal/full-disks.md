@@ -16,7 +16,7 @@ These options were reasoned about, and only the chosen one was built.
 | The leader refuses an arrival | No control store needed. But followers must tell it their levels, and every refused request still costs a round trip. |
 | Workers refuse all calls while any host is full | Simplest. With 16 hosts, one host has copies of 6 of the 32 shards, so it would stop five times as many rollouts as it must. And a host that died while full would stop the run for good, since only it clears its entry. |
 | Workers refuse calls whose shard has a full voter | Chosen. A dead host stops being a voter in 5 s. A refusal touches no keeper, and with no crowded host the check is one `if`. |
-| Drop the full voter and go on with two copies | Keeps calls flowing, but gives up a copy just when the other two are about to fill. |
+| Drop the full voter and go on with two copies | Chosen too, but only if the other two are not even `low`. Otherwise it gives up a copy just when they are about to fill. |
 
 `/healthz` stays 200 at `full`. On three hosts all fill at once, and a load balancer would then drop the deletions too.
 
@@ -39,6 +39,8 @@ Both of these were built and run once, on a shared machine:
 
 Wrong guess: that a lower share of allowed waste was all that "more eagerly" needed. In that run the warning came 8 s
 before the refusals, and the 103 replies that came after `full` were all recorded.
+
+Compaction, rebuilds and drains [ask for room before they start](bugs/own-work-fills-the-disks.md).
 
 ## Deleting a checkpoint that the archive lacks
 

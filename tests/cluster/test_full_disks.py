@@ -20,9 +20,9 @@ def cramped(upstream, tmp_path):
         print(cluster.logs())
 
 
-def fill(cluster, host, share, level):
+def fill(cluster, host, share, level, **others):
     (host.dir / "ledger" / "ballast").write_bytes(bytes(int(share * QUOTA_MIB * 2**20)))
-    expected = {host.name: level} if level else {}
+    expected = others | ({host.name: level} if level else {})
 
     def known_to_all():
         return all(cluster.get("/v1/status", at=url).ok()["crowded"] == expected for url in cluster.workers)
@@ -39,7 +39,8 @@ def test_it_warns_then_refuses_only_new_calls_and_recovers(cramped):
     assert "host h1 is nearly full" in cluster.logs()
 
     exchange = busy.generating()
-    fill(cluster, host, 0.95, "full")
+    fill(cluster, cluster.hosts[0], 0.75, "low", h1="low")  # Or else the full host would stand aside.
+    fill(cluster, host, 0.95, "full", h0="low")
     refusal = agent.ask()
     assert (refusal.status, refusal.json["error"]["code"]) == (503, "disk_full")
     assert "host h1" in refusal.json["error"]["message"]
@@ -51,13 +52,29 @@ def test_it_warns_then_refuses_only_new_calls_and_recovers(cramped):
     busy.tell("finish", last_call=last).ok()
     assert cramped.checkpoint().take().kinds() == {first: "delivered", last: "delivered"}
 
-    fill(cluster, host, 0, None)
+    fill(cluster, host, 0, None, h0="low")
     assert agent.link(agent.turn()) == ("verified", first)
+
+
+def test_one_full_disk_stands_aside_and_calls_go_on(cramped):
+    cluster, agent, book = cramped.cluster, cramped.agent(), Rollbook.from_dir(cramped.cluster.dir)
+    fill(cluster, cluster.hosts[1], 0.95, "full")
+    agent.turn()
+
+    def shards():
+        return cluster.get("/v1/status").ok()["shards"]
+
+    aside = "h1: its disk is full, so it stands aside"
+    until(lambda: all(aside in (shard["problem"] or "") for shard in shards()), shards)
+    agent.turn()
+    fill(cluster, cluster.hosts[1], 0, None)
+    until(lambda: not book.status().problems(), "three copies of each shard")
 
 
 def test_a_host_that_dies_while_it_is_full_does_not_stop_calls(cramped):
     cluster, agent = cramped.cluster, cramped.agent()
-    fill(cluster, cluster.hosts[2], 0.95, "full")
+    fill(cluster, cluster.hosts[0], 0.75, "low")
+    fill(cluster, cluster.hosts[2], 0.95, "full", h0="low")
     assert agent.ask().status == 503
     cluster.hosts[2].kill()
     until(lambda: agent.ask().status == 200, "calls to be taken again")

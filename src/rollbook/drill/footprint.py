@@ -30,7 +30,7 @@ def measure(cluster: LocalCluster) -> Iterator[Gauge]:
     yield from _process("drill", os.getpid())
     running = list(processes.running())
     for host in cluster.hosts:
-        yield Gauge(host.name, "disk_mib", round(bytes_under(Path(host.dir)) / 2**20, 1))
+        yield Gauge(host.name, "disk_mib", round(stored_under(Path(host.dir)) / 2**20, 1))
         numbers: dict[str, int] = defaultdict(int)
         for process in sorted((each for each in running if each.group == host.pid), key=lambda p: p.pid):
             role = "node" if process.pid == host.pid else _role(process.command)
@@ -56,6 +56,12 @@ def bytes_under(directory: Path) -> int:
         with contextlib.suppress(FileNotFoundError):
             total += file.lstat().st_blocks * 512
     return total
+
+
+def stored_under(host_dir: Path) -> int:
+    """Without the host's reserve, whose fixed size would hide some growth."""
+    reserve = host_dir / "reserve"
+    return bytes_under(host_dir) - (reserve.stat().st_blocks * 512 if reserve.exists() else 0)
 
 
 @dataclass

@@ -75,6 +75,23 @@ class CopyState(Message):
     problem: str | None
     calls: int
     in_doubt: dict[str, tuple[str, bool]]
+    hindrances: list[str] = field(default_factory=list)
+    """What its leader lacks room for. That is no fault of this copy."""
+
+
+class Gauge(Message):
+    """Measure the host's room now. Answered by `Gauged`."""
+
+    shard: int
+    replacing: int | None = None
+    """What the shard's copy has from this position on counts as room."""
+
+
+class Gauged(Message):
+    """As in `Headroom`."""
+
+    spare: int
+    working: int
 
 
 class KeeperState(Message):
@@ -263,7 +280,7 @@ class Append(Message):
     sync: bool = True
     """Answer once all is on disk, and not at once."""
     yields: bool = False
-    """The leader is cut off, and wants a follower to take over."""
+    """The leader is cut off or has a bad disk, and wants a follower to take over."""
 
 
 class Appended(Message):
@@ -427,7 +444,18 @@ class Gathered(Message):
 Verifying = Measure | Examine | Remake
 Replication = Survey | Fetch | Peek | Follow | Append
 KeeperRequest = (
-    Ask | Offer | Inspect | Learn | CallBack | Listen | Enrol | Gather | Relay | Replication | Verifying
+    Ask
+    | Offer
+    | Inspect
+    | Gauge
+    | Learn
+    | CallBack
+    | Listen
+    | Enrol
+    | Gather
+    | Relay
+    | Replication
+    | Verifying
 )
 WorkerRequest = Ping | Evict | Adopt | Wake | Observe | Look | Sighted | Poll | Errand
 Request = KeeperRequest | WorkerRequest
@@ -437,6 +465,7 @@ Reply = (
     | NotLeader
     | Superseded
     | KeeperState
+    | Gauged
     | CalledBack
     | News
     | Enrolled

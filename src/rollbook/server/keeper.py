@@ -3,27 +3,29 @@
 import asyncio
 import gc
 import socket
+from functools import partial
 from pathlib import Path
 
 from rollbook.adapters.control import narrow_marker
 from rollbook.adapters.disk import Directory
 from rollbook.adapters.rpc import serve_share
 from rollbook.adapters.space import LedgerSpace
-from rollbook.config import Config, Disk, load
+from rollbook.config import Config, load
 from rollbook.core.cluster.placement import Share, keeper_name
 from rollbook.core.cluster.space import Marks
 from rollbook.core.limits import MIB
 from rollbook.protocol import timing
 from rollbook.protocol.control.hosts import register
 from rollbook.protocol.keepers.keeper import Keeper
-from rollbook.protocol.keepers.space import watch_space
+from rollbook.protocol.keepers.space import headroom, watch_reserve, watch_space
 from rollbook.protocol.process import Process
 from rollbook.server.launch import command_line, launch, open_process, run_until_stopped
 
 
-def _watch_space(process: Process, ledger: Path, disk: Disk) -> None:
+def _space(config: Config, ledger: Path) -> tuple[LedgerSpace, Marks]:
+    disk, host_dirs = config.disk, [config.host_dir(each.name) for each in config.hosts]
     low, full, quota = (mib and mib * MIB for mib in (disk.low_mib, disk.full_mib, disk.quota_mib))
-    process.crew.spawn(watch_space(process, LedgerSpace(ledger, quota), Marks(low, full)))
+    return LedgerSpace(ledger, quota, host_dirs), Marks(low, full)
 
 
 def _warn_of_narrow_path(process: Process, marker: Path) -> None:
@@ -48,11 +50,16 @@ async def _register(process: Process, keeper: Keeper, config: Config) -> None:
 async def serve(config: Config, host: str, share: Share, port: socket.socket) -> None:
     # Most of what it allocates lives on, so a large young generation only makes each pause longer.
     gc.set_threshold(2000, 5, 100)
+    hosts, ledger = tuple(each.name for each in config.hosts), config.host_dir(host) / "ledger"
+    space, marks = _space(config, ledger)
+    if not share.keeper:
+        await space.keep_reserve()  # Even a start writes.
     async with open_process(config, keeper_name(host, share.keeper)) as process:
-        hosts, ledger = tuple(each.name for each in config.hosts), config.host_dir(host) / "ledger"
         keeper = Keeper(process, Directory(ledger), share, hosts, config.rebuild_after_s)
+        keeper.headroom = partial(headroom, space, marks)
         if not share.keeper:
-            _watch_space(process, ledger, config.disk)
+            process.crew.spawn(watch_space(process, space, marks))
+            process.crew.spawn(watch_reserve(space))
             _warn_of_narrow_path(process, narrow_marker(config, host))
             process.crew.spawn(_register(process, keeper, config))
         serve_share(config, host, port, share, process.crew, keeper.begin)

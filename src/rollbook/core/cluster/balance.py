@@ -4,7 +4,7 @@ Each shard's leader asks about its own shard. It starts the move only if no plac
 asked, so every move is an improvement and the limit on moves holds with no planner in charge.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
@@ -29,8 +29,10 @@ def copies(placements: Sequence[Placement], among: Sequence[str]) -> dict[str, i
     return counts
 
 
-def next_move(run: Run, placements: Sequence[Placement], shard: int, at_once: int) -> Placement | None:
-    """The placement that starts this shard's next move, if it is due one."""
+def next_move(
+    run: Run, placements: Sequence[Placement], shard: int, at_once: int, cramped: Collection[str] = ()
+) -> Placement | None:
+    """The placement that starts this shard's next move, if it is due one. The `cramped` lack room for it."""
     old, among = placements[shard], takers(run)
     if (len(old.voters) < COPIES and len(run.hosts) >= COPIES) or old.learner or not among:
         return None
@@ -38,7 +40,7 @@ def next_move(run: Run, placements: Sequence[Placement], shard: int, at_once: in
     if busy >= at_once or not all(each.floor for each in placements):
         return None
     counts = copies(placements, among)
-    if move := _copy_move(run, old, counts):
+    if move := _copy_move(run, old, counts, cramped):
         source, target = move
         # A leader cannot drop its own copy, so the lead goes to a voter that stays.
         staying = [host for host in old.voters if host != source]
@@ -67,8 +69,11 @@ def _due_a_learner(placement: Placement, among: Sequence[str]) -> bool:
     return short and any(host not in placement.voters for host in among)
 
 
-def _copy_move(run: Run, old: Placement, counts: dict[str, int]) -> tuple[str, str] | None:
-    target = min((host for host in counts if host not in old.voters), key=counts.__getitem__, default=None)
+def _copy_move(
+    run: Run, old: Placement, counts: dict[str, int], cramped: Collection[str]
+) -> tuple[str, str] | None:
+    targets = (host for host in counts if host not in old.voters and host not in cramped)
+    target = min(targets, key=counts.__getitem__, default=None)
     if not target or len(old.voters) < COPIES:
         return None
     if unwanted := [host for host in old.voters if host in run.draining or host not in run.hosts]:

@@ -77,6 +77,8 @@ class Placement(Struct, frozen=True):
     """In a planned move, the voter that the learner will replace."""
     home: str | None = None
     format: Literal[1] = 1
+    compacting: bool = False
+    """It has the turn to use what little room its hosts have."""
 
     @property
     def members(self) -> tuple[str, ...]:

@@ -1,10 +1,10 @@
-"""When a host's disk counts as low or full, and what follows for new calls."""
+"""When a host's disk counts as low or full, and what follows for new calls and for its copies."""
 
 from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
-from rollbook.core.cluster.placement import Placement
+from rollbook.core.cluster.placement import COPIES, Placement
 from rollbook.core.cluster.run import Change, Run
 from rollbook.core.errors import ApiError
 from rollbook.core.limits import MIB
@@ -15,6 +15,8 @@ _LOW_BYTES, _LOW_SHARE = 10240 * MIB, 0.3
 _FULL_BYTES, _FULL_SHARE = 1024 * MIB, 0.1
 _RECOVERY = 1.25
 """A level is left only with this much more room than its mark, so that it does not flap."""
+_RESERVE_BYTES, _RESERVE_SHARE = 32 * MIB, 0.025
+_WORKING_SHARE = 0.75
 
 
 class Room(NamedTuple):
@@ -22,6 +24,26 @@ class Room(NamedTuple):
 
     free: int
     size: int
+    reserved: int = 0
+    """The part of `free` that is held back until nothing else is left."""
+    sharers: int = 1
+    """How many hosts' ledgers it has."""
+
+
+class Headroom(NamedTuple):
+    spare: int
+    """What a host can take on and still not be full. It may be negative."""
+    working: int
+    """What it can lend to work that gives it back. A quota does not bound that."""
+
+
+def reserve_for(size: int) -> int:
+    return int(min(_RESERVE_BYTES, _RESERVE_SHARE * size))
+
+
+def wants_reserve(unused: int, reserve: int, *, held: bool) -> bool:
+    """It is taken only from a disk with so much room that no work under way can be counting on it."""
+    return unused >= (reserve if held else 5 * reserve)
 
 
 class Marks(NamedTuple):
@@ -34,8 +56,19 @@ class Marks(NamedTuple):
         levels = {self._level(room, before) for room in rooms}
         return "full" if "full" in levels else "low" if "low" in levels else None
 
+    def headroom(self, rooms: list[Room]) -> Headroom:
+        """The first room is the file system's. The rest of it is left for deletions to be recorded."""
+        disk = rooms[0]
+        unused = disk.free - disk.reserved
+        working = min(_WORKING_SHARE * disk.free, unused - reserve_for(disk.size) / 4) / disk.sharers
+        spare = min((room.free - _RECOVERY * self._full(room)) / room.sharers for room in rooms)
+        return Headroom(int(min(spare, working)), int(working))
+
+    def _full(self, room: Room) -> float:
+        return min(_FULL_BYTES, _FULL_SHARE * room.size) if self.full is None else self.full
+
     def _level(self, room: Room, before: Level | None) -> Level | None:
-        full = min(_FULL_BYTES, _FULL_SHARE * room.size) if self.full is None else self.full
+        full = self._full(room)
         low = max(min(_LOW_BYTES, _LOW_SHARE * room.size), 2 * full) if self.low is None else self.low
         if room.free < full * (_RECOVERY if before == "full" else 1):
             return "full"
@@ -50,15 +83,28 @@ def publish(run: Run, host: str, level: Level | None) -> Change | None:
 
 
 def advice(host: str, level: Level) -> str:
-    state = "is full, so new calls are refused" if level == "full" else "is nearly full"
+    state = "is full, so new calls that need it are refused" if level == "full" else "is nearly full"
     return (
         f"The ledger's disk on host {host} {state}. Delete ended rollouts and old checkpoints "
         "(`rollbook rollout delete`, `rollbook checkpoint delete`), or give that host more space."
     )
 
 
+def standing_aside(run: Run, placement: Placement) -> str | None:
+    """A full voter that the shard can do without. If the others are filling too, all three copies stay."""
+    crowded = [host for host in placement.voters if host in run.crowded]
+    alone = len(placement.voters) == COPIES and len(crowded) == 1
+    return crowded[0] if alone and run.crowded[crowded[0]] == "full" else None
+
+
+def stays_out(run: Run, placement: Placement, learner: str) -> bool:
+    """Whether it would stop calls that the voters can take."""
+    full = {host for host, level in run.crowded.items() if level == "full"}
+    return learner in full and len(placement.voters) > 1 and full.isdisjoint(placement.voters)
+
+
 def require_space(run: Run, placement: Placement) -> None:
     """Only voters count, or a host that died while it was full would stop calls for good."""
     for host in placement.voters:
-        if run.crowded.get(host) == "full":
+        if run.crowded.get(host) == "full" and host != standing_aside(run, placement):
             raise ApiError(503, "disk_full", advice(host, "full"))

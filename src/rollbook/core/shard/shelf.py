@@ -137,8 +137,8 @@ class Shelf:
     def by_ending(self, first: int, most: int) -> list[tuple[int, str]]:
         return self._ordered(_BY_ENDING, first, most)
 
-    def by_age(self, most: int) -> list[tuple[int, str]]:
-        return self._ordered(_BY_AGE, 0, most)
+    def by_age(self, most: int, first: int = 0) -> list[tuple[int, str]]:
+        return self._ordered(_BY_AGE, first, most)
 
     def _ordered(self, kind: bytes, first: int, most: int) -> list[tuple[int, str]]:
         found = self._scan(kind + first.to_bytes(8), most)
@@ -149,10 +149,11 @@ class Shelf:
         end = bytes([start[0] + 1])
         found = [(key, value) for key, value in self._recent.items() if value and start <= key < end]
         stored: list[tuple[bytes, bytes]] = []
-        start, size = max(start, self._oldest) if start[:1] == _BY_AGE else start, most
+        oldest = start[:1] == _BY_AGE and start <= max(self._oldest, _BY_AGE + bytes(8))
+        start, size = self._oldest if oldest else start, most
         while self._index and len(stored) < most and (page := self._index.scan(start, end, size)):
             stored += (item for item in page if item[0] not in self._recent)
             start, size = page[-1][0] + b"\0", 2 * size
-        if stored and start[:1] == _BY_AGE:
+        if stored and oldest:
             self._oldest = stored[0][0]
         return sorted(found + stored)[:most]

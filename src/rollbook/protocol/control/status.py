@@ -186,6 +186,7 @@ def _shard(
         if not state or state.problem
     }
     problems = [f"{host}: {problem}" for host, problem in ailing.items()]
+    problems += (each for state in states.values() if state for each in state.hindrances)
     if not problems and len(placement.voters) < wanted:
         problems.append(f"only {len(placement.voters)} of {wanted} copies count")
     if not problems and not placement.floor:

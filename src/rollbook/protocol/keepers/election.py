@@ -3,8 +3,9 @@
 Fencing makes a takeover safe at any time, so suspicion can be quick. Asking the other copies first only
 keeps a host that is cut off from deposing a leader that works.
 
-A leader that knows it is cut off says so in its heartbeats, and its followers then take it for silent. It
-goes on leading until one has taken over, since they may have just restarted and need it to catch up.
+A leader that is cut off, or whose disk is slow or full, says so in its heartbeats, and its followers then
+take it for silent. It goes on leading until one has taken over, since they may have just restarted and need
+it to catch up.
 """
 
 import asyncio
@@ -12,6 +13,7 @@ import logging
 
 from msgspec.structs import replace
 
+from rollbook.core.cluster import space
 from rollbook.core.cluster.placement import Placement, keeper_name
 from rollbook.core.shard.takeover import Stalled, Standing, choose_log
 from rollbook.protocol import timing
@@ -26,6 +28,13 @@ from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import Signal, ask, now
 
 logger = logging.getLogger(__name__)
+
+
+def is_burdened(process: Process, replica: Replica) -> bool:
+    """Whether this host's disk is a reason for another to lead."""
+    if leader := replica.leading:
+        return leader.burdened
+    return space.standing_aside(process.view.run, process.view.placements[replica.shard]) == process.host
 
 
 class Candidate:
@@ -65,7 +74,8 @@ class Candidate:
     def _due_home(self) -> bool:
         """Not in a pause, whose every step would wait for the takeover."""
         since = None if self._process.view.run.pause else self._replica.following_since
-        return self._home == self._process.host and since is not None and now() - since > timing.RETURN_HOME
+        at_home = self._home == self._process.host and not is_burdened(self._process, self._replica)
+        return at_home and since is not None and now() - since > timing.RETURN_HOME
 
     async def _should_stand(self, placement: Placement) -> bool:
         standings = await self._survey(placement, term=0)
@@ -120,7 +130,8 @@ class Candidate:
     async def _survey(self, placement: Placement, term: int) -> dict[str, Standing]:
         """The voters' standings. When fencing, it returns as soon as they are enough to choose from."""
         process = self._process
-        standings = {process.host: await self._replica.standing()}
+        own = await self._replica.standing()
+        standings = {process.host: replace(own, willing=not is_burdened(process, self._replica))}
         pending = [host for host in placement.voters if host != process.host]
         progress = Signal()
 

@@ -15,6 +15,7 @@ from rollbook.core.call import Stored
 from rollbook.core.shard import pieces, upkeep
 from rollbook.core.shard.rules import Decision
 from rollbook.protocol import timing
+from rollbook.protocol.keepers.budget import NoRoom, Workroom
 from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.keepers.log import Log, Unreadable
 from rollbook.protocol.keepers.quorum import Deposed
@@ -69,12 +70,13 @@ class Janitor:
         self._lap: _Lap | None = None
         self._residue = 0
         """The waste that a whole lap left, with no call or deletion meanwhile. Moving rows makes some."""
+        self._room = Workroom(process, leader.shard)
         self._rolling = asyncio.Lock()
         self._stagger = self._draw_stagger()
 
     @property
     def _crowded(self) -> bool:
-        return not self._process.view.run.crowded.keys().isdisjoint(self._leader.placement.members)
+        return self._leader.crowded
 
     @property
     def _segment_bytes(self) -> int:
@@ -108,7 +110,7 @@ class Janitor:
             "Starting a segment": self._roll,
             "Shelving rollouts": self._shelve_idle,
             "Freeing deleted checkpoints": self._free_deleted,
-            "Compaction": self._compact,
+            "Compaction": self._compact_in_turn,
         }
         for name, chore in chores.items():
             trouble = Trouble(logger, f"{name} in shard {self._leader.shard}")
@@ -125,7 +127,7 @@ class Janitor:
                 try:
                     await chore()
                     trouble.succeeded()
-                except (Deposed, ControlUnavailable, Unreadable) as error:
+                except (Deposed, ControlUnavailable, Unreadable, NoRoom) as error:
                     if not leader.deposed:  # Otherwise the next leader takes the chore over.
                         trouble.failed(error)
 
@@ -264,9 +266,47 @@ class Janitor:
     def _reconsider(self, ids: list[str], decision: Decision) -> None:
         self._shelve([id for id in ids if id not in decision.book.rollouts], decision)
 
+    async def _compact_in_turn(self) -> None:
+        try:
+            await self._compact()
+            self._leader.hindrances.pop("compaction", None)
+        except (NoRoom, Unreadable) as error:
+            if isinstance(error, NoRoom):
+                self._leader.hindrances["compaction"] = str(error)
+            await self._room.end_turn()
+            raise
+        await self._room.end_turn()
+
+    async def _admit(self, end: int) -> bool:
+        """Whether there is room now to move all that is alive before `end`."""
+        leader, log = self._leader, self._log
+        answering = [host for host in leader.placement.voters if leader.silence(host) < timing.PEER]
+        owed = {host: log.end - leader.durable(host) for host in answering}
+        most = self._with_snapshots(log.book.summary.live_bytes)
+        return await self._room.admit(owed, most, partial(self._alive_before, end))
+
+    def _with_snapshots(self, size: int) -> int:
+        return size + size // SEGMENT_SNAPSHOTS + self._snapshot_bytes
+
+    async def _alive_before(self, end: int) -> int:
+        """A rollout is moved whole, so this may be far more than the segment."""
+        book, first = self._log.book, 0
+        size = sum(
+            each.size for each in book.rollouts.values() if each.oldest is not None and each.oldest < end
+        )
+        size += sum(stored.size for _, stored in pieces.before(book.summary, end))
+        size += book.summary.grave_bytes if book.summary.graves_from < end else 0
+        while page := [each for each in book.shelf.by_age(4 * STEP_ROLLOUTS, first) if each[0] < end]:
+            size += sum(card.size for _, id in page if (card := book.shelf.card(id)))
+            first = page[-1][0] + 1
+            await asyncio.sleep(timing.UPKEEP / 50)
+            if self._leader.deposed:
+                raise Deposed
+        return self._with_snapshots(size)
+
     async def _compact(self) -> None:
         """Move what is alive from the log's start to its end, and drop the segments that this empties."""
-        leader, log = self._leader, self._log
+        leader, log, admitted = self._leader, self._log, 0
         while not leader.deposed:
             shard, oldest = log.book.summary, upkeep.oldest(log.book, STEP_ROLLOUTS)
             later = [start for start in log.segments if start > shard.start]
@@ -288,6 +328,10 @@ class Janitor:
                 self._residue, shard.live_bytes
             ):
                 return
+            if admitted != later[0]:
+                admitted = later[0] if await self._admit(later[0]) else 0
+                await asyncio.sleep(0 if admitted else timing.HEARTBEAT)
+                continue  # The book has changed meanwhile.
             self._lap = self._lap or _Lap(log.segments[-1], shard.live_bytes, shard.arrivals)
             if ids:
                 await self._relocate(self._batches(ids)[0])
@@ -313,6 +357,7 @@ class Janitor:
         rows = await self._step(lambda decision: upkeep.rows_of(decision.book, ids))
         moves: dict[int, int] = {}
         for batch in batches(rows, lambda row: row.size, STEP_BYTES, STEP_CALLS):
+            await self._room.await_others()
             began = now()
             copies = await self._step(partial(_attach, await self._log.rows(batch)))
             await self._give_way(now() - began, sum(row.size for row in batch))

@@ -6,20 +6,21 @@ A host's keepers fail and restart apart. The first also watches the workers.
 import asyncio
 import itertools
 import logging
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 from msgspec.structs import replace
 
 from rollbook.core.cluster.placement import COPIES, SHARDS_PER_HOST, Share, keeper_name
 from rollbook.core.cluster.run import Run
+from rollbook.core.cluster.space import Headroom
 from rollbook.core.commands import Done
 from rollbook.core.shard.queries import in_doubt
 from rollbook.core.shard.takeover import Standing
 from rollbook.protocol import timing
 from rollbook.protocol.enrolment import Registrar
 from rollbook.protocol.fanout import gather
-from rollbook.protocol.keepers.election import Candidate
+from rollbook.protocol.keepers.election import Candidate, is_burdened
 from rollbook.protocol.keepers.examination import Examiner
 from rollbook.protocol.keepers.log import Damaged, Log
 from rollbook.protocol.keepers.reading import Read
@@ -36,6 +37,8 @@ from rollbook.protocol.messages import (
     Extent,
     Fetched,
     Gather,
+    Gauge,
+    Gauged,
     Inspect,
     KeeperRequest,
     KeeperState,
@@ -65,6 +68,10 @@ class WrongCluster(Exception):
     """This host's configuration or disk does not belong with the control store."""
 
 
+async def _boundless() -> Headroom:
+    return Headroom(2**62, 2**62)
+
+
 class Keeper:
     def __init__(
         self,
@@ -87,6 +94,7 @@ class Keeper:
         self._candidates: dict[int, asyncio.Task[None]] = {}
         self.replicas: dict[int, Replica] = {}
         self.booted = False
+        self.headroom: Callable[[], Awaitable[Headroom]] = _boundless
 
     async def run(self) -> None:
         """Runs until the disk fails or an invariant breaks, which it raises."""
@@ -245,17 +253,23 @@ class Keeper:
         if isinstance(request, Ask):
             return NotLeader()
         replica = self.replicas.get(request.shard)
+        if isinstance(request, Gauge):
+            start = request.replacing
+            freed = await replica.log.bytes_from(start) if replica and start is not None else 0
+            return Gauged(*(size + freed for size in await self.headroom()))
         if isinstance(request, Offer):
             leader = replica.leading if replica else None
             return await leader.credits.offer(request) if leader and leader.working else NotLeader()
         if isinstance(request, Verifying):
             return await self._verify(request, replica) if replica else Declined()
         reply = await replica.handle(request) if replica else Declined()
-        return self._surveyed(reply) if isinstance(request, Survey) and isinstance(reply, Standing) else reply
+        if replica and isinstance(request, Survey) and isinstance(reply, Standing):
+            return self._surveyed(reply, replica)
+        return reply
 
-    def _surveyed(self, standing: Standing) -> Standing:
+    def _surveyed(self, standing: Standing, replica: Replica) -> Standing:
         """The asker may go on to fetch this log, so the answer arrives only if large packets do."""
-        willing = not self._process.reach.problem
+        willing = not self._process.reach.problem and not is_burdened(self._process, replica)
         return replace(
             standing, led=standing.led and willing, willing=willing, padding=bytes(FULL_PACKET_BYTES)
         )
@@ -287,4 +301,9 @@ class Keeper:
             return CopyState(shard, False, "it is being created", 0, {})
         book, leading = replica.log.book, bool(replica.leading)
         doubts = in_doubt(book) if leading else {}
-        return CopyState(shard, leading, replica.problem, book.summary.arrivals, doubts)
+        problem, hindrances = replica.problem, replica.leading.hindrances if replica.leading else {}
+        if (host := self._process.host) == placements[shard].learner:
+            full = self._process.view.run.crowded.get(host) == "full"
+            problem = problem or "it is catching up"
+            problem = "its disk is full, so it stands aside" if full else problem
+        return CopyState(shard, leading, problem, book.summary.arrivals, doubts, list(hindrances.values()))

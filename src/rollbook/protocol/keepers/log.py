@@ -415,6 +415,10 @@ class Log:
         if truncations == self._truncations and not truncations % 2:
             self._scrubbed = end
 
+    async def bytes_from(self, start: int) -> int:
+        """How much its files have from there on, sound or not."""
+        return max(0, await self._file.size() - max([start, *self._file.segments()[:1]]))
+
     async def raw(self, start: int, length: int) -> bytes:
         """For a peer, which checks them itself."""
         return await self._file.read(start, length)

@@ -2,8 +2,8 @@
 
 Every step keeps this true: each confirmed entry is on two of the voters that the control store names.
 
-    three voters --one is silent--> two voters and a learner --it catches up--> three voters
-        |                                         |  it stays away, or is draining
+    three voters --one is silent, slow or full--> two voters and a learner --it catches up--> three voters
+        |                                         |  it stays away, is draining or has no room
         |                                         +--> another host becomes the learner
         +--a move is due--> three voters and a learner --it catches up--> it replaces the one that is leaving
 
@@ -13,20 +13,25 @@ count the one that goes. It confirms only what the two that stay both have, whic
 
 import asyncio
 import logging
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from rollbook.core.cluster import balance, hosts
+from rollbook.core.cluster import balance, hosts, space
 from rollbook.core.cluster.placement import COPIES, Placement
+from rollbook.core.limits import MIB
 from rollbook.protocol import timing
 from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
+from rollbook.protocol.room import gauge
 from rollbook.protocol.trouble import Trouble
-from rollbook.protocol.waiting import until_tick
+from rollbook.protocol.waiting import now, until_tick
 
 logger = logging.getLogger(__name__)
+
+_CRAMPED_S = 3.0
+"""How long a host that had no room for a copy is left alone."""
 
 
 @dataclass
@@ -38,12 +43,15 @@ class _Tending:
     """What was confirmed at the last look. Under load, the third copy is always a little behind."""
     pending: Placement | None = None
     """The write that `leader.dropping` is for."""
+    cramped: dict[str, float] = field(default_factory=dict)
+    """The hosts that lately had no room for a copy, and when."""
 
 
 async def tend_copies(process: Process, leader: Leader, rebuild_after_s: float) -> None:
     tending = _Tending(process, leader, rebuild_after_s)
     trouble = Trouble(logger, f"Changing the copies of shard {leader.shard}")
     while not leader.deposed:
+        _note_room(tending)
         if _next(tending):
             with trouble.catching(ControlUnavailable):
                 # Find out that the store is up before dropping a voter stops its copy from counting.
@@ -53,15 +61,52 @@ async def tend_copies(process: Process, leader: Leader, rebuild_after_s: float) 
         await asyncio.sleep(until_tick(2 * timing.HEARTBEAT) if leader.placement.floor else 0.01)
 
 
+def _note_room(tending: _Tending) -> None:
+    leader, run = tending.leader, tending.process.view.run
+    placement, was = leader.placement, tending.cramped
+    tending.cramped = {host: at for host, at in was.items() if now() - at < _CRAMPED_S}
+    if placement.learner and leader.starved(placement.learner):
+        was[placement.learner] = tending.cramped[placement.learner] = now()
+    elif placement.learner and leader.silence(placement.learner) < timing.PEER:
+        was = {}
+    wanting = len(placement.voters) < COPIES or not set(placement.voters).isdisjoint(run.draining)
+    if was and wanting:
+        size = f"{leader.size / MIB:,.0f} MiB"
+        leader.hindrances["copies"] = f"there is no room for its copy of {size} on {', '.join(sorted(was))}"
+    elif not wanting or (placement.learner and leader.silence(placement.learner) < timing.PEER):
+        leader.hindrances.pop("copies", None)
+
+
+async def _has_room(tending: _Tending, host: str) -> tuple[bool, bool]:
+    """Whether a new copy fits beside those being filled there, and whether it would beside any number."""
+    process, leader = tending.process, tending.leader
+    if not (gauged := await gauge(process, host, leader.shard, 0)):
+        return False, False
+    # A lone voter can record no deletion until it has a second.
+    room = gauged.spare if len(leader.placement.voters) > 1 else gauged.working
+    filling = sum(each.learner == host for each in process.view.placements)  # Shards are about equal.
+    return leader.size * (1 + filling) <= room, leader.size * len(process.view.placements) <= room
+
+
 async def _step(tending: _Tending) -> None:
     leader, view = tending.leader, tending.process.view
     old, new = leader.placement, _next(tending)
     if not new:
         return
+    ample = True
+    if new.learner and new.learner not in old.members:
+        known = list(view.placements)
+        fits, ample = await _has_room(tending, new.learner)
+        if new.leaving and view.placements != known:  # The move may no longer be due.
+            return
+        if not fits:
+            tending.cramped[new.learner] = now()
+        if not fits or leader.deposed:
+            return
     for gone in (host for host in old.voters if host not in new.voters):
         # Until we see a later placement, the write below may land at any time.
         leader.dropping, tending.pending = (gone, old.serial), new
-    planned = new.home != old.home or bool(new.leaving and not old.leaving)
+    planned = new.home != old.home or bool(new.leaving and not old.leaving) or not ample
     new = replace(new, floor=max(old.floor, leader.confirmed))
     placed = await view.place(leader.shard, old, new, alone=planned)
     if placed and (placed.voters, placed.learner) != (old.voters, old.learner):
@@ -81,26 +126,36 @@ def _next(tending: _Tending) -> Placement | None:
     if old.floor < leader.opening <= leader.confirmed:
         return old  # Noting a floor once a term lets a takeover see that every disk is old.
     if leader.confirmed and all(leader.silence(host) < timing.PEER for host in old.voters):
-        return balance.next_move(view.run, view.placements, leader.shard, process.pace.moves)
+        return balance.next_move(view.run, view.placements, leader.shard, process.pace.moves, tending.cramped)
     return None
 
 
 def _with_three(tending: _Tending) -> Placement | None:
     leader = tending.leader
     old = leader.placement
-    silent = max(old.voters, key=leader.silence)
-    rest = tuple(host for host in old.voters if host != silent)
-    if leader.silence(silent) > timing.DROP_VOTER and leader.confirmed and _all_have(leader, rest):
-        learner = old.learner if silent == old.leaving else silent
+    ailing = _ailing(tending)
+    rest = tuple(host for host in old.voters if host != ailing)
+    if ailing and leader.confirmed and _all_have(leader, rest):
+        learner = old.learner if ailing == old.leaving else ailing
         return replace(old, voters=rest, learner=learner, leaving=None)
     if not old.learner:
         return None
-    if _lost(tending, old.learner):
+    if _lost(tending, old.learner) or leader.starved(old.learner):
         return replace(old, learner=None, leaving=None)
     voters = (*(host for host in old.voters if host != old.leaving), old.learner)
     if old.leaving != tending.process.host and _can_swap_to(tending, voters):
         return replace(old, voters=voters, learner=None, leaving=None)
     return None
+
+
+def _ailing(tending: _Tending) -> str | None:
+    """The voter that the shard would be better without. A leader hands over before it is dropped."""
+    leader = tending.leader
+    silent = max(leader.placement.voters, key=leader.silence)
+    if leader.silence(silent) > timing.PEER:  # The others are needed, whatever their disks are like.
+        return silent if leader.silence(silent) > timing.DROP_VOTER else None
+    others = (host for host in leader.placement.voters if host != tending.process.host)
+    return next((host for host in others if host == leader.aside or leader.lags(host)), None)
 
 
 def _can_swap_to(tending: _Tending, voters: tuple[str, ...]) -> bool:
@@ -118,11 +173,14 @@ def _can_swap_to(tending: _Tending, voters: tuple[str, ...]) -> bool:
 def _with_fewer(tending: _Tending) -> Placement | None:
     leader = tending.leader
     old = leader.placement
-    if old.learner and leader.silence(old.learner) < timing.PEER:
+    out = old.learner and (
+        leader.starved(old.learner) or space.stays_out(tending.process.view.run, old, old.learner)
+    )
+    if old.learner and leader.silence(old.learner) < timing.PEER and not out:
         voters = (*old.voters, old.learner)
         if _all_have(leader, voters if len(old.voters) == 1 else (old.learner,)):
             return replace(old, voters=voters, learner=None)
-    elif (not old.learner or _lost(tending, old.learner)) and (spare := _spare(tending.process, old)):
+    elif (not old.learner or out or _lost(tending, old.learner)) and (spare := _spare(tending, old)):
         return replace(old, learner=spare)
     return None
 
@@ -137,13 +195,13 @@ def _all_have(leader: Leader, hosts: tuple[str, ...]) -> bool:
     return all(leader.durable(host) >= max(leader.confirmed, leader.opening) for host in hosts)
 
 
-def _spare(process: Process, placement: Placement) -> str | None:
+def _spare(tending: _Tending, placement: Placement) -> str | None:
     """The running host with the fewest copies, among those with no copy of this shard.
 
-    A copy on a host that is draining or short of space is better than none.
+    A copy on a host that is draining or low on space is better than none, if it fits.
     """
-    run = process.view.run
-    spares = sorted(hosts.running(run).intersection(run.hosts) - set(placement.members))
+    process, run = tending.process, tending.process.view.run
+    spares = sorted(hosts.running(run).intersection(run.hosts) - {*placement.members, *tending.cramped})
     process.random.shuffle(spares)
     copies, takers = balance.copies(process.view.placements, spares), balance.takers(run)
     return min(spares, key=lambda host: (host not in takers, copies[host]), default=None)

@@ -12,12 +12,14 @@ import logging
 import math
 from dataclasses import dataclass, field
 
+from rollbook.core.cluster import space
 from rollbook.core.cluster.placement import Placement, copies_to_confirm, keeper_name
 from rollbook.core.commands import Done
 from rollbook.core.shard.takeover import Standing
 from rollbook.protocol import timing
 from rollbook.protocol.keepers.beat import Beat
-from rollbook.protocol.keepers.log import Log, Unreadable
+from rollbook.protocol.keepers.budget import Filling
+from rollbook.protocol.keepers.log import MAX_UNSYNCED_BYTES, Log, Unreadable
 from rollbook.protocol.messages import Append, Appended, Declined, Follow, NotLeader, Reply
 from rollbook.protocol.pace import Pacer
 from rollbook.protocol.ports import Unreachable
@@ -29,6 +31,8 @@ logger = logging.getLogger(__name__)
 
 _MOST_TIMES = 4
 """A follower has one append at a time. If it takes them within a heartbeat, they grow up to so many times."""
+LAG_BYTES = 2**22
+"""A copy that lacks less than this of what is confirmed holds nothing up, however long it takes."""
 
 
 class Deposed(Exception):
@@ -45,6 +49,7 @@ class _Follower:
     sync_s: float = 0.0
     """How long it has lately taken to answer for entries on its disk."""
     due: Signal = field(default_factory=Signal)
+    filling: Filling | None = None
 
 
 class Quorum:
@@ -66,6 +71,12 @@ class Quorum:
         """Up to here, every follower is prompt."""
         self._unreadable = Trouble(logger, f"Reading shard {shard} for a follower")
         self._deadlines: dict[asyncio.Future[Reply], float] = {}
+        self._chased: dict[str, tuple[int, float]] = {}
+        """For each copy, a confirmed position that it has yet to reach, and since when."""
+        self.aside: str | None = None
+        """A voter whose disk is full, and that is about to be dropped."""
+        self.hindrances: dict[str, str] = {}
+        """For the status: what keeps each of its jobs from going on."""
         log.on_sync, log.unsent = self._count, self._ends
         self._tick()
 
@@ -81,6 +92,9 @@ class Quorum:
         for follower in self._followers.values():
             if moment - follower.heard >= timing.HEARTBEAT / 4:
                 follower.due.fire()
+        for host in (self._process.host, *self._followers):
+            if self.durable(host) >= self._chased.get(host, (0, 0))[0]:
+                self._chased[host] = self.confirmed, moment
         if self._deadlines or not self.deposed:
             asyncio.get_running_loop().call_later(until_tick(timing.HEARTBEAT), self._tick)
 
@@ -114,19 +128,47 @@ class Quorum:
     def durable(self, host: str) -> int:
         return self._log.durable if host == self._process.host else self._followers[host].durable
 
+    def lags(self, host: str) -> bool:
+        """Whether it cannot keep up with the copies that confirm."""
+        _, since = self._chased.get(host, (0, math.inf))
+        return self.confirmed - self.durable(host) > LAG_BYTES and now() - since > timing.DROP_VOTER
+
+    def starved(self, host: str) -> bool:
+        """Whether it is a learner that has no room for what it lacks."""
+        filling = self._followers[host].filling
+        return bool(filling and filling.starved and host == self.placement.learner)
+
+    @property
+    def burdened(self) -> bool:
+        """Its own disk is full or slow. It says so well before its backlog would make it refuse commands."""
+        host = self._process.host
+        return (
+            host == self.aside
+            or self.lags(host)
+            or self.confirmed - self._log.durable > MAX_UNSYNCED_BYTES / 4
+        )
+
+    @property
+    def size(self) -> int:
+        return self._log.end - self._log.first
+
+    @property
+    def crowded(self) -> bool:
+        return not self._process.view.run.crowded.keys().isdisjoint(self.placement.voters)
+
     def is_whole(self, host: str) -> bool:
         """A copy that began in the middle lacks old rows until it reaches their new places."""
         return host == self._process.host or self.durable(host) >= self._followers[host].goal
 
     @property
     def hindmost(self) -> int:
-        """The least that any voter has, or the learner if it answers and has begun.
+        """The least that any voter has, or the learner if it is being filled and they have room to wait.
 
         A copy that is trimmed past must be emptied, and to a takeover an empty voter is a bad disk.
         """
         learner, ends = self.placement.learner, [self.durable(host) for host in self.placement.voters]
         if learner and self.silence(learner) < timing.PEER and self.durable(learner):
-            ends.append(self.durable(learner))
+            ends += [] if self.crowded or self.starved(learner) else [self.durable(learner)]
         return min(ends)
 
     def depose(self) -> None:
@@ -145,8 +187,9 @@ class Quorum:
             if peer != host and peer not in self._followers:
                 self._followers[peer] = _Follower(heard=now())
                 self._process.crew.spawn(self._feed(peer, self._followers[peer]))
-        if self._prompt not in placement.voters:
-            self._prompt = next((voter for voter in placement.voters if voter != host), "")
+        self.aside = space.standing_aside(self._process.view.run, placement)
+        if self._prompt not in placement.voters or self._prompt == self.aside:
+            self._prompt = next((voter for voter in placement.voters if voter not in (host, self.aside)), "")
         self._count()
 
     # Waiting
@@ -192,7 +235,7 @@ class Quorum:
 
     def _is_due(self, host: str, follower: _Follower) -> bool:
         # A change of voters waits for copies to have all that is confirmed, so none may lag by design then.
-        if host == self._prompt or self.placement.learner:
+        if host == self._prompt or self.placement.learner or self.aside:
             return follower.end < self._seen.pushed or follower.durable < self._synced.pushed
         return follower.end < self._hedged or follower.durable < min(self._hedged, self._synced.pushed)
 
@@ -240,9 +283,13 @@ class Quorum:
         goal = follower.goal = log.end
         times = 1.0
         pacer = Pacer(self._process.pace.bytes_per_s, goal)
+        filling = follower.filling = Filling(self._process, self.shard, host, returning=bool(start))
         while self._feeds(host, follower):
             paced = host == self.placement.learner and len(self.placement.voters) >= self._needed
-            allowed = not paced or await pacer.allows(log.end)
+            fits = not paced or await filling.allows(start or log.first, log.end)
+            allowed = fits and (not paced or await pacer.allows(log.end))
+            if not fits and 0 < start < log.first:
+                return  # Emptying it gives its host room.
             first, end = log.first, log.end
             try:
                 data = await log.read(start := start or first, times) if allowed else b""
@@ -255,8 +302,9 @@ class Quorum:
             if data:
                 self._unreadable.succeeded()
             pacer.sent(len(data) * paced)
+            filling.sent(len(data) * paced)
             sync, sent = follower.durable < max(goal, self._synced.pushed), now()
-            yields = bool(self._process.reach.problem)
+            yields = bool(self._process.reach.problem) or self.burdened
             reply = await self._tell(
                 host, Append(self.shard, self.term, boot, goal, start, data, start == first, sync, yields)
             )
@@ -269,7 +317,9 @@ class Quorum:
             if sync:
                 follower.sync_s += (min(follower.heard - sent, timing.HEARTBEAT) - follower.sync_s) / 8
             self._count(host)
-            if start >= end and self._feeds(host, follower) and not self._is_due(host, follower):
+            if not fits:
+                await asyncio.sleep(timing.HEARTBEAT)
+            elif start >= end and self._feeds(host, follower) and not self._is_due(host, follower):
                 await follower.due.wait()
 
     def _feeds(self, host: str, follower: _Follower) -> bool:

@@ -48,9 +48,11 @@ class Replica:
         """When a leader, or a host that had just won a term, last made itself known."""
         self.following_since: float | None = None
         self.stalled: str | None = None
+        self._goal = 0
+        """Where its leader's log ended when that last found this copy again."""
         self._late_s = 0.0
         self._yielded = 0
-        """The term whose leader, when last heard, was cut off."""
+        """The term whose leader, when last heard, wanted another to lead."""
         self._following = 0
         """The term whose leader's log this one is a prefix of."""
         self._truncating = asyncio.Lock()
@@ -91,7 +93,7 @@ class Replica:
             return None if leader.working and leader.confirmed else "it cannot reach a second copy"
         if self._following != self.term or self.silence > timing.PEER:
             return self.stalled or "it has no leader"
-        return None if self.current else "it is catching up"
+        return None if self.current and self.log.durable >= self._goal else "it is catching up"
 
     def caught_up(self) -> None:
         # Only after `rollbook recover` can the floor be above the log, and it must not stall takeovers then.
@@ -152,7 +154,7 @@ class Replica:
         # A leader that has trimmed past this copy empties it, and its earlier appends may still arrive.
         if not self._heeds(request) or self._following != request.term or self._truncating.locked():
             return Declined(self.term)
-        self._yielded = request.term if request.yields else 0
+        self._yielded, self._goal = request.term if request.yields else 0, request.goal
         if not log.backlogged:
             log.append_copy(request.start, request.data, first=request.first)
         end = log.end if request.sync else 0

@@ -5,7 +5,7 @@ import logging
 from typing import Protocol
 
 from rollbook.core.cluster import space
-from rollbook.core.cluster.space import Level, Marks, Room
+from rollbook.core.cluster.space import Headroom, Level, Marks, Room
 from rollbook.core.limits import MIB
 from rollbook.protocol import timing
 from rollbook.protocol.ports import ControlUnavailable
@@ -17,7 +17,21 @@ logger = logging.getLogger(__name__)
 
 class Space(Protocol):
     async def measure(self) -> list[Room]:
-        """Each bound on what the ledger may store on this host."""
+        """Each bound on what the ledger may store on this host. The file system's comes first."""
+
+    async def keep_reserve(self) -> None:
+        """Hold a little room back while there is plenty, and give it up once there is next to none."""
+
+
+async def headroom(disk: Space, marks: Marks) -> Headroom:
+    return marks.headroom(await disk.measure())
+
+
+async def watch_reserve(disk: Space) -> None:
+    """It waits for nothing else, since the control store may be on the same disk."""
+    while True:
+        await disk.keep_reserve()
+        await asyncio.sleep(timing.SPACE)
 
 
 async def watch_space(process: Process, disk: Space, marks: Marks) -> None:
