@@ -9,6 +9,8 @@ import pytest
 from msgspec import msgpack
 
 from rollbook import Rollbook
+from rollbook.adapters import checksums
+from rollbook.adapters.sqlite import COPIES
 from rollbook.core import limits
 from tests.support.waiting import until
 
@@ -24,7 +26,8 @@ def control_db(cluster):
 
 def largest_record(cluster):
     with control_db(cluster) as db:
-        return db.execute("SELECT max(length(value)) FROM item WHERE key LIKE 'checkpoint/%'").fetchone()[0]
+        rows = db.execute("SELECT key, value FROM item WHERE key LIKE 'checkpoint/%'")
+        return max(len(checksums.unwrap(key, value, COPIES)) for key, value in rows)
 
 
 def listed(cluster, query=""):
@@ -78,7 +81,7 @@ def test_what_format_1_kept_in_the_records_is_moved_out_and_outlasts_a_host(own_
         db.execute("DELETE FROM item WHERE key = 'changes/'")
         for key, value in db.execute("SELECT key, value FROM item").fetchall():
             if key == "live/run" or key.startswith("checkpoint/"):
-                record = msgpack.decode(value) | {"format": 1}
+                record = msgpack.decode(checksums.unwrap(key, value, COPIES)) | {"format": 1}
                 if "metadata" in record:
                     del record["attached"]
                     record["metadata"] = json.dumps(expected[record["name"]]).encode()

@@ -13,7 +13,7 @@ from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.facts import Piece
 from rollbook.core.shard import frames, pieces
 from rollbook.core.shard.census import Recount
-from rollbook.protocol import checkpoint_list, timing
+from rollbook.protocol import timing
 from rollbook.protocol.control.coordinator import Coordinator
 from rollbook.protocol.control.metadata import Metadata
 from rollbook.protocol.keepers import examination, janitor
@@ -165,7 +165,7 @@ async def a_verification_names_the_checkpoint_of_a_piece_that_no_copy_can_read(s
         drive.files[0].flips = {}
 
 
-@script(Plant(checkpoint_list._records_in, "key: slim(", "key: ("), "AssertionError")
+@script(Plant(Metadata._upgrade, "and metadata.is_bulky(old)", "and False"), "AssertionError")
 async def records_of_format_1_are_upgraded_through_a_flaky_store(stage):
     names, store = "abcdef", stage.cluster.store
     for name in names:
@@ -183,7 +183,7 @@ async def records_of_format_1_are_upgraded_through_a_flaky_store(stage):
     store.flakiness = 0.2
     for name in stage.workers:
         stage.start(name, Metadata(stage.program(name)).upgrade_records())
-    await stage.until(lambda: store.run.format == 2)
+    await stage.until(lambda: store.run.format == 3)
     store.flakiness = 0
     await asyncio.sleep(5)
     records = [

@@ -405,7 +405,7 @@ async def a_checkpoint_is_restored_and_deleted_while_a_shard_looks_for_what_to_f
         other = View(view._store, stage.world.random)
         await asyncio.sleep(1)
         await other.update(lambda record, _: run.restore(record, base.committed))
-        await other.update(lambda record, _: retention.delete(record, "base"))
+        await other.update(lambda record, _: retention.delete(record, "base"), "base")
         stage.world.scheduler.after(1.5, deaf.set_result, None)
         return await checkpoints()
 

@@ -1,19 +1,22 @@
 """The control store across machines."""
 
 import asyncio
+import logging
 import math
 import random
 import time
 from base64 import b64decode
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
-from functools import partial
 from ssl import SSLContext
 
+from rollbook.adapters import checksums
 from rollbook.adapters.etcd_gateway import Gateway, Json, encode, key_range
 from rollbook.config import public_url
-from rollbook.protocol.ports import ControlUnavailable, Snapshot, Versioned
+from rollbook.protocol.ports import ControlDamaged, ControlUnavailable, Snapshot, Versioned
 from rollbook.protocol.waiting import beside
+
+logger = logging.getLogger(__name__)
 
 FORMAT = b"1"
 REQUEST_LIMIT_S = 3.0
@@ -108,20 +111,37 @@ class EtcdStore:
     async def _read(self, ranges: list[Json]) -> Snapshot:
         await self._check_format()
         requests = [{"request_range": each} for each in ranges]
-        answer = await self._ask_any(partial(self._transact, compare=[], success=requests))
-        items = {
-            b64decode(item["key"]).decode().removeprefix(self._data): Versioned(
-                b64decode(item.get("value", "")), int(item["mod_revision"])
-            )
-            for response in answer.get("responses", [])
-            for item in response["response_range"].get("kvs", [])
-        }
-        return Snapshot(int(answer["header"]["revision"]), items)
+
+        async def ask(url: str) -> Json:
+            answer = await self._transact(url, [], requests)
+            try:
+                return answer | {"items": self._items(answer)}
+            except ControlDamaged as error:
+                logger.warning("Passing over etcd at %s. %s", public_url(url), error)
+                raise
+
+        answer = await self._ask_any(ask)
+        return Snapshot(int(answer["header"]["revision"]), answer["items"])
+
+    def _items(self, answer: Json) -> dict[str, Versioned]:
+        items = {}
+        for response in answer.get("responses", []):
+            for item in response["response_range"].get("kvs", []):
+                key = b64decode(item["key"]).decode(errors="replace").removeprefix(self._data)
+                value = checksums.unwrap(key, b64decode(item.get("value", "")))
+                items[key] = Versioned(value, int(item.get("mod_revision", 0)))
+        return items
+
+    def shun(self) -> None:
+        self._urls.append(self._urls.pop(0))
 
     async def swap(self, expect: Mapping[str, int], put: Mapping[str, bytes | None]) -> int | None:
         await self._check_format()
         compare = [_has_version(encode(self._data + key), version) for key, version in expect.items()]
-        writes = [_write(encode(self._data + key), value) for key, value in put.items()]
+        writes = [
+            _write(encode(self._data + key), None if data is None else checksums.wrap(key, data))
+            for key, data in put.items()
+        ]
         # A swap can be sent only once, so first find a member that works at this moment.
         if time.monotonic() > self._answered_at + FRESH_S:
             await self._ask_any(self._gateway.probe)
@@ -214,6 +234,7 @@ class EtcdStore:
         order = list(self._urls)
         attempts: dict[asyncio.Future[Json], str] = {}
         failures: dict[str, str] = {}
+        damaged: set[str] = set()
         hedge_s = max(FIRST_HEDGE_S, self._pause_s())
         try:
             async with asyncio.timeout(self._limit_s):
@@ -229,6 +250,10 @@ class EtcdStore:
                                 answer = attempt.result()
                             except ControlUnavailable as error:
                                 failures[member] = str(error)
+                                if isinstance(error, ControlDamaged):
+                                    damaged.add(member)
+                                    if damaged >= set(order):
+                                        raise
                             else:
                                 self._urls.sort(key=lambda url: (url != member, url in failures))
                                 self._answered_at = time.monotonic()

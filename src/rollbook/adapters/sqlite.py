@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
+from rollbook.adapters import checksums
 from rollbook.adapters import sqlite_broker as broker
 from rollbook.protocol.ports import ControlUnavailable, Snapshot
 
@@ -16,6 +17,8 @@ REQUEST_LIMIT_S = 5.0
 WAIT_LIMIT_S = 3.0
 RECONNECT_PAUSE_S = 0.02
 RELAUNCH_PAUSE_S = 0.5
+COPIES = 2
+"""Of each value, since there is no other member to ask."""
 
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
@@ -65,10 +68,20 @@ class SqliteStore:
     async def _read(self, request: broker.Read) -> Snapshot:
         snapshot = (await self._ask(request)).snapshot
         assert snapshot is not None
-        return snapshot
+        items = {
+            key: item._replace(value=checksums.unwrap(key, item.value, COPIES))
+            for key, item in snapshot.items.items()
+        }
+        return Snapshot(snapshot.revision, items)
 
     async def swap(self, expect: Mapping[str, int], put: Mapping[str, bytes | None]) -> int | None:
-        return (await self._ask(broker.Swap(dict(expect), dict(put)))).revision
+        wrapped = {
+            key: None if data is None else checksums.wrap(key, data, COPIES) for key, data in put.items()
+        }
+        return (await self._ask(broker.Swap(dict(expect), wrapped))).revision
+
+    def shun(self) -> None:
+        pass
 
     async def wait(self, prefix: str, after: int) -> None:
         with suppress(TimeoutError):

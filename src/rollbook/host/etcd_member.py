@@ -5,6 +5,7 @@ and looks no different from inside. So before each start of etcd we ask the othe
 
     the others                  this disk   action
     have a quorum without us    anything    remove our old identity and wipe. With a seat, rejoin as a learner
+    have one, and damage        has data    start from the disk. `etcd_audit.py` then replaces the damage
     have no quorum              has data    start from the disk, since nothing better exists
     all say they are blank      blank       the first host founds a cluster of one; the others then "rejoin"
     anything else               blank       wait, and tell whoever asks that we are blank
@@ -35,6 +36,7 @@ from rollbook.adapters.etcd_gateway import Json
 from rollbook.adapters.etcd_peers import DISK_METHOD, Peer, Peers
 from rollbook.config import Config
 from rollbook.durable import sync_directory
+from rollbook.host.etcd_audit import Audit, contents
 from rollbook.host.etcd_command import bootstrap_flags, environment, standing_flags, version_of
 from rollbook.host.etcd_seats import LOOK_S, Seats
 from rollbook.host.etcd_space import Space
@@ -104,6 +106,7 @@ class Member:
                     with suppress(ProcessLookupError):
                         etcd.kill()
                 space, trouble = Space(peers, self._client_url), Trouble(log, "Looking after etcd")
+                audit = Audit(self._config, peers, self._client_url)
                 with beside(self._freeze_while_narrow(etcd)):
                     while etcd.returncode is None:  # It exits when it is removed.
                         with suppress(TimeoutError):
@@ -111,6 +114,12 @@ class Member:
                         with trouble.catching(ControlUnavailable):
                             await space.reclaim()
                             await self._seats.tidy(peers, self._client_url)
+                        with trouble.catching(ControlUnavailable):
+                            if await audit.outvoted(list(self._seats.others)):
+                                log.warning(
+                                    "etcd's data differs from the other members', and will be replaced"
+                                )
+                                send(etcd, signal.SIGKILL)
                 return await etcd.wait()
 
     async def _freeze_while_narrow(self, etcd: asyncio.subprocess.Process) -> NoReturn:
@@ -148,6 +157,8 @@ class Member:
                         if not self._seats.mine:
                             await self._leave(peers, healthy[0])
                             return None
+                        if founded and await self._may_be_needed(peers, healthy):
+                            return self._from_disk("another member is damaged")
                         if founded or await self._has_turn(peers, healthy[0]):
                             return await self._rejoin(peers, healthy[0])
                     except ControlUnavailable as error:
@@ -157,7 +168,7 @@ class Member:
                 elif self._has_data():
                     electing = states and all(state is Peer.UNSETTLED for state in states)
                     if not electing or clock() - started > ELECTION_WAIT_S:
-                        return self._from_disk()
+                        return self._from_disk("the other members have no quorum")
                 elif clock() - reminded > REMINDER_S:
                     reminded = clock()
                     log.warning(
@@ -170,8 +181,13 @@ class Member:
     def _has_data(self) -> bool:
         return has_data(self._config, self._host)
 
-    def _from_disk(self) -> list[str]:
-        log.info("etcd starts from its disk: the other members have no quorum")
+    async def _may_be_needed(self, peers: Peers, healthy: list[str]) -> bool:
+        """A member that joins may be given a copy of a damaged one."""
+        belongs = self._has_data() and any(map(self._is_us, await peers.members(healthy[0])))
+        return belongs and not all([await contents(self._config, url) for url in healthy])
+
+    def _from_disk(self, why: str) -> list[str]:
+        log.info("etcd starts from its disk: %s", why)
         # Ignored if the data is whole. If it is not, "existing" forbids a new cluster.
         flags = bootstrap_flags("existing", {self._host: self._peer_url})
         if paths.exists(marker := survivor_marker(self._config, self._host)):

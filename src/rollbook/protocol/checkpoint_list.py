@@ -5,14 +5,15 @@ all the records once, and from then on reads only those that are named there.
 """
 
 from collections.abc import Awaitable, Callable
-from typing import Literal
+from contextlib import suppress
+from typing import Literal, TypeVar
 
-from msgspec import Struct, msgpack
+from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
 from rollbook.core.cluster.metadata import slim
-from rollbook.core.cluster.run import Checkpoint, Run
-from rollbook.protocol.ports import ControlStore, Snapshot
+from rollbook.core.cluster.run import Checkpoint, Run, digest_of
+from rollbook.protocol.ports import ControlDamaged, ControlStore, Snapshot
 
 PREFIX = "checkpoint/"
 CHANGES_KEY = "changes/"
@@ -21,10 +22,23 @@ NAMES_KEPT = 100
 PAGE = 256
 BULKY_PAGE = 4
 """While a record may still hold a megabyte of metadata."""
+MEMBERS = 3
+T = TypeVar("T")
 
 
 def key_of(name: str) -> str:
     return f"{PREFIX}{name}/"  # With the slash, no key is a prefix of another.
+
+
+def decoded(store: ControlStore, snapshot: Snapshot, key: str, kind: type[T]) -> T | None:
+    """A value that an earlier release wrote has no checksum, so its damage may show only here."""
+    try:
+        return msgpack.decode(snapshot.items[key].value, type=kind) if key in snapshot.items else None
+    except (DecodeError, UnicodeError) as error:
+        store.shun()
+        raise ControlDamaged(
+            f"the value of {key!r} cannot be read, or is a later release's ({error})"
+        ) from error
 
 
 class Changes(Struct, frozen=True):
@@ -35,9 +49,8 @@ class Changes(Struct, frozen=True):
     format: Literal[1] = 1
 
     @staticmethod
-    def of(snapshot: Snapshot) -> "Changes":
-        item = snapshot.items.get(CHANGES_KEY)
-        return msgpack.decode(item.value, type=Changes) if item else Changes()
+    def of(store: ControlStore, snapshot: Snapshot) -> "Changes":
+        return decoded(store, snapshot, CHANGES_KEY, Changes) or Changes()
 
     def noting(self, name: str) -> "Changes":
         return replace(self, count=self.count + 1, names=(*self.names, name)[-NAMES_KEPT:])
@@ -60,10 +73,16 @@ class CheckpointList:
 
     async def latest(self) -> list[Checkpoint]:
         """The latest attempt of each name, oldest first, all as of one moment during this call."""
+        for _ in range(MEMBERS - 1):
+            with suppress(ControlDamaged):
+                return await self._latest()
+        return await self._latest()
+
+    async def _latest(self) -> list[Checkpoint]:
         as_of, records, keys = self._as_of, self._records, list[str]()
         while True:
             run, snapshot = await self._read(CHANGES_KEY, *keys)
-            changes = Changes.of(snapshot)
+            changes = Changes.of(self._store, snapshot)
             if (missed := changes.since(as_of) if as_of else None) is None:
                 as_of, records, keys = changes, await self._all(PAGE if run.format > 1 else BULKY_PAGE), []
             elif set(keys).issuperset(map(key_of, missed)):
@@ -71,7 +90,13 @@ class CheckpointList:
             else:
                 keys = list(map(key_of, missed))
         gone = set(keys)
-        records = {key: each for key, each in records.items() if key not in gone} | _records_in(snapshot)
+        records = {key: each for key, each in records.items() if key not in gone} | _records_in(
+            self._store, snapshot
+        )
+        if run.format > 2 and digest_of(records.values()) != run.kept:
+            self._as_of = None
+            self._store.shun()
+            raise ControlDamaged("the checkpoints' records are not those that the run's record counts")
         self._as_of, self._records = changes, records
         if run.attempt:
             records = records | {key_of(run.attempt.name): run.attempt}
@@ -81,11 +106,11 @@ class CheckpointList:
         records: dict[str, Checkpoint] = {}
         while True:
             page = await self._store.page(PREFIX, next(reversed(records), ""), at_once)
-            records |= _records_in(page)
+            records |= _records_in(self._store, page)
             if len(page.items) < at_once:
                 return records
 
 
-def _records_in(snapshot: Snapshot) -> dict[str, Checkpoint]:
-    values = {key: item.value for key, item in snapshot.items.items() if key.startswith(PREFIX)}
-    return {key: slim(msgpack.decode(value, type=Checkpoint)) for key, value in values.items()}
+def _records_in(store: ControlStore, snapshot: Snapshot) -> dict[str, Checkpoint]:
+    keys = [key for key in snapshot.items if key.startswith(PREFIX)]
+    return {key: slim(record) for key in keys if (record := decoded(store, snapshot, key, Checkpoint))}

@@ -131,6 +131,13 @@ class ControlFull(ControlUnavailable):
         return ApiError(503, "control_unavailable", f"The control store is full: {self}")
 
 
+class ControlDamaged(ControlUnavailable):
+    """What was read is not what was written. Another of the store's members may have it right."""
+
+    def __init__(self, evidence: str) -> None:
+        super().__init__(f"It is damaged: {evidence}.")
+
+
 class Versioned(NamedTuple):
     value: bytes
     version: int
@@ -162,6 +169,9 @@ class ControlStore(Protocol):
 
         This is only a hint to `read` again, so it may also return when nothing changed.
         """
+
+    def shun(self) -> None:
+        """The last answer showed damage, so ask another member next, if there is one."""
 
 
 class Presence(Enum):

@@ -5,17 +5,25 @@ import logging
 from collections.abc import Callable
 from contextlib import suppress
 from random import Random
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 from msgspec import msgpack
 from msgspec.structs import replace
 
 from rollbook.core.cluster.metadata import slim
 from rollbook.core.cluster.placement import Placement, first_placement
-from rollbook.core.cluster.run import Change, Checkpoint, Run, latest_attempt, require_timeline
+from rollbook.core.cluster.run import (
+    Change,
+    Checkpoint,
+    Run,
+    digest_of,
+    latest_attempt,
+    require_timeline,
+    stamped,
+)
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
-from rollbook.protocol.checkpoint_list import CHANGES_KEY, Changes, CheckpointList, key_of
+from rollbook.protocol.checkpoint_list import CHANGES_KEY, Changes, CheckpointList, decoded, key_of
 from rollbook.protocol.ports import ControlStore, ControlUnavailable, Snapshot
 from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.waiting import Signal, now
@@ -24,7 +32,6 @@ logger = logging.getLogger(__name__)
 
 _LIVE = "live/"
 _RUN = "live/run"
-T = TypeVar("T")
 
 
 class ControlWentBack(ControlUnavailable):
@@ -51,11 +58,6 @@ class Reading(NamedTuple):
 
 def _shard_key(shard: int) -> str:
     return f"live/shard/{shard}"
-
-
-def _decode(snapshot: Snapshot, key: str, kind: type[T]) -> T | None:
-    item = snapshot.items.get(key)
-    return msgpack.decode(item.value, type=kind) if item else None
 
 
 class View:
@@ -94,8 +96,10 @@ class View:
 
     def _checked_run(self, snapshot: Snapshot, known: Run) -> Run:
         """`known` is what we knew before asking, which a linearizable read cannot fall short of."""
-        run = _decode(snapshot, _RUN, Run)
-        if known.serial and (not run or run.cluster != known.cluster or run.serial < known.serial):
+        run = decoded(self._store, snapshot, _RUN, Run)
+        if known.serial and (
+            not run or run.cluster != known.cluster or not run.follows(known.serial, known.stamp)
+        ):
             raise ControlWentBack(f"it lacks version {known.serial} of the run's record")
         return run or known
 
@@ -105,7 +109,7 @@ class View:
         snapshot = await self._store.read(_LIVE)
         run = self._checked_run(snapshot, known)
         placements = [
-            _decode(snapshot, _shard_key(shard), Placement) or first_placement(run, shard)
+            decoded(self._store, snapshot, _shard_key(shard), Placement) or first_placement(run, shard)
             for shard in range(run.shards)
         ]
         if any(new.serial < old.serial for new, old in zip(placements, known_placements, strict=False)):
@@ -224,24 +228,28 @@ class View:
         if not run.serial:
             raise ControlUnavailable("No keeper has created the cluster yet.")
         self.learn(run)
-        stored = _decode(snapshot, key_of(name), Checkpoint) if name else None
+        stored = decoded(self._store, snapshot, key_of(name), Checkpoint) if name else None
         versions = {key: snapshot.items[key].version if key in snapshot.items else 0 for key in (_RUN, *keys)}
-        return Reading(run, stored, versions, Changes.of(snapshot))
+        return Reading(run, stored, versions, Changes.of(self._store, snapshot))
 
     async def _write(self, before: Reading, change: Change, name: str | None) -> Reading | None:
         run, stored, changes = before.run, before.stored, before.changes
         put: dict[str, bytes | None] = {}
-        if change.run:
-            run = replace(change.run, serial=max(change.run.serial, before.run.serial + 1))
-            put[_RUN] = msgpack.encode(run)
         if decided := change.decided:
             put[key_of(decided.name)] = msgpack.encode(decided)
             if not stored or slim(stored) != decided:  # The list has it in that form already.
                 changes = changes.noting(decided.name)
             stored = decided if decided.name == name else stored
         if change.deleted:
+            assert change.deleted == name
             put[key_of(change.deleted)] = None
-            stored, changes = None if change.deleted == name else stored, changes.noting(change.deleted)
+            stored, changes = None, changes.noting(change.deleted)
+        # A committed record is replaced only under the name that was read.
+        other = change.decided if change.decided is not stored else None
+        if (differs := digest_of([before.stored, stored, other])) or change.run:
+            run = change.run or run
+            run = stamped(replace(run, kept=run.kept ^ differs), max(run.serial, before.run.serial + 1))
+            put[_RUN] = msgpack.encode(run)
         if changes != before.changes:
             put[CHANGES_KEY] = msgpack.encode(changes)
         version = await self._store.swap(before.versions, put)

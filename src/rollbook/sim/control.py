@@ -155,6 +155,9 @@ class Client:
         await changed
         timer.cancel()
 
+    def shun(self) -> None:
+        self._world.fail("control", f"{self._process} took a sound control store for a damaged one.")
+
     async def _request(self, act: Callable[[], T]) -> T:
         world, store, answer = self._world, self._store, self._loop.create_future()
         after = world.scheduler.after

@@ -4,10 +4,14 @@ The roster, the epoch and the pause are one record, changed by compare-and-set. 
 timer, a restore and the loss of a worker all meet at one point, and only the first of them counts.
 """
 
+from collections.abc import Iterable
+from functools import reduce
 from hashlib import blake2b
+from operator import xor
 from typing import Literal, NamedTuple
+from zlib import crc32
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from rollbook.core.call import Incarnation
@@ -37,6 +41,7 @@ _ORIGINS_KEPT = 16
 _TICK_S = 0.001
 REQUESTS_KEPT = 16
 _BEGINNINGS_KEPT = 64
+_STAMPS_KEPT = 64
 
 _ADVICE: dict[Reason, str] = {
     "worker_unreachable": "Prepare again: a lost worker stops counting within seconds.",
@@ -235,12 +240,25 @@ class Run(Struct, frozen=True):
     """Those that are not, and may still have one."""
     last_loss: int = 0
     """The serial of the last change that dropped a worker which had not asked to leave."""
-    format: Literal[1, 2] = 2
-    """It stays 1 while any checkpoint's record may still hold bulky metadata."""
+    format: Literal[1, 2, 3] = 3
+    """It stays 1 while a checkpoint's record may hold bulky metadata, and 2 while one may lack a checksum."""
     rolling: Rolling | None = None
     """Never together with `pause`."""
     beginnings: tuple[bytes, ...] = ()
     """Digests of this timeline's latest requests to prepare or open, which outlast their names' records."""
+    kept: int = 0
+    """From format 3, the `digest_of` the checkpoints' records, so that no loss passes for a deletion."""
+    stamps: dict[int, int] = {}
+    """A digest of each of its latest versions, by serial. Serials recur once the store has been put back."""
+
+    @property
+    def stamp(self) -> int:
+        return self.stamps.get(self.serial, 0)
+
+    def follows(self, serial: int, stamp: int) -> bool:
+        """Whether it is that version or came of it, as far as it remembers. A stamp of 0 is unknown."""
+        remembered = stamp and serial >= min(self.stamps, default=serial + 1)
+        return serial <= self.serial and (not remembered or self.stamps.get(serial) == stamp)
 
     def enrols(self, incarnation: Incarnation) -> bool:
         return self.roster.get(incarnation.worker) == incarnation.number
@@ -277,6 +295,18 @@ class Change(NamedTuple):
     decided: Checkpoint | None = None
     deleted: str | None = None
     """The name whose record is removed."""
+
+
+def stamped(run: Run, serial: int) -> Run:
+    """The version to write. Its stamp covers the earlier ones."""
+    stamp = crc32(msgpack.encode(run := replace(run, serial=serial))) or 1
+    return replace(run, stamps=dict([*run.stamps.items(), (serial, stamp)][-_STAMPS_KEPT:]))
+
+
+def digest_of(records: Iterable[Checkpoint | None]) -> int:
+    """Of which are committed, in any order. One is added or taken away with an exclusive or."""
+    named = (f"{each.name} {each.epoch}" for each in records if each and each.state == "committed")
+    return reduce(xor, (int.from_bytes(blake2b(name.encode(), digest_size=7).digest()) for name in named), 0)
 
 
 def require_timeline(present: int, named: int | None) -> None:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from rollbook.core import commands
 from rollbook.core.cluster import metadata
-from rollbook.core.cluster.run import Change, Checkpoint, Run
+from rollbook.core.cluster.run import Change, Checkpoint, Run, digest_of
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
 from rollbook.protocol.control.shards import ANY_TIMELINE
@@ -105,29 +105,32 @@ class Metadata:
         return b"".join(parts) if digest.digest().startswith(checkpoint.attached.digest) else None
 
     async def upgrade_records(self) -> None:
-        """Attach what format 1 kept in the records. Every worker runs this, and the first acts."""
+        """Attach bulky metadata, and give each record a checksum. Of the workers, only the first acts."""
         view, name = self._view, self._worker.process.name
         await view.changed.until(lambda: view.run.serial)
 
         def my_turn() -> bool:
-            return view.run.format == 1 and view.run.first_worker == name
+            return view.run.format < 3 and view.run.first_worker == name
 
-        while view.run.format == 1:
-            await view.changed.until(lambda: my_turn() or view.run.format > 1)
+        while view.run.format < 3:
+            await view.changed.until(lambda: my_turn() or view.run.format > 2)
             if my_turn():  # While the cluster starts, many are the first for a moment.
                 upgrading = self._worker.process.crew.spawn(self._upgrade_all())
                 await view.changed.until(lambda: not my_turn())
                 upgrading.cancel()
 
     async def _upgrade_all(self) -> None:
-        view, trouble = self._view, Trouble(logger, "Moving checkpoints' metadata out of the control store")
+        view, trouble = self._view, Trouble(logger, "Upgrading the checkpoints' records")
+        done = set[str]()
         while True:
             with trouble.catching(ApiError, ControlUnavailable):
                 for each in await view.checkpoints():
-                    if each.attached:
+                    if each.name not in done:
                         await self._upgrade(each.name)
-                logger.info("The control store no longer holds any checkpoint's bulky metadata.")
-                await view.update(lambda run, _: Change(replace(run, format=2)))
+                        done.add(each.name)
+                while (run := (await view.read()).run).format < 3:
+                    await view.update(_counting(run, await view.checkpoints()))
+                logger.info("The checkpoints' records now have checksums, and hold no bulky metadata.")
                 return
             await asyncio.sleep(trouble.pause_s(timing.UPKEEP, timing.LEDGER_PATIENCE))
 
@@ -135,6 +138,12 @@ class Metadata:
         reading = await self._view.read(name)
         while (old := reading.stored) and metadata.is_bulky(old):
             reading = await self._view.update(_replacing(old, await self.attach(old)), name, reading)
+        await self._view.update(lambda _, stored: Change(None, stored) if stored else None, name, reading)
+
+
+def _counting(listed_in: Run, records: list[Checkpoint]) -> Callable[[Run, object], Change | None]:
+    upgraded = Change(replace(listed_in, format=3, kept=digest_of(records)))
+    return lambda run, _: upgraded if run.serial == listed_in.serial else None
 
 
 def _replacing(old: Checkpoint, new: Checkpoint) -> Callable[[Run, Checkpoint | None], Change | None]:
