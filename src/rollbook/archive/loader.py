@@ -81,7 +81,7 @@ class Loader:
             async for _ in records.checkpoint_calls(Shards(session), checkpoint, with_data=True):
                 pass
         except ApiError as error:
-            if error.code not in ("checkpoint_lost", "checkpoint_deleted"):
+            if error.code not in ("checkpoint_lost", "checkpoint_deleted", "ledger_damaged"):
                 raise
             return False
         return True

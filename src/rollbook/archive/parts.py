@@ -27,6 +27,10 @@ PACK_BYTES = 2**23
 # A keeper handles a command without yielding, so these bound the delay that a transfer causes a call.
 COMMAND_BYTES = 2**20
 COMMAND_CALLS = 200
+_NO_REPLACING = (
+    "A load cannot replace a rollout's record there, which the live run and other checkpoints need too. "
+    "Bring back a copy of that segment, or load the checkpoint into a new cluster."
+)
 
 Owned = tuple[str, SavedCall]
 """A call and its rollout."""
@@ -194,7 +198,12 @@ async def load_part(ledger: Ledger, job: LoadPart) -> Moved:
     async def send(shard: int, own: list[SavedRollout], rows: dict[str, bytes]) -> None:
         for batch in batches(own, _weight, COMMAND_BYTES, COMMAND_CALLS):
             its_rows = {call.id: rows[call.id] for _, call in calls_of(batch)}
-            await ledger.ask(shard, commands.Import(timeline, batch, its_rows), 0)
+            try:
+                await ledger.ask(shard, commands.Import(timeline, batch, its_rows), 0)
+            except ApiError as error:
+                if error.code != "ledger_damaged":
+                    raise
+                raise ApiError(500, error.code, f"{error.message} {_NO_REPLACING}") from error
 
     for batch in batches(pieces, _weight, 2 * PACK_BYTES, len(pieces)):
         rows, shards = await archive.rows(job.part, (call for _, call in calls_of(batch))), defaultdict(list)

@@ -103,7 +103,7 @@ class Leader(Quorum):
         try:
             decision, answer = await self.decide(partial(self._answer, asked))
         except (Deposed, Unreadable):  # Rows may have moved meanwhile. Every command is safe to repeat.
-            return NotLeader()
+            return self._unread(asked.command)
         return await self._carry_out(asked, decision, answer)
 
     def _carry_out(self, asked: Ask, decision: Decision, answer: Reply) -> Awaitable[Reply]:
@@ -168,7 +168,18 @@ class Leader(Quorum):
                     row.stored, row.data = None, data
             return answer
         except (Deposed, Unreadable):
+            return self._unread(command)
+
+    def _unread(self, command: commands.Command) -> Reply:
+        """A load must tell damage from a change of leader, since it may be meant to make up for that."""
+        if (
+            self.deposed
+            or not self._log.unmended
+            or not isinstance(command, commands.Import | commands.ListCalls)
+        ):
             return NotLeader()
+        what = f"Shard {self.shard} is damaged at byte {self._log.unmended.position}"
+        return commands.Refused(503, "ledger_damaged", f"{what}, and no other copy has supplied that.")
 
     def _answer(self, asked: Ask, decision: Decision) -> Reply:
         run = self._process.view.run
