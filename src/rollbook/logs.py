@@ -6,6 +6,7 @@ The keys `ts`, `level` and `msg` are those of etcd, whose lines go to the same p
 import json
 import logging
 import os
+import re
 import sys
 from datetime import UTC, datetime
 from typing import Any
@@ -18,6 +19,8 @@ FORMAT_VARIABLE = "ROLLBOOK_LOG"
 """`json` or `text`. A node's children inherit it."""
 _SHORTEST_SECRET = 8
 """Hiding a shorter one, such as vLLM's customary key `EMPTY`, would garble ordinary words."""
+_PASSWORD = re.compile(r"(://[^/\s:@]*:)[^/\s]+@")
+"""In any URL, since the model servers can be changed while a process runs."""
 
 
 class Lines(logging.Formatter):
@@ -51,7 +54,7 @@ class Lines(logging.Formatter):
     def _hide(self, text: str) -> str:
         for secret in self._secrets:
             text = text.replace(secret, "[secret]")
-        return text
+        return _PASSWORD.sub(r"\1[secret]@", text)
 
 
 def secrets_of(config: Config) -> list[str]:

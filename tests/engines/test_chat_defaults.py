@@ -1,6 +1,8 @@
 """Token-in mode asks the engine for what its chat endpoint would have asked."""
 
+import asyncio
 import json
+import threading
 from contextlib import asynccontextmanager
 
 import pytest
@@ -209,3 +211,42 @@ async def test_a_long_prompt_goes_on_exactly_though_the_format_sees_only_its_end
             if not remembered:
                 engine._recent.clear()
     assert len(seen) == 2 and all(100 < tokens < 1000 for tokens in seen)
+
+
+@pytest.mark.parametrize("size", [2**20, 9 * 2**20])
+@pytest.mark.parametrize("continues", [False, True])
+async def test_text_that_cannot_fit_is_refused_before_it_is_tokenised_whole(server, size, continues):
+    messages, basis, lengths = [user("Hi")], None, []
+    async with server.running() as (url, settings), TokenIn([url], settings, lambda: None, None) as engine:
+        if continues:
+            chat = request(messages)
+            basis, _ = chat.row(b"{}", await engine.generate("r", chat.for_engine, "c"), None)
+            messages.append(assistant("Yes."))
+        encode = engine._format.encode
+        engine._format.encode = lambda text: lengths.append(len(text)) or encode(text)
+        chat = request([*messages, user("A line. " * (size // 8) + "<|im_end|>")])
+        with pytest.raises(Rejected) as caught:
+            await engine.generate("r", chat.for_engine, "d", basis)
+    assert b"maximum context length is 500 tokens" in caught.value.body
+    assert sum(lengths) <= 2**16 and len(server.sent) == continues
+
+
+async def test_a_long_text_that_fits_is_served(server, monkeypatch):
+    monkeypatch.setitem(globals(), "CONTEXT", 2**17)
+    messages = [user(" characteristically" * 40_000)]
+    async with server.running() as (url, settings), TokenIn([url], settings, lambda: None, None) as engine:
+        await engine.generate("r", request(messages).for_engine, "c")
+    assert server.sent[0]["prompt"] == server.prompt({"messages": messages})
+
+
+async def test_one_rollouts_calls_do_not_all_go_before_anothers_at_the_tokenizer(server):
+    order, go = [], threading.Event()
+    async with server.running() as (url, settings), TokenIn([url], settings, lambda: None, None) as engine:
+        await engine.generate("warm", request([user("Hi")]).for_engine, "c")
+        engine._format.check = lambda said: go.wait(20) and order.append(said.inputs(whole=True)[0])
+        names = ["greedy"] * 8 + ["other"]
+        calls = [asyncio.create_task(engine.generate(n, request([user(n)]).for_engine, "c")) for n in names]
+        await asyncio.sleep(0)
+        go.set()
+        await asyncio.wait_for(asyncio.gather(*calls), 60)
+    assert order.index("other") == 1

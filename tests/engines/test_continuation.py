@@ -11,6 +11,7 @@ import pytest
 from aiohttp import web
 
 from rollbook.adapters.reply_parsers import plain_text
+from rollbook.adapters.upstream import Rejected
 from rollbook.config import Sampling
 from rollbook.stub import markup
 from rollbook.wire.engine import ASK_FOR, read_generation
@@ -38,7 +39,7 @@ class Reciter:
         self.pieces = {END: b""} | {10 + at: data[at : at + 2] for at in range(0, len(data), 2)}
         self.tokens = [*list(self.pieces)[1:], END]
         self.aborts, self.requests, self.generated = [], [], 0
-        self.derenders = True
+        self.derenders, self.strict = True, False
         self.release = None
         """One up to 0.32 says `tool_calls` once a call has parsed, whatever ended the reply."""
         self.version, self.context = 0, CONTEXT
@@ -113,6 +114,8 @@ class Reciter:
         body, chat = await request.json(), "chat" in request.path
         if body.get("min_tokens", 0) > (body.get("max_tokens") or CONTEXT):
             return web.json_response({"error": {"message": "No."}}, status=400)
+        if self.strict and len(PROMPT) + body.get("max_tokens", 1) > self.context:
+            return web.json_response({"error": {"message": "Too long."}}, status=400)
         if forced := body.get("allowed_token_ids"):
             reply = answer_of(tokens=forced, finish_reason="stop" if forced == [END] else "length")
             return web.json_response(reply)
@@ -346,6 +349,16 @@ async def test_a_pinned_limit_counts_the_whole_reply_to_token_ids():
     engine.aborts = [1]
     async with asking(engine.serve(), sampling=Sampling(max_tokens=3)) as upstreams:
         assert (await ask(upstreams, "ids", {})).token_ids == engine.tokens[:3]
+
+
+async def test_a_pinned_limit_is_lowered_to_what_the_context_has_room_for():
+    engine = Reciter("vllm", PROSE)
+    engine.strict, engine.context = True, len(PROMPT) + 5
+    async with asking(engine.serve(), sampling=Sampling(max_tokens=9)) as upstreams:
+        made = await ask(upstreams, "chat", {})
+        assert (made.token_ids, loads(made.added)) == (engine.tokens[:5], {"max_tokens": 5})
+        with pytest.raises(Rejected):
+            await ask(upstreams, "chat", {"max_tokens": 8})
 
 
 def test_text_is_not_plain_if_the_server_may_yet_find_a_thought_in_it():

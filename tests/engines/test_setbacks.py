@@ -81,6 +81,13 @@ async def test_a_failure_that_depends_on_what_was_generated_ends_the_call(step, 
     assert upstreams.outcomes == {code: 1}
 
 
+async def test_a_refusal_shows_no_key_and_keeps_its_other_words():
+    async with asking(scripted(error(429, "Key to has no tokens"))[0], api_key="to") as upstreams:
+        with pytest.raises(ApiError) as caught:
+            await upstreams.generate("r", BODY)
+    assert json.loads(caught.value.body)["error"]["message"] == "Key [key] has no tokens"
+
+
 async def test_a_refusal_that_only_quotes_nan_is_the_agents():
     async with asking(scripted(error(400, "temperature must not be nan"))[0]) as upstreams:
         with pytest.raises(ApiError) as caught:

@@ -176,3 +176,16 @@ def test_a_reply_that_a_retry_adopts_keeps_the_rollout_in_one_sample(scene):
     adopted, last = agent.turn(at=there), agent.turn(at=there)
     [sample] = samples(agent)
     assert (sample.calls, agent.generated) == ([first, adopted, last], 3)
+
+
+@pytest.mark.parametrize("worker", [0, 1], ids=["from the cache", "from the ledger"])
+def test_a_count_is_of_the_prompt_that_extends_the_parent(scene, worker):
+    agent = scene.agent()
+    agent.turn(at=scene.cluster.workers[0], stub={"reasoning": True, "tool_calls": 0})
+    messages = [{"role": each["role"], "content": each["content"]} for each in agent.messages]
+    url = f"{scene.cluster.workers[worker]}/r/{agent.rollout}"
+    with anthropic.Anthropic(base_url=url, api_key=scene.cluster.token) as client:
+        counted = client.messages.count_tokens(model="stub", messages=messages).input_tokens
+        reply = client.messages.create(model="stub", messages=messages, max_tokens=5)
+    assert counted == reply.usage.input_tokens + (reply.usage.cache_read_input_tokens or 0)
+    assert len(samples(agent)) == 1

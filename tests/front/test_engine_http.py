@@ -87,6 +87,14 @@ async def test_the_urls_path_and_login_are_sent():
     assert b"Authorization: Basic bWU6cEBzcw==\r\n" in seen.heads[0]
 
 
+@pytest.mark.parametrize("status", [400, 401, 429, 500])
+@pytest.mark.parametrize("quoted", [b"bWU6cEBzc3cicmQ=", b'p@ssw"rd', b'p@ssw\\"rd', b"p%40ssw%22rd"])
+async def test_an_error_shows_no_password(status, quoted):
+    said = b"HTTP/1.1 %d No\r\nContent-Length: %d\r\n\r\nBad %b" % (status, len(quoted) + 4, quoted)
+    async with scripted(said, url="http://me:p%40ssw%22rd@127.0.0.1:{}/v1") as (server, _):
+        assert (await server.exchange(b"/x", b"{}")).body == b"Bad [key]"
+
+
 async def test_https_needs_a_trusted_certificate(tmp_path, monkeypatch):
     folder = new_certificates(tmp_path / "certificates")
     context = tls.accepting(str(folder), mutual=False)

@@ -7,6 +7,7 @@ import pytest
 from aiohttp import web
 
 from rollbook.core.errors import ApiError
+from rollbook.wire.engine import ASK_FOR
 from tests.wire.samples import answer, assistant, call, result, user
 
 BODY = {"model": "m", "messages": [user("Hi")]}
@@ -161,3 +162,22 @@ async def test_a_client_that_leaves_stops_the_generation(front):
     writer.close()
     await front.engine.left.wait()
     assert front.worker.drafts == []
+
+
+async def test_a_count_asks_for_one_token_whatever_else_the_request_says(front):
+    prompt = {"model": "m", "messages": [user("Hi")], "chat_template_kwargs": {"enable_thinking": False}}
+    more = {"max_completion_tokens": 30_000, "min_tokens": 30_000, "best_of": 9, "prompt_logprobs": 20}
+    headers = {"Authorization": f"Bearer {front.token}"}
+    async with front.http.post("/r/a/v1/messages/count_tokens", json=prompt | more, headers=headers) as got:
+        assert await got.json() == {"input_tokens": 3}
+    assert front.engine.seen[0][1] == prompt | {"max_tokens": 1} | ASK_FOR
+
+
+async def test_a_null_top_logprobs_does_not_reach_the_engine(front):
+    body, headers = (
+        {"messages": [user("Hi")], "top_logprobs": None},
+        {"Authorization": f"Bearer {front.token}"},
+    )
+    async with front.http.post("/r/a/v1/chat/completions", json=body, headers=headers) as got:
+        assert got.status == 200
+    assert "top_logprobs" not in front.engine.seen[0][1]

@@ -68,3 +68,14 @@ def test_a_limit_alone_leaves_the_agent_its_temperature():
 def test_a_request_with_an_infinity_is_pinned_too():
     body, _ = Pins("policy", {}).on_completion(b'{"logit_bias":{"7":-Infinity}}')
     assert loads(body) == {"logit_bias": {"7": float("-inf")}, "model": "policy"}
+
+
+def test_an_agent_can_pick_no_adapter_and_no_tokens():
+    asked = {
+        "lora_path": "teacher",
+        "allowed_token_ids": [1],
+        "bad_words": ["x"],
+        "custom_logit_processor": "p",
+    }
+    body, _ = Pins("policy", {"temperature": 1}).on_completion(json.dumps(asked | {"seed": 1}).encode())
+    assert json.loads(body) == {"model": "policy", "temperature": 1, "seed": 1}

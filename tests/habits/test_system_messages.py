@@ -4,6 +4,9 @@ from itertools import pairwise
 
 import pytest
 
+from rollbook.adapters.template_limits import TemplateLimits
+from rollbook.core.errors import ApiError
+from rollbook.wire.jsontext import dumps, loads
 from rollbook.wire.system_messages import Shape, without
 from tests.engines.support import samples
 from tests.habits.parrot import assistant, call, system, user
@@ -67,3 +70,16 @@ def test_only_what_is_refused_is_rewritten_and_no_part_is_lost():
     joined = user([image, {"type": "text", "text": "Three."}])
     assert without({Shape.LATER}, asked) == [*asked[:2], joined, result, user("Four.")]
     assert without({Shape.SEVERAL_FIRST}, asked) == [system("One.\n\nTwo."), *asked[2:]]
+
+
+@pytest.mark.parametrize("own", ["model", "chat_template", "chat_template_kwargs"])
+async def test_what_one_template_refuses_changes_no_prompt_of_another(own):
+    async def engine(body):
+        roles = [message["role"] for message in loads(body)["messages"]]
+        if loads(body).get(own) and strict(roles):
+            raise ApiError(400, "refused", "No.")
+        return roles
+
+    limits, asked = TemplateLimits(), {"messages": [system("One."), user("Go."), system("Two.")]}
+    assert await limits.generate(dumps(asked | {own: "picky"}), engine, engine) == ["system", "user"]
+    assert await limits.generate(dumps(asked), engine, engine) == ["system", "user", "system"]

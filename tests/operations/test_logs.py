@@ -38,6 +38,7 @@ def test_no_secret_of_the_configuration_is_logged(as_json):
         (Config(TOKEN, [Host("a")], ["http://gpu/v1"]), TOKEN),
         (Config(TOKEN, [Host("a")], ["http://gpu/v1"], engine=Engine('sk-"hidden-key')), 'sk-"hidden-key'),
         (Config(TOKEN, [Host("a")], ["http://me:hidden%40word@gpu/v1"]), "hidden@word"),
+        (Config(TOKEN, [Host("a")], ["http://gpu/v1"]), "http://me:hidden@set-later/v1"),
     ]:
         printed = line(config, as_json=as_json, message=secret, error=secret)
         assert "[secret]" in printed and "hidden" not in printed and TOKEN not in printed

@@ -51,7 +51,7 @@ class ChatDefaults:
         ask: Callable[[str, Question[Any]], Awaitable[Any]],
         off_loop: Callable[..., Awaitable[Any]],
     ) -> None:
-        """`ask` puts a question to a rollout's server, and `off_loop` runs a function that uses `format`."""
+        """`ask` puts a question to a rollout's server, and `off_loop` runs its work with `format`."""
         self._format, self._config, self._ask, self._off_loop = format, config, ask, off_loop
         self._known: LRUCache[Hashable, tuple[float, Any]] = LRUCache(256)
 
@@ -61,7 +61,7 @@ class ChatDefaults:
         async def question(server: Server) -> Json | None:
             probe = Conversation(dumps(conversation.rendering | {"messages": questions.GREETING}))
             tokens = _tokens(await questions.look_up(server, b"/tokenize", probe.to_render(), root=True))
-            found: Json | None = await self._off_loop(self._match, probe, tokens) if tokens else None
+            found: Json | None = await self._off_loop(rollout, self._match, probe, tokens) if tokens else None
             return found
 
         return await self._remembered(rollout, dumps(conversation.rendering), question)
@@ -121,6 +121,10 @@ class ChatDefaults:
             most = await self._remembered(rollout, ("limit", str(model)), question)
             room = min(room, most or room)
         return max(1, room)  # The engine's own error tells of a full context.
+
+    async def context(self, rollout: str, model: Any) -> int | None:
+        card = await self._card(rollout, model)
+        return card["max_model_len"] if card else None
 
     async def _card(self, rollout: str, model: Any) -> Json | None:
         return questions.model_card(await self._remembered(rollout, "models", _models, needed=True), model)

@@ -1,6 +1,9 @@
 """HTTP/1.1 to a model server: one whole request and one whole answer at a time on each pooled connection."""
 
 import asyncio
+import html
+import json
+import re
 import socket
 import ssl
 from base64 import b64encode
@@ -8,6 +11,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cache
 from typing import Any, NamedTuple, cast
+from urllib.parse import quote
 
 import aiohappyeyeballs
 import httptools
@@ -24,6 +28,7 @@ _CONNECT_S = 5
 _SILENCE_S = 20
 _NEXT_ADDRESS_S = 0.25
 _RESOLVED_S = 10
+_SHORT_SECRET = 8
 _received = memoryview(bytearray(limits.MIB))
 """Shared, since what is read into it is parsed at once."""
 
@@ -134,15 +139,19 @@ class Server:
 
     def __init__(self, url: str, api_key: str | None) -> None:
         self._url = where = URL(url)
-        self._key = api_key
         self._base = where.raw_path.rstrip("/").encode()
         lines = [f"Host: {where.host_port_subcomponent}", "User-Agent: rollbook", "Accept: */*"]
         lines += "Content-Type: application/json", "Accept-Encoding: identity"
+        secrets = []
         if api_key:
+            secrets = [api_key]
             lines.append(f"Authorization: Bearer {api_key}")
         elif where.user or where.password:
             login = f"{where.user or ''}:{where.password or ''}"
-            lines.append(f"Authorization: Basic {b64encode(login.encode()).decode()}")
+            secrets = [b64encode(login.encode()).decode(), where.password or where.user or ""]
+            lines.append(f"Authorization: Basic {secrets[0]}")
+            secrets.append(where.raw_password or where.raw_user or "")
+        self._secrets = _spellings(secrets) if secrets else None
         self._headers = "\r\n".join(lines).encode()
         self._idle: list[_Connection] = []
         self._unused: list[_Connection] = []
@@ -201,9 +210,9 @@ class Server:
         return self._without_key(_decoded(answer))
 
     def _without_key(self, answer: Answer) -> Answer:
-        """Some servers quote the key in an error, whose words may reach an agent or a log."""
-        if self._key and (answer.status in (401, 403) or answer.status >= 500):
-            return answer._replace(body=answer.body.replace(self._key.encode(), b"[key]"))
+        """Some servers quote the key or the password in an error, whose words may reach an agent or a log."""
+        if self._secrets and answer.status != 200:
+            return answer._replace(body=self._secrets.sub(b"[key]", answer.body))
         return answer
 
     def _put(self, connection: _Connection) -> None:
@@ -257,6 +266,17 @@ class Server:
             if isinstance(error, socket.gaierror):
                 self._addresses = None
             raise Unreached(error.strerror or str(error) or "timed out") from None
+
+
+def _spellings(secrets: list[str]) -> re.Pattern[bytes]:
+    """As they are, in JSON, in HTML and in a URL. A short one counts only as a whole word."""
+    patterns = []
+    for secret in sorted(secrets, key=len, reverse=True):
+        in_json = json.dumps(secret)[1:-1], json.dumps(secret, ensure_ascii=False)[1:-1]
+        forms = *in_json, in_json[0].replace("/", "\\/"), html.escape(secret), quote(secret, safe=""), secret
+        either = "|".join(map(re.escape, forms))
+        patterns.append(either if len(secret) >= _SHORT_SECRET else rf"(?<!\w)(?:{either})(?!\w)")
+    return re.compile("|".join(patterns).encode())
 
 
 def _decoded(answer: Answer) -> Answer:

@@ -4,8 +4,10 @@ No engine lists that, and the words of a refusal are the template's own. So a re
 the shortest one of its shape. A request for a template that takes it all is never read here.
 """
 
-import time
 from collections.abc import Awaitable, Callable
+from hashlib import sha256
+
+from cachetools import TTLCache
 
 from rollbook.adapters.engine_questions import KNOWN_S
 from rollbook.core.errors import ApiError
@@ -20,15 +22,15 @@ _REFUSED = 400
 
 
 class TemplateLimits:
-    """All of a cluster's servers are taken to have the same template."""
+    """All of a cluster's servers are taken to have the same templates."""
 
     def __init__(self) -> None:
-        self._refused: set[Shape] = set()
-        self._known_until = 0.0
+        self._refused: TTLCache[bytes, set[Shape]] = TTLCache(1024, KNOWN_S)
+        """By `_template_of`, since a request may bring a template of its own."""
 
     async def generate(self, body: bytes, generate: Generate, probe: Generate) -> Generation:
         """`probe` answers a request that is no call's."""
-        known = set(self._refused) if self._refused and time.monotonic() < self._known_until else set()
+        known = self._refused.get(_template_of(body), set()) if self._refused else set()
         try:
             return await generate(_rewritten(body, known) if known else body)
         except ApiError as error:
@@ -36,16 +38,21 @@ class TemplateLimits:
                 raise
         made = await generate(_rewritten(body, known | found))
         # Only now is it certain: a server that refuses everything refuses the probes too.
-        self._refused, self._known_until = known | found, time.monotonic() + KNOWN_S
+        self._refused[_template_of(body)] = known | found
         return made
+
+
+def _choosing_template(request: Json) -> Json:
+    return {key: request[key] for key in ("model", "chat_template", "chat_template_kwargs") if key in request}
+
+
+def _template_of(body: bytes) -> bytes:
+    return sha256(dumps(_choosing_template(loads(body)))).digest()
 
 
 async def _refused_shapes(body: bytes, known: set[Shape], probe: Generate) -> set[Shape]:
     request: Json = loads(body)
-    shapes = shapes_in(request.get("messages", [])) - known
-    asking = {
-        key: request[key] for key in ("model", "chat_template", "chat_template_kwargs") if key in request
-    }
+    shapes, asking = shapes_in(request.get("messages", [])) - known, _choosing_template(request)
     del request
     found = set()
     for shape in shapes:

@@ -13,6 +13,7 @@ from rollbook.adapters.continuation import Continuation
 from rollbook.adapters.engine_http import Answer, Unfinished, Unreached
 from rollbook.adapters.engine_pauses import Pauses
 from rollbook.adapters.engine_pool import Pool
+from rollbook.adapters.engine_questions import model_card, parsed, room_for_reply
 from rollbook.adapters.hidden_endings import HiddenEndings
 from rollbook.adapters.last_step import LastSteps
 from rollbook.adapters.template_limits import TemplateLimits
@@ -52,6 +53,9 @@ class Rejected(ApiError):
 class Upstreams:
     """Sends each rollout to one server, whose prefix cache then has its history, or else to the next best."""
 
+    extends_parents = False
+    """A call's prompt depends on its parent's tokens, and not only on its request."""
+
     def __init__(
         self,
         urls: Sequence[str],
@@ -87,27 +91,45 @@ class Upstreams:
         return self.pool.members[self.pool.choose(rollout, {})].server.expecting()
 
     async def generate(
-        self, rollout: str, body: bytes, call: str = "", basis: bytes | None = None
+        self, rollout: str, body: bytes, call: str = "", basis: bytes | None = None, parent: str = ""
     ) -> Generation:
         """Answers the chat completion `body` of `call`, whose verified parent has this `basis`.
 
-        Raises `Rejected`, a 502 or a 503. Cancelling closes the connection, which stops the engine.
+        A request that is no call names its `parent` instead. Raises `Rejected`, a 502 or a 503. Cancelling
+        closes the connection, which stops the engine.
         """
-        body, pinned = self._pins.on_completion(body)
-        chat = partial(self._chat, rollout)
-        return noting(
-            await self._template.generate(body, partial(chat, call=call, basis=basis), chat), pinned
-        )
+        probe = partial(self._chat, rollout)
+        chat = partial(probe, call=call, basis=basis, parent=parent)
+        return await self._pinned(rollout, body, partial(self._template.generate, generate=chat, probe=probe))
 
     async def _chat(
-        self, rollout: str, body: bytes, call: str = "", basis: bytes | None = None
+        self, rollout: str, body: bytes, call: str = "", basis: bytes | None = None, parent: str = ""
     ) -> Generation:
         return await self._generate(rollout, body, chat=True)
 
     async def complete(self, rollout: str, body: bytes) -> Generation:
         """As `generate`, for a text completion of token ids."""
-        body, pinned = self._pins.on_completion(body)
-        return noting(await self._generate(rollout, body, chat=False), pinned)
+        return await self._pinned(rollout, body, partial(self._generate, rollout, chat=False))
+
+    async def _pinned(
+        self, rollout: str, body: bytes, generate: Callable[[bytes], Awaitable[Generation]]
+    ) -> Generation:
+        """An engine refuses a limit that the context has no room for, so a pinned one is then lowered."""
+
+        async def within(room: int | None) -> Generation:
+            sent, pinned = self._pins.on_completion(body, room)
+            return noting(await generate(sent), pinned)
+
+        try:
+            return await within(None)
+        except Rejected as refusal:
+            if refusal.status != 400 or not (limit := self._pins.imposed_limit(body)):
+                raise
+            first = await within(1)
+            card = model_card(parsed(200, await self.models(rollout)), first.completion.get("model"))
+            if not card or (room := room_for_reply(card, first.prompt.count(b","))) >= limit:
+                raise
+        return await within(max(1, room))
 
     async def _generate(self, rollout: str, body: bytes, *, chat: bool, skip_experts: int = 0) -> Generation:
         tries = Tries(self.tally, rollout)

@@ -24,6 +24,8 @@ VALUES = 400_000
 NESTING = 128
 TURNS = 20_000
 TOOLS = 10_000
+TOKENISED_BYTES = 8 * MIB
+"""Of the messages and tools that token-in mode tokenises for one call: about two million tokens."""
 BODY_PATIENCE_S = 60.0
 """Longer than two pauses, since a sandbox may be frozen for its snapshot while it sends."""
 BODY_BYTES_PER_S = 2**17

@@ -59,7 +59,7 @@ async def tokens(url: str, settings: Engine, model: str | None) -> Finding:
 
 
 def _client(url: str, settings: Engine) -> Upstreams:
-    async def no_ancestors(rollout: str, call: str) -> list[bytes]:
+    async def no_ancestors(rollout: str, call: str, *, from_parent: bool = True) -> list[bytes]:
         return []
 
     return (

@@ -12,8 +12,9 @@ from aiohttp.typedefs import Handler
 from rollbook.adapters.time_limit import TimeLimit
 from rollbook.adapters.upstream import Rejected, Upstreams
 from rollbook.core import limits
-from rollbook.core.commands import Replies
+from rollbook.core.commands import Replies, SentReply
 from rollbook.core.errors import ApiError, NotAdmitted, WorkerBehind, ensure
+from rollbook.core.lineage import Mark, best_matches
 from rollbook.core.request import CallRequest, checked_name
 from rollbook.protocol import timing
 from rollbook.protocol.ports import Caller
@@ -34,7 +35,7 @@ from rollbook.wire.fields import bad_input
 from rollbook.wire.generate import Generate
 from rollbook.wire.item_references import Unread
 from rollbook.wire.jsontext import dumps
-from rollbook.wire.messages import Messages
+from rollbook.wire.messages import Counting, Messages
 from rollbook.wire.responses import Responses
 from rollbook.wire.token_request import TokenRequest
 from rollbook.wire.transcript import Bookmarks, Place
@@ -217,10 +218,22 @@ def add_routes(
             parsing = upstreams.scheduler.parsing(rollout)
             text = await intake.read(http, body_bytes, seat, parsing)
             async with parsing:
-                _, chat = _parse(Messages, text, [], None, {}, max_tokens=1)
+                _, chat = _parse(Counting, text, [], None, {})
             assert chat
-            generation = await upstreams.generate(rollout, chat.for_engine)
+            parent = await parent_of(rollout, chat.fingerprint.quote) if upstreams.extends_parents else None
+            generation = await upstreams.generate(
+                rollout,
+                chat.for_engine,
+                basis=parent.basis if parent else None,
+                parent=parent.id if parent else "",
+            )
         return web.json_response({"input_tokens": generation.prompt.count(b",")})
+
+    async def parent_of(rollout: str, quote: Mark | None) -> SentReply | None:
+        """The call whose tokens a request with this quote would extend."""
+        sent = (await worker.replies(rollout)).calls if quote else []
+        matches = best_matches(quote, [call for call in sent if not call.discarded]) if quote else []
+        return matches[0] if len(matches) == 1 else None
 
     async def models(http: web.Request, rollout: str, timeline: int | None) -> web.StreamResponse:
         with room.seat(rollout):
@@ -252,11 +265,10 @@ def _parse(
     earlier: list[bytes],
     place: Place | None,
     completions: dict[str, bytes],
-    **overrides: object,
 ) -> tuple[Dialect, ModelRequest | None]:
     """There is no request yet if it needs the `earlier` rows and lacks them."""
     with bad_input():
-        body = kind.read(text, place) | overrides
+        body = kind.read(text, place)
         dialect = kind(body)
         if completions:
             dialect.completions = completions

@@ -52,6 +52,8 @@ class ChatRequest:
         messages that the model is to see, if they are not all of them.
         """
         body = {key: value for key, value in body.items() if key not in _NOT_FOR_ENGINE}
+        if body.get("top_logprobs", 0) is None:
+            del body["top_logprobs"]  # vLLM would take it for a request for no logprobs at all.
         self._wants_logprobs = flag(body, "logprobs")
         self._wants_token_ids = flag(body, "return_token_ids")
         if isinstance(body.get("n"), str):

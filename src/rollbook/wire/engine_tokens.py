@@ -103,6 +103,20 @@ class Conversation:
             self.rewritten |= changed != listed[start:]
             listed[start:] = changed
 
+    def size(self, *, whole: bool) -> int:
+        """The bytes of JSON that are to be rendered: everything, or only what follows the last reply."""
+        return len(
+            dumps([self.options, self.tools, self._messages if whole else self._messages[self._quoted - 1 :]])
+        )
+
+    def inputs(self, *, whole: bool) -> list[str]:
+        """The texts among those that every template prints. One may leave out parts of past replies."""
+        messages = self._messages[0 if whole else self._quoted :]
+        contents = (each.get("content") or [] for each in messages if each["role"] != "assistant")
+        return [
+            text_of(part) or "" for each in contents for part in ([each] if isinstance(each, str) else each)
+        ]
+
     def to_render(self) -> dict[str, Any]:
         """A request for `/tokenize`. vLLM's knows reasoning by one name only."""
         messages = [

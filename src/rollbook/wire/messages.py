@@ -21,6 +21,13 @@ _ERROR_TYPES = {
     503: "overloaded_error",
 }
 
+_PROMPT = frozenset((
+    "model", "system", "messages", "tools", "tool_choice", "thinking", "output_config", "output_format",
+    "container", "mcp_servers", "thread", "compaction", "reasoning_effort", "documents", "chat_template",
+    "chat_template_kwargs", "add_generation_prompt", "continue_final_message", "add_special_tokens",
+    "truncate_prompt_tokens", "mm_processor_kwargs",
+))  # fmt: skip
+
 
 class Messages(Dialect):
     id_prefix = "msg_"
@@ -56,6 +63,16 @@ class Messages(Dialect):
     @classmethod
     def rejection(cls, status: int, body: bytes) -> bytes:
         return dumps(cls.error(engine_error(status, body)))
+
+
+class Counting(Messages):
+    """The request for one token that shows the length of a prompt. It has no field but the prompt's."""
+
+    @staticmethod
+    def read(text: bytes, place: Place | None = None) -> Json:
+        return {key: value for key, value in Messages.read(text).items() if key in _PROMPT} | {
+            "max_tokens": 1
+        }
 
 
 def _message(reply: Reply) -> Json:

@@ -12,9 +12,12 @@ from rollbook.wire.jsontext import dumps, loads
 
 _DISTRIBUTION = (
     *("temperature", "top_p", "top_k", "min_p", "repetition_penalty", "presence_penalty"),
-    *("frequency_penalty", "logit_bias", "use_beam_search"),
+    *("frequency_penalty", "logit_bias", "use_beam_search", "allowed_token_ids", "bad_words"),
+    *("custom_logit_processor", "custom_params", "logits_processors", "vllm_xargs"),
 )
 """Pinning one of these drops the agent's others, or its `top_p` would still truncate a pinned temperature."""
+_ADAPTER = "lora_path"
+"""SGLang takes it beside `model`."""
 _LIMITS = ("max_tokens", "max_completion_tokens")
 _READ = (*_LIMITS, *_DISTRIBUTION)
 _decode_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
@@ -22,25 +25,34 @@ _decode_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 
 class Pins:
     def __init__(self, model: str | None, sampling: Json) -> None:
-        self._model = {"model": model} if model else {}
+        self._model: Json = {"model": model} if model else {}
         self._limit: int | None = sampling.get("max_tokens")
         self._distribution = {key: value for key, value in sampling.items() if key != "max_tokens"}
 
-    def on_completion(self, body: bytes) -> tuple[bytes, Json]:
-        """A chat or text completion's body to send, and the changes for `noting`. None drops a setting."""
+    def on_completion(self, body: bytes, room: int | None = None) -> tuple[bytes, Json]:
+        """A chat or text completion's body to send, and the changes for `noting`. None drops a setting.
+
+        `room` lowers the pinned limit.
+        """
         if not (self._model or self._distribution or self._limit):
             return body, {}
         fields = _fields(body)
-        changes = self._model | self._sampling(fields)
+        changes = self._model | self._sampling(fields, room or self._limit)
+        if self._model and _ADAPTER in fields:
+            changes[_ADAPTER] = None
         return dumps(_changed(fields, changes)), changes
 
-    def _sampling(self, asked: Json) -> Json:
+    def imposed_limit(self, body: bytes) -> int | None:
+        """The pinned limit, if the request has none of its own."""
+        return self._limit if self._limit and token_limit(_fields(body)) is None else None
+
+    def _sampling(self, asked: Json, most: int | None) -> Json:
         """A pinned limit is a ceiling, since a lower one may be all that is left of the context."""
         dropped = (*(_DISTRIBUTION if self._distribution else ()), *(_LIMITS if self._limit else ()))
         changes: Json = {key: None for key in dropped if key in asked} | self._distribution
-        if self._limit:
+        if most:
             limit = token_limit(asked)
-            changes["max_tokens"] = min(limit, self._limit) if type(limit) in (int, float) else self._limit
+            changes["max_tokens"] = min(limit, most) if type(limit) in (int, float) else most
         return changes
 
 
