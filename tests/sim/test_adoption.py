@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from rollbook.protocol import timing
 from rollbook.protocol.workers.adoption import Adoption
@@ -134,6 +135,17 @@ async def a_large_row_is_given_time(stage):
         patch.setattr(timing, "BYTES_PER_SECOND", len(draft.row))
         client.send()
         assert await client.generations() == 1
+
+
+@script(Plant(Adoption._collect, "process.view.learn(reply.run)", "pass"), "again")
+async def the_generating_worker_hears_of_a_restore_first(stage):
+    first = await (client := Client(stage)).reaches_model(generate_s=100)
+    await client.snapshot(retries=True)
+    await asyncio.sleep(1)
+    view = stage.program(first.exchange.worker).process.view
+    view.learn(replace(view.run, serial=view.run.serial + 1, timeline=2))
+    await client.tries[-1].over
+    assert not client.tries[-1].exchange.generated, "It was generated again."
 
 
 @script.each()

@@ -323,7 +323,7 @@ class Wake(Message):
 
 
 class Adopt(Message):
-    """The ledger gave `adopter` the generation of `call`. Answered by one of the next two, or `Declined`."""
+    """The ledger gave `adopter` the generation of `call`. Answered by one of the next three."""
 
     call: str
     adopter: str
@@ -336,6 +336,12 @@ class Adopt(Message):
 
 class Generated(Message):
     draft: Draft
+
+
+class Gone(Message):
+    """If a restore is why, the record tells the adopter so before it generates for nothing."""
+
+    run: Run
 
 
 class Unfinished(Message):
@@ -480,6 +486,7 @@ Reply = (
     | Alive
     | Generated
     | Unfinished
+    | Gone
     | WorkerState
     | Vitals
     | Verdicts

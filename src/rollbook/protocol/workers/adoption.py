@@ -5,7 +5,7 @@ import asyncio
 from rollbook.core import commands
 from rollbook.core.commands import Draft, Orphan
 from rollbook.protocol import timing
-from rollbook.protocol.messages import Adopt, Evict, Generated, Unfinished
+from rollbook.protocol.messages import Adopt, Evict, Generated, Gone, Unfinished
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import ask, now, resolve
 
@@ -37,6 +37,8 @@ class Adoption:
             if reply is None:
                 await asyncio.sleep(timing.HEARTBEAT)
                 continue
+            if isinstance(reply, Gone):
+                process.view.learn(reply.run)
             if not isinstance(reply, Generated | Unfinished):
                 break
             heard, self._granted = now(), True

@@ -16,7 +16,7 @@ from rollbook.core.errors import ApiError
 from rollbook.core.shard.adoption import LEFT
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol import timing
-from rollbook.protocol.messages import Adopt, Declined, Generated, Reply, Unfinished
+from rollbook.protocol.messages import Adopt, Generated, Gone, Reply, Unfinished
 from rollbook.protocol.ports import Caller
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import Signal, now
@@ -132,13 +132,13 @@ class Orphans:
     async def hand_over(self, asked: Adopt) -> Reply:
         orphan = self._kept.get(asked.call)
         if not orphan or orphan.adopter not in (None, asked.adopter):
-            return Declined()
+            return Gone(self._process.view.run)
         # From here on it lasts for as long as its adopter goes on asking.
         orphan.adopter = asked.adopter
         orphan.expire_in(timing.ADOPTION + asked.transfer_s)
         if not await orphan.changed.until(orphan.draft.done, asked.wait_s):
             return Unfinished()
         if orphan.draft.cancelled() or not (draft := orphan.draft.result()):
-            return Declined()
+            return Gone(self._process.view.run)
         transfer_s = len(draft.row) / timing.BYTES_PER_SECOND
         return Generated(draft) if transfer_s <= asked.transfer_s else Unfinished(transfer_s)
