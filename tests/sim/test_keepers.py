@@ -3,12 +3,16 @@
 import asyncio
 from unittest.mock import patch
 
+import pytest
+
+from rollbook.core.cluster import run
 from rollbook.core.cluster.placement import Share
 from rollbook.protocol.keepers import log
-from rollbook.protocol.keepers.keeper import Keeper
+from rollbook.protocol.keepers.keeper import Keeper, WrongCluster
 from rollbook.protocol.ports import Snapshot
 from rollbook.protocol.process import Process
 from rollbook.protocol.view import View
+from rollbook.sim.control import Client
 from rollbook.sim.disk import Mount
 from tests.sim.stage import perform
 
@@ -52,5 +56,47 @@ def test_followers_leave_little_in_the_kernels_cache_and_the_leader_all():
             for _ in range(10):
                 await stage.call(stage.workers[0])
         assert set(dropped) == set(stage.cluster.hosts) - {stage.leader}
+
+    assert perform(script, 1) is None
+
+
+async def put_back_an_old_store(stage):
+    """A checkpoint is lost with it. Every process is left dead. Returns the store, and its old record."""
+    cluster, store = stage.cluster, stage.cluster.store
+    await stage.call(stage.workers[0])
+    await asyncio.sleep(1)
+    items, old = dict(store._items), store.run
+    await stage.requests.commit("c", (await stage.requests.prepare("c", 0, 28, "refuse")).epoch)
+    await asyncio.sleep(1)
+    for name in cluster.processes:
+        cluster.kill(name)
+    await asyncio.sleep(1)
+    store._items, store.run = items, old
+    return store, old
+
+
+def test_a_keeper_with_an_empty_disk_writes_nothing_to_an_old_control_store():
+    async def script(stage):
+        cluster = stage.cluster
+        store, old = await put_back_an_old_store(stage)
+        cluster.drives["h2"].files.clear()
+        for name in cluster.on("h2"):
+            cluster.start(name)
+        await asyncio.sleep(20)
+        assert store.run == old
+
+    assert perform(script, 1) is None
+
+
+def test_an_old_control_store_is_refused_even_once_its_serial_has_caught_up():
+    async def script(stage):
+        store, _ = await put_back_an_old_store(stage)
+        random = stage.world.random
+        process = Process("h0/k", None, View(Client(store, "h0/k", stage.world.loop), random), random)
+        for version in range(10):
+            await process.view.update(lambda record, _, to=str(version): run.set_weights(record, to, None))
+        disk = Mount(stage.cluster.drives["h0"], stage.world.loop)
+        with pytest.raises(WrongCluster):
+            await asyncio.wait_for(Keeper(process, disk, Share(), stage.cluster.hosts, 5).run(), 20)
 
     assert perform(script, 1) is None

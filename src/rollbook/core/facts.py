@@ -36,6 +36,8 @@ class Aligned(_Fact, frozen=True, tag=2):
     """From here on, only the workers in this version of the run's record are heard."""
 
     serial: int
+    stamp: int = 0
+    """As `Run.stamp`."""
 
 
 class Restored(_Fact, frozen=True, tag=3):

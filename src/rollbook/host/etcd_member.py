@@ -6,6 +6,7 @@ and looks no different from inside. So before each start of etcd we ask the othe
     the others                  this disk   action
     have a quorum without us    anything    remove our old identity and wipe. With a seat, rejoin as a learner
     have one, and damage        has data    start from the disk. `etcd_audit.py` then replaces the damage
+    have one that lost writes   has data    wait, and keep the data. `etcd_seen.py` tells
     have no quorum              has data    start from the disk, since nothing better exists
     all say they are blank      blank       the first host founds a cluster of one; the others then "rejoin"
     anything else               blank       wait, and tell whoever asks that we are blank
@@ -34,7 +35,9 @@ from rollbook.adapters.control import joining_marker, narrow_marker
 from rollbook.adapters.etcd import EtcdStore
 from rollbook.adapters.etcd_gateway import Json
 from rollbook.adapters.etcd_peers import DISK_METHOD, Peer, Peers
+from rollbook.adapters.etcd_seen import last_seen
 from rollbook.config import Config
+from rollbook.core.cluster.run import Run
 from rollbook.durable import sync_directory
 from rollbook.host.etcd_audit import Audit, contents
 from rollbook.host.etcd_command import bootstrap_flags, environment, standing_flags, version_of
@@ -77,6 +80,7 @@ class Member:
         self._founding = self._data / "founding"
         """Marks the data of a new cluster that has stored nothing of ours, and so may be founded again."""
         self._joining = joining_marker(config, host)
+        self._ahead = False
         if self._seats.mine:
             self._joining.touch()
 
@@ -153,7 +157,9 @@ class Member:
                 # The members may have moved since this host last heard.
                 if healthy := healthy or await peers.those_in_quorum(self._seats.elsewhere):
                     try:
-                        founded = (await self._seats.read(healthy)).run.serial
+                        run = (await self._seats.read(healthy)).run
+                        self._require_no_loss(run)
+                        founded = run.serial
                         if not self._seats.mine:
                             await self._leave(peers, healthy[0])
                             return None
@@ -180,6 +186,18 @@ class Member:
 
     def _has_data(self) -> bool:
         return has_data(self._config, self._host)
+
+    def _require_no_loss(self, run: Run) -> None:
+        """A quorum of old disks has forgotten writes that this disk may be the last to have."""
+        seen = last_seen(self._config, self._host) if self._has_data() else None
+        # Once it has been found out, a record that has merely forgotten so old a version will not do.
+        if seen and (not seen.led_to(run) or (self._ahead and seen.serial not in run.stamps)):
+            self._ahead = True
+            raise ControlUnavailable(
+                f"The other members lack version {seen.serial} of the run's record, so {self._data} is kept "
+                "and this member stays out. To go on from it, stop all nodes, move the others' etcd folders "
+                f"away, and follow `rollbook recover --etcd {self._host}`. To give it up, move it away."
+            )
 
     async def _may_be_needed(self, peers: Peers, healthy: list[str]) -> bool:
         """A member that joins may be given a copy of a damaged one."""

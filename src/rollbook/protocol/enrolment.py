@@ -41,7 +41,8 @@ class Registrar:
         self._trouble = Trouble(logger, "Enrolling workers")
 
     async def enrol(self, request: Enrol) -> Enrolled | Declined:
-        if request.worker in self._waiting or request.cluster != self._process.view.run.cluster:
+        view = self._process.view
+        if request.worker in self._waiting or request.cluster != view.run.cluster or view.doubt:
             return Declined()
         answer = asyncio.get_running_loop().create_future()
         self._waiting[request.worker] = request, answer

@@ -34,7 +34,8 @@ async def tell(view: View, asked: Listen) -> News:
     )
     run, placed = view.run, _placed(view)
     placements = view.placements if placed != asked.placed else []
-    return News(run.cluster, run if run.serial > asked.serial else None, placements, placed, view.problem)
+    problem = view.problem or view.doubt
+    return News(run.cluster, run if run.serial > asked.serial else None, placements, placed, problem)
 
 
 def tell_of_wait(view: View) -> News:

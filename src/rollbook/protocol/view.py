@@ -72,11 +72,18 @@ class View:
         self.listeners: list[Callable[[], None]] = []
         self.changed = Signal()
         self.problem: str | None = None
+        self.doubt: str | None = None
+        """Why the store may be an old one. A keeper enrols and evicts nobody meanwhile."""
 
     def learn(self, run: Run) -> None:
-        if run.serial > self.run.serial and self.run.cluster in ("", run.cluster):
+        if self._is_news(run):
             self.run = run
             self._announce()
+
+    def _is_news(self, run: Run) -> bool:
+        known = self.run
+        later = run.serial > known.serial and run.follows(known.serial, known.stamp)
+        return later and known.cluster in ("", run.cluster)
 
     def hear(self, run: Run | None, placements: list[Placement]) -> None:
         """Take in what another process of this cluster has read."""
@@ -84,7 +91,7 @@ class View:
         for shard, placement in enumerate(placements):
             if placement.serial > self.placements[shard].serial:
                 self.placements[shard] = placement
-        if run and run.serial > self.run.serial:
+        if run and self._is_news(run):
             self.run = run
         if run or placements:
             self._announce()

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from rollbook.adapters.control import narrow_marker
 from rollbook.adapters.disk import Directory
+from rollbook.adapters.etcd_seen import keep_note
 from rollbook.adapters.rpc import serve_share
 from rollbook.adapters.space import LedgerSpace
 from rollbook.config import Config, load
@@ -44,6 +45,8 @@ def _warn_of_narrow_path(process: Process, marker: Path) -> None:
 async def _register(process: Process, keeper: Keeper, config: Config) -> None:
     while not keeper.booted:  # Until then, the control store may be the wrong one.
         await asyncio.sleep(timing.HEARTBEAT)
+    if config.etcd_members():
+        process.crew.spawn(keep_note(config, process.host, process.view))
     await register(process, config.site(process.host), tuple(config.etcd_members()))
 
 

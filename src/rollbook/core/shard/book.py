@@ -104,7 +104,7 @@ class Book(Lookup):
             case facts.Elected():
                 shard.cluster = fact.cluster
             case facts.Aligned():
-                shard.serial = fact.serial
+                shard.serial, shard.stamp = fact.serial, fact.stamp
             case facts.Sealed():
                 rolled = shard.roll if shard.roll and shard.roll.epoch == fact.epoch else None
                 self.present.seal(fact.epoch, position, rolled.outside if rolled else ())

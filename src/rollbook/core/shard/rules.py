@@ -69,7 +69,7 @@ class Decision(Entry):
         """Follow the run's record: start its timeline, and fence the workers that have left its roster."""
         if run.serial <= self.book.summary.serial:
             return
-        self.add(facts.Aligned(run.serial))
+        self.add(facts.Aligned(run.serial, run.stamp))
         rolling.leave_old_roll(self, run)
         if run.timeline > self.book.summary.timeline:
             origin = run.origins[-1]

@@ -172,6 +172,8 @@ class Summary(Struct, array_like=True):
     pieces: dict[facts.Piece, Stored] = {}
     """Of checkpoints' metadata, in the order of the log."""
     roll: Roll | None = None
+    stamp: int = 0
+    """Of the version of the run's record that `serial` names."""
 
     @property
     def piece_bytes(self) -> int:

@@ -26,6 +26,7 @@ from rollbook.protocol.keepers.log import Damaged, Log
 from rollbook.protocol.keepers.reading import Read
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.keepers.watchdog import Watchdog
+from rollbook.protocol.keepers.witnesses import DOUBT, settle_doubt
 from rollbook.protocol.messages import (
     Append,
     Ask,
@@ -113,6 +114,8 @@ class Keeper:
         self._observe()
         self.booted = True
         self._process.crew.spawn(view.follow())
+        if not self._share.keeper:  # Only the first changes the run's record.
+            self._process.crew.spawn(settle_doubt(self._process))
         self._process.crew.spawn(self._process.reach.run())
         self._process.crew.spawn(self._scrub())
         while True:
@@ -151,7 +154,7 @@ class Keeper:
     async def _meet_control(self, logs: dict[int, Log], *, others: bool) -> None:
         """With `others`, another keeper of this host has copies, whose cluster a new one must not replace."""
         process, view = self._process, self._process.view
-        view.problem = "The control store has not answered yet."
+        view.problem, view.doubt = "The control store has not answered yet.", DOUBT
         while True:
             try:
                 await view.note_boot(process.name, process.random.getrandbits(63))
@@ -167,9 +170,12 @@ class Keeper:
                 await asyncio.sleep(timing.HEARTBEAT)
         run, view.problem = view.run, None
         for shard, log in logs.items():
+            summary = log.book.summary
             if log.end and (
-                log.book.summary.cluster != run.cluster
-                or log.book.summary.serial > run.serial
+                summary.cluster != run.cluster
+                or not run.follows(summary.serial, summary.stamp)
+                or summary.timeline > run.timeline
+                or summary.open_epoch > run.epoch + 1
                 or log.terms[-1][0] > view.placements[shard].term
             ):
                 raise WrongCluster(ControlWentBack(f"this host's copy of shard {shard} is ahead of it"))

@@ -99,7 +99,7 @@ class Watchdog:
 
     async def _evict(self, target: Incarnation, how: str) -> None:
         view = self._process.view
-        if view.run.enrols(target) and not view.problem:
+        if view.run.enrols(target) and not view.problem and not view.doubt:
             with self._trouble.catching(ControlUnavailable):
                 await view.update(lambda run, _: barrier.evict(run, target, how))
                 logger.warning("Worker %s %s, and no longer counts.", target.worker, how)

@@ -30,6 +30,7 @@ async def set_weights(request: Request) -> dict[str, str | None]:
 
 
 async def weights(request: Request) -> dict[str, str | None]:
+    await request.worker.enrolled()
     return {"version": (await request.view.read()).run.weight_version}
 
 
@@ -53,6 +54,7 @@ async def _present_timeline(request: Request) -> int:
 
     async def by_control() -> int:
         await asyncio.sleep(timing.HEARTBEAT)  # Every new client asks, and a shard does it for less.
+        await request.worker.enrolled()
         await request.view.read()
         return request.view.run.timeline
 

@@ -14,14 +14,14 @@ from rollbook.server.control_api.request import Request
 
 async def checkpoint(request: Request) -> dict[str, Any]:
     body = await request.body_or_query(forms.DeleteCheckpoint)
-    deleter = _checkpoint_deleter(request, body)
+    deleter = await _checkpoint_deleter(request, body)
     outcome = _unless_kept(await deleter.delete(Target(request.checkpoint, body.epoch)))
     return {"name": outcome.name, "state": outcome.state, "dry_run": body.dry_run}
 
 
 async def checkpoints(request: Request) -> dict[str, Any]:
     body = await request.body(forms.DeleteCheckpoints)
-    deleter = _checkpoint_deleter(request, body)
+    deleter = await _checkpoint_deleter(request, body)
     if body.keep_last:
         outcomes = await deleter.keep_last(body.keep_last, body.prefix)
     else:
@@ -42,9 +42,10 @@ async def rollouts(request: Request) -> dict[str, Any]:
     return {"results": outcomes, "dry_run": body.dry_run}
 
 
-def _checkpoint_deleter(
+async def _checkpoint_deleter(
     request: Request, body: forms.DeleteCheckpoint | forms.DeleteCheckpoints
 ) -> CheckpointDeleter:
+    await request.worker.enrolled()  # Until then, the control store may be an old one.
     location = request.config.archive
     why_unsaved = partial(autosave.why_unsaved, location) if location and not body.force else None
     return CheckpointDeleter(

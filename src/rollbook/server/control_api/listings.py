@@ -24,6 +24,7 @@ _CHECKPOINTS_AT_ONCE = 256
 async def checkpoints(request: Request) -> web.StreamResponse:
     """Only one checkpoint's attached metadata is in memory at a time."""
     with_metadata = request.query(forms.CheckpointQuery).metadata
+    await request.worker.enrolled()  # Until then, the control store may be an old one.
 
     async def pages() -> AsyncIterator[list[dict[str, Any]]]:
         page = []

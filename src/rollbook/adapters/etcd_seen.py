@@ -1,0 +1,57 @@
+"""A note beside an etcd member's data, of the latest version of the run's record that its host has seen.
+
+The member gives up its data when the others have a quorum. The note shows if that quorum has lost writes.
+"""
+
+import asyncio
+import logging
+from contextlib import suppress
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+from msgspec import Struct
+
+from rollbook.config import Config
+from rollbook.core.cluster.run import Run
+from rollbook.durable import write_private
+from rollbook.protocol.trouble import Trouble
+from rollbook.protocol.view import View
+
+logger = logging.getLogger(__name__)
+
+
+class Seen(Struct):
+    cluster: str
+    serial: int
+    stamp: int
+
+    def led_to(self, run: Run) -> bool:
+        return run.cluster == self.cluster and run.follows(self.serial, self.stamp)
+
+
+def _file(config: Config, host: str) -> Path:
+    return config.host_dir(host) / "etcd" / "seen.json"
+
+
+def last_seen(config: Config, host: str) -> Seen | None:
+    with suppress(OSError, msgspec.DecodeError):  # The disk may be empty, old or damaged.
+        return msgspec.json.decode(_file(config, host).read_bytes(), type=Seen)
+    return None
+
+
+async def keep_note(config: Config, host: str, view: View) -> NoReturn:
+    def note(run: Run) -> None:
+        if not (seen := last_seen(config, host)) or seen.led_to(run):
+            with suppress(FileNotFoundError):  # This host has no member just now.
+                write_private(
+                    _file(config, host), msgspec.json.encode(Seen(run.cluster, run.serial, run.stamp))
+                )
+
+    trouble = Trouble(logger, "Noting the control store's version beside etcd's data")
+    while True:
+        run = view.run
+        with trouble.catching(OSError):
+            await asyncio.to_thread(note, run)
+        while view.run is run:
+            await view.changed.wait()
