@@ -19,7 +19,7 @@ from tests.engines.support import SMOL
 from tests.engines.test_formats import TOOLS
 from tests.engines.test_setbacks import error
 from tests.support.threaded import serving
-from tests.wire.samples import answer, assistant, request, user
+from tests.wire.samples import answer, assistant, request, result, user
 
 TEMPLATE = """\
 {% for m in messages %}<|im_start|>{{ m.role }}
@@ -41,7 +41,7 @@ class Served:
     def __init__(self, tokenizer, folder):
         self.tokenizer, self.folder, self.sent = tokenizer, folder, []
         self.owner, self.template, self.defaults, self.info = "vllm", TEMPLATE, {}, None
-        self.renders, self.status = True, 200
+        self.renders, self.status, self.says = True, 200, "Yes."
         tokenizer.save_pretrained(folder)
         self.config = folder / "generation_config.json"
         self.config.write_text(json.dumps(CONFIG))
@@ -69,8 +69,11 @@ class Served:
         if "min_tokens" in body:
             return error(400, "min_tokens must be less than or equal to max_tokens=70, got more.")()
         self.sent.append(body)
-        prompt, reply = body.get("prompt") or self.prompt(body), self.tokenizer.encode("Yes.<|im_end|>")
-        return web.json_response(answer(assistant("Yes."), prompt, reply, text="Yes."))
+        prompt, reply = (
+            body.get("prompt") or self.prompt(body),
+            self.tokenizer.encode(self.says + "<|im_end|>"),
+        )
+        return web.json_response(answer(assistant(self.says), prompt, reply, text=self.says))
 
     @asynccontextmanager
     async def running(self):
@@ -121,6 +124,22 @@ async def test_a_prompt_starts_as_the_server_starts_it(server):
     server.template = "House rules.\n" + TEMPLATE
     first, second = await server.talk(2)
     assert first.startswith("House rules.") and second.startswith(first + "Yes.")
+
+
+async def test_later_turns_are_written_as_the_server_writes_them(server):
+    server.template = TEMPLATE.replace("{{ m.role }}", "{{ 'ipython' if m.role == 'tool' else m.role }}")
+    messages, basis = [user("Hi")], None
+    async with server.running() as (url, settings), TokenIn([url], settings, lambda: None, None) as engine:
+        for new in [result("a", "ok")], [user("Sure?")], []:
+            chat = request(messages)
+            basis, _ = chat.row(b"{}", await engine.generate("r", chat.for_engine, "c", basis), basis)
+            assert server.sent[-1]["prompt"] == server.prompt({"messages": messages})
+            messages += assistant("Yes."), *new
+
+
+async def test_a_reply_that_opens_with_many_tokens_to_a_character_is_no_wrong_tokenizer(server):
+    server.says = "\u12ed\u1205" * 60 + " Please run the tests again now."
+    assert len(await server.talk()) == 1
 
 
 async def test_a_server_that_opens_replies_in_another_way_is_refused_by_name(server):

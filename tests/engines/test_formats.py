@@ -12,9 +12,10 @@ from rollbook.config import ConfigError
 from rollbook.wire.engine_tokens import Conversation, Parsed, ToolCall
 from rollbook.wire.jsontext import dumps_for_tokenizer
 from tests.engines.support import SMOL
-from tests.wire.samples import assistant, call, result, user
+from tests.wire.samples import assistant, call, generation, result, user
 
 TOOLS = [{"type": "function", "function": {"name": "run", "parameters": {"type": "object"}}}]
+MEDIA = "vision_start", "vision_end", "image_pad", "video_pad"
 SYSTEM = {"role": "system", "content": "Be brief."}
 # Consecutive tool results share one turn, which is where a join most easily goes wrong.
 WITH_TOOLS = """\
@@ -114,6 +115,37 @@ def test_reasoning_is_read_and_stays_in_the_next_prompt_though_the_client_drops_
     assert format.parse(prompt, reply, asked) == Parsed("Yes.", "Hm.", [])
     joined = format.extend(prompt, reply, talk(user("Hi"), assistant("Yes."), user("Sure?")))
     assert joined[: len(prompt + reply)] == prompt + reply
+
+
+def test_a_turn_that_ended_inside_a_thought_is_still_extended(formats):
+    format, tokenizer = formats["family"]
+    prompt, reply = format.render(talk(user("Hi"))), tokenizer.encode("<think>\nHm.<|im_end|>")
+    joined = format.extend(prompt, reply, talk(user("Hi"), assistant(""), user("So?")))
+    assert joined == prompt + reply + tokenizer.encode(
+        "\n<|im_start|>user\nSo?<|im_end|>\n<|im_start|>assistant\n"
+    )
+
+
+def test_a_family_that_sorts_results_joins_those_of_parallel_calls(variant):
+    format, tokenizer = variant(None, "qwen4", *MEDIA, "audio_start", "audio_end", "audio_pad")
+    prompt, reply = (
+        format.render(talk(user("Hi"), tools=TOOLS)),
+        tokenizer.encode("Hm.\n</think>\n\n<|im_end|>"),
+    )
+    said = assistant(None, call("a"), call("b"))
+    following = talk(user("Hi"), said, result("b", "second"), result("a", "first"), tools=TOOLS)
+    joined = format.extend(prompt, reply, following)
+    new = joined[len(prompt + reply) :]
+    assert joined == prompt + reply + format.render(following)[-len(new) :] and "first" in format.decode(new)
+
+
+@pytest.mark.parametrize("name", ["template", "family"])
+def test_the_escape_of_a_lone_surrogate_in_a_call_stays_an_escape(formats, name):
+    parsed = served(formats, name, CALL.replace("{}", '{"a": "é\\ud83d"}'), tools=TOOLS)
+    said = talk(user("Hi")).as_chat(generation(), parsed, "c").completion["choices"][0]["message"]
+    assert said["tool_calls"][0]["function"]["arguments"] == '{"a": "é\\ud83d"}'
+    format = formats[name][0]
+    assert "é\ufffd" in format.decode(format.render(talk(user("Hi"), said, result("c", "ok"), tools=TOOLS)))
 
 
 def test_reasoning_that_the_prompt_opened_and_the_limit_cut(formats):

@@ -15,6 +15,7 @@ from cachetools import LRUCache
 from rollbook.adapters import engine_questions as questions
 from rollbook.adapters.engine_questions import Server
 from rollbook.adapters.rendering import Format
+from rollbook.adapters.rendering.text import after_stand_in
 from rollbook.adapters.upstream import Rejected
 from rollbook.core.errors import ApiError
 from rollbook.wire.engine import TokenIds
@@ -35,6 +36,8 @@ _SWITCHES: list[Json] = [
     {"medium_effort": True},
 ]
 """The options of templates that change how a reply is opened."""
+_ROLES = {"user", "tool", "system", "developer"}
+_SAID = "Something new."
 
 
 class _Rendered(msgspec.Struct):
@@ -81,6 +84,29 @@ class ChatDefaults:
                     return switches
         why = f"The model server ends a prompt with {theirs[:200]!r}, which the configured format does not"
         raise ApiError(502, "wrong_template", f"{why}. Give `tokenizer` the server's template and defaults.")
+
+    async def joins_otherwise(self, rollout: str, conversation: Conversation, switches: Json) -> bool:
+        """Whether the server's template writes a turn like the new ones in another way than the format."""
+
+        async def question(role: str, server: Server) -> bool:
+            probe = _probe(conversation, role)
+            tokens = _tokens(await questions.look_up(server, b"/tokenize", probe.to_render(), root=True))
+            probe.options = switches | probe.options
+            return bool(tokens and await self._off_loop(rollout, self._differs, probe, tokens))
+
+        for role in conversation.new_roles() & _ROLES:
+            if await self._remembered(
+                rollout, (role, dumps(conversation.rendering)), partial(question, role)
+            ):
+                return True
+        return False
+
+    def _differs(self, probe: Conversation, tokens: list[int]) -> bool:
+        with suppress(ValueError):  # The call's own join then says what the format cannot take.
+            ours, theirs = (after_stand_in(self._format, ids) for ids in (self._format.render(probe), tokens))
+            if ours and theirs and _SAID in (text := self._format.decode(theirs)):
+                return text != self._format.decode(ours)
+        return False
 
     async def render(self, rollout: str, conversation: Conversation) -> list[int]:
         """The very prompt that the chat endpoint would make."""
@@ -155,6 +181,19 @@ class ChatDefaults:
             self._known.pop(key, None)
             raise
         return found
+
+
+def _probe(conversation: Conversation, role: str) -> Conversation:
+    """A stand-in with a turn of that role after its reply, or two results of tools."""
+    new: list[Json] = [{"role": role, "content": _SAID}]
+    reply: Json = {"role": "assistant"}
+    if role == "tool":
+        ids = "abcdefghi", "bcdefghij"
+        reply["tool_calls"] = [{"id": id, "type": "function", "function": {"name": "f"}} for id in ids]
+        new = [new[0] | {"tool_call_id": id, "name": "f"} for id in ids]
+    tools = [{"type": "function", "function": {"name": "f", "parameters": {"type": "object"}}}]
+    asked = {"messages": [*questions.GREETING, reply, *new], "tools": tools if role == "tool" else None}
+    return Conversation(dumps(conversation.rendering | asked)).stand_in()
 
 
 async def _demand(server: Server, path: bytes, body: Any = None, *, root: bool = False) -> bytes:

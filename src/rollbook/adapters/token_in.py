@@ -14,7 +14,7 @@ from cachetools import LRUCache
 from rollbook.adapters.chat_defaults import ChatDefaults, Question
 from rollbook.adapters.rendering import generation_config, load_format
 from rollbook.adapters.rendering.control_tokens import ControlTokens
-from rollbook.adapters.rendering.text import shown
+from rollbook.adapters.rendering.text import after_stand_in, closed_by, shown
 from rollbook.adapters.upstream import Rejected, Upstreams
 from rollbook.config import Engine
 from rollbook.core.errors import ApiError
@@ -142,7 +142,15 @@ class TokenIn(Upstreams):
         off_loop = partial(self._off_loop, rollout)
         await self._check_size(rollout, conversation, whole=not parent)
         switches = await self._defaults.switches(rollout, conversation)
-        if made := await off_loop(self._joined, conversation, parent, switches or {}):
+        rendered = None
+        if (
+            parent
+            and switches is not None
+            and await self._defaults.joins_otherwise(rollout, conversation, switches)
+        ):
+            await off_loop(lambda: self._controls.mask(conversation, whole=False))
+            rendered = await self._defaults.render(rollout, conversation.stand_in())
+        if made := await off_loop(self._joined, conversation, parent, switches or {}, rendered):
             return made
         if parent:
             await self._check_size(rollout, conversation, whole=True)
@@ -170,15 +178,24 @@ class TokenIn(Upstreams):
                 raise _too_long(context, f"at least {tokens} input tokens")
 
     def _joined(
-        self, conversation: Conversation, parent: _Sequence | None, switches: dict[str, Any]
+        self,
+        conversation: Conversation,
+        parent: _Sequence | None,
+        switches: dict[str, Any],
+        rendered: list[int] | None,
     ) -> tuple[_Prompt, int] | None:
+        """`rendered` is the server's rendering of the masked stand-in, if the format's would not do."""
         conversation.options = switches | conversation.options
         self._format.check(conversation)
         if not parent:
             return None
         tail, reply = parent.prompt.tail(), parent.reply
-        self._controls.mask(conversation, whole=False)
-        ids = self._format.extend(tail, reply, conversation)
+        if rendered is None:
+            self._controls.mask(conversation, whole=False)
+            ids = self._format.extend(tail, reply, conversation)
+        else:
+            turns = after_stand_in(self._format, rendered)
+            ids = turns and tail + closed_by(reply, turns)
         if not ids or ids[: len(tail)] != tail:
             return None
         ids = self._controls.unmasked(ids[len(tail) :], conversation)
@@ -187,7 +204,7 @@ class TokenIn(Upstreams):
     def _as_chat(
         self, conversation: Conversation, made: Generation, tokens: _Sequence, call: str
     ) -> Generation:
-        check_vocabulary(made, self._format.decode(tokens.reply[:256]))
+        check_vocabulary(made, self._format.decode)
         reply = shown(self._format, tokens.reply, made.completion["choices"][0], conversation)
         parsed = self._format.parse(tokens.prompt.tail(), reply, conversation)
         return conversation.as_chat(made, parsed, call)

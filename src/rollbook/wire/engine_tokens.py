@@ -2,14 +2,16 @@
 
 import json
 import re
+import secrets
 from collections.abc import Callable
+from copy import copy
 from typing import Any, NamedTuple
 
 from rollbook.core.errors import ApiError
 from rollbook.text import utf8
 from rollbook.wire.engine import Generation, keeps_stop, token_limit, with_prompt
 from rollbook.wire.fields import mapping
-from rollbook.wire.jsontext import dumps, loads
+from rollbook.wire.jsontext import dumps, dumps_for_tokenizer, loads
 from rollbook.wire.origins import has_media, text_of
 from rollbook.wire.setbacks import unusable
 
@@ -35,6 +37,8 @@ _ENGINE_ONLY = (
 )
 _ENGINE_ONLY_IF_OFF = ("add_generation_prompt", "separate_reasoning")
 _WORD = re.compile(r"[A-Za-z]{3,}")
+MARKER = f"marker{secrets.token_hex(8)}"
+ASKED: Message = {"role": "user", "content": "?"}
 
 
 class ToolCall(NamedTuple):
@@ -126,15 +130,23 @@ class Conversation:
         return self.rendering | {"messages": messages} | ({"tools": self.tools} if self.tools else {})
 
     def everything(self) -> list[Message]:
-        return [_for_template(message) for message in self._messages]
+        return [for_template(message) for message in self._messages]
 
     def since_reply(self) -> list[Message]:
         """The last assistant turn, and all that follows it."""
-        return [_for_template(message) for message in self._messages[self._quoted - 1 :]]
+        return [for_template(message) for message in self._messages[self._quoted - 1 :]]
 
-    def preamble(self) -> list[Message]:
-        first = _for_template(self._messages[0])
-        return [first] if first["role"] == "system" else []
+    def new_roles(self) -> set[str]:
+        return {message["role"] for message in self._messages[self._quoted :]}
+
+    def stand_in(self) -> "Conversation":
+        """The turns after the last reply, behind the shortest history whose reply is `MARKER`."""
+        quoted, *new = self._messages[self._quoted - 1 :]
+        first = self._messages[:1] if self._messages[0]["role"] in ("system", "developer") else []
+        other = copy(self)
+        other._messages = [*first, ASKED, marked_reply(quoted.get("tool_calls") or []), *new]
+        other._quoted = len(first) + 2
+        return other
 
     def stopping(self, stop_ids: list[int]) -> dict[str, Any]:
         """The setting that stops the model at the end of its turn."""
@@ -171,10 +183,17 @@ class Conversation:
         return generation._replace(completion=completion)
 
 
-def check_vocabulary(generation: Generation, decoded: str) -> None:
+def marked_reply(calls: list[dict[str, Any]]) -> Message:
+    """Some templates leave out the text of a turn that calls tools, so the arguments are marked too."""
+    marked = [call | {"function": call["function"] | {"arguments": f'{{"a": "{MARKER}"}}'}} for call in calls]
+    return {"role": "assistant", "content": MARKER} | ({"tool_calls": marked} if marked else {})
+
+
+def check_vocabulary(generation: Generation, decode: Callable[[list[int]], str]) -> None:
     """With the wrong tokenizer every prompt would be nonsense to the model, and nothing else would say so."""
     words = _WORD.findall(str(generation.completion["choices"][0].get("text"))[:200])
-    if len(words) >= 4 and 2 * sum(word in decoded for word in words) < len(words):
+    texts = map(decode, (generation.token_ids[:256], generation.token_ids))  # The first is usually enough.
+    if len(words) >= 4 and all(2 * sum(word in text for word in words) < len(words) for text in texts):
         raise wrong_tokenizer()
 
 
@@ -183,7 +202,7 @@ def wrong_tokenizer() -> ApiError:
     return unusable(why, "wrong_tokenizer")
 
 
-def _for_template(message: Message) -> Message:
+def for_template(message: Message) -> Message:
     """What engines hand to a template: text as one string, and arguments as an object."""
     content = message.get("content") or ""
     plain = {key: value for key, value in message.items() if value}
@@ -200,7 +219,9 @@ def _for_template(message: Message) -> Message:
 def _with_object(function: dict[str, Any]) -> dict[str, Any]:
     arguments = function.get("arguments") or {}
     try:
-        return function | {"arguments": json.loads(arguments) if isinstance(arguments, str) else arguments}
+        if isinstance(arguments, str):  # An escape may stand for a lone surrogate.
+            arguments = loads(dumps_for_tokenizer(loads(arguments.encode()))[1])
+        return function | {"arguments": arguments}
     except ValueError:
         return function
 
@@ -209,6 +230,8 @@ def _wire_call(tool_call: ToolCall, call: str, index: int) -> dict[str, Any]:
     name, arguments, id = tool_call
     text = arguments if isinstance(arguments, str) else json.dumps(arguments or {}, ensure_ascii=False)
     id = id or f"call_{call.removeprefix('chatcmpl-')[:16]}_{index}"
+    # The model wrote any lone surrogate as an escape, and most clients can take it only as one.
+    name, text = (each.encode(errors="backslashreplace").decode() for each in (name, text))
     return {"id": id, "type": "function", "function": {"name": name, "arguments": text}}
 
 

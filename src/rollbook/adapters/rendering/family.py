@@ -11,7 +11,7 @@ from renderers.base import MODEL_RENDERER_MAP
 from renderers.tokenizer import FastTokenizer, load_tokenizer
 
 from rollbook.adapters.rendering.encoding import Encoder, spellings
-from rollbook.adapters.rendering.text import json_call
+from rollbook.adapters.rendering.text import closed_by, json_call
 from rollbook.wire.engine_tokens import Conversation, Parsed, ToolCall
 
 _THOUGHT_ENDS = re.compile(r"\s*(?:<think>\s*)?</think>(\n*)")
@@ -70,14 +70,24 @@ class Family:
     def extend(self, prompt: list[int], reply: list[int], conversation: Conversation) -> list[int] | None:
         quoted, *new = conversation.since_reply()
         # Some families name the tool in its result, and the bridge does not see the turn that called it.
-        names = {call.get("id"): call["function"].get("name") for call in quoted.get("tool_calls", ())}
+        calls = quoted.get("tool_calls", ())
+        names = {call.get("id"): call["function"].get("name") for call in calls}
         for message in new:
             if message["role"] == "tool" and (name := names.get(message.get("tool_call_id"))):
                 message.setdefault("name", name)
-        joined = self._renderer(conversation).bridge_to_next_turn(
-            prompt, reply, new, tools=conversation.tools
-        )
-        return None if joined is None else list(joined.token_ids)
+        renderer = self._renderer(conversation)
+        bridge = partial(renderer.bridge_to_next_turn, prompt, new_messages=new, tools=conversation.tools)
+        if getattr(renderer, "supports_previous_tool_call_ids", False):  # Its template sorts the results.
+            bridge = partial(bridge, previous_tool_call_ids=[str(call.get("id")) for call in calls])
+        if (joined := bridge(reply)) is not None:
+            return list(joined.token_ids)
+        # The library declines a turn that ended inside a thought, but closes one that was cut there.
+        if reply and reply[-1] in self.stop_ids and (joined := bridge(reply[:-1])) is not None:
+            ids, cut = list(joined.token_ids), prompt + reply[:-1]
+            closer = next((at for at in range(len(cut), len(ids)) if ids[at] in self.stop_ids), None)
+            if closer and ids[: len(cut)] == cut:
+                return prompt + closed_by(reply, ids[closer:])
+        return None
 
     def parse(self, prompt: list[int], reply: list[int], conversation: Conversation) -> Parsed:
         read = partial(

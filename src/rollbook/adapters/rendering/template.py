@@ -6,18 +6,24 @@ and the wrapping of tool results are the template's own, and the history is neit
 """
 
 import re
-import secrets
 from typing import Any
 
 from jinja2 import TemplateError
 from transformers import AutoTokenizer
 
 from rollbook.adapters.rendering.encoding import Encoder, spellings
-from rollbook.adapters.rendering.text import json_call
-from rollbook.wire.engine_tokens import Conversation, Message, Parsed, ToolCall
+from rollbook.adapters.rendering.text import closed_by, json_call
+from rollbook.wire.engine_tokens import (
+    ASKED,
+    MARKER,
+    Conversation,
+    Message,
+    Parsed,
+    ToolCall,
+    for_template,
+    marked_reply,
+)
 
-_MARKER = f"marker{secrets.token_hex(8)}"
-_ASKED = {"role": "user", "content": "?"}
 _CALL = re.compile(r"<tool_call>(.*?)(?:</tool_call>|\Z)", re.DOTALL)
 _THINKING, _CALLING = ("<think>", "</think>"), ("<tool_call>", "</tool_call>")
 _OPENER_TOKENS = 8
@@ -31,11 +37,11 @@ class Template:
         self._encoder = Encoder(self._tokenizer.backend_tokenizer) if self._tokenizer.is_fast else None
         added = self._tokenizer.added_tokens_decoder
         special = {id: token.content for id, token in added.items() if token.special}
-        after = self._text([_ASKED, _stand_in([]), _ASKED]).partition(_MARKER)[2]
+        after = self._text([ASKED, marked_reply([]), ASKED]).partition(MARKER)[2]
         closer = next((id for id in self.encode(after) if id in special), None)
         if closer is None:
             raise ValueError("its chat template ends no turn with a special token")
-        self._closer_id, self._closer = closer, special[closer]
+        self._closer = special[closer]
         self.stop_ids = sorted({closer, self._tokenizer.eos_token_id} - {None})
         self._hidden = {
             may_call: {id for id, text in special.items() if text not in _THINKING + _CALLING * may_call}
@@ -47,7 +53,7 @@ class Template:
         """False if the template writes tool calls in a way that `parse` cannot read."""
         call = {"id": "abcdefghi", "type": "function", "function": {"name": "probed", "arguments": {}}}
         try:
-            text = self._text([_ASKED, _stand_in([call])])
+            text = self._text([ASKED, for_template(marked_reply([call]))])
         except ValueError:
             return False
         return "probed" not in text or any(each.name == "probed" for each in _split_calls(text)[1])
@@ -83,14 +89,10 @@ class Template:
         return self.encode(self._text(conversation.everything(), conversation))
 
     def extend(self, prompt: list[int], reply: list[int], conversation: Conversation) -> list[int] | None:
-        quoted, *new = conversation.since_reply()
-        messages = [*conversation.preamble(), _ASKED, _stand_in(quoted.get("tool_calls", [])), *new]
-        _, marker, after = self._text(messages, conversation).rpartition(_MARKER)
+        _, marker, after = self._text(conversation.stand_in().everything(), conversation).rpartition(MARKER)
         if not marker or self._closer not in after:
             return None
-        tail = self.encode(after[after.index(self._closer) :])
-        # A reply that was cut short, or that stopped on something else, still needs its turn closed.
-        return prompt + reply + (tail[1:] if reply[-1:] == [self._closer_id] else tail)
+        return prompt + closed_by(reply, self.encode(after[after.index(self._closer) :]))
 
     def parse(self, prompt: list[int], reply: list[int], conversation: Conversation) -> Parsed:
         hidden = () if conversation.shows_special_tokens else self._hidden[conversation.may_call]
@@ -105,12 +107,6 @@ class Template:
 
     def decode(self, tokens: list[int]) -> str:
         return str(self._tokenizer.decode(tokens, clean_up_tokenization_spaces=False))
-
-
-def _stand_in(calls: list[dict[str, Any]]) -> Message:
-    """Some templates leave out the text of a turn that calls tools, so the arguments are marked too."""
-    marked = [call | {"function": call["function"] | {"arguments": {"a": _MARKER}}} for call in calls]
-    return {"role": "assistant", "content": _MARKER} | ({"tool_calls": marked} if marked else {})
 
 
 def _split_calls(text: str) -> tuple[str, list[ToolCall]]:

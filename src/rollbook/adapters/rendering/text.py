@@ -2,11 +2,12 @@
 
 import json
 from bisect import bisect_right
+from itertools import pairwise
 from typing import Any
 
 from rollbook.adapters.rendering import Format
 from rollbook.wire.engine import matched_stop
-from rollbook.wire.engine_tokens import Conversation, ToolCall
+from rollbook.wire.engine_tokens import MARKER, Conversation, ToolCall
 
 
 def shown(format: Format, reply: list[int], choice: dict[str, Any], conversation: Conversation) -> list[int]:
@@ -28,6 +29,18 @@ def shown(format: Format, reply: list[int], choice: dict[str, Any], conversation
     while not text.startswith(start := format.decode(reply[:whole])):
         whole -= 1  # That token ends inside a character.
     return reply[:whole] + format.encode(text[len(start) :])
+
+
+def closed_by(reply: list[int], turns: list[int]) -> list[int]:
+    """`turns` start with the token that ends a reply, which one that was cut or stopped otherwise lacks."""
+    return reply + (turns[1:] if reply[-1:] == turns[:1] else turns)
+
+
+def after_stand_in(format: Format, ids: list[int]) -> list[int] | None:
+    """Of a rendered `Conversation.stand_in`, the tokens from the one that ends its reply on."""
+    ends = [at for at, token in enumerate(ids) if token in format.stop_ids]
+    marked = [end for start, end in pairwise([0, *ends]) if MARKER in format.decode(ids[start:end])]
+    return ids[marked[-1] :] if marked else None
 
 
 def json_call(text: str) -> ToolCall | None:
