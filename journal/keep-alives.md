@@ -37,7 +37,8 @@ We chose the last: some 40 ms is nothing after 30 s. The verdict rests on the re
 drill's client had to learn that such a reply is whole at its last event.
 
 The kernel sends no keep-alive probes while data is unacknowledged, so an event sent to a vanished client would have
-hidden its silence. An unacknowledged event therefore counts as an unanswered probe, and no other is sent behind it.
+hidden its silence. An unacknowledged event therefore counts as an unanswered probe, and no other is sent behind it. None is sent to a client that is
+already silent, and one that froze as an event left [has until the kernel's next try](bugs/thawed-stream-loses-its-held-reply.md).
 
 ## Measured
 

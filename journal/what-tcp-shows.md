@@ -85,7 +85,8 @@ was lost.
 | Wait for a fresh probe before each release (argued) | Shrinks the window to a round trip. | Up to 1 s more on every pause, and the window remains. |
 | Send a byte that is not the reply, and wait for its acknowledgement (argued) | The same, for 43 ms at most. | A 1xx answer upsets some clients, and the window remains. |
 
-We chose doubt. Every other option still needs it for whatever window is left.
+We chose doubt. Every other option still needs it for whatever window is left. For a time such a held call was simply abandoned, which
+[dropped replies that agents had read](bugs/held-reply-with-a-lost-acknowledgement-is-dropped.md). It is now in doubt again, but is named as unconfirmed and refuses nothing.
 
 It costs little if the trainer watches `/v1/status`. In `rollbook drill run vanish-late`, half of the waiting clients
 vanish just before each of four commits. With SQLite, 92 calls were in doubt, for 1.5 s at the median and 2.5 s at most.

@@ -132,11 +132,11 @@ def test_an_unconfirmed_call_is_discarded_for_good(run, word):
 
 
 @pytest.mark.parametrize("outcome", [CUT, UNKNOWN])
-def test_a_send_at_the_reopening_that_is_not_taken_is_out_and_refuses_nothing(run, outcome):
+def test_a_send_at_the_reopening_that_is_not_taken_is_unconfirmed_and_refuses_nothing(run, outcome):
     run.call("x", outcome=outcome, held=True)
     first, second = run.seal(), run.seal()
-    assert (run.fates(), run.rows(first)) == ({"x": "abandoned"}, [])
-    assert (run.unconfirmed(first), run.unconfirmed(second)) == ([], ["x"])
+    assert (run.fates(), run.rows(first)) == ({"x": "abandoned" if outcome is CUT else "in_doubt"}, [])
+    assert (run.unconfirmed(first), run.unconfirmed(second)) == (["x"], ["x"])
 
 
 def test_a_reply_whose_end_never_left_is_not_unconfirmed(run):

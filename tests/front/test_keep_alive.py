@@ -8,6 +8,7 @@ import pytest
 
 from rollbook.adapters.upstream import Rejected
 from rollbook.core.errors import ApiError
+from rollbook.protocol import timing
 from rollbook.protocol.ports import Presence
 from tests.front.test_client_socket import deafen, until
 from tests.support.dialects import Responses, events_in, every_dialect
@@ -162,3 +163,34 @@ async def test_an_sdk_gets_no_headers_while_it_can_wait_and_so_still_retries(fro
         with pytest.raises(ERRORS) as raised:
             await asking
     assert raised.value.status_code == 503
+
+
+SO_DETACH_FILTER = 27
+
+
+@pytest.mark.parametrize("keep_alive_s", [3600])
+async def test_a_frozen_client_gets_no_event_until_it_is_thawed(front):
+    client = Client(front, Responses)
+    with client.sock:
+        await until(lambda: front.worker.caller)
+        deafen(client.sock)
+        await until(lambda: front.worker.caller.presence() is Presence.SILENT)
+        front.worker.caller.quieten()
+        front.worker.caller.keep_alive(0, 3600)
+        await asyncio.sleep(0.1)
+        assert not front.worker.caller.socket.begun
+        client.sock.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+        await client.read_until(lambda got: b"data: " in got)
+
+
+async def test_a_client_that_froze_as_an_event_left_has_until_the_kernel_sends_it_again(front):
+    client = Client(front, Responses)
+    with client.sock:
+        await kept_alive(front)
+        deafen(client.sock)
+        await until(lambda: front.worker.caller.unprobed_s() > timing.PROBE)
+        client.sock.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+        await asyncio.sleep(front.worker.caller.unprobed_s() + timing.PROBE)
+        front.worker.caller.quieten()
+        assert not front.worker.caller.unprobed_s()
+        await until(lambda: front.worker.caller.presence() is Presence.THERE)

@@ -1,5 +1,6 @@
 """Real SDKs in processes of their own, while a host is lost."""
 
+import signal
 import subprocess
 import time
 
@@ -25,15 +26,42 @@ def assert_the_ledger_has_what_the_agents_got(fleet):
     return got
 
 
+def host_of_the_agents(fleet):
+    served = {call.worker.partition("/")[0] for call in fleet.book.calls()}
+    return next(host for host in fleet.rig.hosts if host.name in served)
+
+
 def test_unmodified_agents_behind_the_name_outlive_a_host_that_is_killed(tmp_path):
     with running_fleet(tmp_path) as fleet:
         with pytest.raises(RequestRejected, match="each needs port"):
             fleet.book.add_host("h3", address="10.90.0.203", port=9000)
         fleet.start(3, sdk="openai", failover=False)
         fleet.wait_for_calls_begun_after(0)
-        served = {call.worker.partition("/")[0] for call in fleet.book.calls()}
-        next(host for host in fleet.rig.hosts if host.name in served).kill()
+        host_of_the_agents(fleet).kill()
         fleet.wait_for_calls_begun_after(time.time())
+        assert_the_ledger_has_what_the_agents_got(fleet)
+
+
+def test_unmodified_agents_behind_the_name_outlive_a_host_that_is_drained(tmp_path):
+    with running_fleet(tmp_path) as fleet:
+        fleet.start(6, sdk="openai", failover=False, tool_s=1)
+        fleet.wait_for_calls_begun_after(0)
+        host = host_of_the_agents(fleet)
+        fleet.book = fleet.client_at(next(each for each in fleet.rig.hosts if each is not host))
+        with fleet.book.checkpoint("keeps-it-draining"):
+            host.node.send_signal(signal.SIGTERM)
+            time.sleep(8)  # Several times as long as an SDK's retries last.
+        fleet.wait_for_calls_begun_after(time.time())
+        assert_the_ledger_has_what_the_agents_got(fleet)
+
+
+def test_unmodified_agents_behind_the_name_outlive_a_host_that_is_cut_off_and_it_returns(tmp_path):
+    with running_fleet(tmp_path) as fleet:
+        fleet.start(3, sdk="openai", failover=False)
+        fleet.wait_for_calls_begun_after(0)
+        with fleet.rig.fault("isolated", host_of_the_agents(fleet)):
+            fleet.wait_for_calls_begun_after(time.time())
+        fleet.rig.wait_until_whole()
         assert_the_ledger_has_what_the_agents_got(fleet)
 
 

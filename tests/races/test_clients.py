@@ -68,14 +68,14 @@ def test_a_large_reply_that_is_never_read_is_left_out_and_replayed_to_a_retry(sc
 
 
 @pytest.mark.parametrize("on_doubt", ["refuse", "cancel", "keep"])
-def test_a_release_that_is_not_acknowledged_is_left_out_and_costs_nothing_else(scene, on_doubt):
+def test_a_release_that_is_not_acknowledged_is_unconfirmed_and_costs_nothing_else(scene, on_doubt):
     agent, checkpoint = scene.agent(stub=LONG_REPLY), scene.checkpoint()
     committed = stuck_at_the_reopening(scene, agent, checkpoint, "vanishes", on_doubt=on_doubt).ok()
     assert (committed["state"], committed["doubted"]) == ("committed", [])
-    assert (committed["counts"]["abandoned"], committed["counts"]["unconfirmed"]) == (1, 0)
+    assert (committed["counts"]["abandoned"], committed["counts"]["unconfirmed"]) == (0, 1)
     assert checkpoint.kinds() == {}
     [(call, fate)] = agent.fates().items()
-    assert fate == "abandoned"
+    assert fate == "in_doubt"
 
     assert agent.delivered(RETRY).id == call
     assert scene.checkpoint().take().kinds() == {call: "delivered"}
@@ -88,9 +88,11 @@ def test_a_client_that_vanishes_just_before_the_commit_is_never_in_it(scene, on_
     vanished, stayed = checkpoint.hold(gone, stays, on_doubt=on_doubt)
     vanished.vanish()
     committed = checkpoint.commit().ok()
-    assert (committed["doubted"], committed["counts"]["unconfirmed"]) == ([], 0)
-    assert checkpoint.kinds() == {stayed.answer().id: "held"}
-    assert list(gone.fates().values()) == ["abandoned"]
+    assert (committed["doubted"], checkpoint.kinds()) == ([], {stayed.answer().id: "held"})
+    [(call, fate)] = gone.fates().items()
+    named = call in [row["id"] for row in scene.cluster.get(f"{checkpoint.path}/unconfirmed").rows()]
+    assert (fate, named, committed["counts"]["abandoned"]) in [("in_doubt", True, 0), ("abandoned", False, 1)]
+    scene.cluster.post(f"/v1/rollouts/{gone.rollout}/abandon").ok()
 
 
 def test_a_small_reply_that_is_never_read_counts_once_the_kernel_has_it(scene):

@@ -7,6 +7,7 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, closing, contextmanager, suppress
 from http.client import HTTPConnection
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -70,6 +71,21 @@ def test_a_client_that_hangs_up_on_taking_its_reply_has_been_delivered_it(scene,
         taken = pool.map(list, map(call_and_hang_up, scene.agents(60)))
         expected = {call: "delivered" for calls in taken for call in calls}
     assert scene.checkpoint().take().kinds() == expected
+
+
+def test_a_client_that_closes_as_soon_as_it_has_sent_a_long_history_is_left_out(scene, proxy):
+    agents, address = scene.agents(20), urlsplit(proxy)
+    for agent in agents:
+        agent.upstream.stalled.add(agent.rollout)
+        agent.messages[0]["content"] += "a long history " * 20_000
+        path, body = f"/r/{agent.rollout}/v1/chat/completions", {**agent.fields, "messages": agent.messages}
+        with closing(HTTPConnection(address.netloc, timeout=PATIENCE_S)) as connection:
+            connection.request("POST", path, json.dumps(body), bearer(scene.cluster.token))
+    stayed = scene.agent().turn(at=proxy)
+    until(lambda: all(row["fate"] != "open" for each in agents for row in each.rows().values()), "their ends")
+    for agent in agents:
+        agent.let_generate()
+    assert scene.checkpoint().take().kinds() == {stayed: "delivered"}
 
 
 def test_the_trainer_and_a_held_stream_may_use_it(scene, proxy):

@@ -5,9 +5,13 @@ import select
 import socket
 import ssl
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 import uvloop
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.hashes import SHA384
+from cryptography.hazmat.primitives.kdf.hkdf import HKDFExpand
 
 from rollbook import tls
 from rollbook.adapters.client_socket import ClientSocket, listen
@@ -31,9 +35,8 @@ def secured(scenario):
         with listen("127.0.0.1", 0) as listener:
             tcp = socket.create_connection(listener.getsockname(), timeout=60)
             await loop.connect_accepted_socket(lambda: server, (await loop.sock_accept(listener))[0])
-        with await asyncio.to_thread(
-            trusting(folder).wrap_socket, tcp, server_hostname="localhost"
-        ) as client:
+        (context := trusting(folder)).keylog_filename = Path(folder, "client-keys")
+        with await asyncio.to_thread(context.wrap_socket, tcp, server_hostname="localhost") as client:
             client.sendall(b"request")
             await until(lambda: above.heard)
             try:
@@ -101,3 +104,39 @@ async def test_bytes_that_are_not_tls_end_the_connection(client, server, above):
     socket.socket.sendall(client, b"\x17\x03\x03\x00\x20" + bytes(32))
     await until(server.is_closing)
     assert ClientSocket(server).presence() is Presence.GONE and above.heard == b"request"
+
+
+def half_a_key_update(client, server):
+    """TLS lets a message span records. While one is open, the other end can encrypt nothing."""
+    lines = Path(client.context.keylog_filename).read_text().splitlines()
+    secret = bytes.fromhex(next(line for line in lines if "CLIENT_TRAFFIC_SECRET_0" in line).split()[-1])
+
+    def derived(label, size):
+        info = size.to_bytes(2) + bytes([6 + len(label)]) + b"tls13 " + label + b"\0"
+        return HKDFExpand(SHA384(), size, info).derive(secret)
+
+    head, nonce = b"\x17\x03\x03\0\x15", int.from_bytes(derived(b"iv", 12)) ^ 1  # The second record.
+    sealed = AESGCM(derived(b"key", 32)).encrypt(nonce.to_bytes(12), b"\x18\0\0\1\x16", head)
+    server.data_received(head + sealed)
+    assert not server.is_closing()
+
+
+@secured
+async def test_a_client_that_stalls_tls_has_left_when_its_reply_is_ready(client, server, above):
+    half_a_key_update(client, server)
+    assert not ClientSocket(server).write(b"reply", LEASE_S)
+    assert server.is_closing()
+
+
+@secured
+async def test_a_client_that_stalls_tls_has_left_at_its_keep_alive(client, server, above):
+    half_a_key_update(client, server)
+    (reply := ClientSocket(server)).write_aside(b"event")
+    assert reply.presence() is Presence.GONE
+
+
+@secured
+async def test_a_client_that_stalls_tls_has_left_at_its_refusal(client, server, above):
+    half_a_key_update(client, server)
+    server.write(b"refusal")
+    assert server.is_closing()

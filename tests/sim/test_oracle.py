@@ -25,11 +25,13 @@ async def a_worker_holds_a_reply_until_it_hears_of_the_abort(stage):
     observe()
     await stage.until(lambda: not session.attempts)
     (row,) = await stage.requests.calls(None)
-    stage.world.history.final = Listing(1, [row])
     assert call.exchange.read
-    assert row.fate == "abandoned"
+    assert row.fate == "in_doubt"
+    await stage.send(stage.workers[1], stage.fleet.next_prompt(call.exchange)).over
+    await stage.until(lambda: not stage.program(stage.workers[1]).session.attempts)
+    stage.world.history.final = Listing(1, await stage.requests.calls(None))
 
 
-def test_a_held_reply_whose_acknowledgement_is_lost_is_out():
+def test_a_held_reply_whose_acknowledgement_is_lost_is_in_doubt():
     for seed in range(1, 6):
         assert perform(a_worker_holds_a_reply_until_it_hears_of_the_abort, seed) is None

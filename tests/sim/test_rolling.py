@@ -197,7 +197,7 @@ async def a_slow_reader_lets_go_of_its_hold_and_is_hurried_by_the_commit(stage):
     assert connection.exchange.settled_at == NEVER
     began_at = stage.world.now
     await committed(stage, roll, [rollout])
-    assert stage.world.now < began_at + 2 * timing.CLIENT_SILENCE
+    assert began_at + timing.TAKING < stage.world.now < began_at + timing.DECISION
 
 
 async def a_rollout_in_without_is_never_idle(stage):

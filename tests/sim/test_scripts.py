@@ -313,31 +313,6 @@ async def a_prepare_waits_until_a_fence_is_on_disk(stage):
     assert replica.leader.confirmed >= fence, "The fence was only in memory."
 
 
-@script(Plant(Decision._settle, "call.sending.held and", "False and"), "stayed in doubt", generate_s=3)
-async def a_client_that_goes_silent_at_the_reopening_is_simply_out(stage):
-    gone, stays = stage.send(stage.workers[0]), stage.send(stage.workers[1])
-
-    async def end_in_the_pause(generate, worker, *args):
-        draft = await generate(*args)
-        await stage.until(lambda: stage.program(worker).session.gate.closed)
-        return draft
-
-    for each in gone, stays:
-        each.generate = partial(end_in_the_pause, each.generate, each.exchange.worker)
-    await stage.until(lambda: gone.exchange.call and stays.exchange.call)
-    prepared = await stage.requests.prepare("c", 0, 28, "cancel")
-    await stage.until(lambda: max(gone.exchange.ready_at, stays.exchange.ready_at) < NEVER)
-    gone.at_step["written"] = lambda: gone.leave("silent")
-    committed = await stage.requests.commit("c", prepared.epoch)
-    assert committed.state == "committed", committed.detail
-    assert (committed.doubted, committed.counts.unconfirmed) == ((), 0)
-    [row] = await stage.requests.calls(gone.exchange.prompt.rollout)
-    assert row.fate == "abandoned", "It stayed in doubt."
-    pause = stage.world.history.pauses[prepared.epoch]
-    await stage.requests.read_checkpoint(pause)
-    assert list(pause.rows) == [stays.exchange.call]
-
-
 @script(PLANTS["vote_after_timer"], "was committed", generate_s=0.5)
 async def a_commit_comes_after_the_timers_and_before_their_refusal(stage):
     held = stage.send(stage.workers[0]).exchange

@@ -37,7 +37,7 @@ _ESTABLISHED, _CLOSE = 1, 7
 _FIRST_FLIGHT = 10
 """The packets that a connection may send at once after it has been idle."""
 _SMALL_SEGMENTS = 3
-_BACKLOG = 65535  # The kernel lowers it to net.core.somaxconn.
+BACKLOG = 65535  # The kernel lowers it to net.core.somaxconn.
 _SO_ATTACH_FILTER = 26
 _RESET_ON_CLOSE, _FLUSH_ON_CLOSE = struct.pack("ii", 1, 0), struct.pack("ii", 0, 0)
 _DROP_EVERYTHING = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))  # BPF: return 0.
@@ -57,7 +57,7 @@ def listen(address: str, port: int) -> socket.socket:
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         keep_alive(sock, every_s=1, count=_PROBES)
         sock.bind(where)
-        sock.listen(_BACKLOG)
+        sock.listen(BACKLOG)
     except OSError as error:
         sock.close()
         raise OSError(error.errno, f"Cannot listen on {address}:{port}: {error.strerror}") from None
@@ -277,6 +277,13 @@ class ClientSocket:
         # The kernel sends no probes while data is unacknowledged, so then the data is the probe.
         return Presence.SILENT if info.probes or (self.begun and info.in_flight) else Presence.THERE
 
+    def unprobed_s(self) -> float:
+        """Data that is the probe is sent again ever more rarely, by a timer that may be an eighth late."""
+        if not (transport := self._open_transport()):
+            return 0.0
+        info = _tcp_info(transport.get_extra_info("socket").fileno())
+        return max(0.0, 1.125 * info.timeout_us / 1e6 - info.idle_ms / 1000) if info.timeouts else 0.0
+
     def write_aside(self, data: bytes) -> None:
         """Sends bytes that are no part of a reply, and whose fate therefore decides nothing."""
         ensure(not self.written, "Bytes were written after a reply")
@@ -285,7 +292,8 @@ class ClientSocket:
         if not self.begun:  # Otherwise the kernel would retransmit to a vanished client for 15 minutes.
             _give_up_after(self._transport.get_extra_info("socket"), _PROBES * 1000)
         self.begun = True
-        self._transport.write(self._sealed(data))
+        if sealed := self._sealed(data):
+            self._transport.write(sealed)
 
     def write(self, response: bytes, lease_s: float, trailer: bytes = b"") -> bool:
         """`trailer` follows once the client's end has all of `response`. The connection cannot be reused.
@@ -304,10 +312,10 @@ class ClientSocket:
         _unsettled[transport] = self._connection = connection
         connection.replies += 1
         info, place = connection.measure()
-        if info.state != _ESTABLISHED:
+        if info.state != _ESTABLISHED or not (sealed := self._sealed(response)):
             self.release(reset=False)
             return False
-        self._unsent = memoryview(self._sealed(response))
+        self._unsent = memoryview(sealed)
         size, start = len(self._unsent), max(place + transport.get_write_buffer_size(), connection.end)
         self._end = connection.end = start + size
         try:

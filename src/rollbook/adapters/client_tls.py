@@ -33,10 +33,17 @@ class ClientTls(asyncio.Transport, asyncio.Protocol):
         self._plaintext: list[bytes] = []
         self._ends_with_reply = False
 
-    def seal(self, data: bytes) -> bytes:
-        """The ciphertext, which must be the next bytes that are sent. A close adds nothing after it."""
+    def seal(self, data: bytes | bytearray | memoryview) -> bytes:
+        """The ciphertext, which must be the next bytes that are sent. A close adds nothing after it.
+
+        There is none if the client has left TLS in a state that takes no data, which ends the connection.
+        """
         self._ends_with_reply = True
-        self._tls.write(data)
+        try:
+            self._tls.write(data)
+        except ssl.SSLError:
+            self.tcp.abort()
+            return b""
         return self._outgoing.read()
 
     def catch_up(self) -> None:
@@ -106,10 +113,9 @@ class ClientTls(asyncio.Transport, asyncio.Protocol):
             self._above.resume_writing()
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
-        if data and not self.tcp.is_closing():
+        if data and not self.tcp.is_closing() and (sealed := self.seal(data)):
             self._ends_with_reply = False
-            self._tls.write(data)
-            self._flush()
+            self.tcp.write(sealed)
 
     def close(self) -> None:
         if not self.tcp.is_closing() and not self._ends_with_reply:

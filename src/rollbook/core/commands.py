@@ -26,6 +26,9 @@ class Done(Message):
 class Withheld(Done):
     """A rolling checkpoint holds the rollout, so a reply gets no permission yet. Any row is stored."""
 
+    kept_s: float = 0.0
+    """How long the hold has kept a reply waiting, as far as this leader has seen."""
+
 
 class Refused(Message):
     status: int

@@ -16,6 +16,10 @@ class NotAdmitted(ApiError):
         super().__init__(503, "not_admitted", "The call could not be admitted within 30 s. Try again.")
 
 
+class Elsewhere(ApiError):
+    """This worker cannot serve for the time being, and another may."""
+
+
 class WorkerBehind(ApiError):
     def __init__(self) -> None:
         super().__init__(503, "worker_busy", "This worker cannot keep up. Try again, or try another.")

@@ -221,6 +221,9 @@ class Caller(Protocol):
     def presence(self) -> Presence:
         """What the kernel knows of the client now."""
 
+    def unprobed_s(self) -> float:
+        """How much longer than usual a silent client must wait until the kernel next tries to reach it."""
+
     def write(self, lease_s: float) -> bool:
         """Start sending the reply, unless the client has gone. False means that no byte was sent.
 

@@ -135,6 +135,8 @@ EVIDENCE = 2.0
 DECISION = 30.0
 """How long after the release a commit may stay undecided before the workers refuse it. It is above `STORED`,
 since a commit waits for the held replies that are in line."""
+TAKING = DECISION - CLIENT_SILENCE - EVIDENCE - 1.0
+"""How long a commit waits for a client that is still taking its reply, before the client's last chance."""
 
 # Rolling checkpoints
 HOLD_SENDS = CLIENT_SILENCE + 0.5

@@ -31,6 +31,7 @@ _EVENTS = b"Content-Type: text/event-stream; charset=utf-8\r\nCache-Control: no-
 _CHUNKED = b"HTTP/1.1 200 OK\r\nConnection: close\r\n%bTransfer-Encoding: chunked\r\n\r\n" % _EVENTS
 _CHUNK_END = b"\r\n"
 _STREAM_END = _CHUNK_END + b"0\r\n\r\n"
+_SILENT_LOOK_S = 0.5
 _LARGE_BYTES = 2**20
 _packer = ThreadPoolExecutor(1, "packer")
 """For rows that would stop the event loop for 10 ms or more. Hashing and compressing release the GIL."""
@@ -172,9 +173,13 @@ class HttpCaller:
             self._timer.cancel()
 
     def _break_silence(self, every_s: float) -> None:
-        """A request that is not admitted yet has no id to give, and will get a status of its own in time."""
-        self.keep_alive(every_s, every_s)
-        if not self._call or (self.socket.begun and self.presence() is not Presence.THERE):
+        """A request that is not admitted yet has no id to give, and will get a status of its own in time.
+
+        An event to a frozen sandbox would stop the kernel's probes, which are what finds it thawed.
+        """
+        there = self.presence() is Presence.THERE
+        self.keep_alive(every_s if there else min(every_s, _SILENT_LOOK_S), every_s)
+        if not self._call or not there:
             return
         event = _chunk(self._dialect.keep_alive(self._call, int(time.time()))) + _CHUNK_END
         self.socket.write_aside(event if self.socket.begun else _CHUNKED + event)
@@ -196,6 +201,9 @@ class HttpCaller:
 
     def presence(self) -> Presence:
         return self.socket.presence()
+
+    def unprobed_s(self) -> float:
+        return self.socket.unprobed_s()
 
     def write(self, lease_s: float) -> bool:
         """A stream that needed no keep-alive has a Content-Length, and so no trailer to leave unread."""

@@ -1,5 +1,6 @@
 """The routes that agents call."""
 
+import asyncio
 import re
 from collections.abc import Awaitable, Callable, Mapping
 from functools import cache, partial
@@ -13,7 +14,7 @@ from rollbook.adapters.time_limit import TimeLimit
 from rollbook.adapters.upstream import Rejected, Upstreams
 from rollbook.core import limits
 from rollbook.core.commands import Replies, SentReply
-from rollbook.core.errors import ApiError, NotAdmitted, WorkerBehind, ensure
+from rollbook.core.errors import ApiError, Elsewhere, NotAdmitted, WorkerBehind, ensure
 from rollbook.core.lineage import Mark, best_matches
 from rollbook.core.request import CallRequest, checked_name
 from rollbook.protocol import timing
@@ -99,10 +100,12 @@ def add_routes(
     room: Intake | None = None,
     body_bytes: int = limits.BODY_BYTES,
     present: Callable[[], int] = lambda: 1,
+    send_elsewhere: Callable[[str, asyncio.Transport | None], None] = lambda host, transport: None,
 ) -> None:
     """The app must run with `handler_cancellation=True`, or a client that leaves stops no generation.
 
-    `present` gives the timeline that the worker is in.
+    `present` gives the timeline that the worker is in. `send_elsewhere` hears the `Host` header and the
+    connection of each call that is about to be refused for this worker's own state.
     """
     room, order, bookmarks = room or Intake(), Order(), Bookmarks()
     meters.BUFFERED.set_function(lambda: room.used.bytes)
@@ -155,6 +158,13 @@ def add_routes(
 
     async def call(kind: type[Dialect], http: _Http, rollout: str, timeline: int | None) -> bool:
         """Writes the reply, and says whether the connection may be used again."""
+        try:
+            return await seated_call(kind, http, rollout, timeline)
+        except Elsewhere:
+            send_elsewhere(http.headers.get("host", ""), http.transport)
+            raise
+
+    async def seated_call(kind: type[Dialect], http: _Http, rollout: str, timeline: int | None) -> bool:
         key = http.headers.get("idempotency-key")
         retry = _whole_number(http.headers.get("x-stainless-retry-count", ""))
         read = receipts.parse(header := http.headers.get(receipts.HEADER))

@@ -11,6 +11,7 @@ from functools import partial
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
+from rollbook.adapters.client_socket import BACKLOG
 from rollbook.adapters.client_tls import ClientTls
 from rollbook.server.arrival import Timed, note_arrivals
 from rollbook.server.connection import ROUTE, Connection, Site
@@ -26,24 +27,24 @@ _TURNS_TO_A_HANDLER = 3
 @asynccontextmanager
 async def open_port(
     runner: web.AppRunner, sock: socket.socket, tls: ssl.SSLContext | None
-) -> AsyncIterator[None]:
+) -> AsyncIterator["Door"]:
     assert runner.server
     logging.getLogger("aiohttp.server").addFilter(_without_the_request)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     site = Site(runner.server, runner.app.get(ROUTE), lambda: door.newcomers)
     serve = partial(Connection, site)
-    door: _Door = _Door(sock, partial(Timed, partial(ClientTls, tls, serve) if tls else serve))
+    door: Door = Door(sock, partial(Timed, partial(ClientTls, tls, serve) if tls else serve))
     note_arrivals(runner.server, site.newcomers)
     door.open()
     try:
-        yield
+        yield door
     finally:
         door.close()
         for connection in list(site.connections):
             connection.transport.close()
 
 
-class _Door:
+class Door:
     """uvloop's own servers accept one connection in each turn of the loop, so that a crowd at a busy worker,
     as after a restore, would wait for seconds."""
 
@@ -55,7 +56,7 @@ class _Door:
         self.newcomers: asyncio.Task[None] | None = None
         """Done once the requests that lay in the accept queue have reached their handlers."""
         self._reopening: asyncio.TimerHandle | None = None
-        self._failing = False
+        self._failing = self._locked = False
 
     def open(self) -> None:
         self._loop.add_reader(self._listener.fileno(), self._accept_all)
@@ -64,6 +65,19 @@ class _Door:
         self._loop.remove_reader(self._listener.fileno())
         if self._reopening:
             self._reopening.cancel()
+
+    def lock_for(self, seconds: float) -> None:
+        """The kernel refuses new connections meanwhile, and keeps the port for us."""
+        if not self._locked:
+            self._accept_all()
+            self._listener.shutdown(socket.SHUT_RD)
+        self.close()
+        self._locked, self._reopening = True, self._loop.call_later(seconds, self._unlock)
+
+    def _unlock(self) -> None:
+        self._listener.listen(BACKLOG)
+        self._locked = False
+        self.open()
 
     def _accept_all(self) -> None:
         if connections := list(self._accepted()):

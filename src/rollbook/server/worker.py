@@ -1,5 +1,6 @@
 """The worker process."""
 
+import asyncio
 import os
 import sys
 from functools import partial
@@ -29,6 +30,9 @@ from rollbook.server import failover_api, intake, meters, model_api, page_api, p
 from rollbook.server.control_api import routes as control_api
 from rollbook.server.launch import arguments, launch, open_process, run_until_stopped
 from rollbook.server.port import open_port
+
+_SDK_RETRY_S = 3.0
+"""Longer than an SDK waits after a 503."""
 
 
 def _upstreams(config: Config, worker: Worker) -> Upstreams:
@@ -64,6 +68,12 @@ async def serve(config: Config, host: str, index: int) -> None:
             status = 404 if http.query.get("unready") == "404" else 503
             return web.json_response(body | {"problem": problem}, status=status)
 
+        def send_elsewhere(named: str, transport: asyncio.Transport | None) -> None:
+            """An SDK goes on to its name's next address only if it cannot connect to this one."""
+            if transport and config.dns_name and named.lower().partition(":")[0] == config.dns_name.lower():
+                door.lock_for(_SDK_RETRY_S)
+                asyncio.get_running_loop().call_soon(transport.close)  # Once the refusal is written.
+
         app = web.Application(client_max_size=limits.BODY_BYTES, handler_args=intake.HANDLER_ARGS)
         app.router.add_get("/healthz", health)
         room = intake.Intake((config.worker_buffer_mib or 0) * limits.MIB or intake.default_bytes())
@@ -72,7 +82,13 @@ async def serve(config: Config, host: str, index: int) -> None:
         probes.add_routes(app, config.token)
         failover_api.add_routes(app, worker, config)
         model_api.add_routes(
-            app, worker, upstreams, config.token, room=room, present=lambda: process.view.run.timeline
+            app,
+            worker,
+            upstreams,
+            config.token,
+            room=room,
+            present=lambda: process.view.run.timeline,
+            send_elsewhere=send_elsewhere,
         )
         control_api.add_routes(app, worker, config)
         page_api.add_routes(app, worker, config)
@@ -89,7 +105,7 @@ async def serve(config: Config, host: str, index: int) -> None:
         await runner.setup()
         sock = listen(config.listen, config.http_endpoint(host, index)[1])
         async with (
-            open_port(runner, sock, tls.for_agents(config)),
+            open_port(runner, sock, tls.for_agents(config)) as door,
             await serve_peers(config, process.name, process.crew, worker.handle),
         ):
             await run_until_stopped(process, worker.run(), worker.stop, partial(worker.drain, config.drain_s))

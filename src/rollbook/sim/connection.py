@@ -54,8 +54,6 @@ class Connection:
         self._life: Life | None = None
         self._handler: asyncio.Task[None] | None = None
         self._waiting_since: float | None = None
-        self._reopened: Callable[[], bool] = bool
-        """Whether the worker's gate has, since the reply was ready."""
         self._generated = 0.0
         """When it had the reply, by its worker's clock."""
         self._closed = False
@@ -278,11 +276,11 @@ class Connection:
             or exchange.withheld
         ):
             exchange.ready_at, exchange.sender = world.now, session.incarnation if session else None
-            if session:
-                epoch = session.gate.epoch
-                self._reopened = lambda: session.gate.epoch > epoch
             self._step("ready")
         return Presence.SILENT if silent else Presence.THERE
+
+    def unprobed_s(self) -> float:
+        return 0.0
 
     def write(self, lease_s: float) -> bool:
         world = self._world
@@ -291,10 +289,7 @@ class Connection:
         self._note("is written")
         self._check_hold()
         live.check_write(world, self.exchange, self._cluster.drives.values())
-        self.exchange.written_at, self.exchange.released = (
-            world.now,
-            self._reopened() or self.exchange.withheld,
-        )
+        self.exchange.written_at = world.now
         if self.stalls_s or world.tends("slow_reader", 0.05):
             self._room = 1
         self.resume(lease_s)

@@ -61,8 +61,6 @@ class Exchange:
     written_at: float = NEVER
     withheld: bool = False
     """A rolling checkpoint may have kept its reply back."""
-    released: bool = False
-    """Its worker reopened between those two times. It hears of a pause's end later than the control store."""
     taken_at: float = NEVER
     """When the client's end of the connection had the whole reply."""
     read: bool = False

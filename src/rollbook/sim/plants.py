@@ -112,7 +112,11 @@ PLANTS = {
         Attempt._outcome, "TAKEN if not progress.unacknowledged", "TAKEN if True"
     ),
     # A held reply goes out with no fresh look at its client.
-    "no_second_probe": Plant(Attempt._write_reply, "        await self._check_presence()", "        pass"),
+    "no_second_probe": Plant(
+        Attempt._write_reply,
+        "stamp(self.id))\n        there = await self._check_presence()",
+        "stamp(self.id))\n        there = True",
+    ),
     # A held reply gets its permission when it is held.
     "no_second_permission": Plant(
         Attempt._write_reply, "_record(draft, None)", "_record(draft, Stamp(self._gate.epoch, True))"

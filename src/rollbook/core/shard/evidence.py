@@ -32,8 +32,7 @@ def note_outcome(entry: Entry, call: Call, event: Event, cause: str) -> None:
     if event is TAKEN:
         note_use(entry, call, send.epoch, replayed=True)
     elif may_have_arrived and call.state is not DELIVERED:
-        # A send at a reopening came after that checkpoint's snapshots, so only later ones can have it.
-        note_unconfirmed(entry, call, send.epoch + send.held)
+        note_unconfirmed(entry, call, send.epoch)
 
 
 def note_try(entry: Entry, call: Call) -> None:

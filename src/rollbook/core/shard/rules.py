@@ -266,9 +266,7 @@ class Decision(Entry):
 
     def _settle(self, command: commands.Settle) -> Answer:
         if call := self._claimed(command.rollout, command.attempt):
-            if call.sending and call.sending.held and command.event is UNKNOWN:
-                self._end_claim(call, CUT, command.cause)  # Silent at the reopening, so it did not stay.
-            elif call.sending or command.event is UNSENT:
+            if call.sending or command.event is UNSENT:
                 self._end_claim(call, command.event, command.cause)
             else:  # `rollbook recover` lost the permission.
                 self._end_claim(call, UNSENT, "ledger_lost")
@@ -369,7 +367,7 @@ class Decision(Entry):
                 return commands.Doubts(doubts, timeline.tally(epoch))
             for call in self.book.unsettled.values():
                 if call.state is IN_DOUBT:  # A log of format 2 did not note that.
-                    evidence.note_unconfirmed(self, call, call.stamp.epoch + call.stamp.held)
+                    evidence.note_unconfirmed(self, call, call.stamp.epoch)
             self.add(facts.Sealed(epoch, lists_begun=True))
         return timeline.cut(epoch)
 

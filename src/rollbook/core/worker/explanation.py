@@ -209,7 +209,7 @@ def _reason(anywhere: Seen, life: Life | None, checkpoint: Checkpoint) -> tuple[
             return "held", words.held
         return "delivered", f"its reply was delivered before {words.close}."
     if call and is_set(call.unconfirmed, epoch):
-        why = f"sending had begun before {words.close}, and nobody knew whether its client had the reply."
+        why = "sending had begun, and nobody knew whether its client had the reply."
         return "unconfirmed", f"{why} The checkpoint names it as unconfirmed, apart from its rows."
     if checkpoint.loaded_from:
         return "other_cluster", f"that was loaded from an archive of cluster {checkpoint.loaded_from}."

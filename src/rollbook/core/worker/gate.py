@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from enum import Enum
 from typing import Literal
 
-from rollbook.core.call import TAKEN, Event, Stamp
+from rollbook.core.call import TAKEN, UNKNOWN, Event, Stamp
 from rollbook.core.commands import Message
 from rollbook.core.errors import ensure
 
@@ -43,6 +43,8 @@ class Report(Message):
     """How long the gate was closed, once it has reopened."""
     settling: int = 0
     """The sends that an early report leaves out of `unsettled`, because their clients have taken them."""
+    awaits_clients: bool = False
+    """The gate is open, and some of `unsettled` wait for their clients, which the worker sets a limit to."""
 
 
 @dataclass(slots=True)
@@ -123,15 +125,18 @@ class Gate:
         """The client has the whole reply, and the shard is about to be told."""
         self._taken.add(attempt)
 
-    def leave(self, attempt: str, outcome: Event | None) -> None:
-        """`outcome` is None for a request that the ledger turned away, which never was a call."""
+    def leave(self, attempt: str, outcome: Event | None, *, replay: bool = False) -> None:
+        """`outcome` is None for a request that the ledger turned away, which never was a call.
+
+        A `replay` that fails abandons no call.
+        """
         del self._phases[attempt]
         self._unstarted.discard(attempt)
         self._taken.discard(attempt)
         self._in_line.discard(attempt)
         self.outcomes[outcome] += 1
         stamp = self._stamps.pop(attempt, None)
-        if (ballot := self._ballot) and outcome not in (None, TAKEN):
+        if (ballot := self._ballot) and outcome not in (None, TAKEN, UNKNOWN) and not replay:
             ballot.abandoned += self.closed or stamp == Stamp(ballot.epoch, held=True)
 
     def close(self, epoch: int) -> bool:
@@ -183,8 +188,11 @@ class Gate:
     def _settling(self, epoch: int) -> int:
         return sum(self._stamps[attempt].epoch <= epoch for attempt in self._taken)
 
+    def sends_in(self, epoch: int) -> list[str]:
+        return [attempt for attempt, stamp in self._stamps.items() if stamp.epoch <= epoch]
+
     def unsettled(self, epoch: int, *, early: bool = False) -> int:
-        sends = sum(stamp.epoch <= epoch for stamp in self._stamps.values())
+        sends = len(self.sends_in(epoch))
         sends -= self._settling(epoch) if early else 0
         if not self.closed or epoch != self.epoch:
             return sends

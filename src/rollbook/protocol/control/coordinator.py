@@ -291,7 +291,7 @@ class Coordinator:
                     await self._view.changed.wait(timing.HEARTBEAT)
                 elif not (report := reply.report).unsettled or report.reopened == "timer":
                     break
-                elif report.unsettled < left:  # Its rows are in line, and the line moves.
+                elif report.unsettled < left or report.awaits_clients:  # Its line of rows or a send moves.
                     left, deadline = report.unsettled, now() + timing.REPORT
             return report
 

@@ -3,6 +3,7 @@
 This only saves time. Whoever is not woken asks again by itself.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable
 
@@ -20,15 +21,23 @@ class Waiters:
         self._log = log
         self._replies: dict[str, dict[str, str]] = {}
         """For each held rollout, the worker of each request whose reply waits."""
+        self._kept: dict[str, tuple[float, float]] = {}
+        """For the same, when the first and the latest asked, with no break longer than a retry takes."""
         self._sends: dict[str, Signal] = {}
         """For each call that a hold waits for."""
         self.waiting = False
 
-    def withhold(self, command: commands.Command, worker: str) -> None:
+    def withhold(self, command: commands.Command, worker: str) -> float:
+        """Returns how long the rollout's replies have waited, counting those of tries that gave up."""
         assert isinstance(command, commands.Record | commands.FindHold)
-        if command.attempt:
-            self._replies.setdefault(command.rollout, {})[command.attempt] = worker
-            self.waiting = True
+        if not command.attempt:
+            return 0.0
+        self._replies.setdefault(command.rollout, {})[command.attempt] = worker
+        self.waiting = True
+        first, last = self._kept.get(command.rollout, (0.0, -math.inf))
+        first = first if now() < last + timing.ADOPTION else now()
+        self._kept[command.rollout] = first, now()
+        return now() - first
 
     def note(self, added: list[facts.Fact]) -> None:
         """It need not wait for a quorum: a woken reply asks for its permission later in the same log."""
@@ -42,6 +51,8 @@ class Waiters:
             elif isinstance(fact, facts.RollEnded):
                 freed += self._replies
                 self._sends.clear()
+        for rollout in freed:
+            self._kept.pop(rollout, None)
         replies = [self._replies.pop(rollout, {}) for rollout in freed]
         self._wake(((worker, id) for each in replies for id, worker in each.items()), hurry=False)
         self.waiting = bool(self._replies or self._sends)

@@ -37,8 +37,11 @@ class ClientLeft(ApiError):
 
 
 class Attempt:
-    _hurried = False
-    """A rolling checkpoint's commit waits for its send."""
+    _hurried_at = math.inf
+    """Since when a commit has waited for its send."""
+    awaits_client = False
+    """Only its client keeps it from being settled, and for a limited time."""
+    replays = False
     arrived = 0.0
     _adoption: Adoption | None = None
     _generating = False
@@ -122,8 +125,12 @@ class Attempt:
         return draft
 
     def wake(self, *, hurry: bool) -> None:
-        self._hurried |= hurry
+        if hurry:
+            self.hurry()
         self._hold.wake()
+
+    def hurry(self) -> None:
+        self._hurried_at = min(self._hurried_at, now())
 
     async def run(self, arrived: float) -> None:
         self.arrived, self._interruptible = arrived, asyncio.current_task()
@@ -166,17 +173,19 @@ class Attempt:
         self._draft = draft
         if self._unfinished:
             return
-        await self._check_presence()
-        if draft:
-            await self._turn(len(draft.row))
+        there = await self._check_presence()
+        if draft and await self._waited_for_turn(len(draft.row)):
+            there = await self._check_presence()
         self._gate.ready(self.id)
         if self._gate.phase(self.id) is Phase.HELD:
             if draft:
                 await self._record(draft, None)
                 draft = None
             await self.gate_moved.until(lambda: self._gate.stamp(self.id))
-            await self._check_presence()
-        if not await self._permission(draft):
+            there = await self._check_presence()
+        if draft and not there:
+            await self._record(draft, None)
+        if not (there and await self._permission(draft)):
             await self._sit_out_hold(ready_at)
         # Nothing may come between a fresh permission and the write.
         if not self._caller.write(self._lease_s):
@@ -191,8 +200,7 @@ class Attempt:
         with self._hold.keeping(self._gate, ready_at, self.stop):
             while True:
                 await self._hold.lifted()
-                await self._check_presence()
-                if await self._permission(None):
+                if await self._check_presence() and await self._permission(None):
                     return
 
     async def _admission(self, arrived: float) -> commands.Answer:
@@ -201,6 +209,7 @@ class Attempt:
         try:
             async with self._tries.in_order(self._request):
                 step = await self._arrive()
+            self.replays = isinstance(step, commands.Replay)
             if isinstance(step, commands.Generate):
                 self.unresolved, self._told = step.unresolved, commands.Generate(step.basis)
                 if step.adopts:
@@ -267,15 +276,15 @@ class Attempt:
         self._start()
         return None
 
-    async def _turn(self, size: int) -> None:
+    async def _waited_for_turn(self, size: int) -> bool:
         assert self._ticket
         if self._ticket.board(size):
-            return
+            return False
         began = now() - self._delayed_s
         self._gate.line_up(self.id)
         await self._ticket.wait(began + timing.IN_LINE, partial(self._ledger.offer, self._shard, self.id))
         self._delayed_s = now() - began
-        await self._check_presence()
+        return True
 
     def _give_back_ticket(self) -> None:
         if self._ticket:
@@ -304,17 +313,28 @@ class Attempt:
         finally:
             self._generating = False
 
-    async def _check_presence(self) -> None:
-        """Sending to a client that has vanished would leave the call in doubt, so find out first."""
-        deadline = now() + timing.PROBE
-        while (presence := self._caller.presence()) is Presence.SILENT and now() < deadline:
-            if self._gate.closed and not self._gate.stamp(self.id):
-                return  # It may be frozen for its snapshot. What counts is the reopening.
-            if self._gate.rolling and await self._hold.excuses_silence():
-                return
-            await asyncio.sleep(0.01)
-        if presence is not Presence.THERE:
-            raise ClientLeft("client_silent" if presence is Presence.SILENT else "client_left")
+    async def _check_presence(self) -> bool:
+        """Sending to a client that has vanished would leave the call in doubt, so find out first.
+
+        Returns False if it may be frozen for its snapshot. It needs another look when that is over.
+        """
+        deadline = None
+        try:
+            while (presence := self._caller.presence()) is Presence.SILENT:
+                deadline = deadline or now() + self._caller.unprobed_s() + timing.PROBE
+                if now() >= deadline:
+                    raise ClientLeft("client_silent")
+                if self._gate.closed and not self._gate.stamp(self.id):
+                    return False
+                if self._gate.rolling and await self._hold.excuses_silence():
+                    return False
+                self.awaits_client = True
+                await asyncio.sleep(0.01)
+        finally:
+            self.awaits_client = False
+        if presence is Presence.GONE:
+            raise ClientLeft
+        return True
 
     async def _permission(self, draft: commands.Draft | None) -> bool:
         """Returns False if a rolling checkpoint holds the rollout. A renewal is never held."""
@@ -343,14 +363,14 @@ class Attempt:
 
     async def _outcome(self) -> Event:
         """Watch the socket until the client's end has taken the whole reply, or never will."""
-        stamp = self._gate.stamp(self.id)
-        assert stamp
         left, deadline, delay, written = math.inf, 0.0, _FIRST_LOOK_S, now()
+        self.awaits_client = True
         while (progress := self._caller.progress()).unacknowledged and not progress.closed:
             self._held_up = now() > written + timing.DELAYED_ACK
-            # A slow reader may take as long as it likes, unless a checkpoint is waiting for it.
-            awaited = self._gate.open_epoch > stamp.epoch or self._hurried
-            if progress.unacknowledged < left and (not awaited or not deadline):
+            # A slow reader may take as long as it likes, unless a checkpoint can wait for it no longer.
+            awaited = self._gate.closed or self._hurried_at < math.inf
+            patient = not self._gate.closed and now() < self._hurried_at + timing.TAKING
+            if progress.unacknowledged < left and (patient or not deadline):
                 left, deadline = progress.unacknowledged, now() + timing.CLIENT_SILENCE
             if now() > deadline or self._error:
                 break
@@ -365,6 +385,7 @@ class Attempt:
                 continue
             await asyncio.sleep(min(max(delay, self._gate.sending * _LOOK_EACH_S), _LONGEST_LOOK_S))
             delay = min((1.25 if awaited else 2) * delay, _LONGEST_LOOK_S)
+        self.awaits_client = False
         self._withheld = self._caller.release(reset=bool(progress.unacknowledged))
         resolve(self.answered)
         return TAKEN if not progress.unacknowledged else CUT if progress.closed or self._withheld else UNKNOWN

@@ -34,7 +34,11 @@ class Hold:
             self._ledger.shard_of(self._rollout),
             commands.FindHold(self._rollout, self._attempt, lapse),
         )
-        return isinstance(await self._ledger.ask(shard, query, self._timeline), commands.Withheld)
+        answer = await self._ledger.ask(shard, query, self._timeline)
+        if not isinstance(answer, commands.Withheld):
+            return False
+        self._lapses_at = min(self._lapses_at, now() + timing.HOLD_LAPSE - answer.kept_s)
+        return True
 
     async def excuses_silence(self) -> bool:
         """A held rollout's sandbox may be frozen for its snapshot. What counts is the release."""

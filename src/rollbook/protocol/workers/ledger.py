@@ -8,7 +8,7 @@ from typing import Any
 from rollbook.core.call import Incarnation
 from rollbook.core.cluster.placement import keeper_name, shard_of
 from rollbook.core.commands import OF_A_CALL, Answer, Command, Done, Record, Refused, Wait
-from rollbook.core.errors import ApiError
+from rollbook.core.errors import ApiError, Elsewhere
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Ask, Declined, NotLeader, Offer, Outdated, Reply, Superseded
 from rollbook.protocol.process import Process
@@ -29,7 +29,7 @@ def _leaderless(shard: int) -> LedgerUnavailable:
     return LedgerUnavailable(f"Shard {shard} of the ledger has no working leader.")
 
 
-class CutOff(LedgerUnavailable):
+class CutOff(LedgerUnavailable, Elsewhere):
     def __init__(self, process: Process) -> None:
         super().__init__(f"Worker {process.name} is cut off: {process.reach.problem}. Try another host.")
 

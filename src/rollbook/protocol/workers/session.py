@@ -125,7 +125,7 @@ class Session:
 
     def _leave(self, attempt: Attempt, outcome: Event | None) -> None:
         """There is no outcome if the request never became a call."""
-        self.gate.leave(attempt.id, outcome)
+        self.gate.leave(attempt.id, outcome, replay=attempt.replays)
         if outcome:
             self._pulse.ended(ended := now(), ended - attempt.arrived, delivered=outcome is TAKEN)
         if link := attempt.unresolved:
@@ -138,11 +138,18 @@ class Session:
         """Report on the pause of `epoch`, after a short wait for its sends to be settled."""
         if release and self._reopen(epoch, "commit"):
             self._start_timer(epoch, timing.DECISION)
+            for attempt in self._awaited(epoch):
+                attempt.hurry()
         with self.scheduler.claim():
             await self.settled.until(lambda: not self.gate.unsettled(epoch, early=early), timing.REPORT_REPLY)
         report = self.gate.report(epoch, early=early)
         report.closed_s = max(0.0, self._opened_at - self._closed_at)
+        if report.unsettled and not self.gate.closed:
+            report.awaits_clients = any(attempt.awaits_client for attempt in self._awaited(epoch))
         return report
+
+    def _awaited(self, epoch: int) -> list[Attempt]:
+        return [self.attempts[id] for id in self.gate.sends_in(epoch)]
 
     def vitals(self, seconds: int) -> Vitals:
         closed = self.gate.closed

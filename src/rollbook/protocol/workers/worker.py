@@ -16,7 +16,7 @@ from rollbook.core.commands import (
     ReadAncestry,
     Replies,
 )
-from rollbook.core.errors import ApiError
+from rollbook.core.errors import ApiError, Elsewhere
 from rollbook.core.request import CallRequest
 from rollbook.protocol import timing
 from rollbook.protocol.enrolment import enrol
@@ -115,7 +115,7 @@ class Worker:
         if not self.session:
             require_reach(self.process)
         if not await changed.until(lambda: self.session or self._stopping, timing.JOIN_PATIENCE):
-            raise ApiError(503, "not_joined", "This worker has not joined the cluster yet. Try again.")
+            raise Elsewhere(503, "not_joined", "This worker has not joined the cluster yet. Try again.")
         if self._stopping:
             raise _stopping()
         assert self.session
@@ -260,4 +260,4 @@ class Worker:
 
 
 def _stopping() -> ApiError:
-    return ApiError(503, "worker_stopping", "This worker is stopping. Try another.")
+    return Elsewhere(503, "worker_stopping", "This worker is stopping. Try another.")

@@ -121,7 +121,7 @@ def _check_no_orphan(evidence: Evidence, pause: Pause, exchange: Exchange, rows:
             return
         if exchange.seen == "taken" and not evidence.unsure(exchange, pause.ended_at):
             lacking = not row or (early and row.held)
-        elif early and not (row and not row.held) and exchange.call not in pause.unconfirmed:
+        elif not (row and not (early and row.held)) and exchange.call not in pause.unconfirmed:
             lacking = not evidence.denied(exchange, pause.ended_at)
             lacking &= not evidence.asked_again(exchange, pause.ended_at)
         else:
@@ -138,8 +138,13 @@ def _surely_released(roll: Pause, exchange: Exchange) -> bool:
     return exchange.admitted_at < roll.first_holds[rollout] and exchange.call in cut.waiting
 
 
+def _may_be_released(pause: Pause, exchange: Exchange) -> bool:
+    closed_at = pause.closed_at(exchange.prompt.rollout)
+    return exchange.arrived_at <= closed_at and exchange.ready_at < pause.ended_at
+
+
 def check_unconfirmed(evidence: Evidence, pause: Pause) -> None:
-    """They are the sends that began before the close, and whose outcome nobody can know."""
+    """They are the sends from before the close or at the reopening whose outcome nobody can know."""
     history, inherited = evidence.history, evidence.unconfirmed(pause.timeline)
     if pause.rows is None or evidence.inherited(pause.timeline) is None or not pause.committed:
         return
@@ -149,14 +154,20 @@ def check_unconfirmed(evidence: Evidence, pause: Pause) -> None:
         sends = [
             each
             for each in evidence.by_call[pause.timeline, call]
-            if each.ready_at <= pause.closed_at(rollout)
+            if each.ready_at <= pause.closed_at(rollout) or _may_be_released(pause, each)
         ]
         unknown = [each for each in sends if each.seen != "taken" or evidence.unsure(each, pause.ended_at)]
         if call in pause.rows or not (unknown or call in inherited):
             raise Violation("exact", f"{pause.name} has {call} as unconfirmed, though its outcome is known.")
         if call in inherited and evidence.surely_given_up(call, evidence.moment(pause, rollout)):
             raise Violation("exact", f"{pause.name} has {call} as unconfirmed, though it was discarded.")
-        lost = sends and all(each.settled_at == NEVER for each in sends)
+        # No snapshot has a released reply, so there a later word or replay ends the doubt for a restore too.
+        ended = all(
+            each.written_at > pause.closed_at(rollout)
+            and (evidence.denied(each, pause.ended_at) or evidence.asked_again(each, pause.ended_at))
+            for each in sends
+        )
+        lost = not ended and all(each.settled_at == NEVER for each in sends)
         if (
             lost
             and history.keeping_since > pause.ended_at

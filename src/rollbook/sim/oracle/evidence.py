@@ -302,8 +302,4 @@ class Evidence:
 
     def delivered(self, exchange: Exchange, by: float) -> bool:
         """The client's end took the reply, and the ledger has no excuse to think otherwise."""
-        # A send at a reopening that its worker does not see taken is simply out.
-        out = exchange.seen == "cut" or (
-            exchange.released and not exchange.seen and exchange.settled_at < NEVER
-        )
-        return exchange.taken_at < by and not out and not self.denied(exchange, by)
+        return exchange.taken_at < by and exchange.seen != "cut" and not self.denied(exchange, by)

@@ -1,0 +1,170 @@
+"""Held replies whose clients are slow, silent or impatient. Each script fails without its fix."""
+
+import asyncio
+
+from rollbook.core.shard import evidence
+from rollbook.core.worker.gate import Gate
+from rollbook.protocol import timing
+from rollbook.protocol.control.coordinator import Coordinator
+from rollbook.protocol.workers.attempt import Attempt
+from rollbook.protocol.workers.hold import Hold
+from rollbook.sim.history import NEVER
+from rollbook.sim.plants import Plant
+from tests.sim.stage import Scripts, perform
+from tests.sim.test_rolling import committed, opened, state_of_hold, with_a_held_reply
+
+script = Scripts()
+
+
+def generating_until(stage, worker, condition):
+    connection = stage.send(worker)
+    generate = connection.generate
+
+    async def slowly(*args):
+        draft = await generate(*args)
+        await stage.until(condition)
+        connection._note_reply()
+        return draft
+
+    connection.generate = slowly
+    return connection
+
+
+async def held_in_a_pause(stage):
+    """Returns the connection, and how to commit."""
+    worker = stage.workers[0]
+    connection = generating_until(stage, worker, lambda: stage.program(worker).session.gate.closed)
+    await stage.until(lambda: connection.exchange.call)
+    prepared = await stage.requests.prepare("c", 0, 28, "cancel")
+    await stage.until(lambda: connection.exchange.ready_at < NEVER)
+
+    async def commit():
+        checkpoint = await stage.requests.commit("c", prepared.epoch)
+        assert (checkpoint.state, checkpoint.doubted) == ("committed", ()), f"Refused: {checkpoint.detail}"
+        await stage.requests.read_checkpoint(stage.world.history.pauses[prepared.epoch])
+        counts = checkpoint.counts
+        return counts.held, counts.unconfirmed, counts.abandoned
+
+    return connection, commit
+
+
+def reading_for(connection, seconds):
+    connection.stalls_s = 0.5
+    connection._unacknowledged = connection._unsent = int(8 * seconds)
+
+
+@script(
+    Plant(evidence.note_outcome, "(entry, call, send.epoch)\n", "(entry, call, send.epoch + 1)\n"),
+    "simply out",
+)
+async def a_held_reply_is_read_and_its_acknowledgement_is_lost(stage):
+    connection, commit = await held_in_a_pause(stage)
+    connection._hear_ack = lambda left: None
+    assert await commit() == (0, 1, 0), "It is simply out."
+    [row] = await stage.requests.calls(connection.exchange.prompt.rollout)
+    assert connection.exchange.read and row.fate == "in_doubt"
+
+
+@script(Plant(Attempt._outcome, "+ timing.TAKING", ""), "cut off")
+async def a_client_takes_long_to_read_its_held_reply(stage):
+    connection, commit = await held_in_a_pause(stage)
+    reading_for(connection, 5)
+    assert await commit() == (1, 0, 0), "It was cut off."
+
+
+@script(Plant(Coordinator._poll_workers, "or report.awaits_clients", ""), "Refused")
+async def a_client_reads_for_longer_than_a_worker_may_take_to_report(stage):
+    connection, commit = await held_in_a_pause(stage)
+    reading_for(connection, 2 * timing.REPORT)
+    assert await commit() == (1, 0, 0)
+
+
+@script(Plant(Attempt._outcome, "+ timing.TAKING", "+ math.inf"), "Refused")
+async def a_client_would_read_for_longer_than_a_commit_may_last(stage):
+    connection, commit = await held_in_a_pause(stage)
+    reading_for(connection, 2 * timing.DECISION)
+    assert (await commit())[0] == 0
+
+
+@script(Plant(Attempt._check_presence, "self._caller.unprobed_s()", "0"), "given up")
+async def a_thawed_client_is_next_probed_long_after_the_reopening(stage):
+    connection, commit = await held_in_a_pause(stage)
+    presence, probed_at = connection.presence, stage.world.now + 12
+    connection.unprobed_s = lambda: 1.1 * max(0, probed_at - stage.world.now)
+    connection.presence = lambda: presence() if stage.world.now > probed_at else type(presence()).SILENT
+    assert await commit() == (1, 0, 0), "It was given up."
+
+
+@script(Plant(Gate.leave, "and not replay", ""), "counted")
+async def the_client_of_a_replay_leaves_in_the_pause(stage):
+    first = await stage.call(stage.workers[0])
+    prepared = await stage.requests.prepare("c", 0, 28, "refuse")
+    again = stage.fleet.send(first.prompt, 1, stage.workers[0], marked=True, pinned=False)
+    await asyncio.sleep(1)
+    again.leave("close")
+    await asyncio.sleep(1)
+    counts = (await stage.requests.commit("c", prepared.epoch)).counts
+    assert (counts.delivered, counts.abandoned) == (1, 0), "A row is counted as abandoned."
+
+
+async def release_at_a_look(stage, roll, rollout, then):
+    """The hold excuses the client's silence, and is released before the worker takes its next step."""
+    [attempt] = stage.program(stage.workers[0]).session.attempts.values()
+    excuses_silence, steps = attempt._hold.excuses_silence, []
+
+    async def released_meanwhile():
+        if (excused := await excuses_silence()) and not steps:
+            steps.append("excused")
+            await stage.until(lambda: "released" in steps)
+        return excused
+
+    attempt._hold.excuses_silence = released_meanwhile
+    await then()
+    await stage.until(lambda: steps)
+    await roll.release({rollout: True})
+    steps.append("released")
+    await stage.until(lambda: not stage.program(stage.workers[0]).session.attempts)
+
+
+@script(
+    Plant(
+        Attempt._check_presence,
+        "excuses_silence():\n                return False",
+        "excuses_silence():\n                return True",
+    ),
+    "was sent",
+)
+async def a_hold_is_released_just_after_it_excused_a_vanished_client(stage):
+    ready = []
+    connection = generating_until(stage, stage.workers[0], lambda: ready)
+    await stage.until(lambda: connection.exchange.call)
+    roll, rollout = await opened(stage), connection.exchange.prompt.rollout
+    assert await state_of_hold(roll, rollout) == "held"
+    connection.leave("silent")
+    await asyncio.sleep(2)
+
+    async def answer():
+        ready.append(True)
+
+    await release_at_a_look(stage, roll, rollout, answer)
+    assert connection.exchange.written_at == NEVER, "Its reply was sent."
+    assert await committed(stage, roll) == {}
+
+
+@script(Plant(Hold.is_on, "- answer.kept_s", ""), "started again")
+async def a_client_times_out_and_retries_in_a_lost_trainers_hold(stage):
+    _, first = await with_a_held_reply(stage, stage.workers[0])
+    kept_since = stage.world.now
+    await asyncio.sleep(20)
+    first.leave("close")
+    await asyncio.sleep(0.5)
+    retry = stage.fleet.send(first.exchange.prompt, 1, stage.workers[1], marked=True, pinned=False)
+    await retry.over
+    assert retry.exchange.read and stage.world.now < kept_since + 30, "The hold's time started again."
+
+
+@script.each()
+def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
+    for seed in range(1, 6):
+        assert perform(function, seed, pause_limit_s=28, clock_skew=0) is None, f"seed {seed}"
+    assert symptom in perform(function, 1, undone, pause_limit_s=28, clock_skew=0).message
