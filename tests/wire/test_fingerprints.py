@@ -9,6 +9,8 @@ from hypothesis import strategies as st
 
 from rollbook.core.errors import ApiError
 from rollbook.wire.chat_dialect import Chat
+from rollbook.wire.completions import Completions
+from rollbook.wire.generate import Generate
 from tests.wire.samples import assistant, call, generation, request, result, understood, user
 
 seeded = settings(derandomize=True, deadline=None, max_examples=150, database=None)
@@ -273,3 +275,30 @@ def test_any_shape_of_message_is_read_or_gets_a_400(fields, tools):
         assert request([{"role": "assistant"} | fields], tools=tools).fingerprint.request
     except ApiError as error:
         assert error.status == 400
+
+
+@pytest.mark.parametrize(
+    "kind, body, more",
+    [
+        (Completions, {"prompt": [1]}, {"logprobs": 0}),
+        (Completions, {"prompt": [1]}, {"logprobs": False}),
+        (Generate, {"input_ids": [1]}, {"return_logprob": True}),
+    ],
+)
+def test_a_request_of_ids_for_logprobs_is_no_repeat_of_one_without(kind, body, more):
+    assert understood(kind, body)[1]._digest != understood(kind, body | more)[1]._digest
+
+
+@pytest.mark.parametrize("ids", [("b", "a"), (None, None)])
+def test_a_results_name_counts_unless_it_is_that_of_its_call(ids):
+    def digest(*names):
+        results = [result(id, "ok") | {"name": name} for id, name in zip(ids, names, strict=True)]
+        return request([user("Hi"), assistant(None, call("a", "ls"), call("b", "rm")), *results]).fingerprint
+
+    called = ("rm", "ls") if ids[0] else ("ls", "rm")
+    assert digest(None, None) == digest(*called) != digest(*reversed(called))
+
+
+def test_tools_in_a_message_count():
+    one, other = (request([{"role": "developer", "tools": [tool]}, user("Hi")]) for tool in TOOLS)
+    assert one.fingerprint.request != other.fingerprint.request

@@ -22,6 +22,10 @@ BRACKETS = 750_000
 """Opening ones. Both are counted before parsing, in strings too, to bound its memory and time."""
 VALUES = 400_000
 NESTING = 128
+HUGE_FLOATS = 10_000
+"""In one tool call's arguments, or the tools or settings. The canonical form writes out 1e308 in full."""
+LONG_NUMBERS = 256
+"""Of 4,300 digits, which is the most that Python reads. A number costs the square of its length."""
 TURNS = 20_000
 TOOLS = 10_000
 TOKENISED_BYTES = 8 * MIB

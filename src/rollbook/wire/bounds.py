@@ -11,6 +11,9 @@ _COMMAS = (b",", b"\\u002c", b"\\u002C")
 _BRACKETS = (b"[", b"{", b"\\u005", b"\\u007")
 """With their escapes, which tool arguments could be written in."""
 _HARMLESS = bytes(range(256)).translate(None, b",[{\\")
+_DIGITS_AS_ZERO = bytes.maketrans(b"123456789", b"0" * 9)
+_LONG_DIGITS, _MOST_DIGITS = 300, 4300
+_LONG_RUN = re.compile(rb"(?<!0)0{%d,}+" % _LONG_DIGITS)
 _STRING_OR_BRACKET = re.compile(rb'"(?:[^"\\]++|\\.)*+"|([\[{])|([\]}])')
 
 
@@ -29,12 +32,26 @@ def too_complex(what: str) -> ApiError:
 
 def check_text(text: bytes) -> None:
     """Three bytes of JSON can become 70 in memory. Strings count, as tool arguments are parsed too."""
-    if len(text) <= limits.BRACKETS or len(text.translate(None, _HARMLESS)) <= limits.BRACKETS:
+    if len(text) <= limits.BRACKETS:
+        return
+    _check_digits(text)
+    if len(text.translate(None, _HARMLESS)) <= limits.BRACKETS:
         return  # One pass, in place of seven.
     if sum(map(text.count, _BRACKETS)) > limits.BRACKETS:
         raise too_complex(f"{limits.BRACKETS} opening brackets")
     if len(text) > limits.COMMAS and sum(map(text.count, _COMMAS)) > limits.COMMAS:
         raise too_complex(f"{limits.COMMAS} commas")
+
+
+def _check_digits(text: bytes) -> None:
+    shapes, cost = text.translate(_DIGITS_AS_ZERO), 0
+    if (first := shapes.find(b"0" * _LONG_DIGITS)) < 0:
+        return
+    for run in _LONG_RUN.finditer(shapes, first):
+        if (digits := run.end() - run.start()) <= _MOST_DIGITS:  # A longer one is not read as a number.
+            cost += digits**2
+    if cost > limits.LONG_NUMBERS * _MOST_DIGITS**2:
+        raise too_complex(f"the equal of {limits.LONG_NUMBERS} numbers of {_MOST_DIGITS} digits")
 
 
 def check_shape(body: dict[str, Any], values: int = 0) -> int:

@@ -12,8 +12,10 @@ from typing import Any
 from msgspec import Struct
 from msgspec.structs import replace
 
+from rollbook.core import limits
 from rollbook.core.lineage import STEP_BYTES, Fingerprint, Gist, Mark, Quote, step
 from rollbook.text import utf8
+from rollbook.wire.bounds import too_complex
 from rollbook.wire.jsontext import Text, dumps, loads, respell
 
 _VERSION = b"rollbook canonical form 1"
@@ -121,12 +123,18 @@ class History:
         self._ids = sha256()
         self._thoughts = sha256()
         self._positions: dict[str, bytes] = {}
+        self._called: dict[str | int, str] = {}
+        """The tool of each call in the last assistant turn, by id and by its result's turn number."""
         self._call_count = 0
         self._turn_count = 0
         self._open: list[Turn] = []
         self._quoted: tuple[bytes, bytes] | None = None
         """The chain's value after the last assistant turn, and the digest of its reasoning."""
         self._gist = b""
+        self._grown = 0
+        """How much longer than they were written the tool arguments are in their one spelling."""
+        self.quoted_bytes = 0
+        """The length of the text that ends the last assistant turn."""
         self.size = _EMPTY_BYTES + tools.size
         """About how many bytes of memory this takes, an open assistant turn aside."""
 
@@ -167,6 +175,7 @@ class History:
         copy = History.__new__(History)
         copy._defaults, copy._quoted, copy.size = self._defaults, self._quoted, self.size
         copy._call_count, copy._turn_count, copy._gist = self._call_count, self._turn_count, self._gist
+        copy._called, copy._grown, copy.quoted_bytes = self._called, self._grown, self.quoted_bytes
         copy._chain, copy._ids, copy._thoughts = self._chain.copy(), self._ids.copy(), self._thoughts.copy()
         copy._steps, copy._positions, copy._open = self._steps[:], self._positions.copy(), self._open[:]
         return copy
@@ -199,7 +208,14 @@ class History:
         chain, parts = self._chain, turn.parts
         self._turn_count += 1
         head = _ROLE_FIELDS.get(turn.role) or _field(b"R", utf8(turn.role))
-        if turn.speaker:
+        implied = (
+            None
+            if turn.answers is None
+            else self._called.get(turn.answers) or self._called.get(self._turn_count)
+        )
+        if (
+            turn.speaker and turn.speaker != implied
+        ):  # A result may repeat the name of the tool that was called.
             head += _field(b"N", utf8(turn.speaker))
         if turn.answers is not None:
             head += self._positions.get(turn.answers) or _field(b"U", utf8(turn.answers))
@@ -210,6 +226,9 @@ class History:
         calls, ids = list[bytes](), list[bytes]()
         for call in turn.calls:
             calls += _field(b"C", utf8(call.name)), _arguments(call.arguments, self._defaults.get(call.name))
+            self._grown += max(0, len(calls[-1]) - len(call.arguments))
+            if self._grown > limits.BODY_BYTES:
+                raise too_complex(f"{limits.BODY_BYTES} bytes of digits in the numbers of its tool arguments")
             ids.append(_field(b"I", utf8(call.id)))
             self._positions[call.id] = _field(b"P", b"%d" % self._call_count)
             self._call_count += 1
@@ -218,6 +237,8 @@ class History:
             chain.update(b"".join(calls))
             self._ids.update(b"".join(ids))
         if turn.role == "assistant":
+            self.quoted_bytes, numbered = len(text), enumerate(turn.calls, self._turn_count + 1)
+            self._called = {key: call.name for number, call in numbered for key in (number, call.id) if key}
             self._note_reply(b"".join((fields, _field(b"T", text.strip()), *calls)), b"".join(ids))
         digest = chain.digest()
         self._steps += step(turn.role, digest)

@@ -10,16 +10,16 @@ from rollbook.core import limits
 from rollbook.core.lineage import Mark
 from rollbook.wire import rows, transcript
 from rollbook.wire.bounds import load_stored, too_complex, too_large
-from rollbook.wire.canonical import Tools, spelling
+from rollbook.wire.canonical import History, Tools, spelling
 from rollbook.wire.chat_turns import tools_of, turn_of, without_billing_line
 from rollbook.wire.engine import ASK_FOR, NOT_THE_CLIENTS, Generation, keeps_stop, matched_stop
 from rollbook.wire.fields import Json, Malformed, flag, invalid, unsupported, without_blanks
 from rollbook.wire.jsontext import dumps, dumps_for_tokenizer, loads
-from rollbook.wire.origins import AFTER_TURN, INSTRUCTED, is_chat
+from rollbook.wire.origins import AFTER_TURN, INSTRUCTED, OWN_KEYS, QUOTED, is_chat
 from rollbook.wire.setbacks import unusable
 from rollbook.wire.transcript import Place
 
-_NOT_FOR_ENGINE = ("stream", "stream_options", INSTRUCTED, AFTER_TURN, *NOT_THE_CLIENTS)
+_NOT_FOR_ENGINE = ("stream", "stream_options", *OWN_KEYS, *NOT_THE_CLIENTS)
 _IN_HISTORY = ("tools", "functions")
 _SAME_AS_ABSENT: Json = {
     "n": 1,
@@ -109,6 +109,8 @@ class ChatRequest:
     def row(self, reply: bytes, generation: Generation, basis: bytes | None) -> tuple[bytes, bytes]:
         """The call's own basis and its row. `basis` is the verified parent's."""
         request = self._whole if basis is None else self._since_parent
+        if basis and rows.ended_at_stop(basis):
+            request = b'{"%b":%d,%b' % (QUOTED.encode(), self._history.quoted_bytes, request[1:])
         if self._instructed:
             request = b'{"%b":true,%b' % (INSTRUCTED.encode(), request[1:])
         return rows.pack(request, reply, generation, basis)
@@ -118,18 +120,31 @@ def history_in(line: Sequence[bytes]) -> list[Json]:
     """The messages and replies of a call and its verified ancestors, given their rows, oldest first."""
     messages: list[Json] = []
     request: Json = {}
-    size = 0
+    size, stop = 0, None
     for row in line:
         text = rows.request_of(row)
         if (size := size + len(text)) > limits.BODY_BYTES:
             raise too_large("The history behind `previous_response_id`", limits.BODY_BYTES)
         if not is_chat(request := load_stored(text)):
             raise invalid("`previous_response_id` names a call of token ids, which has no messages.")
-        reply = loads(rows.completion_of(row))["choices"][0]["message"]
+        if isinstance(stop, str) and QUOTED in request:
+            _put_back(stop, messages, request[QUOTED])
+        choice = loads(rows.completion_of(row))["choices"][0]
+        reply, stop = choice["message"], matched_stop(choice)
         if (turn := request.get(AFTER_TURN)) is not None:
             del messages[transcript.turn_ends(messages)[turn] :]
         messages += *request["messages"], {"content": ""} | without_blanks(reply)
     return messages[1:] if request.get(INSTRUCTED) else messages
+
+
+def _put_back(stop: str, messages: list[Json], quoted_bytes: object) -> None:
+    """The stop string that ended the last reply, if the call after it quoted the reply so."""
+    history = History(tools_of([]))
+    whole = messages[-1] | {"content": f"{messages[-1]['content']}{stop}"}
+    for message in *messages[transcript.turn_ends(messages)[-2] : -1], whole, {"role": "user"}:
+        history.add(turn_of(message))
+    if history.quoted_bytes == quoted_bytes:
+        messages[-1] = whole
 
 
 def _with_messages(rest: bytes, messages: bytes | memoryview) -> bytes:
@@ -159,7 +174,13 @@ def _written_tools(text: bytes) -> Tools:
 
 def settings_spelling(settings: Json) -> bytes:
     """Only known fields have a blank that means nothing: an empty JSON schema, say, is a constraint."""
-    kept = {key: value for key, value in settings.items() if value not in (None, _SAME_AS_ABSENT.get(key))}
+    kept = {key: value for key, value in settings.items() if not _is_blank(key, value)}
     if isinstance(stop := kept.get("stop"), str):
         kept["stop"] = [stop]
     return spelling(kept)
+
+
+def _is_blank(key: str, value: object) -> bool:
+    """A text completion's `logprobs` of 0 asks for them, though Python takes 0 for False."""
+    blank = _SAME_AS_ABSENT.get(key)
+    return value is None or (value is False if key == "logprobs" else value == blank)

@@ -13,7 +13,7 @@ from rollbook.wire.scanning import Places
 
 # Claude Code starts its system prompt with this. It is for the provider, and may differ in every request.
 _BILLING_NAME = "x-anthropic-billing-header:"
-_BILLING_LINE = re.compile(_BILLING_NAME + r"(?: *[\w-]+=[^;\s]*;?)* *\n*")
+_BILLING_LINE = re.compile(_BILLING_NAME + r"(?: *+[\w-]++=[^;\s]*+;?){0,100} *\n*")
 
 PROSE: Places = {"content": {"text": {}}, "reasoning": {}, "reasoning_content": {}}
 """Where `turn_of` takes a `Text` for a string."""
@@ -49,9 +49,13 @@ def turn_of(message: Any) -> Turn:
         raise Malformed("needs a `role`")
     content = message.get("content")
     parts, thinking = ((content,), "") if isinstance(content, (Text, str)) else _blocks(content)
-    if role in ("tool", "function"):
-        return Turn("tool", parts, answers=string(message, "tool_call_id" if role == "tool" else "name"))
+    if tools := message.get("tools"):  # Some templates offer them from this turn on.
+        parts += (Attachment("tools", tools),)
     speaker = string(message, "name")
+    if role == "function":
+        return Turn("tool", parts, answers=speaker)
+    if role == "tool":
+        return Turn("tool", parts, speaker, answers=string(message, "tool_call_id"))
     if role != "assistant":
         role = "system" if role == "developer" else role
         return Turn(role, (*parts, Attachment("thinking", thinking)) if thinking else parts, speaker)

@@ -8,9 +8,14 @@ Texts and values that hold either go through the standard library instead.
 import json
 import math
 import re
+from collections.abc import Callable
+from itertools import count
 from typing import Any
 
 import msgspec
+
+from rollbook.core import limits
+from rollbook.core.errors import ApiError
 
 
 class _NonFinite(float):
@@ -51,9 +56,31 @@ def _plain_number(text: str) -> float | int:
     return int(value) if value.is_integer() else value
 
 
+def _plain_unless_huge(text: str) -> float | int:
+    if abs(value := _plain_number(text)) > _HUGE:
+        raise ValueError
+    return value
+
+
+def _counting_huge() -> Callable[[str], float | int]:
+    huge = count(1)
+
+    def read(text: str) -> float | int:
+        if abs(value := _plain_number(text)) > _HUGE and next(huge) > limits.HUGE_FLOATS:
+            raise ApiError(
+                413,
+                "request_too_complex",
+                f"The request has more than {limits.HUGE_FLOATS} floats over {_HUGE}.",
+            )
+        return value
+
+    return read
+
+
+_HUGE = 1e40
 _SURROGATE = re.compile("[\ud800-\udfff]")
 _decode = msgspec.json.Decoder().decode
-_decode_plainly = msgspec.json.Decoder(float_hook=_plain_number).decode
+_decode_plainly = msgspec.json.Decoder(float_hook=_plain_unless_huge).decode
 _encode = msgspec.json.Encoder(enc_hook=_as_written).encode
 _encode_sorted = msgspec.json.Encoder(order="sorted").encode
 
@@ -89,11 +116,11 @@ def dumps_for_tokenizer(value: Any) -> tuple[bytes, bytes]:
 
 
 def respell(text: bytes | str) -> bytes:
-    """The one spelling of a JSON text: no spaces, sorted keys, `1` for `1.0`. Raises as `loads` does."""
+    """The one spelling of a JSON text: no spaces, sorted keys, `1` for `1.0`. Raises as `loads`, or a 413."""
     try:
         value = _decode_plainly(text)
     except ValueError:
-        value = json.loads(text, parse_float=_plain_number, parse_constant=number)
+        value = json.loads(text, parse_float=_counting_huge(), parse_constant=number)
     try:
         return _encode_sorted(value)
     except (UnicodeEncodeError, TypeError):

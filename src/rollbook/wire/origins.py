@@ -12,12 +12,16 @@ from rollbook.wire.jsontext import dumps_for_tokenizer, loads
 
 INSTRUCTED = "rollbook_instructions"
 AFTER_TURN = "rollbook_after_turn"
-"""These two are keys of the stored request only. For this one, see `Origin.after`."""
+"""See `Origin.after`."""
+QUOTED = "rollbook_quoted_bytes"
+"""After a parent that ended at a stop string, the length of its text as quoted, which may have that."""
+OWN_KEYS = INSTRUCTED, AFTER_TURN, QUOTED
+"""Of the stored request only."""
 _NOT_SAMPLING = {
     *("model", "messages", "tools", "functions", "documents", "chat_template", "input_ids", "prediction"),
     *("n", "top_logprobs", "metadata", "store", "user", "safety_identifier", "service_tier", "priority"),
     *("request_id", "rid", "cache_salt", "prompt_cache_key", "prompt_cache_retention", *ASK_FOR),
-    *(INSTRUCTED, AFTER_TURN),
+    *OWN_KEYS,
 }
 """Every other field is shown, since each release of an engine brings new ways to sample."""
 

@@ -72,7 +72,7 @@ def as_chat(body: Json, toolbox: Toolbox, earlier: list[Json], references: Refer
     if includes(body, "message.output_text.logprobs"):
         chat |= {"logprobs": True, "top_logprobs": body.get("top_logprobs")}
     quotes = any(message["role"] == "assistant" for message in conversation.messages)
-    return chat_body(body, _OWN_FIELDS, chat), quotes
+    return chat_body(body, _OWN_FIELDS, chat, len(first) + len(earlier)), quotes
 
 
 def includes(body: Json, name: str) -> bool:

@@ -20,7 +20,7 @@ from msgspec import Struct, msgpack
 
 from rollbook.core.errors import ensure
 from rollbook.core.worker.samples import Delta
-from rollbook.wire.engine import Generation, check_usage
+from rollbook.wire.engine import Generation, check_usage, matched_stop
 from rollbook.wire.engine_extras import Experts, Span
 from rollbook.wire.jsontext import dumps, loads, number
 from rollbook.wire.origins import origin
@@ -78,6 +78,8 @@ class _Basis(Struct, array_like=True, gc=False):
     """Places where a child's prompt is likely to stop agreeing with this call's tokens. The last is all."""
     layout: str
     """That of the call's routed experts, or empty if it has none."""
+    stopped: bool = False
+    """It ended at a stop string. It is stored only if true, and earlier releases did not store it."""
 
 
 class _PerThread(threading.local):
@@ -135,7 +137,8 @@ def pack(request: bytes, reply: bytes, generation: Generation, basis: bytes | No
         generation.restarts,
         generation.added,
     )
-    own_basis = msgpack.encode(_Basis(prefixes, layout))
+    stopped = any(isinstance(matched_stop(each), str) for each in generation.completion.get("choices", ()))
+    own_basis = msgpack.encode(_Basis(prefixes, layout, stopped) if stopped else (prefixes, layout))
     return _BASIS_VERSION + own_basis, _compressed(row)
 
 
@@ -277,6 +280,10 @@ def extents_in(prompt: bytes, bases: list[bytes]) -> list[tuple[int, int]]:
 def prefix_digests(prompt: bytes, sizes: list[int], version: bytes = _BASIS_VERSION) -> dict[int, bytes]:
     """The `tokens_digest` of the start of `prompt`, for each of these sizes that it reaches."""
     return _digests(version, prompt, [size for size in sizes if size <= len(prompt)])[1]
+
+
+def ended_at_stop(basis: bytes) -> bool:
+    return _open_basis(basis).stopped
 
 
 def has_experts(basis: bytes) -> bool:

@@ -14,11 +14,11 @@ from rollbook.wire.chat import settings_spelling
 from rollbook.wire.engine import ASK_FOR, NOT_THE_CLIENTS, Generation, with_prompt
 from rollbook.wire.fields import Json, flag, invalid, read_body, unsupported
 from rollbook.wire.jsontext import dumps, dumps_for_tokenizer, loads
-from rollbook.wire.origins import AFTER_TURN, INSTRUCTED
+from rollbook.wire.origins import OWN_KEYS
 from rollbook.wire.setbacks import unusable
 
 _VERSION = b"rollbook token request 1"
-_NOT_FOR_ENGINE = ("prompt", "stream", "stream_options", INSTRUCTED, AFTER_TURN, *NOT_THE_CLIENTS)
+_NOT_FOR_ENGINE = ("prompt", "stream", "stream_options", *OWN_KEYS, *NOT_THE_CLIENTS)
 _UNRECORDABLE = {
     "echo": "only the reply's text and logprobs are recorded",
     "prompt_logprobs": "only the reply's logprobs are recorded",
@@ -85,6 +85,7 @@ class TokenRequest:
         if not isinstance(top, int | None):
             raise invalid("`logprobs` must be a whole number: how many of the likeliest tokens to list.")
         self._wants_logprobs = top is not None
+        body |= {} if top is None else {"logprobs": int(top)}
         self._wants_token_ids = flag(body, "return_token_ids")
         self.prompt = prompt
         self._digest = sha256(_VERSION + blake3(prompt).digest() + settings_spelling(body)).digest()

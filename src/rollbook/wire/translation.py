@@ -85,20 +85,23 @@ def effort(level: str) -> str:
     return _NEAREST_EFFORT.get(level, level)
 
 
-def chat_body(body: Json, own_fields: frozenset[str], translated: Json) -> Json:
-    """Fields that are not the dialect's own, such as `top_k` or `seed`, pass through to the engine."""
+def chat_body(body: Json, own_fields: frozenset[str], translated: Json, stored: int = 0) -> Json:
+    """Fields that are not the dialect's own, such as `top_k` or `seed`, pass through to the engine.
+
+    The first `stored` messages are as an earlier call had them, and stay so.
+    """
     chat = {key: value for key, value in body.items() if key not in own_fields} | without_blanks(translated)
-    chat["messages"] = _results_in_call_order(chat["messages"])
+    chat["messages"] = _results_in_call_order(chat["messages"], stored)
     if "tools" not in chat:  # Engines refuse these without tools.
         chat.pop("tool_choice", None)
         chat.pop("parallel_tool_calls", None)
     return chat
 
 
-def _results_in_call_order(messages: list[Json]) -> list[Json]:
+def _results_in_call_order(messages: list[Json], stored: int) -> list[Json]:
     """Agents list results as their tools finish. Under a template that prints no ids, order is all."""
-    ordered: list[Json] = []
-    for role, group in groupby(messages, key=lambda message: message["role"]):
+    ordered = messages[:stored]
+    for role, group in groupby(messages[stored:], key=lambda message: message["role"]):
         run = list(group)
         if role == "tool" and len(run) > 1 and ordered:
             places = {call.id: place for place, call in enumerate(turn_of(ordered[-1]).calls)}
