@@ -1,7 +1,7 @@
 # Evidence outranks the socket
 
 **Decision:** a call's fate stays what the socket showed. Beside it, the shard notes what the agent's later requests and the
-trainer say, each with its epoch, and samples and checkpoints are judged by that. `core/shard/evidence.py` has all of it.
+trainer say, each with its epoch, and samples and checkpoints are judged by that. `core/shard/evidence.py` notes it, and `verdicts.py` judges.
 
 ## The problem
 
@@ -39,14 +39,14 @@ summary counts them by rollout number, as it does unended rollouts. That is also
 - **A request that arrives in the pause proves nothing for that checkpoint.** The agent may have read its reply after its disk was copied.
   Counting the quote would have kept exactly the replies that a disk restore loses.
 - **All roots share a parent.** An agent whose first reply was unseen starts again with a prompt that has the time in it. The price is that
-  a one-turn side call needs an ack.
-- **Unresolved calls share one only if they quote the same history.** With a harness that edits its history, every call is unresolved and unproven,
+  a one-turn side call needs an ack, [unless a later reply is proven](bugs/side-calls-are-dropped-after-a-restore.md).
+- **Unresolved calls share one only if they [quote the same reply](bugs/unread-reply-after-a-changed-history.md).** With a harness that edits its history, every call is unresolved and unproven,
   and one new call would have left the whole rollout behind.
 - **"Since" means since the restore,** and not since the agent went another way. A quote after the restore shows that the restored agent has
   that branch, whatever it repeats later.
 - **A replay can be a repeat too.** Only new calls counted at first. The outside check found that a request with two replies, repeated from an older
   snapshot, was replayed the childless one, and the other's whole branch was trained: 11 of about 450 random stories. A replay of an owed call does not count.
-- **A replay counts once it is taken,** and not when it is asked for.
+- **A replay counts once it is taken,** and not when it is asked for. [A later repeat](bugs/unread-replay-is-trained-on.md) can undo it.
 - **A late ack dates from the send that it proves.** Dated from the ack, a `last_call` that had been cut off came after every other delivery,
   and nothing was `unproven`.
 - **An owed reply whose replay is cut off is unconfirmed.** Otherwise an agent that read it and reset would get 410 after the next restore.

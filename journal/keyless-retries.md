@@ -30,6 +30,7 @@ Three details are ours:
 
 - A call that is owed or cut off matches at any count only while nobody is replaying it. Otherwise two clients on their last retry would take it from each other.
 - A call that has a child is never the earlier try, since its client has plainly had it.
+- An abandoned try comes before an open one, [unless it was abandoned before that began](bugs/abandoned-twin-absorbs-a-retry.md).
 - A reply is ranked by the highest count that it may have reached. With the count that made the call, try 0 replayed to try 2 would lose to a stray try 1.
 
 A client that always sends the count 1 loses its protection, which is why this was turned down before. No SDK that we know does that, and eight

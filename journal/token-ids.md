@@ -15,7 +15,8 @@ The read needs no new rule, because a client has a reply before it asks again, s
 `previous_response_id` does, and repeats, restores and evidence work unchanged. The digests are those that each call's basis already had, so token ids can also continue a chat call.
 
 The longest match is not always right. With equal prompts, one reply can be the start of another, as when `max_tokens` cut it. A prompt that has the longer one has both,
-and the client may have had either. So a match counts only if every other ends inside its prompt.
+and the client may have had either. So a match counts only if every other ends inside its prompt, and
+[no later call's prompt is there without its reply](bugs/verified-to-the-grandparent.md).
 
 A grave keeps four bytes of each reply's hash, which cannot be found in a prompt without a length. It keeps the length too, as one more echo.
 

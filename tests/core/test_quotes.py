@@ -9,6 +9,7 @@ from rollbook.core import commands, limits
 from rollbook.core.call import CUT, TAKEN, Stamp
 from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest
+from rollbook.core.shard import graves
 from rollbook.wire import rows
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.engine import Generation
@@ -19,8 +20,8 @@ from tests.habits.parrot import assistant, system, user
 __all__ = ["run"]
 
 
-def serve(run, id, fingerprint, mark, basis=b"", outcome=TAKEN):
-    answer = run.ask(commands.Arrive(id, CallRequest("r", fingerprint), run.epoch))
+def serve(run, id, fingerprint, mark, basis=b"", outcome=TAKEN, key=None):
+    answer = run.ask(commands.Arrive(id, CallRequest("r", fingerprint, key), run.epoch))
     assert isinstance(answer, commands.Generate)
     run.ask(commands.Record("r", id, commands.Draft(mark, basis, b"row"), Stamp(run.epoch)))
     run.ask(commands.Settle("r", id, outcome, "test"))
@@ -36,11 +37,13 @@ def chat(run, id, messages, reply=None, *, prefill=None, follows=None, outcome=T
     return serve(run, id, request.fingerprint, mark, outcome=outcome)
 
 
-def tokens(run, id, prompt, reply):
+def tokens(run, id, prompt, reply, key=None):
     made = Generation({}, rows.ids_text(prompt), reply, [-1.0] * len(reply))
     request = TokenRequest({}, made.prompt)
     request.link(run.ask(commands.ListReplies("r")))
-    return serve(run, id, request.fingerprint, request.mark(made), rows.pack(b"{}", b"{}", made, None)[0])
+    return serve(
+        run, id, request.fingerprint, request.mark(made), rows.pack(b"{}", b"{}", made, None)[0], key=key
+    )
 
 
 CLOCK = count()
@@ -200,6 +203,39 @@ def test_a_restore_does_not_decide_between_equal_replies(run, kind):
         history = [user("q"), assistant("same"), user(id)]
         link = chat(run, id, history) if kind == "chat" else tokens(run, id, [*SECOND, len(id)], [4])
         assert (link.link, link.reason) == ("unresolved", "ambiguous")
+
+
+def test_a_prefill_keeps_its_parent_in_a_rollout_too_long_for_its_links_to_be_explained(run, monkeypatch):
+    monkeypatch.setattr(limits, "EXPLAINED_STEPS", 0)
+    for n in range(70):
+        chat(run, f"c{n}", [user(f"task {n}")])
+    history = [user("task 69"), assistant("c69")]
+    chat(run, "unread", [*history, user("1")], prefill="Thought:")
+    run.round_trip()
+    assert chat(run, "rerun", [*history, user("2")], prefill="Thought:").id == "c69"
+    assert run.left_out() == {"unread": "left_behind"}
+
+
+def test_a_retry_of_ids_is_replayed_though_its_prompt_has_since_become_a_root(run):
+    request = TokenRequest({}, rows.ids_text(FIRST))
+    request.link(run.ask(commands.ListReplies("r")))
+    run.ask(commands.Arrive("slow", CallRequest("r", request.fingerprint, b"1"), run.epoch))
+    tokens(run, "another prompt", [9], [8])
+    assert tokens(run, "second", FIRST, [1], key=b"2").link == "unresolved"
+    made = Generation({}, request.prompt, [2], [-1.0])
+    draft = commands.Draft(request.mark(made), rows.pack(b"{}", b"{}", made, None)[0], b"row")
+    run.ask(commands.Record("r", "slow", draft, Stamp(run.epoch)))
+    request.link(run.ask(commands.ListReplies("r")))
+    retry = commands.Arrive("retry", CallRequest("r", request.fingerprint, b"2"), run.epoch)
+    assert isinstance(run.ask(retry), commands.Replay)
+
+
+def test_an_echo_does_not_turn_away_a_quote_of_a_present_reply(run):
+    chat(run, "a", [user("q")], assistant("same") | {"reasoning_content": "at length"})
+    for book in run.book, run.follower:
+        book.rollouts["r"].echoes = graves.grave_of(book.rollouts["r"], set()).echoes
+    history = [user("q"), assistant("same") | {"reasoning_content": "shortened"}, user("output")]
+    assert chat(run, "b", history).detail == "reasoning_changed"
 
 
 def test_a_turn_that_is_done_again_with_the_same_reply_is_verified(run):

@@ -119,8 +119,9 @@ def test_a_key_does_not_end_another_request_that_is_replaying_its_call(shard, ke
     shard.arrive("x", key=b"key")
     shard.record("x", Stamp(1))
     shard.settle("x", CUT)
-    assert isinstance(shard.arrive("twin", key=key, at=B), commands.Replay)
-    assert isinstance(shard.arrive("again", key=b"key"), commands.Generate)
+    first, second = (commands.Generate, commands.Replay) if key else (commands.Replay, commands.Generate)
+    assert isinstance(shard.arrive("twin", key=key, at=B), first)
+    assert isinstance(shard.arrive("again", key=b"key"), second)
     assert shard.record("twin", Stamp(1)) == Done()
 
 

@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from rollbook.core import commands, limits
-from rollbook.core.call import CUT, TAKEN, UNSENT, Stamp
+from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Stamp
 from rollbook.core.commands import ABANDONED, DISPLACED, Done
 from rollbook.core.shard.rollout import record_of
 from tests.core.test_races import Shard
@@ -55,6 +55,15 @@ def test_a_late_try_with_a_key_makes_no_call_once_its_reply_has_a_child(shard, c
     shard.record("late", Stamp(1))
     shard.settle("late", TAKEN)
     assert shard.checkpoint() == {"retry": "delivered"}
+
+
+@pytest.mark.parametrize("outcome", [CUT, UNKNOWN])
+def test_a_reply_that_may_have_arrived_goes_to_no_other_key(shard, outcome):
+    shard.arrive("first", key=b"1")
+    shard.record("first", Stamp(1))
+    shard.settle("first", outcome)
+    assert isinstance(shard.arrive("second", key=b"2"), commands.Generate)
+    assert isinstance(shard.arrive("first again", key=b"1"), commands.Replay)
 
 
 def test_a_replaced_replay_may_ask_again(shard):

@@ -47,6 +47,26 @@ def test_so_does_a_slow_sample_that_its_equals_overtook(run):
     assert run.left_out() == {"three": "superseded"}
 
 
+def test_with_no_key_it_may_be_the_repeat_of_a_reply_that_was_never_read(run):
+    run.call("unread", "q")
+    run.arrive("repeat", "q")
+    run.round_trip()
+    assert isinstance(run.call("again", "q"), commands.Replay)
+
+
+@pytest.mark.parametrize("sibling", ["owed", "open", "drawn afterwards"])
+def test_one_samples_request_does_not_discard_anothers_unconfirmed_reply(run, sibling):
+    if sibling == "owed":
+        run.call("held", "q", key=b"2", held=True)
+    elif sibling == "open":
+        run.arrive("open", "q", key=b"2")
+    run.call("read", "q", key=b"1", outcome=CUT)
+    run.round_trip()
+    run.call("second", "q", key=b"2")
+    run.call("next", after="read")
+    assert not run.left_out().keys() & {"read", "next"}
+
+
 def test_it_is_not_given_what_another_key_is_owed(run):
     run.call("held", "q", key=b"1", held=True)
     run.arrive("open", "q", key=b"2")

@@ -18,11 +18,15 @@ class Call:
     highest: int = 0  # Of the counts of the requests that took it.
     quoted: bool = False
     acked: bool = False
+    text: str | None = None
+    diverged: bool = False  # It left others behind.
     # These are about the time since the last restore.
     restored: bool = False
     any_count: bool = False  # It was restored as delivered, and not as owed.
     replayable: bool = False
     used: bool = False
+    replayed: bool = False
+    went_on: bool = False
     repeated: bool = False
     passed_over: bool = False
 
@@ -35,6 +39,7 @@ class Evidence:
     def __init__(self):
         self.calls, self.clock, self.begun = {}, 0, False
         self.state, self.last_named = "live", False
+        self.unanswered = set()  # The requests, with their keys, that were open in the restored checkpoint.
 
     def having(self, *fates):
         return [call for call in self.calls.values() if call.fate in fates]
@@ -62,16 +67,20 @@ class Evidence:
         if quoted := self.calls.get(parent):
             self.deliver(quoted)
             quoted.quoted = quoted.used = True
-        equal = [call for call in self.calls.values() if call.request == request]
-        for call in equal:
-            if call.fate == "unconfirmed":
-                del self.calls[call.id]
+        for call in self.calls.values():
+            call.used |= (call.text,) == request[-2:-1]
+        equal = [c for c in self.calls.values() if c.request == request and c.fate != "unconfirmed"]
+        if (request, key) in self.unanswered:
+            equal = [c for c in equal if (c.key == key if key else not (c.restored and c.proven))]
         children = {call.parent: call.fate for call in self.calls.values() if call.fate != "delivered"}
         children |= {call.parent: call.fate for call in self.having("delivered")}
         waiting = {c.id for c in equal if c.fate in ("in doubt", "owed") or c.replayable}
         maybe = {call.id for call in equal if call.fate == "given up"}
-        if own := [call for call in equal if key and call.key == key and call.id in self.calls]:
-            if own[-1].fate in ("in doubt", "owed") or own[-1].replayable:
+        if key:
+            waiting = {call.id for call in equal if call.fate == "owed" or call.replayable}
+            maybe = {call.id for call in equal if call.fate == "given up" and call.restored}
+        if own := [call for call in equal if key and call.key == key]:
+            if own[-1].fate in ("in doubt", "owed", "delivered"):
                 return {own[-1].id}
             earlier = own[-1:]
         elif waiting:
@@ -84,26 +93,49 @@ class Evidence:
         maybe |= {call.id for call in earlier if children.get(call.id) != "delivered"}
         return maybe | (sure or {None})
 
+    def signs(self, request, key):
+        """The restored calls at or under one that a new call repeats, and those that it passes over."""
+        if (request, key) in self.unanswered:
+            return [], []
+        restored = [call for call in self.calls.values() if call.restored]
+        repeated = [
+            call
+            for call in restored
+            if any(a.request == request and (a.proven or not a.replayed) for a in self.line(call))
+        ]
+        if any(request == each for each, _ in self.unanswered):
+            return repeated, []
+        same_reply = (call for call in restored if call.request[-2:-1] == request[-2:-1])
+        return repeated, [call for call in same_reply if not (call.proven or call.went_on or call.replayed)]
+
+    def diverges(self, request, key):
+        flagged = self.used() | {call.id for call in self.calls.values() if call.repeated or call.passed_over}
+        return any(call.id not in flagged for calls in self.signs(request, key) for call in calls)
+
     def add(self, name, request, parent, count, key):
-        for call in self.calls.values():
-            call.repeated |= call.restored and any(above.request == request for above in self.line(call))
-            call.passed_over |= (
-                call.restored and call.parent == parent and call.request[-2:-1] == request[-2:-1]
-            )
+        diverged, (repeated, passed_over) = self.diverges(request, key), self.signs(request, key)
+        for call in repeated:
+            call.repeated = True
+        for call in passed_over:
+            call.passed_over = True
+        for call in list(self.calls.values()):
             call.replayable &= call.id != parent
-        self.calls[name] = Call(name, request, parent, count, key, highest=count)
+            own = call.request == request and (not (key and call.key) or key == call.key)
+            if call.fate == "unconfirmed" and own and (request, key) not in self.unanswered:
+                del self.calls[call.id]
+        self.calls[name] = Call(name, request, parent, count, key, highest=count, diverged=diverged)
         return self.calls[name]
 
     def replay(self, name, count, key):
         call = self.calls[name]
-        if call.restored and call.fate == "delivered":
+        asked_anew = (call.request, key) not in self.unanswered and name not in self.used()
+        if call.restored and call.fate == "delivered" and asked_anew:
             for other in self.calls.values():
                 rivals = (above for above in self.line(other) if above.request == call.request)
-                other.repeated |= other.restored and any(
-                    above is not call and above.proven for above in rivals
-                )
+                other.repeated |= other.restored and any(above.proven for above in rivals)
         call.highest = max(call.highest, count)
-        call.used, call.replayable, call.count, call.key = True, False, max(call.count, count), key
+        call.replayed, call.replayable, call.count, call.key = True, False, max(call.count, count), key
+        call.repeated = call.passed_over = False
         call.order *= call.fate == "delivered"
         self.deliver(call)
 
@@ -121,8 +153,11 @@ class Evidence:
             call.fate = "abandoned"
         self.state, self.last_named = state, bool(last_call)
 
+    def used(self):
+        return {above.id for call in self.calls.values() if call.used for above in self.line(call)}
+
     def left_behind(self):
-        safe = {above.id for c in self.calls.values() if c.used or c.acked for above in self.line(c)}
+        safe = self.used() | {above.id for c in self.calls.values() if c.acked for above in self.line(c)}
         gone = (c for c in self.calls.values() if c.repeated or (c.passed_over and not c.proven))
         return {call.id for call in gone} - safe
 
@@ -152,7 +187,14 @@ class Evidence:
         for call in kept.having("in doubt"):
             call.fate = "unconfirmed"
         behind = kept.left_behind()
-        kept.calls = {call.id: call for call in kept.having("delivered", "unconfirmed")}
+        rows, asked = kept.having("delivered", "unconfirmed"), set()
+        for call in kept.calls.values():
+            if call in rows:
+                asked.discard((call.request, call.key))
+            elif not call.diverged:
+                asked.add((call.request, call.key))
+        kept.unanswered = asked | (kept.unanswered if all(call.restored for call in rows) else set())
+        kept.calls = {call.id: call for call in rows}
         for call in kept.calls.values():
             call.repeated, call.passed_over, call.used = call.id in behind, False, False
         return kept
@@ -160,7 +202,12 @@ class Evidence:
     def restore(self, held):
         back = copy.deepcopy(self)
         parents = {call.parent for call in back.having("delivered")}
+        quotes = {call.request[-2:-1] for call in back.calls.values()}
+        read = (call for call in back.having("delivered") if call.proven or (call.text,) in quotes)
+        last_read = max((call.order for call in read), default=0)
         for call in back.calls.values():
+            side_call = call.parent == ROOT and call.fate == "delivered" and call.order < last_read
+            call.went_on, call.replayed = side_call or (call.text,) in quotes, False
             call.fate = "owed" if call.id in held else call.fate
             call.count, call.any_count = 0, call.fate == "delivered"
             call.restored, call.replayable = True, call.fate == "delivered" and call.id not in parents

@@ -114,6 +114,7 @@ class Story:
             self.expect("a generation or a replay", "an adoption", may_adopt)
         attempt.made = made[-1]
         attempt.call = self.evidence.add(row["id"], *attempt.marks).id
+        self.evidence.calls[attempt.call].text = attempt.made["text"]
         link = row["parent"]["id"] or row["parent"]["link"]
         self.note("new call", attempt.call, attempt.tag, *attempt.marks[1:])
         self.expect("a link", link, link == attempt.marks[1])
@@ -139,10 +140,6 @@ class Story:
             self.note("replay", reply[0], attempt.tag, *attempt.marks[1:])
             self.expect(f"one of {attempt.allowed}", reply[0], reply[0] in attempt.allowed)
             self.evidence.replay(reply[0], *attempt.marks[2:])
-            if (
-                self.process.origin == "older"
-            ):  # The replaced agent's quote and this replay both vouch for it.
-                self.process.excused.add(reply[0])
         self.settle()
         return reply
 
@@ -171,7 +168,7 @@ class Story:
     def decide(self):
         """What to ask next: as a rule, the history and a tool's output."""
         p, how = self.process, self.draw({"on": 20, "compact": 1, "prune": 1})
-        if p.asking and p.turns and how != "on":  # The manual says that nothing can tell from this.
+        if p.asking and p.turns and how == "compact":  # Nothing in a summary tells.
             p.excused |= {call.id for call in self.evidence.calls.values() if call.request == p.asking}
         if p.turns and how == "compact":
             p.turns, p.parent = (), ROOT
@@ -316,6 +313,8 @@ class Story:
             self.decide()
             self.open = self.send(*self.own())
             until(lambda: any(row["fate"] == "open" for row in self.rows()), "a queued call")
+            if not self.evidence.diverges(self.process.asking, self.process.key):
+                self.kept.unanswered.add((self.process.asking, self.process.key))
         elif self.posture in ("held", "left", "not taken"):
             self.release(self.open)
         self.snapshot = copy.deepcopy(self.process)

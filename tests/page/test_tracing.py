@@ -46,5 +46,5 @@ def test_a_long_rollout_comes_in_pages():
     for id in ids:
         shard.deliver(id, id)
     pages = [shard.ask(commands.TraceRollout("r", skip)) for skip in (0, PAGE_CALLS)]
-    assert [page.more for page in pages] == [True, False]
+    assert [page.next for page in pages] == [PAGE_CALLS, None]
     assert [call.id for page in pages for call in page.life.calls] == ids

@@ -248,6 +248,10 @@ class Call(Struct, array_like=True, gc=False):
         return self.state is OWED and not (self.sending or self.unconfirmed or self.resent)
 
     @property
+    def ever_proven(self) -> bool:
+        return bool(self.quoted_in or self.acked_in or self.has_child)
+
+    @property
     def listed(self) -> bool:
         return self.state < UNCONFIRMED
 

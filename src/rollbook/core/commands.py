@@ -593,10 +593,10 @@ class TraceCall(Message):
 
 
 class TraceRollout(Message):
-    """The present timeline's calls of a rollout, after the first `skip`. Answered by `RolloutTrace`."""
+    """The present timeline's calls of a rollout, from place `first` on. Answered by `RolloutTrace`."""
 
     rollout: str
-    skip: int
+    first: int
 
 
 class Seen(Struct, array_like=True, gc=False):
@@ -636,7 +636,7 @@ class CallTrace(Message):
 
 class RolloutTrace(Message):
     life: Life
-    more: bool
+    next: int | None
 
 
 Rolling = Hold | Release | FindHold | Overrule | ListUncut | ReadProgress

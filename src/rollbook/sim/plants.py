@@ -293,7 +293,7 @@ PLANTS = {
         Branch.restored, "(ended and call.unconfirmed_in", "(call.unconfirmed_in"
     ),
     # An equal request leaves an unconfirmed call standing.
-    "unconfirmed_never_discarded": Plant(Decision._arrive, "if call.state is UNCONFIRMED:", "if False:"),
+    "unconfirmed_never_discarded": Plant(Decision._arrive, "if call.state is UNCONFIRMED", "if False"),
     # --- Samples ---
     # Replies after `last_call` are trained on.
     "unproven_tail_trained": Plant(verdicts.judge, "and tail_is_suspect", "and False"),

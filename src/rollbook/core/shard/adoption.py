@@ -78,7 +78,7 @@ def choose(equal: Sequence[Call], parent: Link, replaced: str | None, *, evicted
         call
         for call in reversed(equal)
         if ((call.adoption and call.adoption.orphaned) or (evicted and call.id == replaced))
-        and (call.parent.link, call.parent.id) == (parent.link, parent.id)
+        and call.parent.id == parent.id
     ]
     return max(orphans, key=lambda call: call.id == replaced, default=None)
 

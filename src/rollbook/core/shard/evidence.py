@@ -70,7 +70,7 @@ def note_new_call(entry: Entry, branch: Branch, new: Call, steps: bytes, equal: 
     if not entry.book.present.base or branch.was_open(new.request, new.key):
         return
     # Of replies that were replayed, one that is unproven is ranked against its equals like any other.
-    passed = [call for call in equal if not call.replayed_in or _ever_proven(call)]
+    passed = [call for call in equal if not call.replayed_in or call.ever_proven]
     if new.request not in branch.unanswered:
         # A request from before its worker's gate closed can arrive later, and must find them too.
         passed += _passed_over(branch, new, steps, last=new.arrived_in <= entry.book.summary.open_epoch)
@@ -87,7 +87,7 @@ def _passed_over(branch: Branch, new: Call, steps: bytes, *, last: bool) -> list
         call
         for history in filter(None, histories)
         for call in branch.inherited_after(history, forget=last)
-        if not (_ever_proven(call) or call.went_on or call.replayed_in)
+        if not (call.ever_proven or call.went_on or call.replayed_in)
         and not (prefilled and answers_same_turns(call.steps, steps))
     ]
 
@@ -99,12 +99,8 @@ def note_replay(entry: Entry, branch: Branch, replayed: Call, equal: Sequence[Ca
     child, which only a key can ask for, then the snapshot is from before that too.
     """
     if replayed.inherited and replayed.state is DELIVERED:
-        others = [call for call in equal if call is not replayed and _ever_proven(call)]
+        others = [call for call in equal if call is not replayed and call.ever_proven]
         _leave_behind(entry, branch, [*others, replayed] if replayed.has_child else others, epoch)
-
-
-def _ever_proven(call: Call) -> bool:
-    return bool(call.quoted_in or call.acked_in or call.has_child)
 
 
 def _leave_behind(entry: Entry, branch: Branch, calls: list[Call], epoch: int, by: str | None = None) -> None:

@@ -86,7 +86,8 @@ def _quoted(book: Book, rollout: str, fingerprint: Fingerprint) -> Link | Refuse
         candidates = [call for call in candidates if not _is_asked_again(fingerprint, call)]
     matches = best_matches(fingerprint.quote, candidates)
     if not matches:
-        return DISCARDED_HISTORY if book.echoes(rollout, chain) else explain(fingerprint, branch)
+        buried = not any(call.mark and call.mark.ends_in(chain) for call in candidates)
+        return DISCARDED_HISTORY if buried and book.echoes(rollout, chain) else explain(fingerprint, branch)
     present = [call.id for call in matches if calls.get(call.id) is call]
     if len(present) > 1:
         return Link("unresolved", reason="ambiguous", candidates=tuple(present[-limits.CANDIDATES_SHOWN :]))

@@ -135,9 +135,8 @@ def _calls(book: Book, query: commands.ListCalls) -> commands.CallPage:
     rows: list[Row] = []
     size = 0
     for number, rollout in page.rollouts:
-        calls = book.branch(rollout, scope.timeline if scope else 0).calls_in(epoch)
         skip = query.cursor[1] if number == query.cursor[0] else 0
-        for at, call in enumerate(calls[skip : skip + PAGE_CALLS + 1], skip):
+        for at, call in book.branch(rollout, scope.timeline if scope else 0).places_in(epoch, skip):
             if len(rows) >= PAGE_CALLS or size >= PAGE_BYTES:
                 return commands.CallPage(rows, (number, at))
             rows.append(_row(call, scope, query.with_data))

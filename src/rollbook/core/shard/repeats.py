@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from enum import Enum, auto
 from typing import NamedTuple
 
-from rollbook.core.call import CUT_OFF, DELIVERED, DROPPED, IN_DOUBT, OPEN, OWED, RESTORED, Call
+from rollbook.core.call import CUT_OFF, DROPPED, IN_DOUBT, OPEN, OWED, RESTORED, Call
 from rollbook.core.lineage import Link
 from rollbook.core.request import CallRequest
 
@@ -47,8 +47,10 @@ def find_repeat(
         return None
     if not request.key and (later := next((call for call in calls if _overtaken(request, call)), None)):
         return Repeat(Action.OVERTAKEN, later)
-    if was_open:  # What the checkpoint has as delivered went to other requests.
-        calls = [call for call in calls if call.cause != RESTORED or call.state is not DELIVERED]
+    if request.key:  # Only a restore can make a client lose its key. Otherwise another key is another sample.
+        calls = [call for call in calls if not call.key or call.cause == RESTORED]
+    if was_open:  # A reply that the checkpoint proves went to another request.
+        calls = [call for call in calls if not (call.cause == RESTORED and call.ever_proven)]
     if calls and _need(needed := max(calls, key=_need)):
         return Repeat(Action.REPLAY, needed)
     count = 0 if request.key else request.retry or 0
@@ -73,6 +75,11 @@ def _try_before(lower: list[Call], count: int) -> Call:
     return ([call for call in abandoned if not call.outdated] or unsent or abandoned)[0]
 
 
+def lacks(request: CallRequest, unconfirmed: Call) -> bool:
+    """Whether a new equal call shows that the restored client lacks that reply. It may be another sample."""
+    return not (request.key and unconfirmed.key) or request.key == unconfirmed.key
+
+
 def outdated_by(request: CallRequest, equal: Iterable[Call]) -> tuple[str, ...]:
     """For a new call that replaces none: the abandoned ones that it may be the unmarked repeat of."""
     abandoned = (call for call in equal if call.state is DROPPED and not (call.retried or call.outdated))
@@ -87,7 +94,8 @@ def _continues_another(call: Call, parent: Link) -> bool:
     if call.parent.reason == "no_match":
         if call.inherited and parent.id:
             return False  # An earlier release could not resolve a prefill, and this one can.
-        return parent.reason != "no_match"
+        # A first prompt of token ids is a root or has no match, depending on what has been answered.
+        return parent.reason != "no_match" and parent.link != "root"
     return bool(parent.id and call.parent.id) and parent.id != call.parent.id
 
 

@@ -8,6 +8,7 @@ a restore costs the same at any size.
 import math
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
+from itertools import islice
 from typing import Literal
 
 from msgspec import Struct, msgpack
@@ -129,9 +130,14 @@ class Branch:
         return ended if ended and ended.epoch <= (epoch or math.inf) and not self.deleted_by(epoch) else None
 
     def calls_in(self, epoch: int | None) -> list[Call]:
-        if self.deleted_by(epoch):
-            return []
-        return [call for call in self.calls.values() if (call.in_checkpoint(epoch) if epoch else call.listed)]
+        return [call for _, call in self.places_in(epoch, 0)]
+
+    def places_in(self, epoch: int | None, first: int) -> Iterator[tuple[int, Call]]:
+        """Each with its place among all the calls, which stays the same if an earlier one gets listed."""
+        calls = () if self.deleted_by(epoch) else islice(self.calls.values(), first, None)
+        return (
+            (at, c) for at, c in enumerate(calls, first) if (c.in_checkpoint(epoch) if epoch else c.listed)
+        )
 
     def begun_by(self, epoch: int) -> int:
         """The epoch of its first request, or 0 if the checkpoint knows nothing of that."""
@@ -147,14 +153,18 @@ class Branch:
         if self.ended_by(epoch) or self.deleted_by(epoch):
             return {}
         # For each, whether it stands even if an equal one came later, which was then a parallel sample.
-        asked = {(request, key): False for request, keys in self.unanswered.items() for key in keys}
+        asked: dict[tuple[bytes, bytes | None], bool] = {}
+        earlier = self.unanswered
         for call in self.calls.values():
             name = call.request, call.key
             if call.in_checkpoint(epoch) or call.unconfirmed_in(epoch):
-                if asked and not asked.get(name, True) and call.cause != RESTORED and call.arrived_in:
+                if earlier and call.cause != RESTORED and call.arrived_in:
+                    earlier = {}  # The restored agent has run, and has asked again for what it still wanted.
+                if asked and not asked.get(name, True):
                     del asked[name]
             elif _was_asked_by(call, epoch) and not call.diverged:
                 asked[name] = asked.get(name, False) or (not call.key and self._outlasted(call, epoch))
+        asked |= {(request, key): False for request, keys in earlier.items() for key in keys}
         found: Unanswered = {}
         for request, key in asked:
             found.setdefault(request, []).append(key)

@@ -43,7 +43,7 @@ from rollbook.core.shard import (
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.divergence import explainable
 from rollbook.core.shard.entry import Entry
-from rollbook.core.shard.repeats import Action, Repeat, find_repeat, outdated_by
+from rollbook.core.shard.repeats import Action, Repeat, find_repeat, lacks, outdated_by
 from rollbook.core.shard.rollout import DISPLACED, Branch
 from rollbook.core.tally import Tally
 
@@ -139,9 +139,8 @@ class Decision(Entry):
         epoch = max(arrived_in, self.book.summary.open_epoch)
         if request.receipts:
             receipts.note(self, request.rollout, request.receipts, epoch, self._prove, parent.id)
-        repeat = find_repeat(
-            request, parent, equal, was_open=branch.was_open(request.fingerprint.request, request.key)
-        )
+        was_open = branch.was_open(request.fingerprint.request, request.key)
+        repeat = find_repeat(request, parent, equal, was_open=was_open)
         if index and (refusal := _over_limit(branch, index.open_calls, repeat)):
             return refusal
         if repeat:
@@ -160,18 +159,19 @@ class Decision(Entry):
                 replaces = earlier.id
 
         fingerprint = request.fingerprint
-        for call in equal:
-            if call.state is UNCONFIRMED:
-                self._give_up(call, ASKED_AGAIN, epoch)
         quote = parents.quote_of(branch, fingerprint) if parent.link == "unresolved" else None
         if used := quote.call if quote else parent.id:
             evidence.note_use(self, branch.calls[used], epoch)
         if repeat and repeat.action is Action.REPLAY:
-            evidence.note_replay(self, branch, repeat.earlier, equal, epoch)
+            if not was_open:
+                evidence.note_replay(self, branch, repeat.earlier, equal, epoch)
             key = request.key or b""  # Or else the client with the old key could end this request.
             self.add(facts.Claimed(request.rollout, repeat.earlier.id, attempt, sender, key, retry))
             return self._next_step(request.rollout, attempt)
 
+        for call in equal:
+            if call.state is UNCONFIRMED and not was_open and lacks(request, call):
+                self._give_up(call, ASKED_AGAIN, epoch)
         named = fingerprint.follows if parent.reason == "no_match" else None
         if quoted := parent.id or named:
             self._prove(branch.calls[quoted], "quoted")

@@ -1,5 +1,7 @@
 """A shard's account of one call or one rollout, for someone who asks what happened."""
 
+from itertools import islice
+
 from rollbook.core import commands
 from rollbook.core.call import Call
 from rollbook.core.commands import Answer, Life, Refused, Seen
@@ -25,14 +27,14 @@ def trace_call(book: Book, query: commands.TraceCall) -> Answer:
 
 
 def trace_rollout(book: Book, query: commands.TraceRollout) -> Answer:
-    branch, end = book.branch(query.rollout), query.skip + PAGE_CALLS
+    branch = book.branch(query.rollout)
     if branch.deleted_in:
         return Refused(404, "unknown_rollout", f"Rollout {query.rollout} was deleted.")
     if not branch.live and not branch.ended:
         return Refused(404, "unknown_rollout", f"Rollout {query.rollout} has no call in this timeline.")
-    calls = branch.calls_in(None)
-    life = _life(book, query.rollout, book.summary.timeline, calls[query.skip : end])
-    return commands.RolloutTrace(life, more=end < len(calls))
+    page = list(islice(branch.places_in(None, query.first), PAGE_CALLS + 1))
+    life = _life(book, query.rollout, book.summary.timeline, [call for _, call in page[:PAGE_CALLS]])
+    return commands.RolloutTrace(life, page[-1][0] if len(page) > PAGE_CALLS else None)
 
 
 def _life(book: Book, rollout: str, timeline: int, calls: list[Call]) -> Life:

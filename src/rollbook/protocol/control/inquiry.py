@@ -25,13 +25,15 @@ class Inquiry:
 
     async def tree(self, rollout: str) -> dict[str, Any]:
         calls: list[Seen] = []
+        first = 0
         while True:
-            query = commands.TraceRollout(rollout, len(calls))
+            query = commands.TraceRollout(rollout, first)
             page = await self._shards.ask_about(rollout, query)
             assert isinstance(page, commands.RolloutTrace)
             calls += page.life.calls
-            if not page.more:
+            if page.next is None:
                 break
+            first = page.next
         return {
             "rollout": rollout,
             "state": page.life.ending or "live",

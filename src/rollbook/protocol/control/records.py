@@ -20,11 +20,24 @@ async def declare(shards: Shards, word: commands.Declare) -> str:
 
 
 async def calls(shards: Shards, rollout: str | None, *, with_data: bool) -> AsyncIterator[list[commands.Row]]:
+    """A call that arrives meanwhile is left out if an earlier page lacked its parent, or that one's row."""
     query = commands.ListCalls(None, rollout, with_data)
+    current, parents = "", set[str]()
+
+    def follows_its_parent(row: commands.Row) -> bool:
+        nonlocal current, parents
+        if row.rollout != current:
+            current, parents = row.rollout, set()
+        if row.parent.id and row.parent.id not in parents:
+            return False
+        if row.data or row.fate != "open" or not with_data:
+            parents.add(row.id)
+        return True
+
     for shard in [shards.shard_of(rollout)] if rollout else shards.numbers:
         async for page in shards.pages(shard, query):
             assert isinstance(page, commands.CallPage)
-            yield page.items
+            yield list(filter(follows_its_parent, page.items))
 
 
 async def checkpoint_calls(

@@ -183,8 +183,20 @@ class Evidence:
         return any(
             word.kind != "ack" and word.answered_at < moment.began_at for word in self.words[key]
         ) or any(
-            each.prompt.digest == prompt.digest and self.surely_arrived(each, before_hold)
+            self._asks_again(each, call) and self.surely_arrived(each, before_hold)
             for each in self.by_rollout[key]
+        )
+
+    def _asks_again(self, exchange: Exchange, call: str) -> bool:
+        """It is a new equal call, and no key or request that was open shows it to be another sample."""
+        prompt, sends = exchange.prompt, self.sends[call]
+        if exchange.replay or prompt.digest != self.history.calls[call].exchange.prompt.digest:
+            return False
+        if prompt.key and all(each.prompt.key == prompt.key for each in sends):
+            return True
+        return not (prompt.key and any(each.prompt.key for each in sends)) and not any(
+            each.prompt[:3] == prompt[:3] and each.timeline < exchange.timeline and each.call != call
+            for each in self.history.exchanges
         )
 
     def _may_be_taken_up(self, call: str, timeline: int) -> bool:
@@ -196,7 +208,7 @@ class Evidence:
         for each in self.by_rollout[key]:
             if each.prompt.quote and each.prompt.quote.chain == made.mark.chain:
                 asked.append(each.arrived_at)
-            if each.prompt.digest == made.exchange.prompt.digest:
+            if self._asks_again(each, call):
                 discards.append(each.written_at)
         return min(asked, default=NEVER) < min(discards, default=NEVER)
 
