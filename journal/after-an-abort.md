@@ -49,4 +49,4 @@ We meant to send `max_tokens: null` for a reply with no limit, but vLLM's text e
 We took a reply with no reasoning so far for plain text. But the `olmo3` parser leaves a thought in the text until it is closed. vLLM's usage shows whether it has a parser.
 
 The first version sent the continuation a quarter of a second after the abort. vLLM 0.32 and SGLang hold such a request through the pause, so its tokens got the
-trainer's old version unless the new one had been set at once. The worker now waits for the server to resume, unless the engine names its versions itself.
+trainer's old version unless the new one had been set at once. The worker now waits for the server that aborted to resume, unless the engine names its versions itself.

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import random
 import struct
 from base64 import b64encode
 from collections import Counter
@@ -21,6 +22,7 @@ from tests.engines.support import ENGINES
 from tests.engines.test_setbacks import asking
 from tests.support.threaded import serving
 from tests.wire.samples import answer as answer_of
+from tests.wire.samples import assistant, call
 
 PROMPT, END, CONTEXT = [1, 2, 3], 0, 2000
 PROSE = "Go é☃ on.\n\nObserve: x\nObs: y"
@@ -40,6 +42,8 @@ class Reciter:
         self.tokens = [*list(self.pieces)[1:], END]
         self.aborts, self.requests, self.generated = [], [], 0
         self.derenders, self.strict = True, False
+        self.ids, self.penalty = "call-0", None
+        """The form of its calls' ids, and the model's own `repetition_penalty`, if SGLang is to take that."""
         self.release = None
         """One up to 0.32 says `tool_calls` once a call has parsed, whatever ended the reply."""
         self.version, self.context = 0, CONTEXT
@@ -74,6 +78,8 @@ class Reciter:
                 await asyncio.sleep(0.01)
             if request.path.endswith("derender") and not self.derenders:
                 return web.Response(status=404)
+            if request.path == "/server_info" and self.penalty:
+                return web.json_response({"sampling_defaults": "model"})
             if self.failing[request.path]:
                 self.failing[request.path] -= 1
                 return web.Response(status=500)
@@ -119,10 +125,16 @@ class Reciter:
         if forced := body.get("allowed_token_ids"):
             reply = answer_of(tokens=forced, finish_reason="stop" if forced == [END] else "length")
             return web.json_response(reply)
+        if isinstance(body.get("tool_choice"), dict):
+            return web.json_response(answer_of(assistant(None, call(self.ids.format("greet"), "greet"))))
         if bias := body.get("logit_bias"):
             [token] = map(int, bias) if self.forces else [self.tokens[0]]
             reply = answer_of(tokens=[token] * (1 if token == END else 2))
             return web.json_response(reply)
+        if body.get("ignore_eos"):
+            penalty, noise = body.get("repetition_penalty", self.penalty), random.Random(self.paths.total())
+            values = [-1 * (penalty if at >= 2 else 1) + noise.uniform(-0.01, 0.01) for at in range(64)]
+            return web.json_response(answer_of(tokens=[10, 12] * 32, logprobs=values))
         self.requests.append(body)
         prompt = body.get("prompt") or body.get("input_ids") or PROMPT
         made, text, reason, stop = self.sample(body, len(prompt) - len(PROMPT))
@@ -136,6 +148,8 @@ class Reciter:
         if chat:
             raw = body.get("separate_reasoning") is False or not self.parses
             choice["message"] = {"role": "assistant", "content": text} if raw else markup.parse(text)
+            for each in choice["message"].get("tool_calls", ()):
+                each["id"] = self.ids.format(each["function"]["name"])
             if "tool_calls" in choice["message"] and (reason == "stop" or self.release):
                 choice["finish_reason"] = "tool_calls"
             entries = [
@@ -265,6 +279,27 @@ async def test_a_torn_character_is_whole_although_the_server_fails_to_give_text(
     engine = Reciter("vllm", "Go on: é.")
     engine.failing["/detokenize"], engine.derenders = failures, False
     assert await text_after(engine, [4]) == "Go on: é."
+
+
+@pytest.mark.parametrize("written, restarts", [("<id>functions.sh:3", 0), ("", 1)])
+async def test_an_id_that_names_its_function_is_kept(written, restarts):
+    engine = Reciter("vllm", written + "<call>sh{}</call>")
+    engine.aborts, engine.ids = [1], "functions.{}:3"
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", {"tools": TOOLS})
+    [served] = made.completion["choices"][0]["message"]["tool_calls"]
+    assert (served["id"], made.restarts) == ("functions.sh:3", restarts)
+
+
+@pytest.mark.parametrize(
+    "penalty, fields, restarts", [(1.05, {}, 1), (1, {}, 0), (1.05, {"repetition_penalty": 1}, 0)]
+)
+async def test_on_sglang_the_models_own_penalty_keeps_a_reply_from_going_on(penalty, fields, restarts):
+    engine = Reciter("sglang", "Plain text.")
+    engine.aborts, engine.penalty = [2], penalty
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", fields)
+    assert (made.token_ids, made.restarts) == (engine.tokens, restarts)
 
 
 async def test_an_abort_behind_a_tool_call_goes_on_too():

@@ -125,7 +125,7 @@ class ChatDefaults:
         """The model's own settings for those that the request leaves out. vLLM applies them by itself."""
         if not (unset := [key for key in _SAMPLING if not conversation.sets(key)]):
             return {}
-        source = await self._remembered(rollout, "sampling", _sglangs_defaults)
+        source = await self._remembered(rollout, "sampling", questions.sampling_defaults)
         if source == "model" and self._config is None:
             why = "SGLang would sample as the model's generation_config.json says, and `tokenizer` has none"
             raise ApiError(
@@ -205,11 +205,6 @@ async def _demand(server: Server, path: bytes, body: Any = None, *, root: bool =
 
 async def _models(server: Server) -> Any:
     return questions.parsed(200, await _demand(server, b"/models"))
-
-
-async def _sglangs_defaults(server: Server) -> Any:
-    found = await questions.look_up(server, b"/server_info", root=True)
-    return found.get("sampling_defaults") if isinstance(found, dict) else None
 
 
 def _tokens(answer: Any) -> list[int] | None:

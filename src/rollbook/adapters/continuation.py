@@ -5,9 +5,12 @@ Starting again would waste them, and would favour the replies that are short eno
 
 import secrets
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 from rollbook.adapters import engine_questions as questions
 from rollbook.adapters import reply_parsers
+from rollbook.adapters.call_ids import CallIds
+from rollbook.adapters.default_penalty import DefaultPenalty
 from rollbook.adapters.engine_questions import Server
 from rollbook.adapters.last_step import LastSteps
 from rollbook.core.errors import ApiError
@@ -27,14 +30,26 @@ _TEXT_LIMIT = 16
 _TAIL_TOKENS = 8
 
 
+class Habits:
+    """What a worker has found out about its servers, for all the replies that go on."""
+
+    def __init__(self) -> None:
+        self.steps, self.ids, self.penalty = LastSteps(), CallIds(), DefaultPenalty()
+
+    def learn(self, server: Server, body: bytes, made: Generation) -> None:
+        """From the answer to `body`."""
+        self.steps.learn(server, body, made)
+        self.ids.learn(server, made)
+
+
 class Continuation:
     """It keeps what it has through any setback, so `finish` can be tried again, on any server."""
 
     def __init__(
-        self, body: bytes, aborted: Generation, steps: LastSteps, *, chat: bool, experts: bool
+        self, body: bytes, aborted: Generation, habits: Habits, *, chat: bool, experts: bool
     ) -> None:
         """With `experts`, the reply must have its routed experts."""
-        self._body, self._aborted, self._steps = body, aborted, steps
+        self._body, self._aborted, self._habits = body, aborted, habits
         self._chat, self._experts = chat, experts
         self._request: Json = loads(body)
         self._request.pop("prompt", None)
@@ -56,7 +71,7 @@ class Continuation:
         while not self._ended:
             await self._mend(server, reply)
             if reply.sglang and reply.aborted:
-                if await self._steps.settle(server, self._request, reply, self._limit):
+                if await self._habits.steps.settle(server, self._request, reply, self._limit):
                     break
             elif self._unsearched and reply.find_stop():
                 break
@@ -64,6 +79,7 @@ class Continuation:
                 break
             # One token at a time, for as long as the join may lie inside a stop string or a character.
             self._stepped = self._torn or reply.may_be_in_stop()
+            await self._check_penalty(server, reply)
             await self._extend(reply, generate, 1 if self._stepped else left)
         self._ended = True
         if reply.aborted:  # Its very last token came with an abort.
@@ -114,6 +130,15 @@ class Continuation:
         cap = await questions.reply_limit(server, model, asked) if questions.is_vllm(card) else None
         room = questions.room_for_reply(card, self._aborted.prompt.count(b","))
         return min(cap or room, asked or room, room)
+
+    async def _check_penalty(self, server: Server, reply: Partial) -> None:
+        model, unset = self._request.get("model"), self._request.get("repetition_penalty") is None
+        if not (self._chat and reply.sglang and unset):
+            return
+        with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
+            if not await self._habits.penalty.may_apply(server, model, self._aborted.prompt):
+                return
+        raise CannotContinue("sampling")
 
     async def _mend(self, server: Server, reply: Partial) -> None:
         """A character whose bytes are in two pieces is in the text of neither."""
@@ -170,6 +195,11 @@ class Continuation:
     async def _as_chat(self, server: Server, reply: Partial) -> Generation:
         if not (parsed := await (self._parser or reply_parsers.unparsed)(server, reply)):
             raise CannotContinue("no_parser")
+        if parsed.calls and not reply.sglang:
+            calls = await self._habits.ids.given(
+                server, self._request.get("model"), reply.token_ids, parsed.calls
+            )
+            parsed = parsed._replace(calls=calls)
         whole = reply.whole()
         logprobs = whole.completion["choices"][0].pop("logprobs")
         made = Conversation(self._body).as_chat(whole, parsed, secrets.token_hex(8))

@@ -68,6 +68,12 @@ def room_for_reply(card: dict[str, Any], used: int) -> int:
     return int(card["max_model_len"]) - used - (0 if is_vllm(card) else _SLACK_TOKENS)
 
 
+async def sampling_defaults(server: Server) -> Any:
+    """SGLang's word for where its chat endpoint takes them from. It is `model` unless it was changed."""
+    found = await look_up(server, b"/server_info", root=True)
+    return found.get("sampling_defaults") if isinstance(found, dict) else None
+
+
 async def text_of(server: Server, tokens: list[int], model: Any, skip_special: Any) -> str | None:
     """Only SGLang's route skips special tokens, which it does unless it is told not to."""
     asked = {"model": model, "skip_special_tokens": skip_special, "tokens": tokens}

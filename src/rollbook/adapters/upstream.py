@@ -9,13 +9,12 @@ from contextlib import AbstractContextManager
 from functools import lru_cache, partial
 from typing import Self, TypeVar
 
-from rollbook.adapters.continuation import Continuation
+from rollbook.adapters.continuation import Continuation, Habits
 from rollbook.adapters.engine_http import Answer, Unfinished, Unreached
 from rollbook.adapters.engine_pauses import Pauses
 from rollbook.adapters.engine_pool import Pool
 from rollbook.adapters.engine_questions import model_card, parsed, room_for_reply
 from rollbook.adapters.hidden_endings import HiddenEndings
-from rollbook.adapters.last_step import LastSteps
 from rollbook.adapters.template_limits import TemplateLimits
 from rollbook.adapters.tries import Tally, Tries
 from rollbook.config import Engine, public_url
@@ -71,7 +70,7 @@ class Upstreams:
         self.scheduler = Scheduler(time.monotonic, time.thread_time)
         self.tally = Tally()
         self._endings = HiddenEndings()
-        self._steps = LastSteps()
+        self._habits = Habits()
         self._pauses = Pauses()
         self._pins = Pins(settings.model, settings.sampling.given())
         self._template = TemplateLimits()
@@ -152,7 +151,7 @@ class Upstreams:
                 return await self._piece(url, body, chat, skip_experts)
             except Interrupted as interrupted:
                 experts = self._settings.routed_experts
-                aborted = Continuation(body, interrupted.made, self._steps, chat=chat, experts=experts)
+                aborted = Continuation(body, interrupted.made, self._habits, chat=chat, experts=experts)
                 raise
 
         async def once(url: str) -> Generation:
@@ -179,9 +178,10 @@ class Upstreams:
             if chat:
                 await self._endings.reveal(server, body, made)
         except Interrupted as interrupted:
+            self._habits.learn(server, body, interrupted.made)
             interrupted.made = interrupted.made.labelled(version)
             raise
-        self._steps.learn(server, body, made)
+        self._habits.learn(server, body, made)
         return made.labelled(version)
 
     async def models(self, rollout: str) -> bytes:
