@@ -35,9 +35,8 @@ async def _any_vouches(process: Process) -> bool:
 
 
 async def _vouches(process: Process, shard: int, placement: Placement) -> bool:
-    """Enough copies to include one with each confirmed entry, or else all that there are."""
+    """As for a takeover, a copy that has restarted may be old, and counts only if all of them answer."""
     voters = placement.voters
     replies = await every(ask(process.network, keeper_name(h), Survey(shard), timing.SURVEY) for h in voters)
     standings = [reply for reply in replies if isinstance(reply, Standing)]
-    sound = sum(bool(each.end) and each.floor <= each.end for each in standings)
-    return len(standings) == len(voters) or sound >= max(1, len(voters) - 1)
+    return len(standings) == len(voters) or sum(each.current for each in standings) >= max(1, len(voters) - 1)
