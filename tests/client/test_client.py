@@ -574,3 +574,28 @@ def test_a_client_that_missed_the_clusters_name_asks_again(worker):
     assert book.base_url("r") == f"{only.url}/r/r/v1"
     only.timeline, only.more = 3, {"named": ["http://policy.test:7000"]}
     until(lambda: book.base_url("r") == "http://policy.test:7000/r/r/v1", "the name")
+
+
+def test_a_commit_that_is_asked_again_keeps_what_its_first_try_had(worker):
+    only = worker(NOT_NOW)
+    book = Rollbook(only.url, TOKEN, timeout_s=1)
+    with pytest.raises(Unavailable):
+        book.commit("step", epoch=7, metadata={"step": 1}, without=["r"])
+    only._answers = [checkpoint("committed")]
+    book._async._transport._timeout_s = 60
+    book.commit("step", epoch=7)
+    book.commit("step", epoch=8)
+    bodies = [body for _, body in only.requests[-2:]]
+    assert bodies == [{"epoch": 7, "metadata": {"step": 1}, "without": ["r"]}, {"epoch": 8}]
+
+
+def test_keep_last_names_what_a_try_with_a_lost_answer_deleted(worker):
+    def results(state):
+        return {"results": [{"name": "step", "state": state}], "dry_run": False}
+
+    listing = lines(checkpoint("committed"), {"end": True, "count": 1})
+    only = worker(listing, results("deleted"), NOT_NOW, results("absent"))
+    assert [(each.name, each.state) for each in Rollbook(only.url, TOKEN).keep_last(1)] == [
+        ("step", "deleted")
+    ]
+    assert only.requests[-1][1]["epochs"] == {"step": 7}

@@ -153,6 +153,7 @@ class AsyncRollbook(ClientBase):
 
     async def _begin(self, name: str, action: str, body: dict[str, Any]) -> Checkpoint:
         body = await self._own(body)
+        self._unanswered_commits.pop(name, None)
         with self._request_id(name) as request_id:
             return await self._step(name, action, body | {"request_id": request_id})
 
@@ -185,13 +186,23 @@ class AsyncRollbook(ClientBase):
             snapshot_ids.pack({} if metadata is None else metadata, snapshots) if snapshots else metadata
         )
         body = _given(metadata=metadata, without=_distinct(without) or None, on_doubt=on_doubt)
+        earlier = self._unanswered_commits.get(name, {})
+        if epoch is None or earlier.get("epoch", epoch) == epoch:  # The first try may never have arrived.
+            body, epoch = earlier | body, earlier.get("epoch", epoch)
         try:
-            return await self._step(name, "commit", await self._attempt(name, epoch) | body)
+            body |= await self._attempt(name, epoch)
+            committed = await self._step(name, "commit", body)
+        except asyncio.CancelledError:
+            self._unanswered_commits[name] = body
+            raise
         except Unavailable as error:
+            self._unanswered_commits[name] = body
             raise Unavailable(
                 f"{error}\nWhether {name!r} is committed is unknown. Keep its snapshots and the previous "
-                "checkpoint's, and commit again to find out."
+                "checkpoint's, and commit again to find out: with this client, or with the same arguments."
             ) from error
+        self._unanswered_commits.pop(name, None)
+        return committed
 
     async def abort(self, name: str, *, epoch: int | None = None) -> Checkpoint:
         """Reopen with no checkpoint."""
@@ -418,8 +429,15 @@ class AsyncRollbook(ClientBase):
         self, names: Iterable[str], *, force: bool = False, dry_run: bool = False
     ) -> list[Deletion]:
         """Any that is being prepared, or that the cluster's `archive` has not got yet, is `kept`."""
-        batches = _batches(_distinct(names), DELETIONS_AT_ONCE)
-        epochs = {each.name: each.epoch async for each in self.checkpoints(metadata=False)}
+        return await self._delete_checkpoints(_distinct(names), await self._epochs(), force, dry_run)
+
+    async def _epochs(self) -> dict[str, int]:
+        return {each.name: each.epoch async for each in self.checkpoints(metadata=False)}
+
+    async def _delete_checkpoints(
+        self, names: list[str], epochs: dict[str, int], force: bool, dry_run: bool
+    ) -> list[Deletion]:
+        batches = _batches(names, DELETIONS_AT_ONCE)
         options = await self._own({"force": force, "dry_run": dry_run})
         bodies = [
             options | {"names": batch, "epochs": {name: epochs[name] for name in batch if name in epochs}}
@@ -431,8 +449,15 @@ class AsyncRollbook(ClientBase):
         self, count: int, *, prefix: str = "", force: bool = False, dry_run: bool = False
     ) -> list[Deletion]:
         """Delete, once, the checkpoints before the last `count` that committed, of those with `prefix`."""
-        body = {"keep_last": count, "prefix": prefix, "force": force, "dry_run": dry_run}
-        return await self._delete("checkpoints", [await self._own(body)])
+        body = await self._own({"keep_last": count, "prefix": prefix, "force": force, "dry_run": True})
+        if dry_run:
+            return await self._delete("checkpoints", [body])
+        # They are deleted by name, since a repeat after a lost answer would no longer find them.
+        epochs, planned = await self._epochs(), await self._delete("checkpoints", [body])
+        spare = {each.name: each for each in planned if each.state == "deleted" and each.name in epochs}
+        done = await self._delete_checkpoints(list(spare), epochs, force, dry_run)
+        outcomes = spare | {each.name: each for each in (*planned, *done) if each.state == "kept"}
+        return [outcomes[each.name] for each in planned if each.name in outcomes]
 
     async def _delete(self, kind: str, bodies: Iterable[dict[str, Any]]) -> list[Deletion]:
         answers = [await self._transport.request("POST", f"/v1/{kind}/delete", body) for body in bodies]

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 from os import PathLike
-from typing import Self
+from typing import Any, Self
 
 from rollbook.client.cluster import Cluster, checked_rollout
 from rollbook.client.health import Health
@@ -30,6 +30,8 @@ class ClientBase:
         self._timeout_s = timeout_s
         self._unanswered: dict[str, str] = {}
         """The request id of each `prepare`, `open` or `restore` whose last try has an unknown outcome."""
+        self._unanswered_commits: dict[str, dict[str, Any]] = {}
+        """By name, the body of each `commit` whose outcome is unknown."""
         self._timeline = Timeline()
         self._health = Health()
 

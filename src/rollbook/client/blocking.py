@@ -113,6 +113,7 @@ class Rollbook(ClientBase):
     def _async(self) -> AsyncRollbook:
         twin = AsyncRollbook(self._cluster.urls, self._cluster.token, timeout_s=self._timeout_s, ca=self.ca)
         twin._unanswered, twin._timeline = self._unanswered, self._timeline
+        twin._unanswered_commits = self._unanswered_commits
         return twin
 
     def join(self, name: str, *, on_doubt: OnDoubt = "refuse") -> BlockingRoll:
