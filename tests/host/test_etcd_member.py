@@ -2,19 +2,27 @@
 
 import asyncio
 import shutil
+import subprocess
 from contextlib import aclosing
+from random import Random
 from urllib.parse import urlsplit
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from rollbook.adapters.control import control_copy_ready, open_control
 from rollbook.adapters.etcd import EtcdStore
 from rollbook.adapters.etcd_peers import Peer, Peers
-from rollbook.host.etcd_member import Member
+from rollbook.adapters.etcd_seen import keep_note, last_seen
+from rollbook.core.cluster.run import Run, set_weights
+from rollbook.host.etcd_member import Member, has_data
 from rollbook.protocol.ports import ControlUnavailable
-from tests.control.support import put_when_up, values
+from rollbook.protocol.view import View
+from rollbook.protocol.waiting import beside
+from tests.control.support import put_when_up, read_when_up, values
 from tests.host.etcd_cluster import HOSTS, etcd_cluster
-from tests.host.support import eventually, is_listening
+from tests.host.support import ROLLBOOK, eventually, is_listening
 
 
 @pytest.fixture
@@ -167,3 +175,39 @@ async def test_the_stand_in_takes_no_connection_from_a_keeper_or_worker(tmp_path
         cluster.config.host_dir("h0").mkdir()
         async with Member(cluster.config, "h0", "etcd", -1)._answering_whether_blank():
             assert not is_listening(urlsplit(cluster.urls["h0"]).port)
+
+
+async def test_a_member_keeps_its_data_from_a_quorum_that_has_lost_writes(cluster, tmp_path):
+    config = cluster.config
+    async with open_control(config) as store:
+        await (view := View(store, Random(0))).found(Run("cluster", HOSTS, 1))
+    cluster.kill(*HOSTS)
+    for host in HOSTS[1:]:
+        shutil.copytree(config.host_dir(host), tmp_path / f"old-{host}")
+    cluster.start("h0", "h1")
+    async with open_control(config) as store:
+        await read_when_up(store, "live/")
+        await (view := View(store, Random(0))).update(lambda run, _: set_weights(run, "confirmed", None))
+    with beside(keep_note(config, "h0", view)):
+        await eventually(lambda: last_seen(config, "h0"))
+    cluster.kill("h0", "h1")
+    for host in HOSTS[1:]:
+        cluster.erase(host)
+        shutil.copytree(tmp_path / f"old-{host}", config.host_dir(host))
+    cluster.start("h1", "h2")
+    await eventually(lambda: all(control_copy_ready(config, host) for host in HOSTS[1:]))
+    async with open_control(config) as store:  # The serials are then level.
+        await View(store, Random(0)).update(lambda run, _: set_weights(run, "another", None))
+    cluster.start("h0")
+    await eventually(lambda: "this member stays out" in cluster.log("h0"))
+    assert has_data(config, "h0") and "etcd has pid" not in cluster.log("h0")
+
+
+def test_a_node_whose_workers_would_move_its_members_ports_says_so(cluster, tmp_path):
+    cluster.kill(*HOSTS)
+    file = tmp_path / "changed.toml"
+    file.write_bytes(msgspec.toml.encode(replace(cluster.config, workers=cluster.config.workers + 1)))
+    file.chmod(0o600)
+    command = [ROLLBOOK, "node", "--config", file, "--host", "h0"]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert done.returncode == 1 and f"Set it back to {cluster.config.workers}" in done.stderr

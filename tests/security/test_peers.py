@@ -68,6 +68,17 @@ async def test_a_process_of_another_cluster_is_not(config, served, tmp_path, dif
     assert not failure.value.refused and not served
 
 
+async def test_a_copy_of_the_cluster_on_other_ports_is_not_until_the_record_names_it(config, port):
+    """The copy's record still has the original's addresses, so it dials those."""
+    copy, recorded = replace(config, hosts=[replace(config.hosts[0], port=port + 20)]), []
+    network = TcpNetwork(copy, Crew(), config.site, "h0")
+    async with await serve_peers(config, PEER, Crew(), lambda _: PONG, lambda: recorded):
+        with pytest.raises(Unreachable):
+            await asyncio.wait_for(network.call(PEER, PING), 60)
+        recorded.append(copy.site("h0"))  # As when a host has moved.
+        assert await asyncio.wait_for(network.call(PEER, PING), 60) == PONG
+
+
 async def test_the_token_is_not_enough_without_the_certificate(config, served, tmp_path):
     theirs = new_certificates(tmp_path / "theirs")
     if config.certificates:  # They trust us, so it is our end that must refuse.

@@ -3,7 +3,10 @@
 The connection uses mutual TLS, except perhaps on loopback. Either way, each end first proves that it knows
 the token, by answering the other's fresh challenge. The proofs name the format and the process that listens.
 
-    caller: challenge     listener: challenge, proof     caller: proof, requests
+    caller: challenge, site     listener: challenge, proof     caller: proof, requests
+
+A copy of a cluster's directories has its token, and at first its addresses too. So a caller says where its
+own host listens, and a listener hears only the hosts that it knows of.
 """
 
 import asyncio
@@ -13,8 +16,9 @@ import secrets
 import socket
 import ssl
 import struct
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
+from hashlib import blake2b
 from typing import Any, cast
 
 from msgspec import DecodeError, Struct, msgpack
@@ -48,11 +52,16 @@ _decode_reply = msgpack.Decoder(Reply).decode
 
 
 _Prove = Callable[[str, bytes], bytes]
+_Sites = Callable[[], Iterable[Site]]
 
 
 def _proof(token: str, process: str, side: str, challenges: bytes) -> bytes:
     """No rollout's id has a slash, so no rollout's key is a proof and no proof is a key."""
     return hmac.digest(token.encode(), f"peer/{FORMAT}/{process}/{side}/".encode() + challenges, "sha256")
+
+
+def _digest(site: Site) -> bytes:
+    return blake2b(_encode(site), digest_size=8).digest()
 
 
 def _tune(transport: asyncio.BaseTransport) -> None:
@@ -127,8 +136,9 @@ class _Framed(asyncio.Protocol):
 
 
 class _Outgoing(_Framed):
-    def __init__(self, prove: _Prove) -> None:
+    def __init__(self, prove: _Prove, site: Site | None) -> None:
         super().__init__(prove)
+        self._challenge += _digest(site) if site else b""
         self.lost = False
         self._count = 0
         self._answers: dict[int, asyncio.Future[Any]] = {}
@@ -174,8 +184,14 @@ class _Outgoing(_Framed):
 
 class TcpNetwork:
     def __init__(
-        self, config: Config, crew: Crew, site_of: Callable[[str], Site | None] = lambda _: None
+        self,
+        config: Config,
+        crew: Crew,
+        site_of: Callable[[str], Site | None] = lambda _: None,
+        host: str = "",
     ) -> None:
+        """`host` is this process's. An operator's command has none."""
+        self._site = config.sites().get(host)
         self._config = config
         self._site_of = site_of
         self._crew = crew
@@ -190,7 +206,9 @@ class TcpNetwork:
         lane = peer, shard, type(request) is CallBack
         connection = self._connections.get(lane)
         if not connection or connection.lost:
-            connection = self._connections[lane] = _Outgoing(partial(_proof, self._config.token, peer))
+            connection = self._connections[lane] = _Outgoing(
+                partial(_proof, self._config.token, peer), self._site
+            )
             self._crew.spawn(self._connect(peer, shard, connection))
         return connection.call(request)
 
@@ -231,8 +249,11 @@ class TcpNetwork:
 
 
 class _Incoming(_Framed):
-    def __init__(self, prove: _Prove, respond: Callable[["_Incoming", int, bytearray], None]) -> None:
+    def __init__(
+        self, prove: _Prove, respond: Callable[["_Incoming", int, bytearray], None], sites: _Sites = tuple
+    ) -> None:
         super().__init__(prove)
+        self._sites = sites
         self._expected = b""
         self._respond = respond
 
@@ -243,6 +264,8 @@ class _Incoming(_Framed):
     def greeted(self, body: bytes) -> None:
         if self._expected:
             self._trust(body, self._expected)
+        elif (site := body[_CHALLENGE_BYTES:]) and site not in map(_digest, self._sites()):
+            raise DecodeError("its host has an address that this cluster has not heard of. Is it a copy's?")
         else:
             self._expected = self._prove("caller", body + self._challenge)
             self.send(0, self._challenge + self._prove("listener", body + self._challenge))
@@ -259,17 +282,25 @@ def _accepting(config: Config) -> ssl.SSLContext | None:
     return tls.accepting(config.peer_folder, mutual=True) if config.peer_folder else None
 
 
-async def serve_peers(config: Config, worker: str, crew: Crew, handle: _Handle) -> asyncio.Server:
-    port, protocol = config.peer_endpoint(worker)[1], _listener(config, worker, crew, handle)
+async def serve_peers(
+    config: Config, worker: str, crew: Crew, handle: _Handle, sites: _Sites = tuple
+) -> asyncio.Server:
+    port, protocol = config.peer_endpoint(worker)[1], _listener(config, worker, crew, handle, sites)
     loop = asyncio.get_running_loop()
     return await loop.create_server(protocol, config.listen, port, backlog=4096, ssl=_accepting(config))
 
 
 def serve_share(
-    config: Config, host: str, port: socket.socket, share: Share, crew: Crew, handle: _Handle
+    config: Config,
+    host: str,
+    port: socket.socket,
+    share: Share,
+    crew: Crew,
+    handle: _Handle,
+    sites: _Sites = tuple,
 ) -> None:
     """A keeper takes its own connections from the port of its host's keepers, for as long as `crew` lasts."""
-    protocol, context = _listener(config, keeper_name(host), crew, handle), _accepting(config)
+    protocol, context = _listener(config, keeper_name(host), crew, handle, sites), _accepting(config)
 
     async def serve(sock: socket.socket) -> None:
         await asyncio.get_running_loop().connect_accepted_socket(protocol, sock, ssl=context)
@@ -277,7 +308,10 @@ def serve_share(
     Acceptor(port, share, crew, serve).start()
 
 
-def _listener(config: Config, process: str, crew: Crew, handle: _Handle) -> Callable[[], _Incoming]:
+def _listener(
+    config: Config, process: str, crew: Crew, handle: _Handle, sites: _Sites
+) -> Callable[[], _Incoming]:
+    """`sites` gives those in the run's record."""
     prove = partial(_proof, config.token, process)
     decode = msgpack.Decoder(KeeperRequest if process.endswith("/k") else WorkerRequest).decode
 
@@ -298,4 +332,4 @@ def _listener(config: Config, process: str, crew: Crew, handle: _Handle) -> Call
         else:
             crew.spawn(answer(connection, number, reply))
 
-    return lambda: _Incoming(prove, respond)
+    return lambda: _Incoming(prove, respond, lambda: (*sites(), *config.sites().values()))

@@ -36,9 +36,9 @@ from rollbook.adapters.etcd import EtcdStore
 from rollbook.adapters.etcd_gateway import Json
 from rollbook.adapters.etcd_peers import DISK_METHOD, Peer, Peers
 from rollbook.adapters.etcd_seen import last_seen
-from rollbook.config import Config
+from rollbook.config import Config, ConfigError
 from rollbook.core.cluster.run import Run
-from rollbook.durable import sync_directory
+from rollbook.durable import sync_directory, write_private
 from rollbook.host.etcd_audit import Audit, contents
 from rollbook.host.etcd_command import bootstrap_flags, environment, standing_flags, version_of
 from rollbook.host.etcd_seats import LOOK_S, Seats
@@ -65,6 +65,23 @@ def has_data(config: Config, host: str) -> bool:
 def survivor_marker(config: Config, host: str) -> Path:
     """`rollbook recover --etcd` leaves it, for one start that forgets the other members."""
     return config.host_dir(host) / "etcd" / "survivor"
+
+
+def _workers_note(config: Config, host: str) -> Path:
+    return config.host_dir(host) / "etcd" / "workers"
+
+
+def require_same_ports(config: Config, host: str) -> None:
+    """Members that all start from their disks look for one another at the ports that they last had."""
+    workers = config.workers
+    with suppress(OSError, ValueError):
+        workers = int(_workers_note(config, host).read_bytes())
+    if workers != config.workers and Seats(config, host).others:
+        raise ConfigError(
+            f"`workers` was {workers} and is now {config.workers}, but etcd's ports follow from it, and its "
+            f"members know one another by those. Set it back to {workers}. To change it, save a checkpoint "
+            "to an archive and load that into a new cluster."
+        )
 
 
 class Member:
@@ -273,6 +290,8 @@ class Member:
                 if await peers.in_quorum(self._client_url):
                     deadline = clock() + CATCH_UP_LIMIT_S
                     await self._open_store(peers)
+                    with suppress(OSError):  # A full disk must not keep it out.
+                        write_private(_workers_note(self._config, self._host), b"%d" % self._config.workers)
                     self._joining.unlink(missing_ok=True)
                     log.info("etcd is a voting member")
                     return True

@@ -65,7 +65,9 @@ async def serve(config: Config, host: str, share: Share, port: socket.socket) ->
             process.crew.spawn(watch_reserve(space))
             _warn_of_narrow_path(process, narrow_marker(config, host))
             process.crew.spawn(_register(process, keeper, config))
-        serve_share(config, host, port, share, process.crew, keeper.begin)
+        serve_share(
+            config, host, port, share, process.crew, keeper.begin, lambda: process.view.run.sites.values()
+        )
         # Workers that are stopping at the same time have their last outcomes to record.
         await run_until_stopped(process, keeper.run(), lambda: asyncio.sleep(timing.STOP / 2))
 

@@ -24,6 +24,7 @@ from rollbook.adapters.etcd import EtcdStore
 from rollbook.adapters.rpc import TcpNetwork
 from rollbook.config import Config, load
 from rollbook.core import limits
+from rollbook.core.cluster.placement import host_of
 from rollbook.core.limits import MIB
 from rollbook.core.shard.frames import NewerFormat
 from rollbook.protocol.keepers.keeper import WrongCluster
@@ -58,7 +59,7 @@ async def open_process(config: Config, name: str) -> AsyncIterator[Process]:
     async with open_control(config) as store:
         crew, random = Crew(), Random()
         view, pace = View(store, random), Pace(config.moves_at_once, config.move_mib_s * limits.MIB)
-        network = TcpNetwork(config, crew, lambda host: view.run.sites.get(host))
+        network = TcpNetwork(config, crew, lambda host: view.run.sites.get(host), host_of(name))
         async with AsyncExitStack() as stack:
             if isinstance(store, EtcdStore) and config.etcd_members():
                 stack.callback(crew.spawn(follow_members(config, store, view)).cancel)

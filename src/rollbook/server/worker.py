@@ -106,7 +106,9 @@ async def serve(config: Config, host: str, index: int) -> None:
         sock = listen(config.listen, config.http_endpoint(host, index)[1])
         async with (
             open_port(runner, sock, tls.for_agents(config)) as door,
-            await serve_peers(config, process.name, process.crew, worker.handle),
+            await serve_peers(
+                config, process.name, process.crew, worker.handle, lambda: process.view.run.sites.values()
+            ),
         ):
             await run_until_stopped(process, worker.run(), worker.stop, partial(worker.drain, config.drain_s))
 

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Sequence
+from contextlib import suppress
 from typing import Any
 
 from aiohttp import web
@@ -134,5 +135,8 @@ class Request:
             last = json.encode({"end": True, "count": count, **(end or {})})
         except ApiError as error:
             last = forms.error_json(error)
-        await response.write_eof(form.last(last))
+        except ConnectionError:  # Its client has left.
+            return response
+        with suppress(ConnectionError):
+            await response.write_eof(form.last(last))
         return response
