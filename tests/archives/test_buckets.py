@@ -10,6 +10,7 @@ from rollbook.core.errors import ApiError
 
 CONFLICT, TAKEN = (409, "ConditionalRequestConflict"), (412, "PreconditionFailed")
 ABSENT, SLOW_DOWN = (404, "NoSuchKey"), (503, "SlowDown")
+HUNG_UP, STALLED, GATEWAYS_404 = (0, None), (400, "RequestTimeout"), (404, None)
 
 
 @pytest.fixture
@@ -20,9 +21,13 @@ def bucket(aws, monkeypatch):
         def answer(self):
             sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             status, code = script.pop(0) if script else (200, None)
+            if not status:
+                return
             if status == 200 and self.command == "PUT":
                 stored.append(sent)
             body = f"<Error><Code>{code}</Code></Error>".encode() if code else b""
+            if (status, self.command) == (200, "POST"):
+                body = b"<DeleteResult><Deleted><Key>a/b</Key></Deleted></DeleteResult>"
             self.send_response(status)
             self.send_header("Content-Length", str(len(body)))
             self.send_header("ETag", '"1"')
@@ -30,7 +35,7 @@ def bucket(aws, monkeypatch):
             self.end_headers()
             self.wfile.write(body)
 
-        do_GET = do_PUT = answer
+        do_GET = do_PUT = do_POST = answer
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
@@ -48,8 +53,13 @@ def bucket(aws, monkeypatch):
 
 @pytest.mark.parametrize(
     ("replace", "answers"),
-    [(False, [CONFLICT, ABSENT] * 2), (True, [(409, "OperationAborted")] * 2), (True, [SLOW_DOWN] * 12)],
-    ids=["conditional", "plain", "throttled"],
+    [
+        (False, [CONFLICT, ABSENT] * 2),
+        (True, [(409, "OperationAborted")] * 2),
+        (True, [SLOW_DOWN] * 12),
+        (False, [HUNG_UP, STALLED]),
+    ],
+    ids=["conditional", "plain", "throttled", "lost"],
 )
 async def test_a_put_that_was_turned_away_is_made_again(bucket, replace, answers):
     store, stored = bucket(*answers)
@@ -76,3 +86,18 @@ async def test_a_missing_bucket_is_not_a_missing_file(bucket):
     assert await store.read("a/b") is None
     with pytest.raises(ApiError, match="NoSuchBucket"):
         await store.read("a/b")
+
+
+async def test_a_gateways_404_is_not_a_missing_file(bucket, monkeypatch):
+    store, _ = bucket(GATEWAYS_404)
+    assert await store.read("a/b") == b""
+    store, _ = bucket(GATEWAYS_404)
+    monkeypatch.setattr(stores, "RETRY_S", 0)
+    with pytest.raises(ApiError, match="Cannot use"):
+        await store.read("a/b")
+
+
+@pytest.mark.parametrize("first", [(504, None), HUNG_UP])
+async def test_a_deletion_says_whether_a_first_try_may_still_arrive(bucket, first):
+    store, _ = bucket(first)
+    assert (await store.delete("a/b"), await store.delete("a/b")) == (False, True)

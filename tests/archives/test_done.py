@@ -112,16 +112,17 @@ def metrics(cluster):
     return cluster.get("/metrics").body.decode()
 
 
-def half_loaded(new_scene, location):
-    """A cluster whose load waits for a rotted pack: (it, the first cluster's checkpoint, that pack)."""
+def half_loaded(new_scene, location, before=lambda cluster: None):
+    """A checkpoint whose load waits for a rotted pack, the first cluster's, and that pack."""
     old, new = new_scene(), new_scene()
     for agent in old.agents(3 * BLOCK_ROLLOUTS):  # One of the two shards has a whole block of them.
         agent.tell("finish", last_call=agent.ask().id).ok()
     old.agent().turn()
     save(checkpoint := old.checkpoint().take(), location).ok()
     rot(pack := max(files(location, "data/*.pack"), key=lambda file: file.stat().st_size))
+    before(new.cluster)
     new.cluster.post(f"{checkpoint.path}/load", **{"from": str(location)}, whole=False).ok()
-    (arrived := Checkpoint(new, checkpoint.name)).restore().ok()
+    arrived = Checkpoint(new, checkpoint.name)
     until(lambda: arrived.show()["loading"]["problem"], "the damage to be named")
     return arrived, checkpoint, pack
 
@@ -130,6 +131,7 @@ def half_loaded(new_scene, location):
 def test_a_load_that_met_damage_ends_with_any_sound_copy(new_scene, tmp_path, how):
     location, other = tmp_path / "archive", tmp_path / "other"
     arrived, original, pack = half_loaded(new_scene, location)
+    arrived.restore().ok()
     if how == "repaired":
         for agent in original.scene.agents(2 * BLOCK_ROLLOUTS):
             agent.tell("cancel").ok()
@@ -153,22 +155,20 @@ def test_a_load_that_met_damage_ends_with_any_sound_copy(new_scene, tmp_path, ho
 )
 def test_a_run_can_checkpoint_while_its_past_is_still_being_loaded(new_scene, tmp_path):
     arrived, _, _ = half_loaded(new_scene, tmp_path / "archive")
+    arrived.restore().ok()
     assert arrived.scene.checkpoint().prepare().json["reason"] is None
 
 
 def test_a_load_brings_back_a_checkpoint_that_the_ledger_has_lost(new_scene, tmp_path):
-    scene, location, old_disk = new_scene(), tmp_path / "archive", tmp_path / "ledger"
+    scene, location = new_scene(), tmp_path / "archive"
     cluster, agents = scene.cluster, scene.agents(8)
-    ledger = cluster.hosts[0].dir / "ledger"
     for agent in agents:
         agent.turn()
-    cluster.stop()
-    shutil.copytree(ledger, old_disk)
-    cluster.start()
+    keep_disk(cluster)
     last = [agent.turn() for agent in agents]
     save(checkpoint := scene.checkpoint().take(), location).ok()
     rows = listing(cluster, checkpoint.path + ROWS)
-    lose_the_rest(cluster, ledger, old_disk)
+    lose_the_rest(cluster)
     assert checkpoint.restore().error == (500, "checkpoint_lost")
 
     loaded(scene, checkpoint, location).restore().ok()
@@ -176,10 +176,28 @@ def test_a_load_brings_back_a_checkpoint_that_the_ledger_has_lost(new_scene, tmp
     assert agents[0].link(agents[0].turn()) == ("verified", last[0])
 
 
-def lose_the_rest(cluster, ledger, old_disk):
+def test_a_half_loaded_checkpoint_whose_live_rollouts_are_lost_is_not_restored_until_they_are_back(
+    new_scene, tmp_path
+):
+    arrived, original, _ = half_loaded(new_scene, tmp_path / "archive", keep_disk)
+    lose_the_rest(arrived.cluster)
+    assert arrived.restore().error == (500, "checkpoint_lost")
+    save(original, tmp_path / "archive").ok()
+    loaded(arrived.scene, original, tmp_path / "archive").restore().ok()
+    assert listing(arrived.cluster, arrived.path + ROWS) == listing(original.cluster, original.path + ROWS)
+
+
+def keep_disk(cluster):
+    ledger = cluster.hosts[0].dir / "ledger"
+    cluster.stop()
+    shutil.copytree(ledger, cluster.dir.with_name("old-disk"))
+    cluster.start()
+
+
+def lose_the_rest(cluster):
     [host] = cluster.hosts
     host.kill()
-    shutil.rmtree(ledger)
-    old_disk.rename(ledger)
+    shutil.rmtree(host.dir / "ledger")
+    cluster.dir.with_name("old-disk").rename(host.dir / "ledger")
     host.restart()
     until(lambda: recover(cluster, "--accept-loss") and health(cluster.workers[0]), cluster.logs)

@@ -1,7 +1,9 @@
 """A checkpoint that is saved, and loaded into another cluster, behaves there as it did at home."""
 
 import json
+from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
+from random import Random
 
 from tests.archives.support import files, listing, load, loaded, moved, rollbook, save
 from tests.support.scene import RETRY, Checkpoint
@@ -168,6 +170,24 @@ def test_a_cursor_holds_across_restores_and_is_refused_across_a_load(new_scene, 
         scene.cluster.request("DELETE", checkpoint.path).ok()
         assert follow(cursor, loaded(scene, checkpoint, location)).error == (400, "invalid_cursor")
         assert follow(cursor, scene.checkpoint().take()).error == (400, "invalid_cursor")
+
+
+def test_a_load_that_does_not_fit_is_refused_before_it_takes_any_room(new_scene, tmp_path):
+    old, new, location = new_scene(), new_scene(options=["--disk-quota", 40]), tmp_path / "archive"
+    random = Random(0)
+    for agent in old.agents(20):
+        agent.messages[0]["content"] = b64encode(random.randbytes(300_000)).decode()
+        agent.turn()
+    checkpoint = old.checkpoint().take()
+    size = save(checkpoint, location).ok()["bytes"]
+    ledger = new.cluster.hosts[0].dir / "ledger"
+    (ledger / "ballast").write_bytes(bytes(36 * 2**20 - size // 2))
+    answer = load(new, checkpoint, location)
+    assert answer.error == (507, "disk_full")
+    assert "on host h0" in answer.json["error"]["message"]
+    assert sum(file.stat().st_size for file in ledger.glob("*.log")) < size / 10
+    (ledger / "ballast").unlink()
+    loaded(new, checkpoint, location)
 
 
 def test_a_host_that_is_dead_stops_neither_a_save_nor_a_load(new_scene, tmp_path):

@@ -140,3 +140,38 @@ def test_a_prune_that_outlives_its_marker_deletes_nothing_that_was_saved_meanwhi
     new.cluster.request("DELETE", checkpoint.path).ok()
     loaded(new, original, location)
     assert listing(new.cluster, path) == listing(old.cluster, path)
+
+
+def test_a_deletion_that_arrives_late_spares_what_was_saved_meanwhile(new_scene, tmp_path):
+    checkpoint, location = three_checkpoints(new_scene())[-1], tmp_path / "archive"
+    save(checkpoint, location).ok()
+    archive, late = Archive(str(location)), []
+    delete = archive.store.delete
+
+    async def at_the_second_try(name):
+        late.append(name)
+        return await delete(name) and not name.startswith(("data/", "checkpoints/"))
+
+    archive.store.delete = at_the_second_try
+    assert asyncio.run(upkeep.prune(archive, None, [checkpoint.name])).unsure == [checkpoint.name]
+    save(checkpoint, location).ok()
+    for name in late:
+        if name.startswith("data/"):
+            asyncio.run(delete(name))
+    verify(location, checkpoint.name)
+
+
+@pytest.mark.parametrize(("method", "nothing"), [("read", None), ("entries", {})])
+def test_a_prune_deletes_nothing_while_the_manifests_seem_to_be_absent(new_scene, tmp_path, method, nothing):
+    location = tmp_path / "archive"
+    save(three_checkpoints(new_scene())[-1], location).ok()
+    archive, before = Archive(str(location)), files(location, "data/*")
+    real = getattr(archive.store, method)
+
+    async def blind(name):
+        return nothing if name.startswith("checkpoints") else await real(name)
+
+    setattr(archive.store, method, blind)
+    with pytest.raises(ApiError, match="Cannot use"):
+        asyncio.run(upkeep.prune(archive, 3, ()))
+    assert files(location, "data/*") == before

@@ -16,6 +16,7 @@ from rollbook.archive.doomed import doomed_files
 from rollbook.archive.errands import Errands
 from rollbook.archive.files import Archive, Damaged, Manifest, Part
 from rollbook.archive.parts import CheckPart, SavePart
+from rollbook.archive.stores import unusable
 from rollbook.archive.turns import turn
 from rollbook.core import commands
 from rollbook.core.cluster.metadata import slim
@@ -64,6 +65,8 @@ class Save:
                 present = await self._own_manifest()
                 repairing = present is not None
             except Damaged:
+                if not await self._manifest_has_rotted():
+                    continue
                 present, repairing = None, True
             doomed = await doomed_files(archive)
             sizes = {file: size for file, size in (await archive.sizes()).items() if file not in doomed}
@@ -79,6 +82,20 @@ class Save:
             await _publish(archive, manifest, repairing=repairing)
         message = f"The files of {name} keep going from {archive.location} as they are saved. Try again."
         raise ApiError(503, "archive_busy", message)
+
+    async def _manifest_has_rotted(self) -> bool:
+        """One bad answer must not get it replaced, since it may be another checkpoint's."""
+        store, file = self._archive.store, files.manifest_file(self._checkpoint.name)
+        data, listed = await store.read(file), (await store.entries(files.MANIFESTS)).get(file)
+        try:
+            await self._archive.find(self._checkpoint.name)
+        except Damaged:
+            if data is None or not listed or len(data) != listed.size:
+                raise unusable(
+                    f"{self._archive.location}/{file}", "what is read is not the file that is listed"
+                ) from None
+            return True
+        return False
 
     async def _is_sound(self, manifest: Manifest) -> bool:
         try:

@@ -7,9 +7,11 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from rollbook.archive.archivist import Archivist
-from rollbook.archive.files import Archive, Damaged
+from rollbook.archive.files import Archive
+from rollbook.archive.turns import others_are_saving
 from rollbook.core.cluster import retention
 from rollbook.core.cluster.metadata import slim
+from rollbook.core.cluster.placement import host_of
 from rollbook.core.cluster.run import Change, Checkpoint, Run
 from rollbook.core.errors import ApiError
 from rollbook.protocol.ports import ControlUnavailable
@@ -20,18 +22,26 @@ from rollbook.protocol.view import View
 logger = logging.getLogger(__name__)
 
 _RETRY_S = 5
+_STAND_BY_S = 10
+_ACTING_HOSTS = 3
 _HOPELESS = ("name_taken", "checkpoint_lost", "calls_lost")
 
 
 async def save_every_checkpoint(process: Process, archivist: Archivist, location: str) -> None:
-    """Every worker runs this, and the first in the roster acts. Two at once would only repeat work."""
+    """Every worker runs this, and the first in the roster acts. Two at once would only repeat work.
+
+    Its host may be cut off from the archive, so a worker of the next hosts steps in if it saves nothing.
+    """
     view, seen, trouble = process.view, 0, Trouble(logger, "Saving a checkpoint")
 
     def due() -> bool:
         """Until the records have been upgraded, they are costly to read."""
         run = view.run
-        news = run.epoch > seen or bool(run.loaded_unsaved) or run.autosaved_to != location
-        return news and run.first_worker == process.name and run.format > 1
+        if run.format == 1 or process.name not in (acting := _acting(run)):
+            return False
+        if run.autosaved_to != location:
+            return process.name == acting[0]
+        return run.epoch > seen or bool(run.loaded_unsaved)
 
     while True:
         await view.changed.until(due)
@@ -40,14 +50,26 @@ async def save_every_checkpoint(process: Process, archivist: Archivist, location
                 await _turn_to(view, location)
                 continue
             epoch = view.run.epoch
+            if rank := _acting(view.run).index(process.name):
+                await asyncio.sleep(rank * _STAND_BY_S)
             for each in await view.checkpoints():
                 if retention.awaits_saving(view.run, each, location):
+                    if rank and (
+                        view.run.autosaved_to != location or await others_are_saving(Archive(location).store)
+                    ):
+                        break
                     await _save(view, archivist, each, location)
-            seen = epoch
+            else:
+                seen = epoch
             trouble.succeeded()
         except (ApiError, ControlUnavailable) as error:
             trouble.failed(f"It is not saved yet, and will be tried again. {error}")
             await asyncio.sleep(_RETRY_S)
+
+
+def _acting(run: Run) -> list[str]:
+    firsts = {host_of(worker): worker for worker in sorted(run.roster, reverse=True)}
+    return sorted(firsts.values())[:_ACTING_HOSTS]
 
 
 async def _save(view: View, archivist: Archivist, checkpoint: Checkpoint, location: str) -> None:
@@ -76,7 +98,7 @@ async def _turn_to(view: View, location: str) -> None:
     unchanged = False  # An earlier release did not note where it saved, so only the archive can say.
     for each in () if before.autosaved_to else known:
         if each.epoch == before.autosaved and not each.loaded_from:
-            with suppress(Damaged):
+            with suppress(ApiError):
                 manifest = await Archive(location).find(each.name)
                 unchanged = bool(manifest and manifest.describes(each, before.cluster))
 

@@ -8,6 +8,7 @@
 
 So either the prune sees the manifest, or the save sees the list, or it sees that the files have gone.
 A prune that has died looks like one that will wake, so its list stays, and saves never use those names again.
+So it is with a file whose deletion took several tries, since the first may still be on its way.
 """
 
 import uuid
@@ -20,12 +21,22 @@ _FOLDER, _SUFFIX = "doomed", ".list"
 
 
 @asynccontextmanager
-async def dooming(archive: Archive, files: Iterable[str]) -> AsyncIterator[None]:
-    """The list outlasts an error, since a deletion that seemed to fail may still take effect."""
+async def dooming(archive: Archive, files: Iterable[str]) -> AsyncIterator[list[str]]:
+    """The list outlasts an error, since a deletion that seemed to fail may still take effect.
+
+    The files that are put in the list which it gives stay doomed in any case.
+    """
+    name, for_good = await _doom(archive, files), list[str]()
+    yield for_good
+    if for_good:
+        await _doom(archive, for_good)
+    await archive.store.delete(name)
+
+
+async def _doom(archive: Archive, files: Iterable[str]) -> str:
     name = f"{_FOLDER}/{uuid.uuid4().hex}{_SUFFIX}"
     await archive.store.write(name, encode(sorted(files)))
-    yield
-    await archive.store.delete(name)
+    return name
 
 
 async def doomed_files(archive: Archive) -> frozenset[str]:

@@ -11,6 +11,7 @@ from rollbook.archive import parts
 from rollbook.archive.files import Archive
 from rollbook.archive.parts import CheckPart, Job, LoadPart, Look, Moved, SavePart
 from rollbook.core import commands
+from rollbook.core.cluster.placement import host_of
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Errand, Ran, Reply
@@ -28,12 +29,15 @@ class Errands:
     def __init__(self, worker: Worker) -> None:
         self._worker = worker
         self._view = worker.process.view
+        self._blind: set[str] = set()
+        """The hosts that could not use the archive. They get no more of this transfer."""
 
     async def run(self, packed: bytes) -> Reply:
         try:
             moved = await self._do(msgpack.decode(packed, type=Look | CheckPart | SavePart | LoadPart))
         except ApiError as error:
-            return commands.Refused(error.status, error.code, error.message)
+            where = f" That was on host {self._worker.process.host}." * (error.status == 424)
+            return commands.Refused(error.status, error.code, error.message + where)
         except Exception:  # A transfer holds no state of the gate's, so it must not take calls down with it.
             logger.exception("A part of an archive failed.")
             return commands.Refused(500, "archive_failed", f"See the log of {self._worker.process.name}.")
@@ -42,7 +46,7 @@ class Errands:
     async def _do(self, job: Job) -> Moved:
         store, host = Archive(job.location).store, self._worker.process.host
         for file in job.witness:
-            if await store.read(file) is None:
+            if not await store.size(file):
                 raise ApiError(503, _UNSHARED, f"Host {host} does not see {file} in {job.location}.")
         match job:
             case CheckPart():
@@ -50,7 +54,7 @@ class Errands:
             case SavePart():
                 return await parts.save_part((await self._worker.enrolled()).ledger, job)
             case LoadPart():
-                return await parts.load_part((await self._worker.enrolled()).ledger, job)
+                return await parts.load_part((await self._worker.enrolled()).ledger, self._view, job)
         return Moved()
 
     async def require_shared(self, location: str, *witness: str) -> None:
@@ -58,7 +62,7 @@ class Errands:
         run, own = self._view.run, self._worker.process.host
         if len(run.hosts) == 1:
             return
-        others = {host: worker for worker in run.roster if (host := worker.partition("/")[0]) != own}
+        others = {host: worker for worker in run.roster if (host := host_of(worker)) != own}
         asking = [
             asyncio.ensure_future(self._send(each, Look(location, witness))) for each in others.values()
         ]
@@ -85,24 +89,33 @@ class Errands:
     async def share(self, jobs: Sequence[Job], most_workers: int | None = None) -> list[Moved]:
         """Each worker takes one job at a time. One that fails for a passing reason leaves it to the rest."""
         waiting, done = deque(jobs), list[Moved]()
-        refusals: list[commands.Refused] = []
+        refusals, setbacks = list[commands.Refused](), list[commands.Refused]()
 
         async def employ(worker: str) -> bool:
             while waiting and not refusals:
                 job = waiting.popleft()
                 reply = await self._send(worker, job)
-                if not isinstance(reply, Ran):
-                    waiting.append(job)
-                    if isinstance(reply, commands.Refused) and reply.status != 503:
-                        refusals.append(reply)
-                    return False
-                done.append(msgpack.decode(reply.result, type=Moved))
+                if isinstance(reply, Ran):
+                    done.append(msgpack.decode(reply.result, type=Moved))
+                    continue
+                waiting.append(job)
+                if isinstance(reply, commands.Refused):
+                    (setbacks if reply.status in (424, 503) else refusals).append(reply)
+                    if (reply.status == 424 or reply.code == _UNSHARED) and host_of(
+                        worker
+                    ) not in self._blind:
+                        logger.warning("%s Other hosts take its share.", reply.message)
+                        self._blind.add(host_of(worker))
+                return False
             return True
 
         workers = list(self._view.run.roster)
+        workers = [each for each in workers if host_of(each) not in self._blind] or workers
         self._worker.process.random.shuffle(workers)
         while waiting:
             if not workers:
+                if setbacks:
+                    raise setbacks[-1].error()
                 raise ApiError(503, "ledger_unavailable", "No worker could reach the ledger. Try again.")
             employed, others = workers[:most_workers], workers[most_workers or len(workers) :]
             sound = await every(map(employ, employed))

@@ -21,7 +21,7 @@ import zstandard
 from msgspec import Meta, MsgspecError, Struct, msgpack
 from msgspec.structs import replace
 
-from rollbook.archive.stores import open_store
+from rollbook.archive.stores import open_store, unusable
 from rollbook.core.cluster.metadata import filled, slim
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import Cut
@@ -193,9 +193,12 @@ class Archive:
         except (zstandard.ZstdError, MsgspecError, UnicodeError) as error:
             raise Damaged(self.location, file, f"cannot be read: {error}") from None
 
-    async def names(self) -> list[str]:
-        """Its checkpoints, in no order."""
-        files = [file.partition("/")[2] for file in await self.store.entries(MANIFESTS)]
+    async def names(self, proof: str | None = None) -> list[str]:
+        """Its checkpoints, in no order. The listing must have the file `proof`."""
+        entries = await self.store.entries(MANIFESTS)
+        if proof and proof not in entries:
+            raise unusable(f"{self.location}/{MANIFESTS}", "its listing lacks a file that was just written")
+        files = [file.partition("/")[2] for file in entries]
         return [file.removesuffix(".manifest") for file in files if file.endswith(".manifest")]
 
     async def find(self, name: str) -> Manifest | None:
@@ -215,8 +218,15 @@ class Archive:
 
     async def manifests(self, leaving_out: Iterable[str] = ()) -> list[Manifest]:
         """The oldest first."""
-        found = [await self.find(name) for name in set(await self.names()).difference(leaving_out)]
-        return oldest_first(filter(None, found))
+        return await self.manifests_of(set(await self.names()).difference(leaving_out))
+
+    async def manifests_of(self, listed: Iterable[str]) -> list[Manifest]:
+        """One that cannot be read is passed over only if it is no longer listed either."""
+        found = {name: await self.find(name) for name in listed}
+        if absent := {name for name, manifest in found.items() if not manifest}:
+            for name in absent.intersection(await self.names()):
+                raise unusable(f"{self.location}/{manifest_file(name)}", "it is listed, and cannot be read")
+        return oldest_first(filter(None, found.values()))
 
     async def sizes(self) -> dict[str, int]:
         return {name: entry.size for name, entry in (await self.store.entries(DATA)).items()}

@@ -9,7 +9,7 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
-from rollbook.archive import files
+from rollbook.archive import files, fitting
 from rollbook.archive.errands import Errands
 from rollbook.archive.files import Archive, Damaged, Manifest, Part
 from rollbook.archive.parts import LoadPart
@@ -59,6 +59,10 @@ class Loader:
 
         if not found or lost or _redirected(reading.run, found, location):
             await archive.require_files(manifest)
+        if not found or lost:
+            await self._require_room(
+                archive, manifest, retention.load_under_way(reading.run, manifest.loaded)
+            )
         reading = await self._view.update(begin, name, timeline=timeline)
         if (found := _present(manifest, reading.run, reading.stored)) and found != lost:
             return await self._load_rest(found) if whole else found
@@ -71,6 +75,10 @@ class Loader:
         await self._import(begun, location, manifest.parts)
         return await self._seal(manifest, begun, location, lost)
 
+    async def _require_room(self, archive: Archive, manifest: Manifest, begun: Checkpoint | None) -> None:
+        cuts = await self._cuts(commands.CountLoaded(begun.scope)) if begun else ()
+        await fitting.require_room(self._worker.process, archive, manifest, files.total(cuts).rows)
+
     async def _is_sound(self, checkpoint: Checkpoint) -> bool:
         """Whether the ledger has all that the record says."""
         session = await self._worker.enrolled()
@@ -81,7 +89,7 @@ class Loader:
             async for _ in records.checkpoint_calls(Shards(session), checkpoint, with_data=True):
                 pass
         except ApiError as error:
-            if error.code not in ("checkpoint_lost", "checkpoint_deleted", "ledger_damaged"):
+            if error.code not in ("checkpoint_lost", "checkpoint_deleted", "calls_lost", "ledger_damaged"):
                 raise
             return False
         return True
@@ -109,6 +117,7 @@ class Loader:
             if not manifest.describes(loaded, self._view.run.cluster):
                 raise Damaged(rest.location, files.manifest_file(loaded.name), "is now another checkpoint's")
             if manifest.division == rest.division:
+                await self._require_room(Archive(rest.location), manifest, loaded)
                 loaded = await self._load_parts(manifest, loaded, rest)
             else:
                 loaded = await self._start_again(manifest, loaded, rest)
@@ -117,17 +126,19 @@ class Loader:
     async def _load_parts(self, manifest: Manifest, loaded: Checkpoint, first: Rest) -> Checkpoint:
         """One part at a time for each host, which leaves the keepers room for calls."""
         counted, width = manifest.parts if first.all_parts else _ended(manifest), len(self._view.run.hosts)
+        errands = Errands(self._worker)
         while (rest := loaded.rest) and _source(rest) == _source(first):
             if parts := counted[rest.loaded :][: width * _ROUNDS_NOTED]:
-                await self._import(loaded, rest.location, parts, width)
+                await self._import(loaded, rest.location, parts, width, errands)
                 further = replace(rest, loaded=rest.loaded + len(parts), problem=None)
                 loaded = await self._note(manifest, replace(loaded, rest=further))
                 continue
             try:
                 loaded = await self._seal(manifest, loaded, rest.location)
             except Damaged:  # `rollbook recover` may have lost parts that were in.
-                await self._start_again(manifest, loaded, rest)
-                raise
+                loaded = await self._start_again(manifest, loaded, rest)
+                if rest.all_parts:
+                    raise
         return loaded
 
     async def _start_again(self, manifest: Manifest, loaded: Checkpoint, rest: Rest) -> Checkpoint:
@@ -136,10 +147,15 @@ class Loader:
         return await self._note(manifest, replace(loaded, rest=again), loaded)
 
     async def _import(
-        self, loaded: Checkpoint, location: str, parts: list[Part], width: int | None = None
+        self,
+        loaded: Checkpoint,
+        location: str,
+        parts: list[Part],
+        width: int | None = None,
+        errands: Errands | None = None,
     ) -> None:
-        jobs = [LoadPart(location, (), loaded.scope, part) for part in parts]
-        await Errands(self._worker).share(jobs, width)
+        jobs = [LoadPart(location, (files.manifest_file(loaded.name),), loaded.scope, part) for part in parts]
+        await (errands or Errands(self._worker)).share(jobs, width)
 
     async def _seal(
         self, manifest: Manifest, loaded: Checkpoint, location: str, lost: Checkpoint | None = None

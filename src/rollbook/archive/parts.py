@@ -13,11 +13,13 @@ from rollbook.archive.files import Archive, Damaged, Part
 from rollbook.core import commands
 from rollbook.core.batches import batches
 from rollbook.core.cluster.placement import rollout_digest
+from rollbook.core.cluster.space import require_space
 from rollbook.core.commands import Scope
 from rollbook.core.errors import ApiError
 from rollbook.core.facts import SavedRollout
 from rollbook.core.saved import Place, SavedCall
 from rollbook.core.tally import Tally
+from rollbook.protocol.view import View
 from rollbook.protocol.waiting import every
 from rollbook.protocol.workers.ledger import Ledger
 
@@ -191,13 +193,14 @@ async def _read_rows(ledger: Ledger, job: SavePart, calls: list[Owned]) -> bytes
     return b"".join(rows)
 
 
-async def load_part(ledger: Ledger, job: LoadPart) -> Moved:
+async def load_part(ledger: Ledger, view: View, job: LoadPart) -> Moved:
     archive, timeline = Archive(job.location), job.scope.timeline
     pieces = [piece for rollout in await archive.rollouts(job.part) for piece in _pieces(rollout)]
 
     async def send(shard: int, own: list[SavedRollout], rows: dict[str, bytes]) -> None:
         for batch in batches(own, _weight, COMMAND_BYTES, COMMAND_CALLS):
             its_rows = {call.id: rows[call.id] for _, call in calls_of(batch)}
+            require_space(view.run, view.placements[shard])
             try:
                 await ledger.ask(shard, commands.Import(timeline, batch, its_rows), 0)
             except ApiError as error:

@@ -2,12 +2,12 @@
 
 import asyncio
 import os
+import random
 import re
 import time
 import uuid
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from datetime import timedelta
 from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple, Protocol, TypeVar
@@ -26,6 +26,8 @@ T = TypeVar("T")
 RETRY_S = 20
 """How long one request to a bucket is tried again."""
 _FIRST_BACKOFF_S, _LONGEST_BACKOFF_S = 0.1, 2
+_FAILURES = exceptions.BaseError, OSError, ValueError
+_ABSENT = FileNotFoundError, exceptions.NotFoundError
 
 
 class Entry(NamedTuple):
@@ -50,7 +52,8 @@ class Store(Protocol):
 
     async def entries(self, folder: str) -> dict[str, Entry]: ...
 
-    async def delete(self, name: str) -> None: ...
+    async def delete(self, name: str) -> bool:
+        """False if it took several tries, since one may yet arrive and delete a later namesake."""
 
     async def flush(self, folder: str) -> None:
         """Makes durable each file that can be seen in it, even if its own write failed or is not over."""
@@ -71,7 +74,7 @@ def open_store(location: str) -> Store:
     return Directory(Path(path))
 
 
-def _unusable(where: object, why: object) -> ApiError:
+def unusable(where: object, why: object) -> ApiError:
     # Not a 503: the bucket's client has retried already, and the usual causes need an operator.
     return ApiError(424, "archive_unavailable", f"Cannot use {where}: {why}.")
 
@@ -86,7 +89,7 @@ class Directory:
         try:
             return await asyncio.to_thread(work, self._root / name)
         except OSError as error:
-            raise _unusable(self._root / name, error.strerror) from error
+            raise unusable(self._root / name, error.strerror) from error
 
     async def read(self, name: str) -> bytes | None:
         def read(path: Path) -> bytes | None:
@@ -142,12 +145,13 @@ class Directory:
 
         return await self._do(folder, scan)
 
-    async def delete(self, name: str) -> None:
+    async def delete(self, name: str) -> bool:
         def delete(path: Path) -> None:
             path.unlink(missing_ok=True)
             sync_directory(path.parent)
 
         await self._do(name, delete)
+        return True
 
     async def flush(self, folder: str) -> None:
         def flush(path: Path) -> None:
@@ -161,14 +165,23 @@ def _s3_code(error: Exception) -> str | None:
     return code[1] if (code := re.search(r"<Code>([A-Za-z]{1,40})</Code>", str(error))) else None
 
 
-@contextmanager
-def _unless_absent() -> Iterator[None]:
-    """A 404 may also be about the bucket. An answer to HEAD has no code, and so cannot say."""
-    try:
-        yield
-    except (FileNotFoundError, exceptions.NotFoundError) as error:
-        if _s3_code(error) not in (None, "NoSuchKey"):
-            raise
+class _NotFromS3(ValueError):
+    """A gateway has answered with a page of its own."""
+
+
+def _passes(error: Exception) -> bool:
+    """Whether another try may do better. The library gives the status only in its message."""
+    if isinstance(error, _NotFromS3 | exceptions.AlreadyExistsError):
+        return True
+    if status := re.search(r"non-2xx status code: ([0-9]{3})", str(error)):
+        code = _s3_code(error)
+        return (
+            status[1] >= "500"
+            or status[1] in ("408", "429")
+            or code == "RequestTimeout"
+            or (status[1], code) == ("404", None)
+        )
+    return isinstance(error, exceptions.GenericError)
 
 
 class Bucket:
@@ -179,14 +192,7 @@ class Bucket:
                 bucket,
                 prefix=prefix or None,
                 client_options={"allow_http": True},  # Only an endpoint that the operator gave can be HTTP.
-                retry_config={
-                    "retry_timeout": timedelta(seconds=RETRY_S),
-                    "max_retries": round(RETRY_S / _FIRST_BACKOFF_S),  # So that the time runs out first.
-                    "backoff": {
-                        "init_backoff": timedelta(seconds=_FIRST_BACKOFF_S),
-                        "max_backoff": timedelta(seconds=_LONGEST_BACKOFF_S),
-                    },
-                },
+                retry_config={"max_retries": 0},  # It would try too few failures again, and hide the rest.
             )
 
     # The library's own async calls run on threads that can abort the interpreter as it exits, so we use ours.
@@ -196,55 +202,88 @@ class Bucket:
         """The library's message is never passed on: it quotes answers, which can quote keys and tokens."""
         try:
             yield
-        except (exceptions.BaseError, OSError, ValueError) as error:
+        except _FAILURES as error:
             if code := _s3_code(error):
                 why = f"the server answered {code}"
             else:
                 why = f"the request failed ({type(error).__name__})"
             advice = "Check the bucket, and AWS_ENDPOINT_URL, AWS_REGION and the credentials on every host"
-            raise _unusable(f"{self._url}/{name}", f"{why}. {advice}") from None
+            raise unusable(f"{self._url}/{name}", f"{why}. {advice}") from None
 
-    async def read(self, name: str) -> bytes | None:
-        with self._errors(name), _unless_absent():
-            return await asyncio.to_thread(lambda: bytes(self._store.get(name).bytes()))
-        return None
-
-    async def read_ranges(self, name: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
-        starts, lengths = zip(*ranges, strict=True)
-        with self._errors(name):
-            parts = await asyncio.to_thread(self._store.get_ranges, name, starts=starts, lengths=lengths)
-            return list(map(bytes, parts))
-
-    async def size(self, name: str) -> int:
-        with self._errors(name), _unless_absent():
-            return (await asyncio.to_thread(self._store.head, name))["size"]
-        return 0
-
-    async def write(self, name: str, data: bytes, *, replace: bool = True) -> bool:
-        """The library says "already exists" for a 409 too, by which S3 means "not written, try again"."""
-        mode = "overwrite" if replace else "create"
+    async def _do(self, name: str, request: Callable[[], T]) -> T:
         deadline, backoff_s = time.monotonic() + RETRY_S, _FIRST_BACKOFF_S
         with self._errors(name):
             while True:
                 try:
-                    await asyncio.to_thread(self._store.put, name, data, mode=mode, use_multipart=False)  # type: ignore[arg-type]
-                    return True
-                except exceptions.AlreadyExistsError:
-                    if not replace and await self.read(name) is not None:
-                        return False
-                    if time.monotonic() > deadline:
+                    return await asyncio.to_thread(request)
+                except _FAILURES as error:
+                    if not _passes(error) or time.monotonic() > deadline:
                         raise
-                await asyncio.sleep(backoff_s)
+                await asyncio.sleep(backoff_s * random.uniform(0.5, 1))
                 backoff_s = min(2 * backoff_s, _LONGEST_BACKOFF_S)
 
+    def _get(self, name: str) -> bytes | None:
+        """A 404 may also be about the bucket, or be a gateway's."""
+        try:
+            found = self._store.get(name)
+        except _ABSENT as error:
+            if _s3_code(error) == "NoSuchKey":
+                return None
+            raise
+        if not found.meta["e_tag"]:
+            raise _NotFromS3
+        return bytes(found.bytes())
+
+    async def read(self, name: str) -> bytes | None:
+        return await self._do(name, lambda: self._get(name))
+
+    async def read_ranges(self, name: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
+        starts, lengths = zip(*ranges, strict=True)
+        parts = await self._do(name, lambda: self._store.get_ranges(name, starts=starts, lengths=lengths))
+        return list(map(bytes, parts))
+
+    async def size(self, name: str) -> int:
+        """An answer to HEAD has no code. Nothing is deleted on the word of this one."""
+
+        def size() -> int:
+            with suppress(*_ABSENT):
+                return self._store.head(name)["size"]
+            return 0
+
+        return await self._do(name, size)
+
+    async def write(self, name: str, data: bytes, *, replace: bool = True) -> bool:
+        """The library says "already exists" for a 409 too, by which S3 means "not written, try again"."""
+
+        def write() -> bool:
+            try:
+                self._store.put(name, data, mode="overwrite" if replace else "create", use_multipart=False)
+            except exceptions.AlreadyExistsError:
+                if replace or self._get(name) is None:
+                    raise
+                return False
+            return True
+
+        return await self._do(name, write)
+
     async def entries(self, folder: str) -> dict[str, Entry]:
-        with self._errors(folder):
-            listed = await asyncio.to_thread(lambda: self._store.list(folder).collect())
+        listed = await self._do(folder, lambda: self._store.list(folder).collect())
         return {each["path"]: Entry(each["size"], each["last_modified"].timestamp()) for each in listed}
 
-    async def delete(self, name: str) -> None:
-        with self._errors(name), _unless_absent():
-            await asyncio.to_thread(self._store.delete, name)
+    async def delete(self, name: str) -> bool:
+        tries = 0
+
+        def delete() -> None:
+            nonlocal tries
+            tries += 1
+            try:
+                self._store.delete(name)
+            except _ABSENT as error:
+                if _s3_code(error) != "NoSuchKey":
+                    raise
+
+        await self._do(name, delete)
+        return tries == 1
 
     async def flush(self, folder: str) -> None:
         """An object that can be seen is durable."""

@@ -41,21 +41,34 @@ async def turn(store: Store, kind: Literal["save", "prune"]) -> AsyncIterator[st
                 await asyncio.wait_for(over.wait(), _RENEW_S)
             except TimeoutError:
                 with marking.catching(ApiError):
-                    await store.write(mine, b"")
+                    await store.write(mine, kind.encode())
 
-    await store.write(mine, b"")
+    await store.write(mine, kind.encode())
     renewing = asyncio.create_task(renew())
     try:
-        markers = await store.entries(_FOLDER)
-        now = max((marker.modified for marker in markers.values()), default=0)
-        for name, marker in markers.items():
-            if now - marker.modified > STALE_S:
-                await store.delete(name)
-            elif name.endswith(f".{other}"):
-                raise Busy(other)
+        if await _is_under_way(store, other):
+            raise Busy(other)
         yield mine
     finally:
         over.set()
         await renewing
         with marking.catching(ApiError):
             await store.delete(mine)
+
+
+async def _is_under_way(store: Store, kind: str) -> bool:
+    """It removes the markers that a newer one shows to have lapsed."""
+    markers = await store.entries(_FOLDER)
+    now, found = max((marker.modified for marker in markers.values()), default=0), False
+    for name, marker in markers.items():
+        if now - marker.modified > STALE_S:
+            await store.delete(name)
+        else:
+            found |= name.endswith(f".{kind}")
+    return found
+
+
+async def others_are_saving(store: Store) -> bool:
+    """It takes a turn, since only a marker of its own can show that another has lapsed."""
+    async with turn(store, "save") as mine:
+        return any(name != mine and name.endswith(".save") for name in await store.entries(_FOLDER))

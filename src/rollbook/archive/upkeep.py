@@ -1,11 +1,12 @@
 """Checking and pruning an archive, with no cluster."""
 
 import re
+import uuid
 from collections.abc import Sequence
 from typing import NamedTuple
 
 from rollbook.archive.doomed import dooming
-from rollbook.archive.files import Archive, Manifest, manifest_file
+from rollbook.archive.files import MANIFESTS, Archive, Manifest, manifest_file
 from rollbook.archive.turns import Busy, turn
 
 _OURS = re.compile(r"data/[0-9a-f]{32}\.(index|pack|metadata|partial)")
@@ -17,6 +18,8 @@ class Pruned(NamedTuple):
     """The deleted data files, with their sizes."""
     put_off: bool = False
     """A save may be using the spare files, so they are left to the next prune."""
+    unsure: Sequence[str] = ()
+    """The dropped checkpoints of which a first try at the deletion may still be on its way."""
 
 
 async def verify(archive: Archive, *manifests: Manifest) -> None:
@@ -46,18 +49,25 @@ async def prune(archive: Archive, keep: int | None, drop: Sequence[str], *, dry_
     spare = _unneeded(ours, kept)
     if dry_run:
         return Pruned(dropped, spare)
-    for name in dropped:
-        await archive.store.delete(manifest_file(name))
+    unsure = [name for name in dropped if not await archive.store.delete(manifest_file(name))]
     if not spare:
-        return Pruned(dropped, spare)
+        return Pruned(dropped, spare, unsure=unsure)
     try:
-        async with turn(archive.store, "prune"), dooming(archive, spare):
-            spare = _unneeded(spare, await archive.manifests())  # A save may have ended meanwhile.
-            for file in spare:
-                await archive.store.delete(file)
+        async with turn(archive.store, "prune"), dooming(archive, spare) as for_good:
+            spare = _unneeded(spare, await _every_manifest(archive))  # A save may have ended meanwhile.
+            for_good += [file for file in spare if not await archive.store.delete(file)]
     except Busy:
-        return Pruned(dropped, {}, put_off=True)
-    return Pruned(dropped, spare)
+        return Pruned(dropped, {}, put_off=True, unsure=unsure)
+    return Pruned(dropped, spare, unsure=unsure)
+
+
+async def _every_manifest(archive: Archive) -> list[Manifest]:
+    """A gateway's own page, or a lost mount, reads as an empty listing. So this one must have a new file."""
+    await archive.store.write(proof := f"{MANIFESTS}/zzzz-{uuid.uuid4().hex}.proof", b"")
+    try:
+        return await archive.manifests_of(await archive.names(proof))
+    finally:
+        await archive.store.delete(proof)
 
 
 def _unneeded(sizes: dict[str, int], kept: list[Manifest]) -> dict[str, int]:

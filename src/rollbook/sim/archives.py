@@ -80,7 +80,7 @@ class Archives:
             try:
                 return await work(worker, session)
             except ApiError as error:
-                if error.code in ("archive_unavailable", "ledger_damaged"):
+                if error.code in ("archive_unavailable", "ledger_damaged", "disk_full"):
                     raise ApiError(503, error.code, error.message) from error
                 if error.code == "name_taken" and self._name_reused(pause):
                     raise ApiError(409, "not_committed", error.message) from error

@@ -43,9 +43,10 @@ class Bucket:
         inside = (item for item in self._files.items() if item[0].startswith(f"{folder}/"))
         return {name: Entry(len(data), modified) for name, (data, modified) in inside}
 
-    async def delete(self, name: str) -> None:
+    async def delete(self, name: str) -> bool:
         await self._travel()
         self._files.pop(name, None)
+        return True
 
     async def flush(self, folder: str) -> None:
         await self._travel()

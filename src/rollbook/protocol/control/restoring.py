@@ -62,9 +62,18 @@ async def _leave_timeline(
     process: Process, ledger: Ledger, start: int, checkpoint: Checkpoint, request_id: str
 ) -> int:
     name = checkpoint.name
-    shards = () if checkpoint.rest else ledger.shards
-    cuts = await every(ledger.ask(shard, commands.FindCut(checkpoint.scope), 0) for shard in shards)
-    if tuple(cuts) != checkpoint.cuts:
+
+    async def cut(shard: int) -> commands.Answer | None:
+        """A shard says `still_loading` only if it has the live rollouts, which came earlier in its log."""
+        try:
+            return await ledger.ask(shard, commands.FindCut(checkpoint.scope), 0)
+        except ApiError as error:
+            if not checkpoint.rest or error.code != commands.LOADING.code:
+                raise
+            return None
+
+    cuts = await every(map(cut, ledger.shards))
+    if not checkpoint.rest and tuple(cuts) != checkpoint.cuts:
         raise ApiError(500, "checkpoint_lost", f"The ledger no longer matches the digests of {name}.")
 
     def write(run: Run, stored: Checkpoint | None) -> Change:

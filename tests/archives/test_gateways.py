@@ -1,0 +1,79 @@
+"""Real clusters whose way to the bucket misbehaves."""
+
+import json
+import threading
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from tests.archives.support import loaded, rollbook, save
+from tests.support.scene import Checkpoint
+from tests.support.waiting import until
+
+
+@pytest.fixture
+def gateway(aws):
+    """It passes a request on to the bucket, unless `instead(method, path)` gives a status and a body."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def answer(self):
+            sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if own := server.instead(self.command, self.path):
+                status, body, headers = *own, {"ETag": '"page"', "Content-Length": len(own[1])}
+            else:
+                bucket = HTTPConnection(aws["AWS_ENDPOINT_URL"].removeprefix("http://"), timeout=60)
+                bucket.request(self.command, self.path, sent, dict(self.headers))
+                with bucket.getresponse() as got:
+                    status, body, headers = got.status, got.read(), dict(got.headers)
+                bucket.close()
+            self.send_response_only(status)
+            for header in (headers | {"Connection": "close"}).items():
+                self.send_header(*header)
+            self.end_headers()
+            self.wfile.write(body * (self.command != "HEAD"))
+
+        do_GET = do_HEAD = do_PUT = do_POST = answer
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.instead, server.url = lambda *_: None, f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        yield server
+        server.shutdown()
+
+
+def listed(location):
+    return [json.loads(line) for line in rollbook("archive", "list", location, "--json").splitlines()]
+
+
+@pytest.mark.parametrize(("pages", "error"), [(1, (409, "name_taken")), (100, (424, "archive_unavailable"))])
+def test_a_page_in_place_of_a_manifest_does_not_get_it_replaced(gateway, new_scene, tmp_path, pages, error):
+    location, owner = f"s3://runs/{tmp_path.name}", new_scene()
+    owner.agent().turn()
+    save(first := owner.checkpoint().take(), location).ok()
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("AWS_ENDPOINT_URL", gateway.url)
+        namesake = Checkpoint(new_scene(), first.name).take()
+    answers = iter([(200, b"<html>Down for maintenance</html>")] * pages)
+    gateway.instead = lambda method, path: method == "GET" and ".manifest" in path and next(answers, None)
+    assert save(namesake, location).error == error
+    assert [each["counts"]["delivered"] for each in listed(location)] == [1]
+
+
+def test_the_other_hosts_save_and_load_for_one_that_cannot_use_the_bucket(gateway, new_scene, tmp_path):
+    location = f"s3://runs/{tmp_path.name}"
+    scene = new_scene(hosts=3, options=["--archive", location])
+    cluster, calls = scene.cluster, {agent.turn() for agent in scene.agents(12)}
+    cut_off, sound, _ = cluster.hosts
+    gateway.instead = lambda *_: (403, b"<Error><Code>AccessDenied</Code></Error>")
+    cut_off.kill()
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("AWS_ENDPOINT_URL", gateway.url)
+        cut_off.restart()
+    cluster.wait_until_healthy()
+    checkpoint = scene.checkpoint().take()
+    until(lambda: listed(location), cluster.logs)
+    cluster.next_worker = lambda: sound.workers[0]
+    cluster.request("DELETE", checkpoint.path).ok()
+    assert set(loaded(scene, checkpoint, location).kinds()) == calls
+    assert "That was on host h0" in "".join(log.read_text() for log in cluster.dir.glob("*/*.log"))
