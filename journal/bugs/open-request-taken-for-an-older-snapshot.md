@@ -13,5 +13,8 @@ behind.
 
 **Cost.** One field in a rollout's record and in an archive's index. An archive that an earlier release wrote lacks it, and behaves as before.
 
-**Test.** `tests/core/test_restored_agents.py`, `test_a_request_that_was_open_gets_a_reply_of_its_own_and_leaves_nothing_behind` and the five after
+**Failed attempts.** At first the repeat of a keyless open request was never replayed. But it may have been the repeat of a reply that reached only a socket, so
+only a proven reply is now kept from it. The requests also lasted for ever, and hid an older snapshot many checkpoints later.
+
+**Test.** `tests/core/test_restored_agents.py`, `test_a_request_that_was_open_gets_a_reply_of_its_own_and_leaves_nothing_behind` and those after
 it.

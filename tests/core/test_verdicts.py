@@ -3,8 +3,10 @@
 import pytest
 
 from rollbook.core import commands, facts
-from rollbook.core.call import UNKNOWN, Stamp
+from rollbook.core.call import TAKEN, UNKNOWN, Stamp
 from rollbook.core.cluster import run as barrier
+from rollbook.core.lineage import Fingerprint
+from rollbook.core.request import CallRequest
 from rollbook.core.shard.entry import Entry
 from tests.core.test_evidence import run
 from tests.core.test_races import A
@@ -108,6 +110,25 @@ def test_so_does_a_repeat_of_an_unconfirmed_call(run):
     run.round_trip()
     during = roll(run, lambda: run.arrive("late", "q"))
     assert (run.unconfirmed(during), run.unconfirmed(run.seal())) == (["x"], [])
+
+
+@pytest.mark.parametrize("waited", [True, False])
+def test_a_retry_that_was_waiting_for_a_send_when_the_hold_began_has_its_reply_held(run, waited):
+    run.arrive("x", "q", key=b"key")
+    run.record("x", Stamp(1))
+    retry = commands.Arrive("retry", CallRequest("r", Fingerprint(b"q", None), b"key"), 1)
+    assert run.ask(retry) == commands.Wait()
+    retry.waited = waited
+    for book in run.book, run.follower:
+        book.apply(facts.RollOpened(1), 0)
+    assert run.ask(commands.Hold(1, ["r"])).outcomes[0].state == "sending"
+    run.settle("x", UNKNOWN)
+    token = run.ask(commands.Hold(1, ["r"])).outcomes[0].token
+    assert isinstance(run.ask(retry), commands.Replay)
+    run.ask(commands.Release(1, [commands.Released("r", token)]))
+    run.record("retry", Stamp(1))
+    run.settle("retry", TAKEN)
+    assert run.checkpoint() == ({"x": "held"} if waited else {})
 
 
 @pytest.mark.parametrize("deleted", [False, True])

@@ -74,6 +74,8 @@ class Arrive(Message):
     """It came in a pause or soon after one, so the try before it may have lost its connection there."""
     in_pause: bool = False
     in_roll: bool = False
+    waited: bool = False
+    """It has been answered with `Wait`."""
 
     @property
     def rollout(self) -> str:

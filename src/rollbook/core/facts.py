@@ -414,6 +414,13 @@ class Held(_Fact, frozen=True, tag=52):
     """Its requests that are open."""
 
 
+class Joined(_Fact, frozen=True, tag=58):
+    """The request counts among those that were open when the rollout's hold began."""
+
+    rollout: str
+    attempt: str
+
+
 class Lapsed(_Fact, frozen=True, tag=53):
     """The hold ends with no cut, so a snapshot that was taken in it is of no use."""
 
@@ -453,7 +460,7 @@ class ProofPostponed(RolloutFact, frozen=True, tag=57):
     """Likewise for a change to whether these are left behind, which each was or was not before the hold."""
 
 
-RollFact = Held | Lapsed | RolloutCut | Doubted | Dismissed
+RollFact = Held | Joined | Lapsed | RolloutCut | Doubted | Dismissed
 Fact = (
     (Elected | Aligned | Restored | Sealed | Imported | Stowed | Expected | Frozen)
     | (Arrived | Claimed | Recorded | Permitted | Moved | Acked | Withdrawn | Ended | Obeyed | Deleted)

@@ -59,6 +59,9 @@ class Roll(Struct, array_like=True):
         match fact:
             case facts.Held():
                 self.holds[fact.rollout] = Hold(position, fact.attempts)
+            case facts.Joined():
+                hold = self.holds[fact.rollout]
+                hold.attempts = [*hold.attempts, fact.attempt]
             case facts.Lapsed():
                 del self.holds[fact.rollout]
                 self.lapses += 1

@@ -158,6 +158,9 @@ class Decision(Entry):
             if action is Action.REPLACE:
                 replaces = earlier.id
 
+        if command.waited and self.book.is_held(request.rollout):
+            # It was waiting for a send, and no hold is answered during one. So the snapshot has this request.
+            self.add(facts.Joined(request.rollout, attempt))
         fingerprint = request.fingerprint
         quote = parents.quote_of(branch, fingerprint) if parent.link == "unresolved" else None
         if used := quote.call if quote else parent.id:

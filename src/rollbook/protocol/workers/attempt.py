@@ -233,6 +233,7 @@ class Attempt:
         near = self._orphans.after_pause, self._gate.closed, self._gate.rolling
         arrive = commands.Arrive(self.id, self._request, self._epoch, *near)
         while isinstance(step := await self._ask(arrive), commands.Wait):
+            arrive = commands.Arrive(self.id, self._request, self._epoch, *near, waited=True)
             await asyncio.sleep(0.02)
         return step
 
