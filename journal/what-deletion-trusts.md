@@ -10,11 +10,12 @@ A checksum shows damage, but not age. So each place below also says why what it 
 | A rollout's card, replaced or forgotten in every copy | `upkeep.shelve`, `upkeep.strike` | The leader's index, the record, and the seals in its book | Each read of the index is checked against a root digest in memory. The card has the record's CRC. The book is a fold of frames that have CRCs and positions |
 | A known rollout, by starting a new one of its id | `Lookup.find` | The index's word that it has no card or grave | The same digests cover absence, since a leaf's digest covers all of its keys |
 | The log's first segments, in every copy | `Janitor._compact`, then `Log._settle` | The index's order by age, and the book's graves and pieces | As above. A copy acts only once a later frame on its own disk says that the `Trimmed` fact was confirmed |
+| Copies of calls in a spent timeline's branch | `thinning.thin` | The seals in the book | An earlier branch has each of those calls, so no row or reply is forgotten |
 | A row's old place | `Janitor._relocate` | The bytes that it copies | Each has its CRC in the record. The new place is confirmed before the record names it |
 | Seals and pieces of metadata | `Janitor._release` | The control store's list of checkpoints | See the control store's part |
 | A copy's tail, or all of a copy that the leader has trimmed past | `Replica.agree` | The terms of the log that won the takeover | `choose_log` needs two copies that have caught up since they booted, or else all three. One old disk cannot win |
 | What follows damage in a copy's latest segments | `Log._write` | The same | The bytes stay until a leader has sent what replaces them. Until then the copy counts as lost. A block that cannot be read counts as damage, and never as a torn write |
-| The same, after `rollbook recover` | `Candidate._take_over` | The operator's `--accept-loss` | The survivor moves those segments to `ledger/set-aside-*`, and erases none |
+| The same, after `rollbook recover` | `Candidate._take_over` | The operator's `--accept-loss` | No survivor is chosen while a keeper is starting, nor an empty one while a voter is silent. Every copy moves the confirmed segments that it gives up to `ledger/set-aside-*` |
 | Damaged bytes, written over | `Log._mend` | One peer's bytes | A frame must have its CRC, its position and the term that this copy knows for that position. A row must have the CRC from its record |
 | A whole copy that has moved | `Keeper._match_placements` | A placement with three other voters | A placement may be old, so two of those voters must also answer that their copies are whole and at least as new |
 | A whole copy that differs | `Keeper._remake` | `rollbook verify` | The other two copies have equal SHA-256 digests, and are healthy |

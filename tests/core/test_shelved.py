@@ -5,7 +5,7 @@ import pytest
 from rollbook.core import commands, facts
 from rollbook.core.lineage import Fingerprint, Mark, step
 from rollbook.core.request import CallRequest
-from rollbook.core.shard import upkeep
+from rollbook.core.shard import thinning, upkeep
 from rollbook.core.tally import Tally
 from tests.core.story import Story
 
@@ -190,7 +190,7 @@ def test_large_endings_are_each_read_about_once():
     while cursor:
         page = story.ask(commands.ListOutlines(None, cursor, names))
         cursor, listed = page.cursor, listed + len(page.items)
-    assert (listed, story.reads) == (len(names), 2 * len(names))
+    assert (listed, story.reads) == (len(names), len(names))
 
 
 def test_reading_a_loaded_checkpoint_does_not_hide_a_deletion_from_its_restore():
@@ -214,3 +214,23 @@ def test_a_load_does_not_hide_from_a_save_that_a_block_lost_its_rollouts():
     assert story.ask(commands.ListBlocks(after, saved.epoch)).changed == {}
     story.decide(lambda decision: decision.add(facts.Imported(-1, [facts.SavedRollout("s", None, [])])))
     assert story.ask(commands.ListBlocks(after, saved.epoch)).changed == {0: True}
+
+
+def test_a_long_rollout_does_not_grow_with_the_restores_that_it_lives_through(monkeypatch):
+    monkeypatch.setattr(thinning, "LONG_CALLS", 50)
+    story = Story()
+    for _ in range(100):
+        story.call("r")
+    first = story.checkpoint()
+    for restores in range(20):
+        story.restore(first)
+        story.call("r")
+        if restores == 9:
+            middle = story.checkpoint()
+    story.finish("r")
+    story.shelve()
+    assert story.book.card("r").calls == 100 + 101 + 101 + 18
+    assert [calls_in(story, scope) for scope in (first, middle, None)] == [100, 101, 101]
+    assert story.decide(lambda _: len(story.book.discarded("r"))) == 19
+    story.restore(middle)
+    assert calls_in(story, None) == 101

@@ -3,7 +3,7 @@
 import asyncio
 from copy import copy
 from types import SimpleNamespace
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -159,6 +159,8 @@ async def a_snapshot_goes_bad_between_two_reads_of_a_restart(stage):
     stage.cluster.drives[host].ever_faulty = True
     while file.first < msgpack.decode(file.index[b"@"])[0]:
         file.drop_first()
+    position, term, _ = msgpack.decode(file.index[b"@"])
+    file.index[b"@"] = msgpack.encode((position, term, position))  # As if it had never had those.
     with patch.object(Log, "_marked", then_rot):
         log = Log(*await Mount(stage.cluster.drives[host], stage.world.loop).open(0), None)
         await log.load()
@@ -323,7 +325,10 @@ async def a_copy_that_began_in_the_middle_is_not_swapped_in_before_it_is_whole(s
     await asyncio.sleep(1)
     take_all = take_one_append(stage, spare)
     cluster.network.cuts[link] += 1
-    with patch.object(membership, "timing", SimpleNamespace(**vars(timing) | {"HEARTBEAT": look_s / 2})):
+    with (
+        patch.object(membership, "timing", SimpleNamespace(**vars(timing) | {"HEARTBEAT": look_s / 2})),
+        patch.object(membership, "_has_room", AsyncMock(return_value=(True, True))),  # Said before the cut.
+    ):
         await stage.start(f"{leader}/w0", hosts.drain(stage.program(f"{leader}/w0").process.view, leaving))
         await stage.until(lambda: cluster.store.placements[0].learner)
         await trim_past(stage, log_on(stage, leader).end + 1000)
@@ -340,6 +345,8 @@ async def recovery_has_only_half_a_copy(stage):
     host = await half_a_copy(stage)
     process = stage.program(stage.workers[0]).process
     stall = await stage.start(stage.workers[0], recovery.find_stall(process, 0))
+    assert len(stall.awaited) == 2  # It is chosen only if they too come back with half a copy.
+    stall = stall._replace(survivor=host)
     stage.cluster.confirmed.clear()
     stage.cluster.drives[host].files[0].confirmed = 0
     assert await stage.start(stage.workers[0], recovery.recover(process, stall))
@@ -367,6 +374,38 @@ async def recovery_prefers_an_old_whole_copy_to_half_a_new_one(stage):
     stage.cluster.drives[other].swap_for({0: old})
     await recover_from(stage, other, kept=[host, other])
     assert [row.id for row in await stage.requests.calls(None)] == [stage.world.history.exchanges[0].call]
+
+
+@script(Plant(recovery.find_stall, "isinstance(reply, Declined) or", ""), "chose h0")
+@script(Plant(recovery.find_stall, "empty and not reply", "False"), "chose h0")
+async def recovery_waits_for_a_host_that_may_have_a_better_copy(stage):
+    async def stall():
+        await asyncio.sleep(2)
+        found = await stage.start(worker, recovery.find_stall(stage.program(worker).process, 0))
+        assert found.awaited == ("h2",), f"It chose {found.survivor}."
+
+    async def read_slowly(log):
+        await stage.until(lambda: done)
+        await load(log)
+
+    await some_calls(stage, 2)
+    cluster, worker, load, done = stage.cluster, stage.workers[0], Log.load, False
+    await asyncio.sleep(1)
+    old = cluster.drives["h0"].files[0].copy()
+    stage.faults.crash(*map(keeper_name, cluster.hosts))
+    for host in "h0", "h1":
+        stage.faults.vandal.empty(host)
+        cluster.start(keeper_name(host))
+    await stall()
+    cluster.kill(keeper_name("h0"))
+    cluster.drives["h0"].swap_for({0: old})
+    cluster.start(keeper_name("h0"))
+    await asyncio.sleep(1)
+    with patch.object(Log, "load", read_slowly):
+        cluster.start(keeper_name("h2"))
+        await stall()
+    done = True
+    await stage.health()
 
 
 @script(Plant(restoring.restore, "if not (origin", "if True or (origin"), "No checkpoint is named")

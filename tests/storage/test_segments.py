@@ -23,6 +23,7 @@ from rollbook.core.shard import upkeep
 from rollbook.core.shard.lookup import Wanted
 from rollbook.core.shard.rules import Decision
 from rollbook.protocol.keepers.log import Damaged, Log, Unreadable
+from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.waiting import Crew
 
 ONE_FILE = Path(__file__).with_name("one_file")
@@ -379,10 +380,31 @@ async def test_a_write_that_stalls_stops_the_keeper(tmp_path, monkeypatch):
     monkeypatch.setattr(disk, "STALL_S", 0)
     monkeypatch.setattr(disk, "_put", lambda *_: freed.wait())
     try:
-        with pytest.raises(OSError, match="has not finished a write"):
+        with pytest.raises(OSError, match="has not finished a read or a write"):
             await file.write(5, b"stuck", segment=False)
     finally:
         freed.set()
+
+
+async def test_a_read_that_stalls_stops_the_keeper(tmp_path, monkeypatch):
+    file, _ = await Directory(tmp_path).open(0)
+    await file.write(0, b"sound", segment=True)
+    freed = threading.Event()
+    monkeypatch.setattr(disk, "STALL_S", 0)
+    monkeypatch.setattr(disk, "_get", lambda *_: freed.wait(10))
+    try:
+        with pytest.raises(OSError, match="has not finished a read"):
+            await file.read(0, 5)
+    finally:
+        freed.set()
+
+
+async def test_confirmed_entries_that_a_leader_lacks_are_set_aside(tmp_path):
+    log = await shelved(tmp_path / "a")
+    files = {file.name: file.read_bytes() for file in tmp_path.glob("a/*.log")}
+    assert await Replica(0, log, 9, 0).agree(9, [(9, 0)], 0)
+    assert not log.end and not list(tmp_path.glob("a/*.log"))
+    assert {file.name: file.read_bytes() for file in tmp_path.glob("a/set-aside-*/*")} == files
 
 
 async def test_a_keeper_writes_one_index_at_a_time(tmp_path, monkeypatch):

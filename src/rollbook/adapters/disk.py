@@ -35,7 +35,7 @@ _in_turn = Threads("index", most=1).run
 
 
 class _Watch:
-    """Fails writes that stall. A keeper that went on answering would count as a copy for ever.
+    """Fails reads and writes that stall. A keeper that went on answering would count as a copy for ever.
 
     Seconds are counted, so that a freeze of this process is not blamed on the disk. One timer serves all.
     """
@@ -56,7 +56,7 @@ class _Watch:
         self._due = {done: due for done, due in self._due.items() if not done.done()}
         for done, due in self._due.items():
             if due < self._seconds:
-                fail(done, OSError(f"The disk has not finished a write in {STALL_S} s."))
+                fail(done, OSError(f"The disk has not finished a read or a write in {STALL_S} s."))
         if self._due:
             asyncio.get_running_loop().call_later(1, self._count)
 
@@ -157,7 +157,8 @@ class Segments:
         return (await self.read_all([(start, length)]))[0]
 
     async def read_all(self, spans: Sequence[tuple[int, int]]) -> list[bytes]:
-        return await _in_thread(self._read, [(self._holder(start), start, length) for start, length in spans])
+        held = [(self._holder(start), start, length) for start, length in spans]
+        return await self._unless_stalled(self._read, held)
 
     def _read(self, spans: list[tuple[int, int, int]]) -> list[bytes]:
         found = [b""] * len(spans)

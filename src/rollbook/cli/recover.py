@@ -91,6 +91,11 @@ async def _recover(config: "Config", shards: list[int] | None, accept_loss: bool
             left += not recovered
             if recovered:
                 outcome = f"It carries on from the copy on {stall.survivor}, once a second host has that."
+            elif stall.awaited:
+                outcome = (
+                    f"A better copy may be on {', '.join(stall.awaited)}. Run this again once that has "
+                    "started, with an empty disk if its own is lost."
+                )
             elif not stall.survivor:
                 outcome = "No host with a copy is running. Start one, with an empty disk if need be."
             elif accept_loss:

@@ -77,6 +77,8 @@ class CopyState(Message):
     in_doubt: dict[str, tuple[str, bool]]
     hindrances: list[str] = field(default_factory=list)
     """What its leader lacks room for. That is no fault of this copy."""
+    ready: bool = False
+    """Its problem, if any, is damage, which fails only the requests that need those bytes."""
 
 
 class Gauge(Message):

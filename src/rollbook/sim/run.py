@@ -12,9 +12,9 @@ from unittest.mock import patch
 
 from rollbook.archive import files, loader, parts
 from rollbook.core.cluster import metadata
-from rollbook.core.shard import lookup, queries, summary, upkeep
+from rollbook.core.shard import decoded, lookup, queries, summary, thinning, upkeep
 from rollbook.protocol import timing
-from rollbook.protocol.keepers import election, janitor, log, reading
+from rollbook.protocol.keepers import election, janitor, log, mishaps, reading
 from rollbook.protocol.keepers import flow_control as granting
 from rollbook.protocol.workers import batching, flow_control
 from rollbook.sim.bucket import Bucket
@@ -45,6 +45,10 @@ _CHURNING = (
     (janitor, "STEP_ROLLOUTS", 3),
     (janitor, "STEP_GRAVES", 2),
     (lookup, "PAGE_ROLLOUTS", 3),
+    (thinning, "LONG_CALLS", 1),
+    (thinning, "HEAVY_CALLS", 4),
+    (decoded, "LONG_BYTES", 500),
+    (decoded, "MOST_BYTES", 4000),
     (summary, "BLOCK_ROLLOUTS", 2),
     (upkeep, "TOMBSTONE_ROLLOUTS", upkeep.TOMBSTONE_ROLLOUTS),  # A purge lowers it.
     (timing, "SCRUB", 0.1),
@@ -106,6 +110,7 @@ def play(world: World, story: Callable[[], Coroutine[Any, Any, None]], plant: Pl
             stack.enter_context(patch.object(timing, name, getattr(timing, name) / 4))
         stack.enter_context(patch.object(batching, "REST_OF_TURN_S", 0.03 * world.shape.long_turns))
         stack.enter_context(patch.object(timing, "HOLD_LAPSE", world.shape.pause_limit_s))
+        stack.enter_context(patch.object(mishaps, "CONTAINED", ()))
         world.spawn(story())
         try:
             world.scheduler.run()

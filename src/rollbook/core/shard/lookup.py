@@ -16,6 +16,7 @@ from rollbook.core.cluster.placement import rollout_digest
 from rollbook.core.commands import Scope
 from rollbook.core.facts import Card, Grave
 from rollbook.core.shard import graves
+from rollbook.core.shard.decoded import Decoded
 from rollbook.core.shard.rollout import Branch, Rollout, from_record
 from rollbook.core.shard.shelf import Shelf
 from rollbook.core.shard.summary import Summary, Timeline
@@ -47,6 +48,7 @@ class Lookup:
         self._cards: dict[str, Card | None] = {}
         self._graves: dict[str, Grave | None] = {}
         self._borrowed: dict[str, Rollout] = {}
+        self.decoded = Decoded()
 
     @property
     def present(self) -> Timeline:
@@ -62,6 +64,7 @@ class Lookup:
     def lend(self, records: Mapping[Stored, bytes]) -> None:
         """Answer from these records, and forget the ones before."""
         self._records, self._cards, self._graves, self._borrowed = records, {}, {}, {}
+        self.decoded.trim()
 
     def card(self, id: str) -> Card | None:
         if id in self.rollouts:
@@ -77,15 +80,35 @@ class Lookup:
 
     def require(self, ids: Iterable[str]) -> None:
         cards = filter(None, map(self.card, ids))
-        if missing := [card.record for card in cards if card.record not in self._records]:
+        unread = (card for card in cards if card.record not in self._records and not self.decoded.get(card))
+        if missing := list(dict.fromkeys(card.record for card in unread)):
             raise Wanted(missing)
+
+    def _record(self, card: Card) -> bytes:
+        return kept.record if (kept := self.decoded.get(card)) else self._records[card.record]
+
+    def _decode(self, card: Card) -> Rollout:
+        if kept := self.decoded.get(card):
+            return kept.rollout
+        rollout = self.unpack(card, record := self._records[card.record])
+        self.decoded.keep(card, record, rollout)
+        return rollout
+
+    def long_ago_ended(self, id: str) -> str | None:
+        """How it ended, if it is long, on the shelf, and has been read since. This reads nothing."""
+        if not (card := self.card(id)):
+            return None
+        timeline, kept = self.summary.timeline, self.decoded.get(card)
+        if kept and (branch := kept.rollout.branches.get(timeline)) and branch.ended:
+            self.decoded.note_ending(card, timeline, branch.ended.ending)
+        return self.decoded.ending(card, timeline)
 
     def find(self, id: str) -> Rollout | None:
         """Changing one that is out of memory has no effect, unless `revival` is applied first."""
         rollout = self.rollouts.get(id) or self._borrowed.get(id)
         if not rollout and (card := self.card(id)):
             self.require([id])
-            rollout = self._borrowed[id] = self.unpack(card, self._records[card.record])
+            rollout = self._borrowed[id] = self._decode(card)
         if not rollout and (grave := self.grave(id)):
             rollout = self._borrowed[id] = graves.exhumed(grave)
         return rollout
@@ -100,7 +123,7 @@ class Lookup:
     def revival(self, id: str) -> facts.Revived | facts.Exhumed | None:
         self.require([id])
         if card := self.card(id):
-            return facts.Revived(card, self._records[card.record])
+            return facts.Revived(card, self._record(card))
         return facts.Exhumed(grave) if id not in self.rollouts and (grave := self.grave(id)) else None
 
     def branch(self, rollout: str, timeline: int = 0) -> Branch:

@@ -15,7 +15,7 @@ from rollbook.core.batches import batches
 from rollbook.core.call import DELIVERED, Stored
 from rollbook.core.facts import Card, SavedRollout
 from rollbook.core.saved import totals
-from rollbook.core.shard import graves
+from rollbook.core.shard import graves, thinning
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.entry import Entry
 from rollbook.core.shard.rollout import Branch, Rollout, record_of
@@ -82,13 +82,18 @@ def shelve(decision: Entry, ids: list[str], decided: int, moves: dict[int, int] 
             decision.add(facts.Relocated(id, own))
         elif rollout and id not in busy and (was or _settled_in(book, rollout) <= decided):
             rollout.relocate(moves or {})
+            if not was or moves is not None:  # Its record is about to be written.
+                thinning.thin(book, rollout)
             _put(decision, rollout, was, _card(decision, rollout, None if moves is not None else was))
 
 
 def _put(decision: Entry, rollout: Rollout, was: Card | None, card: Card | None) -> None:
-    decision.add(facts.Shelved(rollout.id, rollout.number, was, card))
+    grave = None
     if not card:
-        old, grave = decision.book.grave(rollout.id), _grave(decision.book, rollout)
+        grave = _grave(decision.book, rollout)  # If this fails, nothing has changed yet.
+    decision.add(facts.Shelved(rollout.id, rollout.number, was, card))
+    if grave:
+        old = decision.book.grave(rollout.id)
         if grave != old and (grave.deletions or grave.echoes):
             decision.add(facts.Buried(grave, graves.size_of(old)))
 

@@ -5,7 +5,7 @@ from typing import NamedTuple
 from rollbook.core.cluster.placement import Placement, keeper_name
 from rollbook.core.shard.takeover import Stalled, Standing, choose_log
 from rollbook.protocol import timing
-from rollbook.protocol.messages import Survey
+from rollbook.protocol.messages import Declined, Survey
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import ask, every
 
@@ -16,6 +16,8 @@ class Stall(NamedTuple):
     why: str
     survivor: str | None
     """The running host with the best copy."""
+    awaited: tuple[str, ...] = ()
+    """The hosts that must answer before a survivor can be chosen."""
 
 
 async def find_stall(process: Process, shard: int) -> Stall | None:
@@ -31,7 +33,14 @@ async def find_stall(process: Process, shard: int) -> Stall | None:
         choose_log(placement, {host: s for host, s in standings.items() if host in placement.voters})
     except Stalled as why:
         best = max(standings, key=lambda host: (standings[host].whole, standings[host].rank), default=None)
-        return Stall(shard, placement, str(why), best)
+        # One that is still reading its log may have it all. So may any other, if the best copy has nothing.
+        empty = best is not None and not (standings[best].end and standings[best].whole)
+        awaited = tuple(
+            host
+            for host, reply in zip(hosts, replies, strict=True)
+            if isinstance(reply, Declined) or (empty and not reply and host in placement.voters)
+        )
+        return Stall(shard, placement, str(why), None if awaited else best, awaited)
     return None
 
 

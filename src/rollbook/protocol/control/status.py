@@ -37,7 +37,7 @@ async def health_problem(worker: Worker) -> str | None:
         if name.startswith(keeper_name(process.host)):
             return f"This host's keeper is cut off: {problem}."
     for copy in state.copies:
-        if copy.problem:
+        if copy.problem and not copy.ready:
             return f"This host's copy of shard {copy.shard} is not ready: {copy.problem}."
     if not all(placement.floor for placement in process.view.placements):
         return "The ledger is being created."

@@ -123,7 +123,9 @@ class Candidate:
         if replica.term == won.term:
             logger.info("Leading shard %d in term %d.", replica.shard, won.term)
             replica.caught_up()
-            replica.leader = Leader(process, replica.shard, won.term, replica.log)
+            replica.leader = Leader(
+                process, replica.shard, won.term, replica.log, lambda: process.crew.spawn(replica.refold())
+            )
             process.crew.spawn(tend_copies(process, replica.leader, self._rebuild_after_s))
             Janitor(process, replica.leader, replica.log).start()
 

@@ -12,12 +12,13 @@ from typing import NamedTuple, TypeVar
 from rollbook.core import facts
 from rollbook.core.batches import batches
 from rollbook.core.call import Stored
-from rollbook.core.shard import pieces, upkeep
+from rollbook.core.shard import decoded, pieces, thinning, upkeep
 from rollbook.core.shard.rules import Decision
 from rollbook.protocol import timing
 from rollbook.protocol.keepers.budget import NoRoom, Workroom
 from rollbook.protocol.keepers.leader import Leader
-from rollbook.protocol.keepers.log import Log, Unreadable
+from rollbook.protocol.keepers.log import Log, Lost, Unreadable
+from rollbook.protocol.keepers.mishaps import Mishap
 from rollbook.protocol.keepers.quorum import Deposed
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
@@ -66,6 +67,8 @@ class Janitor:
         self._log = log
         self._idle: dict[str, tuple[int, float]] = {}
         """Each rollout's last change, and when that was first seen."""
+        self._thinned: dict[str, int] = {}
+        """The timeline in which each heavy rollout was last shelved for being so."""
         self._released_at: object = None
         self._lap: _Lap | None = None
         self._residue = 0
@@ -114,15 +117,27 @@ class Janitor:
         }
         for name, chore in chores.items():
             trouble = Trouble(logger, f"{name} in shard {self._leader.shard}")
-            self._process.crew.spawn(self._repeat(chore, trouble))
+            self._process.crew.spawn(self._repeat(name, chore, trouble))
+        self._process.crew.spawn(self._age_decoded())
 
-    async def _repeat(self, chore: Callable[[], Awaitable[None]], trouble: Trouble) -> None:
+    async def _age_decoded(self) -> None:
+        """It goes on for a while after the term. Decoding may be what lost the lead, which may come back."""
+        for _ in range(decoded.IDLE_ROUNDS):
+            while not self._leader.deposed:
+                await asyncio.sleep(timing.UPKEEP)
+                self._log.book.decoded.age()
+            await asyncio.sleep(2 * timing.UPKEEP)
+            self._log.book.decoded.age()
+
+    async def _repeat(self, name: str, chore: Callable[[], Awaitable[None]], trouble: Trouble) -> None:
         leader = self._leader
         while True:
             pause_s = trouble.pause_s(timing.UPKEEP, _LONGEST_PAUSE_S)
             await asyncio.sleep(pause_s * (0.5 + self._process.random.random()))
             if leader.deposed:
                 return
+            if self._log.mishaps.recent(name):
+                continue
             if leader.confirmed and leader.working and leader.placement.floor:
                 try:
                     await chore()
@@ -130,6 +145,8 @@ class Janitor:
                 except (Deposed, ControlUnavailable, Unreadable, NoRoom) as error:
                     if not leader.deposed:  # Otherwise the next leader takes the chore over.
                         trouble.failed(error)
+                except Mishap:
+                    self._log.mishaps.note(name)
 
     async def _step(self, decide: Callable[[Decision], T]) -> T:
         """One entry, confirmed before the next and no faster than the limit. Calls go on between steps."""
@@ -170,9 +187,31 @@ class Janitor:
         finally:
             self._log.book.lend({})
 
+    async def _for_each(self, ids: list[str], work: Callable[[list[str]], Awaitable[object]]) -> bool:
+        """In batches. A rollout that is lost, or that trips a bug, is passed over. False if any was."""
+        mishaps, whole = self._log.mishaps, True
+        alone = [[id] for id in ids if id in mishaps.suspects]
+        for batch in [*self._batches([id for id in ids if id not in mishaps.suspects]), *alone]:
+            if len(batch) == 1 and mishaps.recent(f"upkeep {batch[0]}"):
+                whole = False
+                continue
+            try:
+                await work(batch)
+            except (Lost, Mishap) as error:
+                mishaps.suspects.update(batch)
+                if len(batch) == 1:
+                    logger.warning("Upkeep passes over rollout %s for now: %s", batch[0], error)
+                    mishaps.note(f"upkeep {batch[0]}")
+                if self._leader.deposed:
+                    raise Deposed from error
+                whole &= len(batch) > 1 and await self._for_each(batch, work)
+            else:
+                mishaps.suspects.difference_update(batch)
+        return whole
+
     async def _shelve_idle(self) -> None:
         book, seen, due, moment = self._log.book, self._idle, [], now()
-        self._idle = {}
+        self._idle, heavy, timeline = {}, [], book.summary.timeline
         for id, rollout in book.rollouts.items():
             change = seen.get(id)
             change = self._idle[id] = (
@@ -183,6 +222,8 @@ class Janitor:
                 rollout.resting or idle_s >= timing.SHELVE_IDLE or upkeep.discarded_whole(book, rollout)
             ):
                 due.append(id)
+            elif self._thinned.get(id) != timeline and thinning.is_heavy(book, rollout):
+                heavy.append(id)
 
         def shelve(ids: list[str], decision: Decision) -> None:
             same = [
@@ -190,8 +231,8 @@ class Janitor:
             ]
             self._shelve(same, decision)
 
-        for batch in self._batches(due):
-            await self._step(partial(shelve, batch))
+        await self._for_each(heavy + due, lambda batch: self._step(partial(shelve, batch)))
+        self._thinned |= {id: timeline for id in heavy if id not in book.rollouts}
 
     async def _free_deleted(self) -> None:
         """It looks after every epoch, so that it never has more than a few checkpoints' records to read."""
@@ -256,8 +297,8 @@ class Janitor:
                         suspects.append(card.rollout)
                     else:
                         note(None, card)
-                for batch in self._batches(suspects):
-                    await self._step(partial(self._reconsider, batch))
+                if not await self._for_each(suspects, lambda ids: self._step(partial(self._reconsider, ids))):
+                    pinned = True  # The next sweep tries again.
                 await asyncio.sleep(timing.UPKEEP / 50)
             await self._step(finish)
         finally:
@@ -270,9 +311,11 @@ class Janitor:
         try:
             await self._compact()
             self._leader.hindrances.pop("compaction", None)
-        except (NoRoom, Unreadable) as error:
+        except (NoRoom, Unreadable, Mishap) as error:
             if isinstance(error, NoRoom):
                 self._leader.hindrances["compaction"] = str(error)
+            elif isinstance(error, Mishap):
+                self._leader.hindrances["compaction"] = f"a bug has stopped its compaction: {error}"
             await self._room.end_turn()
             raise
         await self._room.end_turn()

@@ -56,7 +56,7 @@ from rollbook.protocol.messages import (
     Verifying,
 )
 from rollbook.protocol.news import tell, tell_of_wait
-from rollbook.protocol.ports import FULL_PACKET_BYTES, ControlUnavailable, Disk
+from rollbook.protocol.ports import FULL_PACKET_BYTES, ControlUnavailable, Disk, Unreachable
 from rollbook.protocol.process import Process
 from rollbook.protocol.routes import relay
 from rollbook.protocol.view import ControlWentBack
@@ -146,7 +146,11 @@ class Keeper:
         async def peek(host: str, start: int, length: int) -> bytes:
             seconds = timing.PEER + length / timing.BYTES_PER_SECOND
             reply = await ask(self._process.network, keeper_name(host), Peek(shard, start, length), seconds)
-            return reply.data if isinstance(reply, Fetched) else b""
+            if isinstance(reply, Fetched):
+                return reply.data
+            if host in self._process.view.placements[shard].voters:
+                raise Unreachable("It may have those bytes.")
+            return b""
 
         members = self._process.view.placements[shard].members
         return [partial(peek, host) for host in members if host != self._process.host]
@@ -307,9 +311,10 @@ class Keeper:
             return CopyState(shard, False, "it is being created", 0, {})
         book, leading = replica.log.book, bool(replica.leading)
         doubts = in_doubt(book) if leading else {}
-        problem, hindrances = replica.problem, replica.leading.hindrances if replica.leading else {}
+        problem, hindrances = replica.unreadiness, replica.leading.hindrances if replica.leading else {}
         if (host := self._process.host) == placements[shard].learner:
             full = self._process.view.run.crowded.get(host) == "full"
             problem = problem or "it is catching up"
             problem = "its disk is full, so it stands aside" if full else problem
-        return CopyState(shard, leading, problem, book.summary.arrivals, doubts, list(hindrances.values()))
+        calls, reasons = book.summary.arrivals, list(hindrances.values())
+        return CopyState(shard, leading, problem or replica.problem, calls, doubts, reasons, not problem)

@@ -1,6 +1,7 @@
 """Leading a shard for one term: deciding commands, and answering once the decision is on a quorum."""
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import TypeVar, get_args
@@ -8,12 +9,15 @@ from typing import TypeVar, get_args
 from rollbook.core import commands, facts
 from rollbook.core.call import TAKEN, Stored
 from rollbook.core.errors import ensure
+from rollbook.core.shard import decoded, late
 from rollbook.core.shard.lookup import Wanted
 from rollbook.core.shard.rules import Decision
 from rollbook.protocol import timing
+from rollbook.protocol.keepers import mishaps
 from rollbook.protocol.keepers.flow_control import Credits
 from rollbook.protocol.keepers.holds import Waiters
-from rollbook.protocol.keepers.log import Log, Unreadable
+from rollbook.protocol.keepers.log import Log, Lost, Unreadable
+from rollbook.protocol.keepers.mishaps import Mishap
 from rollbook.protocol.keepers.quorum import Deposed, Quorum
 from rollbook.protocol.messages import (
     Ask,
@@ -24,8 +28,9 @@ from rollbook.protocol.messages import (
     Superseded,
 )
 from rollbook.protocol.process import Process
-from rollbook.protocol.waiting import ask, now
+from rollbook.protocol.waiting import Signal, ask, now
 
+logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _PATIENT = (*commands.OF_A_CALL, commands.Batch, commands.Declare, commands.FindHold)
@@ -41,6 +46,10 @@ def _answers(answer: Reply) -> Sequence[Reply]:
     return answer.answers if type(answer) is commands.Answers else (answer,)
 
 
+def _name(command: commands.Command) -> str:
+    return f"{type(command).__name__} {getattr(command, 'rollout', None) or ''}".strip()
+
+
 def _ready(reply: Reply) -> asyncio.Future[Reply]:
     (ready := asyncio.get_running_loop().create_future()).set_result(reply)
     return ready
@@ -49,8 +58,15 @@ def _ready(reply: Reply) -> asyncio.Future[Reply]:
 class Leader(Quorum):
     """Its log already holds every entry that an earlier term confirmed."""
 
-    def __init__(self, process: Process, shard: int, term: int, log: Log) -> None:
+    def __init__(
+        self, process: Process, shard: int, term: int, log: Log, refold: Callable[[], object] = bool
+    ) -> None:
+        """`refold` starts to make the book afresh from the log."""
         super().__init__(process, shard, term, log)
+        self._refold = refold
+        self._reading: set[Stored] = set()
+        """The long records that are being read."""
+        self._read = Signal()
         self.credits = Credits()
         self._waiters = Waiters(process, log)
         self._members: object = None
@@ -97,11 +113,17 @@ class Leader(Quorum):
             if self.deposed or not isinstance(each, commands.OF_A_CALL) or each.rollout not in book.rollouts:
                 return self._answer_slowly(asked)
         decision = Decision(book, self._log.end)
-        return self._carry_out(asked, decision, self._answer(asked, decision))
+        try:
+            answer = self._attempt(partial(self._answer, asked), decision)
+        except Mishap as error:
+            return _ready(self._failed(asked.command, error))
+        return self._carry_out(asked, decision, answer)
 
     async def _answer_slowly(self, asked: Ask) -> Reply:
         try:
             decision, answer = await self.decide(partial(self._answer, asked))
+        except (Lost, Mishap) as error:
+            return self._failed(asked.command, error)
         except (Deposed, Unreadable):  # Rows may have moved meanwhile. Every command is safe to repeat.
             return self._unread(asked.command)
         return await self._carry_out(asked, decision, answer)
@@ -167,8 +189,28 @@ class Leader(Quorum):
                 for (row, _), data in zip(stored, await self._rows([at for _, at in stored]), strict=True):
                     row.stored, row.data = None, data
             return answer
+        except Lost as error:
+            return self._failed(command, error, made_call=isinstance(answer, commands.Replay))
         except (Deposed, Unreadable):
             return self._unread(command)
+
+    def _failed(self, command: commands.Command, error: Lost | Mishap, *, made_call: bool = False) -> Reply:
+        """A final answer, since asking again would only hold up its worker, and with that each checkpoint."""
+        if isinstance(command, commands.Batch):
+            return NotLeader()  # Its commands then come one by one.
+        if isinstance(error, Mishap) and error.half_made:
+            self._log.mishaps.note(_name(command))
+        if isinstance(command, commands.Settle):
+            return commands.Done()  # If the shard still has the call as being sent, it makes no seal.
+        if isinstance(error, Mishap):
+            message = (
+                f"Shard {self.shard} failed, because of a bug. The log of host {self._process.host} says why."
+            )
+            return commands.Refused(500, "internal_error", message)
+        if isinstance(command, commands.ReadPiece):
+            return commands.PieceData(None)
+        code = "ledger_damaged" if isinstance(command, commands.Import | commands.ListCalls) else "calls_lost"
+        return commands.Refused(500, code, f"Shard {self.shard} has lost what this needs. {error}", made_call)
 
     def _unread(self, command: commands.Command) -> Reply:
         """A load must tell damage from a change of leader, since it may be meant to make up for that."""
@@ -189,7 +231,23 @@ class Leader(Quorum):
             return Superseded(run)
         if not self.working or not self.placement.floor:
             return NotLeader()
-        return decision.answer(asked.command, asked.sender)
+        if self._log.mishaps.any() and any(self._log.mishaps.recent(_name(c)) for c in _parts(asked.command)):
+            return self._failed(asked.command, Mishap())
+        return late.answer(decision.book, asked.command, partial(decision.answer, sender=asked.sender))
+
+    def _attempt(self, work: Callable[[Decision], T], decision: Decision) -> T:
+        """Raises `Mishap` for a bug. If that leaves facts in the book, the term ends and it is refolded."""
+        try:
+            return work(decision)
+        except (Wanted, Deposed, OSError):
+            raise
+        except mishaps.CONTAINED as error:
+            logger.exception("A decision of shard %d failed, because of a bug in rollbook.", self.shard)
+            decision.book.decoded.forget()
+            if decision.facts:
+                self.depose()
+                self._refold()
+            raise Mishap(repr(error), half_made=bool(decision.facts)) from error
 
     async def decide(self, work: Callable[[Decision], T]) -> tuple[Decision, T]:
         """Run `work` once the records that it wants are at hand. `append` whatever it adds at once."""
@@ -199,14 +257,27 @@ class Leader(Quorum):
             decision = Decision(book, self._log.end)
             book.lend(records)
             try:
-                return decision, work(decision)
+                return decision, self._attempt(work, decision)
             except Wanted as wanted:
                 ensure(not decision.facts, "A decision was half made")
                 missing = wanted.records
             finally:
                 book.lend({})
-            records |= zip(missing, await self._rows(missing), strict=True)
+            records |= await self._records(missing)
         raise Deposed
+
+    async def _records(self, wanted: list[Stored]) -> dict[Stored, bytes]:
+        """None, if another decision was reading a long one, since the book has then kept that."""
+        long = set(filter(decoded.is_long, wanted))
+        if not long.isdisjoint(self._reading):
+            await self._read.until(lambda: long.isdisjoint(self._reading))
+            return {}
+        self._reading |= long
+        try:
+            return dict(zip(wanted, await self._rows(wanted), strict=True))
+        finally:
+            self._reading -= long
+            self._read.fire()
 
     async def _rows(self, wanted: list[Stored]) -> list[bytes]:
         """A leader that is deposed meanwhile may be refolding its log, and cannot trust what it read."""

@@ -31,9 +31,10 @@ from rollbook.core.shard.book import Book
 from rollbook.core.shard.frames import BadFrame, Frame
 from rollbook.core.shard.shelf import Shelf
 from rollbook.core.shard.takeover import Terms
+from rollbook.protocol.keepers.mishaps import Mishaps
 from rollbook.protocol.keepers.reading import Read, confirmed_beyond, read_frames
 from rollbook.protocol.keepers.tail import Tail
-from rollbook.protocol.ports import IndexFile, LogFile
+from rollbook.protocol.ports import IndexFile, LogFile, Unreachable
 from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.waiting import Crew, Signal, now
 
@@ -67,6 +68,10 @@ class Damaged(OSError):
 
 class Unreadable(Exception):
     """Those bytes have been dropped from this copy, or are damaged and no peer has mended them yet."""
+
+
+class Lost(Unreadable):
+    """Every copy that counts has answered, and none has those bytes."""
 
 
 class Unmended(NamedTuple):
@@ -105,7 +110,8 @@ class Log:
         self.synced = Signal()
         self.on_sync: Callable[[], None] | None = None
         self.peers: Callable[[], Sequence[Read]] = tuple
-        """The other copies' bytes, of which nothing is assumed."""
+        """The other copies' bytes, of which nothing is assumed. A silent voter raises `Unreachable`."""
+        self.mishaps = Mishaps()
         self.mended = 0
         self._unmendable = Trouble(logger, "Mending a log")
         self._has_junk = False
@@ -147,6 +153,10 @@ class Log:
     @property
     def first(self) -> int:
         return self.segments[0] if self.segments else 0
+
+    @property
+    def confirmed(self) -> int:
+        return self._confirmed
 
     @property
     def whole(self) -> bool:
@@ -345,13 +355,22 @@ class Log:
         self.flush()
         await self.synced.until(lambda: self.durable == self.end and not self._settling)
 
-    async def truncate(self, end: int) -> None:
+    async def truncate(self, end: int, *, set_aside: str | None = None) -> None:
         """The caller makes sure that nothing else adds to the log meanwhile."""
-        if end >= self.end:
-            return
+        if end < self.end:
+            await self._cut(end, set_aside)
+
+    async def refold(self) -> None:
+        """Make the book afresh, on the same terms."""
+        if self.end:
+            await self._cut(self.end, None)
+
+    async def _cut(self, end: int, set_aside: str | None) -> None:
         self._truncations += 1
         await self.drain()
         async with self._housekeeping:
+            if set_aside:
+                await self._file.set_aside(end if end > self.first else 0, set_aside)
             await self._file.truncate(end if end > self.first else 0)
         await self.load()
         self._truncations += 1
@@ -386,7 +405,7 @@ class Log:
             return (await read_frames(self._file.read, start, self.durable))[0]
         self._require_settled(start, truncations)
         for peer in self.peers():
-            with suppress(BadFrame):
+            with suppress(BadFrame, Unreachable):
                 data, found = await read_frames(peer, start, self.indexed)
                 self._require_settled(start, truncations)
                 # One leader writes each term, so a frame with this term at this position is the same frame.
@@ -440,12 +459,18 @@ class Log:
     async def _mend_row(self, stored: Stored, truncations: int) -> bytes:
         start = stored.entry + frames.HEADER_SIZE
         self._require_settled(start, truncations)
+        failure: type[Unreadable] = Lost
         for peer in self.peers():
-            row = await peer(start, stored.size)
+            try:
+                row = await peer(start, stored.size)
+            except Unreachable:
+                row, failure = b"", Unreadable
             if (len(row), crc32(row)) == (stored.size, stored.crc):
                 return await self._mend(start, row, truncations)
+        if start < self.book.summary.start:  # The others may have dropped it, as this copy is about to.
+            raise Unreadable(f"The log no longer needs position {start}.")
         self.unmended = Unmended(start, partial(self.rows, [stored]))
-        raise Unreadable(f"The row at {stored.entry} is damaged, and no other copy has supplied it.")
+        raise failure(f"The row at {stored.entry} is damaged, and no other copy has supplied it.")
 
     def _require_settled(self, start: int, truncations: int) -> None:
         if truncations != self._truncations or truncations % 2 or start < self.first:

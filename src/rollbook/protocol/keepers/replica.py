@@ -89,6 +89,10 @@ class Replica:
     def problem(self) -> str | None:
         if damage := self.log.unmended:
             return f"it is damaged at byte {damage.position}, and no other copy has supplied that"
+        return self.unreadiness
+
+    @property
+    def unreadiness(self) -> str | None:
         if leader := self.leading:
             return None if leader.working and leader.confirmed else "it cannot reach a second copy"
         if self._following != self.term or self.silence > timing.PEER:
@@ -120,8 +124,14 @@ class Replica:
         async with self._truncating:
             if term == self.term:
                 common = common_prefix(self.log.terms, self.log.end, terms)
-                await self.log.truncate(common if common >= first else 0)
+                # Only an accepted loss contradicts what was confirmed, and it may have been a mistake.
+                label = f"term-{term}" if common < self.log.confirmed else None
+                await self.log.truncate(common if common >= first else 0, set_aside=label)
         return term == self.term
+
+    async def refold(self) -> None:
+        async with self._truncating:
+            await self.log.refold()
 
     async def handle(self, request: Replication) -> Reply:
         if isinstance(request, Survey):

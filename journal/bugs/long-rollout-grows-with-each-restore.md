@@ -1,0 +1,15 @@
+# A long rollout that lived through many restores could not be read or deleted
+
+**Found by** a model checking a record of requests.
+
+**How it showed.** A rollout of 20,000 calls made one more after each of 50 restores. Its samples, its deletion and the feed of endings then answered 503, while leaders changed over and over.
+
+**Cause.** Each timeline that touches a rollout copies its calls, and no copy was ever dropped. Decoding a million calls blocked a keeper for longer than its followers would wait.
+
+**Fix.** When a record is written, a long branch that no checkpoint or restore can need loses the calls that an earlier branch has (`core/shard/thinning.py`). A rollout with 50,000 such copies is
+shelved as soon as it has no open call, so that memory and snapshots lose them too.
+
+**Cost.** `explain` shows a discarded call of such a rollout as an earlier timeline had it. A branch stays whole for as long as its timeline has a checkpoint, so a rollout still grows with the number
+of timelines whose checkpoints are kept.
+
+**Test.** `tests/core/test_shelved.py`, `test_a_long_rollout_does_not_grow_with_the_restores_that_it_lives_through`. The simulator thins every branch that it can.

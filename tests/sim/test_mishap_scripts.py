@@ -1,0 +1,194 @@
+"""Scripts for one rollout that is long, lost or trips a bug. Each must fail once its fix is undone."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+
+from rollbook.core import commands
+from rollbook.core.call import UNSENT
+from rollbook.core.cluster.placement import keeper_name
+from rollbook.core.errors import ApiError
+from rollbook.core.lineage import Fingerprint
+from rollbook.core.request import CallRequest
+from rollbook.core.shard import decoded, frames, graves, late, lookup
+from rollbook.core.shard.rules import Decision
+from rollbook.protocol import timing
+from rollbook.protocol.control.status import health_problem
+from rollbook.protocol.keepers import janitor, mishaps
+from rollbook.protocol.keepers.keeper import Keeper
+from rollbook.protocol.keepers.leader import Leader
+from rollbook.protocol.keepers.log import Log
+from rollbook.sim.books import check_books
+from rollbook.sim.plants import Plant
+from tests.sim.stage import Scripts, perform
+from tests.sim.test_scripts import SEEDS
+from tests.sim.test_storage_scripts import checkpoint, followers, log_on, some_calls
+
+script = Scripts()
+
+
+async def ask(stage, command):
+    """The answer, or the error's code."""
+    try:
+        return await stage.start(
+            worker := stage.workers[0], stage.program(worker).session.ledger.ask(0, command, 0)
+        )
+    except ApiError as error:
+        return error.code
+
+
+async def shelved(stage):
+    """A finished rollout's only call, and its card."""
+    [exchange] = await some_calls(stage, 1)
+    await stage.requests.declare("finish", rollout := exchange.prompt.rollout)
+    shelf = log_on(stage, stage.leader).book.shelf
+    await stage.until(lambda: (card := shelf.card(rollout)) and card.places)
+    return exchange, shelf.card(rollout)
+
+
+async def rot(stage, stored):
+    """In every copy, once it is in an old segment."""
+    while any(log_on(stage, host).indexed <= stored.entry for host in stage.cluster.hosts):
+        await stage.requests.pad_logs(20)
+        await asyncio.sleep(0.2)
+    await stage.requests.pad_logs(60)
+    await asyncio.sleep(1)
+    for drive in stage.cluster.drives.values():
+        drive.files[0].flips = {stored.entry + frames.HEADER_SIZE: 1}
+
+
+def restore_disks(stage):
+    for drive in stage.cluster.drives.values():
+        drive.files[0].flips = {}
+
+
+@script(Plant(decoded.Decoded.keep, "if is_long(card.record)", "if False"), "decoded it")
+@script(Plant(Leader._records, "if not long.isdisjoint(self._reading)", "if False"), "read it")
+@script(Plant(late._of, "if not (ending", "if True or (ending"), "decoded it")
+async def late_calls_to_a_long_rollout_read_it_once(stage):
+    async def late_calls():
+        connections = [stage.send(worker, stage.fleet.next_prompt(exchange)) for worker in stage.workers * 5]
+        for each in connections:
+            await each.over
+        assert {each.exchange.error for each in connections} == {"rollout_ended"}
+
+    decoded.LONG_BYTES, janitor.SEGMENT_BYTES = 1, 2**24  # `play` puts them back.
+    exchange, _ = await shelved(stage)
+    await stage.requests.pad_logs(60)
+    await asyncio.sleep(1)
+    log = log_on(stage, stage.leader)
+    stage.cluster.drives[stage.leader].slowness_s = 5  # A read takes a fiftieth of that.
+    with (
+        patch.object(lookup, "from_record", wraps=lookup.from_record) as decode,
+        patch.object(log, "rows", wraps=log.rows) as read,
+    ):
+        await late_calls()
+        await asyncio.sleep(2 * decoded.IDLE_ROUNDS * timing.UPKEEP)
+        assert not log.book.decoded._kept, "It still takes memory."
+        await late_calls()
+    stage.cluster.drives[stage.leader].slowness_s = 0
+    assert decode.call_count == 1, f"It decoded it {decode.call_count} times."
+    assert read.call_count == 1, f"It read it {read.call_count} times."
+
+
+@script(Plant(Log._mend_row, "type[Unreadable] = Lost", "type = Unreadable"), "It got", small_buffers=True)
+@script(Plant(Keeper._copy, "reasons, not problem", "reasons, False"), "not ready", small_buffers=True)
+@script(
+    Plant(Keeper._peers, "if host in self._process.view", "if not host and self._process.view"),
+    "too soon",
+    small_buffers=True,
+)
+async def a_record_that_no_copy_has_fails_only_its_own_requests(stage):
+    with patch.object(janitor, "WASTE", 1):
+        _, card = await shelved(stage)
+        await rot(stage, card.record)
+        request = CallRequest(card.rollout, Fingerprint(b"late", None))
+        answer = await ask(stage, commands.Arrive("late", request, 1))
+        assert answer == "calls_lost", f"It got {answer}."
+        assert await ask(stage, commands.Settle(card.rollout, "late", UNSENT, answer)) == commands.Done()
+        await some_calls(stage, 1)
+        assert (await checkpoint(stage, "c")).committed
+        worker = next(each for each in stage.workers if each.startswith(stage.leader))
+        problem = await stage.start(worker, health_problem(stage.program(worker)))
+        assert not problem, problem
+
+        restart = stage.faults.crash(keeper_name(followers(stage)[0]))
+        ledger = stage.program(worker).session.ledger
+        with pytest.raises(ApiError) as refusal:
+            await stage.start(worker, ledger.ask(0, commands.TraceRollout(card.rollout, 0), 0, 1))
+        assert refusal.value.code == "ledger_unavailable", "It gave up too soon."
+        restore_disks(stage)
+        restart()
+        await stage.health()
+
+
+@script(
+    Plant(Leader._failed, "if isinstance(command, commands.ReadPiece)", "if False"),
+    "calls_lost",
+    small_buffers=True,
+)
+async def metadata_that_no_copy_has_is_said_to_be_lost(stage):
+    with patch.object(janitor, "WASTE", 1):
+        pieces = log_on(stage, stage.leader).book.summary.pieces
+        for number in range(20):
+            if not pieces:
+                await checkpoint(stage, f"c{number}")
+        piece, stored = next(iter(pieces.items()))
+        await rot(stage, stored)
+        answer = await ask(stage, commands.ReadPiece(piece))
+        assert answer == commands.PieceData(None), answer
+        restore_disks(stage)
+
+
+_UNCONTAINED = Plant(Leader._attempt, "except mishaps.CONTAINED", "except ()")
+
+
+@script(_UNCONTAINED, "OverflowError")
+@script(Plant(janitor.Janitor._for_each, "except (Lost, Mishap)", "except ()"), "holds up")
+async def upkeep_passes_over_a_rollout_that_trips_a_bug(stage):
+    def broken(rollout, dormant):
+        if rollout.id == rollouts[0]:
+            raise OverflowError
+        return grave_of(rollout, dormant)
+
+    mishaps.CONTAINED, grave_of = (Exception,), graves.grave_of  # `play` puts it back.
+    rollouts = [(await shelved(stage))[1].rollout for _ in range(6)]
+    pause, term = await checkpoint(stage, "c"), stage.cluster.store.placements[0].term
+    for rollout in rollouts:
+        await stage.requests.delete_rollout(rollout)
+    await asyncio.sleep(1)
+    with patch.object(graves, "grave_of", broken):
+        await stage.requests.delete_checkpoint(pause)
+        await asyncio.sleep(30)
+        await some_calls(stage, 1)
+        book = log_on(stage, stage.leader).book
+        assert list(filter(book.shelf.card, rollouts)) == rollouts[:1], "It holds up the others."
+        assert stage.cluster.store.placements[0].term <= term + 6
+    check_books(stage.world, stage.cluster)
+
+
+@script(_UNCONTAINED, "OverflowError")
+@script(Plant(Leader._attempt, "if decision.facts:", "if False:"), "KeyError")
+@script(Plant(Leader._failed, "and error.half_made", "and False"), "cost a term")
+async def a_command_that_trips_a_bug_halfway_fails_alone(stage):
+    mishaps.CONTAINED = (Exception,)  # `play` puts it back.
+    await some_calls(stage, 2)
+    term = stage.cluster.store.placements[0].term
+    with patch.object(Decision, "_declared", side_effect=OverflowError):
+        for _ in range(10):
+            assert await ask(stage, commands.Declare("odd", 1, ending="finished")) == "internal_error"
+            await asyncio.sleep(0.01)
+            await stage.health()
+            await some_calls(stage, 1)
+    assert stage.cluster.store.placements[0].term <= term + 6, "Each try cost a term."
+    await asyncio.sleep(1)
+    check_books(stage.world, stage.cluster)
+
+
+@script.each()
+def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
+    for seed in SEEDS[:3]:
+        assert perform(function, seed, churns=True, **shape) is None, f"seed {seed}"
+    failures = (perform(function, seed, undone, churns=True, **shape) for seed in SEEDS)
+    assert any(failure and symptom in failure.message for failure in failures)
