@@ -10,7 +10,6 @@ and the checkpoint could be deleted.
 **Fix.** A second host must see the save's marker before any work, and the marker and the manifest before the answer. A worker that cannot see the
 marker takes no part, so saves asked of the other hosts go on.
 
-**Cost.** A save needs a worker on a second host. If the first worker's host lacks the mount, the `archive` setting saves nothing until that is put
-right, and logs why.
+**Cost.** A save needs a worker on a second host.
 
 **Test.** `tests/archives/test_done.py`, `test_a_host_that_does_not_share_the_archive_saves_nothing_to_its_own_disk`.
