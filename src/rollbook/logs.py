@@ -6,8 +6,11 @@ The keys `ts`, `level` and `msg` are those of etcd, whose lines go to the same p
 import json
 import logging
 import os
+import queue
 import re
 import sys
+import threading
+from contextlib import suppress
 from datetime import UTC, datetime
 from typing import Any
 from urllib.parse import unquote, urlsplit
@@ -17,6 +20,9 @@ from rollbook.text import plain
 
 FORMAT_VARIABLE = "ROLLBOOK_LOG"
 """`json` or `text`. A node's children inherit it."""
+_WAITING_LINES = 10_000
+"""Any more are dropped."""
+_LINE_S, _LAST_LINE_S = 0.05, 1.0
 _SHORTEST_SECRET = 8
 """Hiding a shorter one, such as vLLM's customary key `EMPTY`, would garble ordinary words."""
 _PASSWORD = re.compile(r"(://[^/\s:@]*:)[^/\s]+@")
@@ -57,6 +63,37 @@ class Lines(logging.Formatter):
         return _PASSWORD.sub(r"\1[secret]@", text)
 
 
+class Unblocking(logging.Handler):
+    """Writes in a thread, since a stuck disk or an unread pipe must not stop the event loop."""
+
+    def __init__(self, descriptor: int) -> None:
+        super().__init__()
+        self._descriptor = descriptor
+        self._lines: queue.Queue[tuple[bytes, threading.Event]] = queue.Queue(_WAITING_LINES)
+        threading.Thread(target=self._write_all, name="log", daemon=True).start()
+
+    def emit(self, record: logging.LogRecord) -> None:
+        """It waits a moment unless the writer is behind, so that a process's last line is not lost."""
+        behind, written = self._lines.unfinished_tasks, threading.Event()
+        try:
+            self._lines.put_nowait((f"{self.format(record)}\n".encode(errors="backslashreplace"), written))
+        except queue.Full:
+            pass
+        except Exception:
+            self.handleError(record)
+        else:
+            written.wait(_LAST_LINE_S if record.levelno >= logging.CRITICAL else 0 if behind else _LINE_S)
+
+    def _write_all(self) -> None:
+        while True:
+            line, written = self._lines.get()
+            with suppress(OSError):
+                while line:
+                    line = line[os.write(self._descriptor, line) :]
+            self._lines.task_done()
+            written.set()
+
+
 def secrets_of(config: Config) -> list[str]:
     passwords = [urlsplit(url).password or "" for url in (*config.upstreams, *config.etcd)]
     found = [config.token, config.engine.api_key or "", *passwords, *map(unquote, passwords)]
@@ -66,7 +103,7 @@ def secrets_of(config: Config) -> list[str]:
 def start(process: str, config: Config) -> None:
     """Everything goes to stderr, warnings and a crash's traceback too: as text if that is a terminal."""
     as_json = os.environ.get(FORMAT_VARIABLE, "text" if sys.stderr.isatty() else "json") != "text"
-    handler = logging.StreamHandler()
+    handler = Unblocking(sys.stderr.fileno())
     handler.setFormatter(Lines(process, secrets_of(config), as_json=as_json))
     logging.basicConfig(level=logging.INFO, handlers=[handler])
     logging.captureWarnings(True)

@@ -1,13 +1,19 @@
 import asyncio
 import errno
+import json
+import resource
 import socket
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
+import pytest
 import uvloop
 from aiohttp import web
 
 from rollbook.adapters.client_socket import listen
 from rollbook.server.port import open_port
+from tests.front.test_client_socket import until
+from tests.support.waiting import PATIENCE_S
+from tests.wire.samples import user
 
 
 async def turns_to_accept(listener, crowd):
@@ -43,3 +49,44 @@ def test_connections_wait_while_there_are_no_descriptors(caplog):
         listener.setblocking(False)
         uvloop.run(turns_to_accept(listener, 3))
     assert caplog.text.count("Too many open files") == 1
+
+
+@pytest.fixture
+def few_descriptors(monkeypatch):
+    """Room for 16 idle connections."""
+    monkeypatch.setattr(resource, "getrlimit", lambda _: (64, 64))
+
+
+@pytest.mark.parametrize("says", [b"", b"POST /r/a/v1/chat", b"GET /nothing HTTP/1.1\r\nHost: h\r\n\r\n"])
+@pytest.mark.parametrize("chunked", [False, True])
+async def test_idle_connections_make_way_and_waiting_calls_do_not(few_descriptors, front, says, chunked):
+    async def call():
+        body, key = json.dumps({"model": "m", "messages": [user("Hi")]}), {"x-api-key": front.token}
+        async with front.http.post(
+            "/r/a/v1/chat/completions", data=body, headers=key, chunked=chunked or None
+        ) as got:
+            return got.status
+
+    front.worker.gate.clear()
+    waiting = asyncio.create_task(call())
+    await until(lambda: front.worker.caller)
+    idle = [await asyncio.open_connection("127.0.0.1", front.port) for _ in range(40)]
+    for _, writer in idle:
+        writer.write(says)
+    async with asyncio.timeout(PATIENCE_S):
+        for reader, _ in idle[:16]:
+            with suppress(ConnectionError):
+                await reader.read()
+        front.worker.gate.set()
+        assert await asyncio.gather(waiting, call()) == [200, 200]
+    for _, writer in idle:
+        writer.close()
+
+
+async def test_a_connection_ends_after_an_offer_to_upgrade_since_what_follows_is_lost(front):
+    reader, writer = await asyncio.open_connection("127.0.0.1", front.port)
+    get = b"GET /nothing HTTP/1.1\r\nHost: h\r\n%b\r\n"
+    writer.write(get % b"Connection: Upgrade\r\nUpgrade: h2c\r\n" + get % b"")
+    head = await reader.readuntil(b"\r\n\r\n")
+    writer.close()
+    assert b"connection: close" in head.lower()

@@ -3,12 +3,15 @@ import resource
 import signal
 import socket
 import subprocess
+import time
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 import pytest
 
 from rollbook.host.process import MAX_DELAY_S, STEADY_S, Backoff
+from rollbook.host.pulse import BEAT_S, STILL_S
 from tests.host.support import ROLLBOOK, group_members, is_listening, make_config, running_in, until
 
 
@@ -45,6 +48,20 @@ def test_a_dead_child_is_replaced_and_the_others_are_left(node, words):
     victim, bystander = child_of(node, words), child_of(node, "--index 0")
     os.kill(victim, signal.SIGKILL)
     until(lambda: child_of(node, words) not in (None, victim))
+    assert child_of(node, "--index 0") == bystander
+
+
+def test_a_frozen_worker_is_replaced_and_its_clients_find_out(node, port):
+    bystander, frozen = child_of(node, "--index 0"), child_of(node, "--index 1")
+    with socket.create_connection(("127.0.0.1", port + 1), timeout=3 * STILL_S) as client:
+        client.sendall(b"GET /healthz HTTP/1.1\r\nHost: h\r\n\r\n")
+        assert client.recv(2**16)
+        time.sleep(4 * BEAT_S)
+        os.kill(frozen, signal.SIGSTOP)
+        with suppress(ConnectionError):
+            while client.recv(2**16):
+                pass
+    until(lambda: child_of(node, "--index 1") not in (None, frozen))
     assert child_of(node, "--index 0") == bystander
 
 

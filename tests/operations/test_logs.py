@@ -1,11 +1,13 @@
 import json
 import logging
+import subprocess
 import sys
 
 import pytest
 
 from rollbook import logs
 from rollbook.config import Config, Engine, Host
+from tests.support.waiting import PATIENCE_S
 
 TOKEN = "token-0123456789abcdef"
 ODD = 'a\n{"level": "error"}\r\x1b[2J\u2028\x85\udc80 %s'
@@ -42,3 +44,20 @@ def test_no_secret_of_the_configuration_is_logged(as_json):
     ]:
         printed = line(config, as_json=as_json, message=secret, error=secret)
         assert "[secret]" in printed and "hidden" not in printed and TOKEN not in printed
+
+
+def test_a_log_that_takes_nothing_does_not_stop_its_process():
+    program = """
+import logging
+from types import SimpleNamespace as Some
+from rollbook import logs
+logs.start("h0", Some(token="", upstreams=(), etcd=(), engine=Some(api_key="")))
+for _ in range(20_000):
+    logging.info("%s", "x" * 100)
+"""
+    with subprocess.Popen([sys.executable, "-c", program], stderr=subprocess.PIPE) as process:
+        try:
+            assert process.wait(PATIENCE_S) == 0
+        finally:
+            process.kill()
+        assert json.loads(process.stderr.readline())["msg"] == "x" * 100

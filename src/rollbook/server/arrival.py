@@ -12,12 +12,15 @@ import math
 import socket
 import termios
 from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 from contextvars import ContextVar
 from typing import Any, cast
 
 from aiohttp import web
+from aiohttp.http import RawRequestMessage
 
 from rollbook.adapters.client_tls import ClientTls
+from rollbook.server.idlers import Idlers
 from rollbook.server.plain import HEAD_BYTES
 
 TICK_S = 0.01
@@ -65,6 +68,10 @@ class Arrival:
         """Whether more of its body is on its way, as opposed to waiting for its sender."""
         return self._connection.flowing
 
+    def served(self) -> AbstractContextManager[None]:
+        """Goes around its handler."""
+        return self._connection.idlers.serving(self._connection)
+
     async def earlier_ones_begun(self) -> None:
         """Returns once the requests that reached the host before this one are in their handlers."""
         if self._newcomers and not self._newcomers.done():
@@ -83,8 +90,9 @@ class Timed(asyncio.BufferedProtocol):
     That protocol is given views, and must copy what it keeps.
     """
 
-    def __init__(self, protocol: Callable[[], asyncio.Protocol]) -> None:
+    def __init__(self, protocol: Callable[[], asyncio.Protocol], idlers: Idlers) -> None:
         self._above = protocol()
+        self.idlers = idlers
         self._now = asyncio.get_running_loop().time
         self._descriptor = -1
         self._read_at = -math.inf
@@ -101,9 +109,18 @@ class Timed(asyncio.BufferedProtocol):
 
     @property
     def flowing(self) -> bool:
-        if self._now() < self._read_at + _REFILL_S:
-            return True
+        return self._now() < self._read_at + _REFILL_S or self._has_bytes()
+
+    @property
+    def unread(self) -> bool:
+        """It has bytes that the event loop is about to read."""
+        return self._has_bytes() and self._transport.is_reading()
+
+    def _has_bytes(self) -> bool:
         return self._descriptor >= 0 and any(fcntl.ioctl(self._descriptor, termios.FIONREAD, bytes(4)))
+
+    def close(self) -> None:
+        self._transport.abort()
 
     def end_request(self) -> float:
         self._kept_back_s = 0.0
@@ -129,6 +146,8 @@ class Timed(asyncio.BufferedProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._descriptor = transport.get_extra_info("socket").fileno()
+        self._transport = cast(asyncio.Transport, transport)
+        self.idlers.add(self)
         self._above.connection_made(transport)
 
     def eof_received(self) -> bool | None:
@@ -136,6 +155,7 @@ class Timed(asyncio.BufferedProtocol):
 
     def connection_lost(self, error: Exception | None) -> None:
         self._descriptor, self.wary = -1, bool
+        self.idlers.remove(self)
         self._above.connection_lost(error)
 
     def pause_writing(self) -> None:
@@ -153,12 +173,18 @@ def begin(transport: asyncio.Transport, newcomers: Newcomers) -> Arrival:
 
 
 def note_arrivals(server: web.Server, newcomers: Callable[[], Newcomers]) -> None:
-    make = server.request_factory
+    make, handle = server.request_factory, server.request_handler
 
-    def make_request(*parts: Any) -> web.BaseRequest:
-        request = make(*parts)
+    def make_request(message: RawRequestMessage, *parts: Any) -> web.BaseRequest:
+        if message.upgrade:  # None is taken up, and aiohttp drops whatever was sent behind the offer.
+            message = message._replace(should_close=True)
+        request = make(message, *parts)
         if transport := request.transport:  # Otherwise its client has gone, and it is being cancelled.
             request.content.on_eof(begin(transport, newcomers()).end)
         return request
 
-    server.request_factory = make_request
+    async def handle_request(request: web.BaseRequest) -> web.StreamResponse:
+        with current().served() if request.transport else nullcontext():
+            return await handle(request)
+
+    server.request_factory, server.request_handler = make_request, handle_request

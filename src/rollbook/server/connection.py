@@ -144,7 +144,9 @@ class Connection(asyncio.Protocol):
                 await asyncio.sleep(0)
             if len(self._later) <= BACKLOG_BYTES:  # The handler reads or refuses the body before it waits.
                 self.transport.resume_reading()
-            if isinstance(answer := await handler(request), Refusal):
+            with self._arrival.served():
+                answer = await handler(request)
+            if isinstance(answer, Refusal):
                 self._refuse(answer, keep_alive=request.keep_alive)
             else:
                 self._reusable = answer

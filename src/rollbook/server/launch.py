@@ -22,7 +22,7 @@ from rollbook import logs
 from rollbook.adapters.control import follow_members, open_control
 from rollbook.adapters.etcd import EtcdStore
 from rollbook.adapters.rpc import TcpNetwork
-from rollbook.config import Config, load
+from rollbook.config import Config
 from rollbook.core import limits
 from rollbook.core.cluster.placement import host_of
 from rollbook.core.limits import MIB
@@ -47,11 +47,6 @@ def command_line(*numbers: str) -> argparse.Namespace:
     for name in numbers:
         parser.add_argument(f"--{name}", type=int, required=True)
     return parser.parse_args()
-
-
-def arguments() -> tuple[Config, str, int]:
-    given = command_line("index")
-    return load(given.config), given.host, given.index
 
 
 @asynccontextmanager
@@ -90,7 +85,7 @@ async def run_until_stopped(
     except (OSError, WrongCluster, NewerFormat) as error:
         logger.critical("Stopping: %s", error)
     except Exception:
-        logger.exception("Stopping, because of a bug in rollbook.")
+        logger.critical("Stopping, because of a bug in rollbook.", exc_info=True)
     os._exit(1)
 
 

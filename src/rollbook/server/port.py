@@ -15,6 +15,7 @@ from rollbook.adapters.client_socket import BACKLOG
 from rollbook.adapters.client_tls import ClientTls
 from rollbook.server.arrival import Timed, note_arrivals
 from rollbook.server.connection import ROUTE, Connection, Site
+from rollbook.server.idlers import Idlers
 
 logger = logging.getLogger(__name__)
 
@@ -33,7 +34,7 @@ async def open_port(
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     site = Site(runner.server, runner.app.get(ROUTE), lambda: door.newcomers)
     serve = partial(Connection, site)
-    door: Door = Door(sock, partial(Timed, partial(ClientTls, tls, serve) if tls else serve))
+    door: Door = Door(sock, partial(ClientTls, tls, serve) if tls else serve)
     note_arrivals(runner.server, site.newcomers)
     door.open()
     try:
@@ -48,10 +49,11 @@ class Door:
     """uvloop's own servers accept one connection in each turn of the loop, so that a crowd at a busy worker,
     as after a restore, would wait for seconds."""
 
-    def __init__(self, listener: socket.socket, protocol: Callable[[], Timed]) -> None:
+    def __init__(self, listener: socket.socket, protocol: Callable[[], asyncio.Protocol]) -> None:
         self._loop = asyncio.get_running_loop()
         self._listener = listener
-        self._protocol = protocol
+        self._idlers = Idlers()
+        self._protocol = partial(Timed, protocol, self._idlers)
         self._starting: set[asyncio.Task[None]] = set()
         self.newcomers: asyncio.Task[None] | None = None
         """Done once the requests that lay in the accept queue have reached their handlers."""
@@ -86,7 +88,9 @@ class Door:
             self.newcomers = task
 
     def _accepted(self) -> Iterator[socket.socket]:
-        for _ in range(_MOST_AT_ONCE):
+        if not (room := self._idlers.room(_MOST_AT_ONCE)):
+            self._wait("Too many are open with no request.")
+        for _ in range(room):
             try:
                 connection, _ = self._listener.accept()
             except BlockingIOError:
@@ -95,13 +99,16 @@ class Door:
             except ConnectionError:
                 continue
             except OSError as error:
-                if not self._failing:
-                    logger.warning("New connections must wait: %s", error)
-                self._failing = True
-                self.close()
-                self._reopening = self._loop.call_later(_OUT_OF_FILES_S, self.open)
+                self._wait(error)
                 return
             yield connection
+
+    def _wait(self, why: object) -> None:
+        if not self._failing:
+            logger.warning("New connections must wait: %s", why)
+        self._failing = True
+        self.close()
+        self._reopening = self._loop.call_later(_OUT_OF_FILES_S, self.open)
 
     async def _start_all(self, connections: list[socket.socket]) -> None:
         await asyncio.gather(*map(self._start, connections))

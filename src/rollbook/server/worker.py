@@ -17,7 +17,7 @@ from rollbook.archive.archivist import Archivist
 from rollbook.archive.autosave import save_every_checkpoint
 from rollbook.archive.errands import Errands
 from rollbook.archive.loader import Loader
-from rollbook.config import Config
+from rollbook.config import Config, load
 from rollbook.core import limits
 from rollbook.core.cluster.placement import worker_name
 from rollbook.protocol.control.metadata import Metadata
@@ -28,9 +28,10 @@ from rollbook.protocol.workers.standing import Standing
 from rollbook.protocol.workers.worker import Worker
 from rollbook.server import failover_api, intake, meters, model_api, page_api, probes
 from rollbook.server.control_api import routes as control_api
-from rollbook.server.launch import arguments, launch, open_process, run_until_stopped
+from rollbook.server.launch import command_line, launch, open_process, run_until_stopped
 from rollbook.server.port import open_port
 
+_PULSE_BYTES = 256
 _SDK_RETRY_S = 3.0
 """Longer than an SDK waits after a 503."""
 
@@ -46,7 +47,8 @@ def _upstreams(config: Config, worker: Worker) -> Upstreams:
     )
 
 
-async def serve(config: Config, host: str, index: int) -> None:
+async def serve(config: Config, host: str, index: int, pulse: int) -> None:
+    """`pulse` is the pipe by which the node sees that the event loop runs."""
     async with (
         open_process(config, worker_name(host, index)) as process,
         _upstreams(config, worker := Worker(process)) as upstreams,
@@ -110,10 +112,12 @@ async def serve(config: Config, host: str, index: int) -> None:
                 config, process.name, process.crew, worker.handle, lambda: process.view.run.sites.values()
             ),
         ):
+            asyncio.get_running_loop().add_reader(pulse, os.read, pulse, _PULSE_BYTES)
             await run_until_stopped(process, worker.run(), worker.stop, partial(worker.drain, config.drain_s))
 
 
 if __name__ == "__main__":
-    config, host, index = arguments()
+    given = command_line("pulse", "index")
+    config, host, index = load(given.config), given.host, given.index
     sys.setswitchinterval(0.0002)  # The event loop waits this long for a busy thread, after each system call.
-    launch(worker_name(host, index), config, serve(config, host, index))
+    launch(worker_name(host, index), config, serve(config, host, index, given.pulse))

@@ -1,0 +1,60 @@
+"""The connections that have no request in a handler. Anyone can open them, and each takes a descriptor."""
+
+import asyncio
+import resource
+from collections import OrderedDict
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Protocol
+
+_SHARE = 4
+"""They may have one in so many of the process's descriptors."""
+_GRACE_S = 1.0
+"""Time for a client to send its request, once it has connected or been answered."""
+
+
+class Idler(Protocol):
+    @property
+    def unread(self) -> bool: ...
+
+    def close(self) -> None: ...
+
+
+class Idlers:
+    def __init__(self) -> None:
+        self._now = asyncio.get_running_loop().time
+        self._most = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // _SHARE
+        self._since: OrderedDict[Idler, float] = OrderedDict()
+        self._open: set[Idler] = set()
+
+    def add(self, connection: Idler) -> None:
+        self._open.add(connection)
+        self._since[connection] = self._now()
+
+    def remove(self, connection: Idler) -> None:
+        self._open.discard(connection)
+        self._since.pop(connection, None)
+
+    @contextmanager
+    def serving(self, connection: Idler) -> Iterator[None]:
+        self._since.pop(connection, None)
+        try:
+            yield
+        finally:
+            if connection in self._open:
+                self._since[connection] = self._now()
+
+    def room(self, wanted: int) -> int:
+        """For how many new connections, up to `wanted`, once those that were idle longest are closed."""
+        wanted, spared = min(wanted, self._most // 2), 0
+        while len(self._since) + wanted > self._most and spared < wanted:
+            oldest, since = next(iter(self._since.items()))
+            if self._now() < since + _GRACE_S:
+                break
+            if oldest.unread:  # The worker is behind, and not the client.
+                self._since.move_to_end(oldest)
+                spared += 1
+            else:
+                self.remove(oldest)
+                oldest.close()
+        return max(0, min(wanted, self._most - len(self._since)))
