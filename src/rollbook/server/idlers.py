@@ -26,6 +26,8 @@ class Idlers:
         self._most = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // _SHARE
         self._since: OrderedDict[Idler, float] = OrderedDict()
         self._open: set[Idler] = set()
+        self.coming = 0
+        """Those that have been accepted, and have yet to be added."""
 
     def add(self, connection: Idler) -> None:
         self._open.add(connection)
@@ -46,8 +48,8 @@ class Idlers:
 
     def room(self, wanted: int) -> int:
         """For how many new connections, up to `wanted`, once those that were idle longest are closed."""
-        wanted, spared = min(wanted, self._most // 2), 0
-        while len(self._since) + wanted > self._most and spared < wanted:
+        wanted, most, spared = min(wanted, self._most // 2), self._most - self.coming, 0
+        while self._since and len(self._since) + wanted > most and spared < wanted:
             oldest, since = next(iter(self._since.items()))
             if self._now() < since + _GRACE_S:
                 break
@@ -57,4 +59,4 @@ class Idlers:
             else:
                 self.remove(oldest)
                 oldest.close()
-        return max(0, min(wanted, self._most - len(self._since)))
+        return max(0, min(wanted, most - len(self._since)))

@@ -83,6 +83,7 @@ class Door:
 
     def _accept_all(self) -> None:
         if connections := list(self._accepted()):
+            self._idlers.coming += len(connections)
             self._starting.add(task := self._loop.create_task(self._start_all(connections)))
             task.add_done_callback(self._starting.discard)
             self.newcomers = task
@@ -120,6 +121,8 @@ class Door:
             await self._loop.connect_accepted_socket(self._protocol, connection)
         except OSError:
             connection.close()
+        finally:
+            self._idlers.coming -= 1
 
 
 def _without_the_request(record: logging.LogRecord) -> bool:
