@@ -200,6 +200,25 @@ async def test_what_lies_beyond_a_loss_that_is_accepted_is_set_aside(tmp_path, w
     assert (await opened(path)).end == log.end
 
 
+@pytest.mark.parametrize("settled", [False, True])
+async def test_another_shards_segment_is_damage(tmp_path, settled):
+    logs = [Log(*await Directory(tmp_path / "a").open(shard), Crew(), shard) for shard in range(2)]
+    for shard, log in enumerate(logs):
+        await log.load()
+        log.append_own(1, 0, [facts.Elected("c", shard)], b"")
+        await append(log, lambda decision: None)
+        if settled:
+            await roll(log)
+    shutil.copytree(tmp_path / "a", path := tmp_path / "b")
+    shutil.copy(path / "shard-0001.log", path / "shard-0000.log")
+    log = await opened(path, logs[0])
+    if settled:
+        await scrub(log)
+        assert segment(path, 0).read_bytes() == segment(tmp_path / "a", 0).read_bytes()
+    else:
+        assert (log.end, log.floor) == (0, 1)
+
+
 def break_block(monkeypatch, file, at):
     """As on a real disk, it cannot be read, or written in part, until all of it is written."""
     bad, read, write = [range(at, min(at + 4096, file.stat().st_size))], os.pread, os.pwrite

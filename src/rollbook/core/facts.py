@@ -30,6 +30,8 @@ class Elected(_Fact, frozen=True, tag=1):
     """Opens every term."""
 
     cluster: str
+    shard: int | None = None
+    """Every segment starts with this fact or a `Snapshot`, so another shard's file shows as damage."""
 
 
 class Aligned(_Fact, frozen=True, tag=2):
@@ -233,6 +235,7 @@ class Snapshot(_Fact, frozen=True, tag=22):
     terms: list[tuple[int, int]]
     sliced: bool = False
     """Each rollout in memory follows as `Carried`. Frames before format 3 have them all in this entry."""
+    shard: int | None = None
 
 
 class Carried(_Fact, frozen=True, tag=45):

@@ -219,9 +219,9 @@ def _span(book: Book, rollout: Rollout, timeline: int) -> tuple[float, float]:
     return min(epochs, default=never), branch.deleted_in or never
 
 
-def begin_snapshot(decision: Entry, terms: Terms) -> None:
+def begin_snapshot(decision: Entry, terms: Terms, shard: int | None = None) -> None:
     """The entry must be empty, and the last snapshot complete."""
-    decision.add(facts.Snapshot(list(terms), sliced=True))
+    decision.add(facts.Snapshot(list(terms), sliced=True, shard=shard))
     decision.attach(decision.book.snapshot())
 
 

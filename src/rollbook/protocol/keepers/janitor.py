@@ -168,7 +168,7 @@ class Janitor:
                 if not self._segment_is_over:
                     return
                 self._stagger = self._draw_stagger()
-                await self._step(partial(upkeep.begin_snapshot, terms=log.terms))
+                await self._step(partial(upkeep.begin_snapshot, terms=log.terms, shard=self._leader.shard))
             while log.book.uncarried:
                 await self._step(partial(upkeep.carry_slice, most_calls=STEP_CALLS, most=STEP_ROLLOUTS))
             await self._vouch()

@@ -135,7 +135,7 @@ class Keeper:
                 await replicas[turn % len(replicas)].log.scrub()
 
     async def _open(self, shard: int) -> Log:
-        log = Log(*await self._disk.open(shard), self._process.crew)
+        log = Log(*await self._disk.open(shard), self._process.crew, shard)
         log.peers = partial(self._peers, shard)
         await log.load()
         if log.floor > log.end:

@@ -74,7 +74,7 @@ class Leader(Quorum):
         """Where the log ended when the roster, the timeline or the placement last changed."""
 
         decision = Decision(log.book, log.end)
-        decision.add(facts.Elected(process.view.run.cluster))
+        decision.add(facts.Elected(process.view.run.cluster, shard))
         self.append(decision)
         self.opening = log.end
         self.observe()

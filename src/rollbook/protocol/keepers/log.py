@@ -50,6 +50,7 @@ MAX_UNSYNCED_BYTES = 2**27
 CACHED_BYTES = 2**22
 """About the most that a follower leaves in the kernel's cache. Only a leader's copy is read, and pages that
 are used again cost less than fresh ones."""
+_OPENINGS = (facts.Elected, facts.Snapshot)
 _MARK = b"@"
 
 
@@ -72,6 +73,10 @@ class Unreadable(Exception):
 
 class Lost(Unreadable):
     """Every copy that counts has answered, and none has those bytes."""
+
+
+class _Foreign(BadFrame):
+    """A sound frame of another shard."""
 
 
 class Unmended(NamedTuple):
@@ -99,7 +104,8 @@ class _Unfinished:
 class Log:
     """The book includes entries that are not confirmed yet, so dropping any means folding it afresh."""
 
-    def __init__(self, file: LogFile, index: IndexFile, crew: Crew) -> None:
+    def __init__(self, file: LogFile, index: IndexFile, crew: Crew, shard: int = 0) -> None:
+        self._shard = shard
         self._file = file
         self._index = index
         self._crew = crew
@@ -190,6 +196,8 @@ class Log:
                 self._fold((await read_frames(self._file.read, at, size))[1])
                 at, self._vouched = self.end, self._confirmed
                 await self._settle()
+        except _Foreign:
+            self.floor = at + 1  # What its frames vouch for is not in this log.
         except BadFrame:
             floor = await confirmed_beyond(self._file, at, size)
             # A block that cannot be read is not a torn write, even with nothing beyond it.
@@ -231,7 +239,7 @@ class Log:
 
     def _fold(self, found: list[Frame]) -> None:
         for frame in found:
-            inside = frame.facts
+            self._require_own(inside := frame.facts)
             if frame.start != self.end:  # It is the first that this copy folds.
                 if not inside or not isinstance(inside[0], facts.Snapshot):
                     raise BadFrame
@@ -240,6 +248,11 @@ class Log:
             for fact in inside:
                 self.book.apply(fact, frame.start)
             self._extend(frame.term, frame.end, frame.confirmed, inside)
+
+    def _require_own(self, inside: list[facts.Fact]) -> None:
+        first = inside[0] if inside else None
+        if isinstance(first, _OPENINGS) and first.shard not in (None, self._shard):
+            raise _Foreign
 
     def _extend(self, term: int, end: int, confirmed: int, inside: list[facts.Fact]) -> None:
         if not self.terms or self.terms[-1][0] != term:
@@ -402,11 +415,14 @@ class Log:
         """The same, but from the file, and only up to `durable`."""
         truncations = self._truncations
         with suppress(BadFrame):
-            return (await read_frames(self._file.read, start, self.durable))[0]
+            data, found = await read_frames(self._file.read, start, self.durable)
+            self._require_own(found[0].facts)
+            return data
         self._require_settled(start, truncations)
         for peer in self.peers():
             with suppress(BadFrame, Unreachable):
                 data, found = await read_frames(peer, start, self.indexed)
+                self._require_own(found[0].facts)
                 self._require_settled(start, truncations)
                 # One leader writes each term, so a frame with this term at this position is the same frame.
                 if all(frame.term == self._term_at(frame.start) for frame in found):
