@@ -209,7 +209,7 @@ class Leader(Quorum):
             return commands.Refused(500, "internal_error", message)
         if isinstance(command, commands.ReadPiece):
             return commands.PieceData(None)
-        code = "ledger_damaged" if isinstance(command, commands.Import | commands.ListCalls) else "calls_lost"
+        code = "ledger_damaged" if isinstance(command, commands.Import) else "calls_lost"
         return commands.Refused(500, code, f"Shard {self.shard} has lost what this needs. {error}", made_call)
 
     def _unread(self, command: commands.Command) -> Reply:
