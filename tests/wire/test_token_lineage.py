@@ -3,7 +3,7 @@
 from rollbook.core import limits
 from rollbook.core.call import DELIVERED, Call, Stamp
 from rollbook.core.commands import Replies
-from rollbook.core.lineage import Link
+from rollbook.core.lineage import Link, Mark
 from rollbook.core.shard import graves, replies
 from rollbook.core.shard.rollout import Branch, Rollout
 from rollbook.wire import rows, token_lineage
@@ -31,6 +31,15 @@ def test_a_discarded_reply_is_found_by_its_echo():
     quote = token_lineage.fingerprint(b"", b"1,2,30,4,5,", known).quote
     assert graves.echo(quote.chain) in graves.echoes_in(known.echoes)
     assert not token_lineage.fingerprint(b"", b"1,2,31,4,5,", known).quote
+
+
+def test_so_is_a_discarded_chat_reply():
+    rollout, made = rollout_of(([1, 2], [30, 4])), Generation({}, b"1,2,", [30, 4], [-1.0] * 2)
+    [call] = rollout.calls()
+    call.mark = token_lineage.with_tokens(Mark(b"of messages", b"", b""), made, call.basis)
+    known = Replies([], graves.grave_of(rollout, set()).echoes)
+    quote = token_lineage.fingerprint(b"", b"1,2,30,4,5,", known).quote
+    assert graves.echo(quote.chain) in graves.echoes_in(known.echoes)
 
 
 def test_a_reply_of_no_tokens_is_nobodys_parent():

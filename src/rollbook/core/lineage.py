@@ -78,6 +78,8 @@ class Mark(Struct, frozen=True, array_like=True, gc=False):
     with_stop: bytes = b""
     """If a stop string ended the reply, the chain with that put back. The model did write it."""
     gist: bytes = b""
+    tokens: bytes = b""
+    """For a call of messages, the `chain` that it would have as one of token ids, with a `size`."""
 
     @property
     def replies(self) -> list[bytes]:

@@ -21,7 +21,7 @@ from rollbook.protocol.waiting import now
 from rollbook.server import meters, receipts
 from rollbook.server.intake import Seat
 from rollbook.server.plain import PlainRequest
-from rollbook.wire import rows
+from rollbook.wire import rows, token_lineage
 from rollbook.wire.dialect import Dialect, ModelRequest
 from rollbook.wire.jsontext import dumps, loads
 from rollbook.wire.token_request import TokenRequest
@@ -110,6 +110,7 @@ class HttpCaller:
             own_basis, row = await off_loop(_packer, self._chat.row, reply, generation, basis)
         self._keep(reply)
         self._seat.add(len(self._body) + len(row))
+        mark = token_lineage.with_tokens(mark, generation, own_basis)
         return Draft(mark, own_basis, row, generation.weight_version)
 
     def adopting(self, call: str) -> None:

@@ -136,7 +136,7 @@ PLANTS = {
     ),
     # A marked retry leaves the earlier call open.
     "retry_evicts_nothing": Plant(
-        Decision._arrive, "if action is not Action.NEW:", "if action is Action.REPLAY:"
+        Decision._arrive, "self._evict(", "action is Action.REPLAY and self._evict("
     ),
     # --- Adoption ---
     # An abandoned call's generation goes to every equal request.
@@ -221,7 +221,7 @@ PLANTS = {
         rolling.epoch_of_arrival, "roll, rollout)", "roll, rollout) + book.is_held(rollout)"
     ),
     # A quote that came in a hold proves its reply in the checkpoint, though the snapshot may lack it.
-    "quote_in_a_hold_counts": Plant(rolling._postpone_proof, "list(hold.quoted)", "[]"),
+    "quote_in_a_hold_counts": Plant(rolling._postpone_proof, "[*hold.quoted]", "[]"),
     # A shard seals before a released reply has asked for its permission.
     "seal_ignores_released_replies": Plant(
         rolling._may_yet_count, "call.claim.attempt in roll.released", "False"

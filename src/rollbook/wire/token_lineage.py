@@ -7,6 +7,8 @@ request that extends it, so the list cannot lack the true parent.
 
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from rollbook.core import limits
 from rollbook.core.commands import Replies, SentReply
 from rollbook.core.lineage import Fingerprint, Link, Mark, Quote
@@ -27,8 +29,18 @@ class _Match(NamedTuple):
 
 
 def mark(generation: Generation) -> Mark:
-    size = len(generation.prompt) + len(rows.ids_text(generation.token_ids))
-    return Mark(rows.tokens_digest(generation), b"", b"", size)
+    return Mark(rows.tokens_digest(generation), b"", b"", _size(generation))
+
+
+def with_tokens(own: Mark, generation: Generation, basis: bytes) -> Mark:
+    """A prompt of ids may go on from a chat call, even after its rollout has only a grave."""
+    if own.size or not generation.token_ids:
+        return own
+    return replace(own, size=_size(generation), tokens=rows.tokens_digest_of(basis))
+
+
+def _size(generation: Generation) -> int:
+    return len(generation.prompt) + len(rows.ids_text(generation.token_ids))
 
 
 def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:

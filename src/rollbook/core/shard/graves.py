@@ -29,7 +29,7 @@ def echoes_in(packed: bytes) -> set[bytes]:
 
 
 def sizes_in(echoes: set[bytes]) -> list[int]:
-    """Among these is the `Mark.size` of each reply to token ids. A prompt does not show where one ends."""
+    """Among these is the `Mark.size` of each reply. A prompt of token ids does not show where one ends."""
     return [int.from_bytes(each) for each in echoes]
 
 
@@ -44,6 +44,8 @@ def grave_of(rollout: Rollout, dormant: set[int]) -> Grave:
                 # An echo cannot tell a quote of an empty reply from its request, which a new agent may make.
                 chains = call.mark.chains[call.added_nothing :]
                 echoes |= {*map(echo, chains), echo(call.id.encode())}
+                if call.mark.tokens:
+                    echoes.add(echo(call.mark.tokens))
                 if call.mark.size:
                     echoes.add(call.mark.size.to_bytes(_ECHO_BYTES))
     return Grave(rollout.id, tuple(deletions), b"".join(sorted(echoes)))
