@@ -1,6 +1,7 @@
 """The client against scripted workers, for the failures that a real cluster does not produce on demand."""
 
 import asyncio
+import copy
 import hmac
 import json
 import math
@@ -13,6 +14,7 @@ import sys
 from contextlib import ExitStack
 from urllib.parse import parse_qs, urlsplit
 
+import numpy as np
 import pytest
 from aiohttp import web
 from typer.testing import CliRunner
@@ -200,6 +202,38 @@ def test_metadata_that_is_not_json_aborts(worker):
     with pytest.raises(TypeError), Rollbook(only.url, TOKEN).checkpoint("step") as attempt:
         attempt.metadata = object()
     assert only.requests[-1][0].endswith("/abort")
+
+
+@pytest.mark.parametrize(
+    "number", [math.inf, -math.inf, math.nan, np.float32("nan"), np.array([0, math.inf])]
+)
+def test_a_number_that_json_lacks_is_refused_and_not_stored_as_null(worker, number):
+    only = worker(checkpoint("prepared"), checkpoint("aborted"))
+    book = Rollbook(only.url, TOKEN)
+    with pytest.raises(ValueError, match="infinity or NaN"):
+        book.finish("r", metadata={"reward": number})
+    with pytest.raises(ValueError, match="infinity or NaN"), book.checkpoint("step", metadata=[number]):
+        pass
+    assert [path.rpartition("/")[2] for path, _ in only.requests] == ["prepare", "abort"]
+
+
+def test_numpy_values_are_sent_as_numbers(worker):
+    only = worker({"rollout": "r", "state": "finished"})
+    Rollbook(only.url, TOKEN).finish("r", metadata={"reward": np.mean([1, 0]), np.int64(2): np.arange(2)})
+    assert only.requests[0][1]["metadata"] == {"reward": 0.5, "2": [0, 1]}
+
+
+@pytest.mark.parametrize(("text", "value"), [("1e999", math.inf), (r'"\ud800"', "\ud800")])
+def test_an_answer_may_hold_an_infinity_or_a_lone_surrogate(worker, text, value):
+    only = worker(json.dumps(checkpoint("committed", metadata="it")).replace('"it"', text))
+    assert Rollbook(only.url, TOKEN).get_checkpoint("step").metadata == value
+
+
+@pytest.mark.parametrize("twin", [copy.copy, copy.deepcopy, lambda each: pickle.loads(pickle.dumps(each))])
+def test_a_copy_of_a_checkpoint_keeps_its_snapshots_and_its_json(worker, twin):
+    answer = checkpoint("committed", metadata={"step": 1, "rollbook.snapshots": {"r": "s"}}, novelty=1)
+    found = twin(Rollbook(worker(answer).url, TOKEN).get_checkpoint("step"))
+    assert (found.metadata, found.snapshots, found.as_json()) == ({"step": 1}, {"r": "s"}, answer)
 
 
 async def test_a_cancelled_block_aborts(worker):

@@ -1,15 +1,20 @@
 """Rolling checkpoints through the Python clients and the commands."""
 
 import asyncio
+import concurrent.futures
 import json
+import signal
 import subprocess
+import sys
 import threading
+import time
 from collections import Counter
 from pathlib import Path
 
+import numpy as np
 import pytest
 
-from rollbook import AsyncRollbook, CheckpointRefused, Rollbook
+from rollbook import AsyncRollbook, CheckpointRefused, Rollbook, Unavailable
 from rollbook.client import Hold, Roll, rolling
 from tests.operations.test_metrics import scrape, total
 from tests.support.cluster import ROLLBOOK
@@ -151,6 +156,142 @@ def test_each_stops_with_the_reason_when_its_roll_is_over(scene, book):
     assert not roll.snapshots and not roll.without
     with pytest.raises(CheckpointRefused, match="aborted"):
         book.uncut(name)
+
+
+@pytest.mark.parametrize("step", ["hold", "snapshot", "release"])
+async def test_a_cancelled_each_leaves_no_hold_and_no_cut_without_its_id(step, scene, book, monkeypatch):
+    (agent,), name, client = (
+        begun(scene, 1),
+        scene.checkpoint().name,
+        AsyncRollbook.from_dir(scene.cluster.dir),
+    )
+    real, reached = getattr(Roll, step, None), asyncio.Event()
+
+    async def stall(*arguments, **options):
+        if real:
+            await real(*arguments, **options)
+        reached.set()
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(Roll, step, stall, raising=False)
+    async with client.rolling(name) as roll:
+        each = asyncio.create_task(roll.each(stall if step == "snapshot" else str.upper))
+        await asyncio.wait_for(reached.wait(), PATIENCE_S)
+        each.cancel()
+        await asyncio.wait([each], timeout=PATIENCE_S)
+        assert each.cancelled() and not any(each.held for each in await client.uncut(name))
+        roll.without += await roll.uncut()
+    listed = {each.rollout: each.rollout.upper() for each in book.checkpoint_rollouts(name)}
+    assert book.get_checkpoint(name).snapshots == listed
+    assert (agent.rollout in listed) == (step == "release")
+
+
+@pytest.mark.parametrize("arrives", [True, False])
+@pytest.mark.parametrize("again", [True, False])
+def test_a_release_with_no_answer_is_repeated_or_given_up(arrives, again, scene, book, monkeypatch):
+    (agent,), name, real = begun(scene, 1), scene.checkpoint().name, AsyncRollbook.release
+    ids = iter([b"first", b"second"])
+
+    async def lost(*arguments, **options):
+        if arrives:
+            await real(*arguments, **options)
+        raise Unavailable("No worker answered.")
+
+    with book.rolling(name) as roll:
+        with monkeypatch.context() as patch, pytest.raises(Unavailable):
+            patch.setattr(AsyncRollbook, "release", lost)
+            roll.each(lambda _: next(ids))
+        assert roll.without == list(roll.failures) == [agent.rollout]
+        if again:
+            roll.each(lambda _: next(ids))
+        else:
+            roll.without = roll.uncut()
+    assert book.get_checkpoint(name).snapshots == ({agent.rollout: "first"} if again else {})
+    assert [each.rollout for each in book.checkpoint_rollouts(name)] == [agent.rollout] * again
+
+
+@pytest.mark.parametrize(
+    "error",
+    [SystemExit(1), KeyboardInterrupt(), concurrent.futures.CancelledError(), asyncio.CancelledError()],
+)
+def test_a_snapshot_that_exits_or_is_cancelled_is_a_failed_try(error, scene, book):
+    (agent,), errors = begun(scene, 1), [error]
+
+    def snapshot(_):
+        if errors:
+            raise errors.pop()
+        return np.int64(7)
+
+    with book.rolling(scene.checkpoint().name) as roll:
+        roll.each(snapshot)
+    assert roll.snapshots == {agent.rollout: "7"}
+
+
+def test_a_coroutine_that_exits_aborts_the_roll(scene, book):
+    _, name = begun(scene, 2), scene.checkpoint().name
+
+    async def snapshot(_):
+        sys.exit(3)
+
+    with pytest.raises(SystemExit), book.rolling(name) as roll:
+        roll.each(snapshot)
+    assert book.get_checkpoint(name).state == "aborted"
+
+
+def test_an_interrupted_each_waits_for_its_snapshots(scene, book):
+    _, name, interrupted, over = begun(scene, 1), scene.checkpoint().name, threading.Event(), []
+
+    def interrupt(*_):
+        interrupted.set()
+        raise KeyboardInterrupt
+
+    def snapshot(rollout):
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR2)
+        interrupted.wait(PATIENCE_S)
+        time.sleep(0.5)
+        over.append(rollout)
+
+    before = signal.signal(signal.SIGUSR2, interrupt)
+    try:
+        with pytest.raises(KeyboardInterrupt), book.rolling(name) as roll:
+            roll.each(snapshot)
+    finally:
+        signal.signal(signal.SIGUSR2, before)
+    assert over and book.get_checkpoint(name).state == "aborted"
+
+
+async def test_a_second_cancellation_leaves_no_snapshot_running(scene, book):
+    _, began, over = begun(scene, 1), threading.Event(), threading.Event()
+
+    def snapshot(_):
+        began.set()
+        time.sleep(0.5)
+        over.set()
+
+    async with AsyncRollbook.from_dir(scene.cluster.dir).rolling(scene.checkpoint().name) as roll:
+        each = asyncio.create_task(roll.each(snapshot))
+        assert await asyncio.to_thread(began.wait, PATIENCE_S)
+        async with asyncio.timeout(PATIENCE_S):
+            while each.cancel():
+                await asyncio.sleep(0.01)
+        assert over.is_set()
+        roll.without += await roll.uncut()
+
+
+def test_a_roll_can_be_taken_after_the_main_thread_has_ended(scene, book):
+    (agent,), name = begun(scene, 1), scene.checkpoint().name
+    script = f"""
+import threading, rollbook
+def train():
+    threading.main_thread().join()
+    found = rollbook.Rollbook.from_dir({str(scene.cluster.dir)!r})
+    book = rollbook.Rollbook(found.urls[0].replace("127.0.0.1", "localhost"), found._cluster.token)
+    with book.rolling({name!r}) as roll:
+        roll.each(str.upper)
+threading.Thread(target=train).start()
+"""
+    assert subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=60).stderr == b""
+    assert book.get_checkpoint(name).snapshots == {agent.rollout: agent.rollout.upper()}
 
 
 @pytest.mark.parametrize(

@@ -1,11 +1,15 @@
 """The `with` block of a checkpoint. It commits if the block ends well, and aborts if it raises."""
 
+import asyncio
+from contextlib import suppress
+from functools import partial
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Self
 
-import msgspec
-
-from rollbook.client.errors import CheckpointRefused, RequestRejected, RollbookError
+from rollbook.client import cancellation
+from rollbook.client.cancellation import despite_cancellation
+from rollbook.client.encoding import as_json
+from rollbook.client.errors import CheckpointRefused, RollbookError, Unavailable
 from rollbook.client.records import Checkpoint
 
 if TYPE_CHECKING:
@@ -18,7 +22,7 @@ class Attempt:
     prepared: Checkpoint
     """What `prepare` answered."""
     committed: Checkpoint
-    """What `commit` answered. It is set once the block has ended well."""
+    """What `commit` answered. It is set once the block has ended well, or was interrupted too late."""
 
     def __init__(self, book: "AsyncRollbook", name: str, metadata: Any, options: dict[str, Any]) -> None:
         self.name = name
@@ -28,44 +32,72 @@ class Attempt:
         """The rollouts that have no snapshot, as of the end of the block. A restore cancels them."""
         self._book = book
         self._options = options
+        self._open = False
+        """The attempt has begun, and it is still for this block to end it."""
 
     async def __aenter__(self) -> Self:
-        self.prepared = await self._begin()
+        try:
+            self.prepared = await self._begin()
+        except asyncio.CancelledError as error:
+            grace_s = cancellation.GRACE_S + self._options.get("drain_s", 0)
+            await despite_cancellation(partial(self._take_back, error), grace_s)
+            raise
+        self._open = True
         return self
 
     async def _begin(self) -> Checkpoint:
         return await self._book.prepare(self.name, **self._options)
 
-    async def _commit(self, metadata: msgspec.Raw) -> Checkpoint:
+    async def _take_back(self, error: BaseException) -> None:
+        """The request may have arrived, or may yet. A repeat has the same id, so it gives that attempt."""
+        if self.name in self._book._unanswered:
+            with suppress(RollbookError):
+                self.prepared = await self._begin()
+                self._open = True
+        await self._abort(error)
+
+    async def _commit(self, metadata: Any) -> Checkpoint:
         epoch = self.prepared.epoch
         return await self._book.commit(self.name, epoch=epoch, metadata=metadata, without=self.without)
 
     async def __aexit__(
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
-        if error is not None:
-            await self._abort_for(error)
-            return
-        try:
-            metadata = msgspec.Raw(msgspec.json.encode(self.metadata))
-        except Exception as unencodable:
-            unencodable.add_note("A checkpoint's metadata must be JSON.")
-            await self._abort_for(unencodable)
-            raise
-        try:
-            self.committed = await self._commit(metadata)
-        except (TypeError, RequestRejected) as rejection:  # Or the run would stay paused until the limit.
-            await self._abort_for(rejection)
-            raise
-        except CheckpointRefused as refusal:
-            if refusal.reason == "uncut":  # The roll is still open, and nothing is left to finish it.
-                refusal.add_note("The block had ended, so the checkpoint has now been aborted.")
-                await self._abort_for(refusal)
-            raise
+        if error is None:
+            try:
+                self.committed = await self._commit(as_json(self.metadata))
+                self._open = False
+                return
+            except Unavailable:  # The trainer is told to commit again.
+                self._open = False
+                raise
+            except BaseException as failure:  # Or the run would stay paused until the limit.
+                if isinstance(failure, CheckpointRefused):
+                    self._open = failure.reason == "uncut"  # Nothing is left to finish that roll.
+                    if self._open:
+                        failure.add_note("The block had ended, so the checkpoint has now been aborted.")
+                await self._give_up(failure)
+                raise
+        await self._give_up(error)
 
-    async def _abort_for(self, error: BaseException) -> None:
+    async def _give_up(self, error: BaseException) -> None:
+        try:
+            await despite_cancellation(partial(self._abort, error))
+        finally:
+            self._open = False
+        if hasattr(self, "committed"):
+            error.add_note(f"Checkpoint {self.name!r} was committed all the same. Keep its snapshots.")
+
+    async def _abort(self, error: BaseException) -> None:
         """The trainer's own error is the one to raise, so trouble with the abort becomes a note on it."""
+        if not self._open:
+            return
         try:
             await self._book.abort(self.name, epoch=self.prepared.epoch)
         except RollbookError as failure:
-            error.add_note(f"Aborting failed too, but no checkpoint outlasts its limit. {failure}")
+            found = failure.checkpoint if isinstance(failure, CheckpointRefused) else None
+            if found and (found.state, found.epoch) == ("committed", self.prepared.epoch):
+                self.committed = found
+            else:
+                error.add_note(f"Aborting failed too, but no checkpoint outlasts its limit. {failure}")
+        self._open = False

@@ -59,13 +59,13 @@ def _iterating(
 
 @contextmanager
 def _entered(attempt: Attempt, seen_as: T) -> Iterator[T]:
-    run_apart(attempt.__aenter__())
-    try:
+    try:  # An interruption may come on either side of a step, and only an open attempt is aborted.
+        run_apart(attempt.__aenter__())
         yield seen_as
+        run_apart(attempt.__aexit__(None, None, None))
     except BaseException as error:
         run_apart(attempt.__aexit__(type(error), error, error.__traceback__))
         raise
-    run_apart(attempt.__aexit__(None, None, None))
 
 
 def _block(

@@ -23,6 +23,15 @@ class Record(Struct, kw_only=True, dict=True):
         """The answer as the cluster gave it, with any fields that this client does not know."""
         return dict(self.__dict__.get("json") or msgspec.to_builtins(self))
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """msgspec would leave out `__dict__`, here and in a copy."""
+        return *super().__reduce__()[:2], self.__dict__
+
+    def __copy__(self) -> Self:
+        twin = msgspec.structs.replace(self)
+        twin.__dict__.update(self.__dict__)
+        return twin
+
 
 class Counts(Struct):
     delivered: int = 0

@@ -7,16 +7,19 @@ import math
 import os
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from copy import copy
-from typing import TYPE_CHECKING, Any, Self
+from dataclasses import dataclass
+from numbers import Integral
+from typing import TYPE_CHECKING, Any, Self, cast
 from uuid import UUID
 
-import msgspec
-
+from rollbook.client import cancellation
 from rollbook.client.attempt import Attempt
+from rollbook.client.cancellation import despite_cancellation, is_cancelling
+from rollbook.client.errors import CheckpointRefused, RollbookError
 from rollbook.client.records import Checkpoint, Hold
+from rollbook.threads import in_new_thread
 
 if TYPE_CHECKING:
     from rollbook.client.asynchronous import AsyncRollbook, OnDoubt
@@ -32,6 +35,18 @@ RETRY_S = 0.5
 FAILURES_LOGGED = 20
 Snapshot = Callable[[str], Any]
 """Takes a rollout's id and returns its snapshot's, or None. It raises if the snapshot failed."""
+
+
+@dataclass
+class _Try:
+    """One hold of a rollout, from asking for it until its release is answered."""
+
+    hold: Hold | None = None
+    taken: bool = False
+    """Its snapshot succeeded, so the ledger may have cut it."""
+    id: str | None = None
+    given_up: bool = False
+    """It is in `without` until a later `each` learns what its release did."""
 
 
 class Roll(Attempt):
@@ -55,6 +70,7 @@ class Roll(Attempt):
         """Each rollout that `each` has cut, with the id of the snapshot that counts. They are committed."""
         self.failures: dict[str, str] = {}
         """Why `each` put a rollout in `without`."""
+        self._tries: dict[str, _Try] = {}
         if opened:
             self.prepared = opened
 
@@ -66,12 +82,14 @@ class Roll(Attempt):
     async def _begin(self) -> Checkpoint:
         return await self._book.open(self.name, **self._options)
 
-    async def _commit(self, metadata: msgspec.Raw) -> Checkpoint:
+    async def _commit(self, metadata: Any) -> Checkpoint:
+        if unknown := [id for id, each in self._tries.items() if each.taken and id not in self.without]:
+            self.without += unknown
         without = set(self.without)
         return await self._book.commit(
             self.name,
             epoch=self.opened.epoch,
-            metadata=msgspec.json.decode(metadata) if self.snapshots else metadata,
+            metadata=metadata,
             without=self.without,
             snapshots={rollout: each for rollout, each in self.snapshots.items() if rollout not in without},
             on_doubt=self._on_doubt,
@@ -96,6 +114,7 @@ class Roll(Attempt):
             raise ValueError(f"at_once must be 1 or more and over_s 0 or more, not {at_once} and {over_s}.")
         if over_s >= self._options["limit_s"]:
             raise ValueError(f"Snapshots over {over_s:g} s would outlast the roll. Give it a longer limit_s.")
+        await self._settle([rollout for rollout, each in self._tries.items() if each.given_up])
         given_up, room = set(self.without), asyncio.Semaphore(at_once)
         rollouts = [each for each in await self.uncut() if each not in given_up and (not only or only(each))]
         rollouts.sort()  # They are listed shard by shard, and one shard would get every hold for a while.
@@ -103,7 +122,7 @@ class Roll(Attempt):
         try:
             async with (
                 self._busy() as roll,
-                _awaitable(snapshot, at_once) as take,
+                _awaitable(snapshot) as take,
                 asyncio.TaskGroup() as tasks,
             ):
                 for number, rollout in enumerate(rollouts):
@@ -112,6 +131,8 @@ class Roll(Attempt):
                     tasks.create_task(roll._cut(rollout, take, room))
         except BaseExceptionGroup as errors:  # When the roll ends early, every request fails alike.
             raise errors.exceptions[0] from errors.exceptions[0].__cause__
+        finally:
+            await self._let_go(rollouts)
         if len(self.failures) > FAILURES_LOGGED:
             logger.warning("Checkpoint %r goes without %d rollouts in all.", self.name, len(self.failures))
 
@@ -143,16 +164,70 @@ class Roll(Attempt):
         finally:
             room.release()
         if failure:
-            self.without.append(rollout)
-            self.failures[rollout] = failure
-            if len(self.failures) <= FAILURES_LOGGED:
-                logger.warning("Checkpoint %r goes without rollout %r: %s", self.name, rollout, failure)
+            self._go_without(rollout, failure)
+
+    def _go_without(self, rollout: str, failure: str) -> None:
+        self.without.append(rollout)
+        self.failures[rollout] = failure
+        if len(self.failures) <= FAILURES_LOGGED:
+            logger.warning("Checkpoint %r goes without rollout %r: %s", self.name, rollout, failure)
+
+    async def _let_go(self, rollouts: list[str]) -> None:
+        """End the tries that an error or a cancellation cut short. A cut that stays unknown is given up."""
+
+        async def settle() -> None:
+            try:
+                await asyncio.wait_for(self._settle(rollouts), cancellation.GRACE_S)
+            except CheckpointRefused:  # The roll is over, and its holds with it.
+                self._tries.clear()
+            except (RollbookError, TimeoutError):
+                pass
+
+        try:
+            if self._tries:
+                await despite_cancellation(settle)
+        finally:
+            for rollout in rollouts:
+                if (left := self._tries.get(rollout)) and left.taken:
+                    left.given_up = True
+                    self._go_without(rollout, "its release had no answer")
+
+    async def _settle(self, rollouts: list[str]) -> None:
+        """A release that is repeated tells what the first did, and a hold gives the same token."""
+        book, epoch = self._book, self.opened.epoch
+        tries = {rollout: self._tries[rollout] for rollout in rollouts if rollout in self._tries}
+
+        async def release(ok: bool) -> None:
+            holds = [each.hold for each in tries.values() if each.hold and each.taken == ok]
+            for released in await book.release(self.name, holds, epoch=epoch, ok=ok) if holds else ():
+                self._note(released)
+
+        await release(ok=True)
+        if unknown := [rollout for rollout, each in tries.items() if not each.hold]:
+            for hold in await book.hold(self.name, unknown, epoch=epoch):
+                self._note(hold)
+        await release(ok=False)
+
+    def _note(self, answer: Hold) -> None:
+        """What a hold or a release answered."""
+        rollout = answer.rollout
+        if answer.state == "held":
+            self._tries.setdefault(rollout, _Try()).hold = answer
+        elif (over := self._tries.pop(rollout, None)) and over.taken:
+            if answer.state == "cut":
+                self.snapshots[rollout] = over.id
+            if over.given_up:
+                self.failures.pop(rollout, None)
+                with suppress(ValueError):
+                    self.without.remove(rollout)
 
     async def _try_thrice(self, rollout: str, take: Callable[[str], Awaitable[Any]]) -> str | None:
         """Returns why it has no snapshot, if it needs one."""
         tries, unsettled_since = 0, None
         while True:
+            self._tries[rollout] = _Try()
             (hold,) = await self.hold([rollout])
+            self._note(hold)
             if hold.state in ("sending", "in_doubt"):
                 unsettled_since = unsettled_since or time.monotonic()
                 if time.monotonic() - unsettled_since > UNSETTLED_S:
@@ -167,45 +242,56 @@ class Roll(Attempt):
 
     async def _snapshot(self, hold: Hold, take: Callable[[str], Awaitable[Any]]) -> str | None:
         """Returns how the try failed, if it did."""
+        failure = None
         try:
-            taken = await take(hold.rollout)
-        except Exception as error:
-            (released,) = await self.release([hold], ok=False)
-            return None if released.state == "ended" else f"raised {error!r}"
-        (released,) = await self.release([hold])
-        if released.state == "cut":
-            self.snapshots[hold.rollout] = _as_id(taken)
-        return "took so long that its hold lapsed" if released.state == "lapsed" else None
+            self._tries[hold.rollout] = _Try(hold, True, _as_id(await take(hold.rollout)))
+        except (Exception, asyncio.CancelledError) as error:
+            if isinstance(error, asyncio.CancelledError) and is_cancelling():
+                raise
+            failure = f"raised {error!r}"
+        (released,) = await self.release([hold], ok=not failure)
+        self._note(released)
+        if released.state == "ended":
+            return None
+        return failure or ("took so long that its hold lapsed" if released.state == "lapsed" else None)
 
 
 def _as_id(taken: Any) -> str | None:
     """Anything else is what a function happened to return, such as a finished process."""
-    if isinstance(taken, os.PathLike):
+    if isinstance(taken, os.PathLike | bytes):
         return os.fsdecode(taken)
-    return str(taken) if isinstance(taken, str | UUID) or type(taken) is int else None
+    return str(taken) if isinstance(taken, str | UUID | Integral) and not isinstance(taken, bool) else None
 
 
 @asynccontextmanager
-async def _awaitable(snapshot: Snapshot, threads: int) -> AsyncIterator[Callable[[str], Awaitable[Any]]]:
+async def _awaitable(snapshot: Snapshot) -> AsyncIterator[Callable[[str], Awaitable[Any]]]:
     """Leaving waits for the threads. A snapshot that ran on could thaw a sandbox during the next roll's."""
     if inspect.iscoroutinefunction(snapshot):
         yield snapshot
         return
+    running: set[asyncio.Future[Any]] = set()
 
-    def in_thread(rollout: str) -> Any:
+    def in_thread(rollout: str) -> tuple[Any, Exception | None]:
+        """A future cannot carry every kind of exception, and SystemExit would end the event loop."""
         try:
-            return snapshot(rollout)
-        except StopIteration as error:  # A future cannot carry it, and would never be done.
-            raise RuntimeError("StopIteration") from error
+            return snapshot(rollout), None
+        except BaseException as error:
+            plain = isinstance(error, Exception) and not isinstance(error, StopIteration)
+            return None, cast(Exception, error) if plain else RuntimeError(repr(error))
 
     async def take(rollout: str) -> Any:
-        taken = await asyncio.get_running_loop().run_in_executor(pool, in_thread, rollout)
-        return (
-            await taken if inspect.isawaitable(taken) else taken
-        )  # A lambda may only have made a coroutine.
+        running.add(thread := in_new_thread(lambda: in_thread(rollout), "rollbook-snapshot", daemon=False))
+        thread.add_done_callback(running.discard)
+        taken, error = await asyncio.shield(thread)
+        if error:
+            raise error
+        return await taken if inspect.isawaitable(taken) else taken  # A lambda may only make a coroutine.
 
-    pool = ThreadPoolExecutor(threads, "rollbook-snapshot")
+    async def join() -> None:
+        if running:
+            await asyncio.wait(running)
+
     try:
         yield take
     finally:
-        await asyncio.to_thread(pool.shutdown)
+        await despite_cancellation(join, math.inf)

@@ -8,7 +8,7 @@ import asyncio
 import threading
 from collections.abc import Coroutine, Iterator
 from concurrent.futures import Future
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -27,17 +27,39 @@ def private_loop() -> Iterator[asyncio.AbstractEventLoop]:
     def run() -> None:
         try:
             asyncio.run(idle())
-        except OSError as error:  # No descriptors are left for a loop.
-            started.set_exception(error)
+        except (OSError, SystemExit, KeyboardInterrupt) as error:  # The last two are also a task's outcome.
+            if not started.done():  # No descriptors are left for a loop.
+                started.set_exception(error)
 
-    threading.Thread(target=run, name="rollbook-client", daemon=True).start()
-    loop = started.result()
+    def end(_: object) -> None:
+        with suppress(OSError, RuntimeError):  # It never began, or a task has ended it.
+            started.result().call_soon_threadsafe(stop.set)
+
     try:
-        yield loop
+        threading.Thread(target=run, name="rollbook-client", daemon=True).start()
+        yield started.result()
     finally:
-        loop.call_soon_threadsafe(stop.set)
+        started.add_done_callback(end)
 
 
 def run_apart(work: Coroutine[Any, Any, T]) -> T:
+    """If the caller is interrupted, `work` is cancelled, and has cleaned up by the time that this raises."""
+    outcome: Future[T] = Future()
+
+    async def run() -> None:
+        if outcome.set_running_or_notify_cancel():
+            try:
+                outcome.set_result(await work)
+            except BaseException as error:
+                outcome.set_exception(error)
+        work.close()
+
     with private_loop() as loop:
-        return asyncio.run_coroutine_threadsafe(work, loop).result()
+        running = None
+        try:
+            running = asyncio.run_coroutine_threadsafe(run(), loop)
+            return outcome.result()
+        finally:
+            if not outcome.cancel() and not outcome.done() and running:
+                running.cancel()
+                outcome.exception()

@@ -7,6 +7,7 @@ it needs no closing, and it may move between event loops, threads and processes.
 import asyncio
 import json
 import logging
+import socket
 import struct
 import time
 from abc import ABC, abstractmethod
@@ -17,9 +18,11 @@ from typing import Any, Generic, Protocol, Self, TypeVar
 
 import aiohttp
 import msgspec
+from aiohttp.abc import AbstractResolver, ResolveResult
 from yarl import URL
 
 from rollbook.client.cluster import Cluster
+from rollbook.client.encoding import encode
 from rollbook.client.errors import (
     CheckpointRefused,
     IncompleteListing,
@@ -29,6 +32,7 @@ from rollbook.client.errors import (
     Unavailable,
 )
 from rollbook.client.records import Checkpoint
+from rollbook.threads import addresses_of
 
 
 class Parsed(Protocol):
@@ -91,7 +95,7 @@ class Transport:
         answer_limit_s: float = ANSWER_LIMIT_S,
     ) -> tuple[int, Any]:
         """The status and JSON of the first answer that is not an error object."""
-        data = None if body is None else msgspec.json.encode(body)
+        data = None if body is None else encode(body)
 
         async def ask(worker: str) -> tuple[int, Any]:
             async with await self._send(session, method, worker + path, data) as response:
@@ -117,7 +121,7 @@ class Transport:
 
     async def stream(self, path: str, body: dict[str, Any] | None = None) -> AsyncGenerator[list[Any], None]:
         """A listing's rows, in batches. It fails over only until the first: two listings cannot be joined."""
-        method, data = ("GET", None) if body is None else ("POST", msgspec.json.encode(body))
+        method, data = ("GET", None) if body is None else ("POST", encode(body))
 
         async def begin(worker: str) -> tuple[list[Any], AsyncGenerator[list[Any], None]]:
             batches = _read_listing(await self._send(session, method, worker + path, data), {}, self._decode)
@@ -208,11 +212,31 @@ def parse(record: type[R], value: Any) -> R:
         raise RollbookError(f"The answer is not a {record.__name__}: {error}") from error
 
 
+class _Resolver(AbstractResolver):
+    """aiohttp's own needs a thread pool."""
+
+    async def resolve(self, host: str, port: int = 0, family: int = socket.AF_UNSPEC) -> list[ResolveResult]:
+        families = {
+            each: socket.AF_INET6 if ":" in each else socket.AF_INET for each in await addresses_of(host)
+        }
+        return [
+            ResolveResult(
+                hostname=host, host=each, port=port, family=kind, proto=0, flags=socket.AI_NUMERICHOST
+            )
+            for each, kind in families.items()
+        ]
+
+    async def close(self) -> None:
+        pass
+
+
 def _session(
     cluster: Cluster, answer_limit_s: float = ANSWER_LIMIT_S, *, keep_alive: bool = False
 ) -> aiohttp.ClientSession:
     limits = aiohttp.ClientTimeout(total=None, sock_read=answer_limit_s)
-    connector = aiohttp.TCPConnector(force_close=not keep_alive, limit=0, ssl=cluster.trust())
+    connector = aiohttp.TCPConnector(
+        force_close=not keep_alive, limit=0, ssl=cluster.trust(), resolver=_Resolver()
+    )
     return aiohttp.ClientSession(timeout=limits, connector=connector, read_bufsize=2**20)
 
 
@@ -247,8 +271,8 @@ async def _until_silent(session: aiohttp.ClientSession, worker: str) -> None:
 async def _read_answer(response: aiohttp.ClientResponse) -> Any:
     body = await response.read()
     try:
-        answer = msgspec.json.decode(body)
-    except (msgspec.DecodeError, UnicodeError):
+        answer = _decode_line(body, msgspec.json.decode)
+    except _NotNow:
         answer = None
     match answer:
         case {"state": str(), "epoch": int()} if response.status == 409:  # A refusal, whatever else it says.

@@ -1,0 +1,29 @@
+"""The JSON of a request. What would not read back as it was given is refused."""
+
+import json
+from typing import Any
+
+import msgspec
+
+
+def encode(value: Any) -> bytes:
+    plain = msgspec.to_builtins(value, str_keys=True, enc_hook=_of_array)
+    try:  # msgspec would write null.
+        text = json.dumps(plain, allow_nan=False, ensure_ascii=False, separators=(",", ":"))
+    except ValueError as error:
+        raise ValueError(
+            f"JSON has no infinity or NaN. Give None or a string in its place. ({error})"
+        ) from None
+    return text.encode()
+
+
+def as_json(value: Any) -> Any:
+    """A copy, as the cluster would give it back."""
+    return json.loads(encode(value))
+
+
+def _of_array(value: Any) -> Any:
+    """The arrays and scalars of NumPy and PyTorch."""
+    if not hasattr(value, "tolist"):
+        raise TypeError(f"A value of the type {type(value).__name__} cannot be sent as JSON.")
+    return value.tolist()
