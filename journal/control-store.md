@@ -83,4 +83,8 @@ the store until its format key exists, and the founder writes that key only once
 The first version let both joiners ask at once. One request got no answer, as happens to the second of two concurrent
 membership changes, and the start stalled for its 3 s timeout. They now take turns.
 
-A member with data and no quorum to ask still has to trust its disk.
+A member with data and no quorum to ask still has to trust its disk. So two old disks can make a quorum that has lost writes. The cluster then stalls: no worker
+joins until a shard's copies have vouched for the store, and a member whose host has seen a later version keeps its data and stays out.
+
+etcd does not check what it reads from its file, so every value has a CRC, and a read that fails it goes to the next member. etcd's own corruption check was argued
+against, since its alarm stops all writes until an operator comes. Each supervisor compares its member with the other two instead, and rebuilds it if it is outvoted.

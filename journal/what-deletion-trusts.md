@@ -24,6 +24,19 @@ A checksum shows damage, but not age. So each place below also says why what it 
 One case still trusts a single copy. An index of format 2 has no digests, so it is made again from the log. If that log has damage which stops the fold,
 the earlier index is converted instead, since the shard would otherwise lose everything after the damage.
 
+## In the control store
+
+| What goes | Where | What it trusts | Why that is not damaged or old |
+| --- | --- | --- | --- |
+| Seals and pieces that no record names | `Janitor._release` | The list of checkpoints | Each value has a CRC that covers its key. The list must add up to `Run.kept`, so a lost record is not an absent one. The run's record must follow from the version that the keeper's logs name |
+| A checkpoint's record | `CheckpointDeleter` | The record, the run's record, and for `keep_last` the list | As above. Only an enrolled worker deletes, and only a keeper that a shard's copies have vouched for enrols one. The compare-and-set checks the request's `timeline` and `epoch` |
+| A worker's place in the roster | `Watchdog._evict`, `Registrar` | Its silence, and the run's record | The same vouching |
+| An etcd member's data, at each start | `Member._leave` | The others' quorum | Their run's record must follow from the last that this host saw, and each of them must pass every checksum |
+| An etcd member's data, while it runs | `Audit.outvoted` | The other two members | They are sound, and equal |
+
+Three cases trust too much. A value of an earlier release has no checksum until the first start has rewritten it, from whichever member answers. A host that has
+been away through 64 starts of keepers is compared only by serial, term, epoch and timeline. And if every disk goes back to one moment, nothing is left to notice.
+
 ## In archives
 
 | What goes | Where | What it trusts | Why that is not damaged or old |

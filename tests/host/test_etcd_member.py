@@ -197,7 +197,7 @@ async def test_a_member_keeps_its_data_from_a_quorum_that_has_lost_writes(cluste
     cluster.start("h1", "h2")
     await eventually(lambda: all(control_copy_ready(config, host) for host in HOSTS[1:]))
     async with open_control(config) as store:  # The serials are then level.
-        await View(store, Random(0)).update(lambda run, _: set_weights(run, "another", None))
+        await View(store, Random(1)).update(lambda run, _: set_weights(run, "another", None))
     cluster.start("h0")
     await eventually(lambda: "this member stays out" in cluster.log("h0"))
     assert has_data(config, "h0") and "etcd has pid" not in cluster.log("h0")

@@ -93,7 +93,7 @@ def test_an_old_control_store_is_refused_even_once_its_serial_has_caught_up():
         store, _ = await put_back_an_old_store(stage)
         random = stage.world.random
         process = Process("h0/k", None, View(Client(store, "h0/k", stage.world.loop), random), random)
-        for version in range(10):
+        for version in range(200):
             await process.view.update(lambda record, _, to=str(version): run.set_weights(record, to, None))
         disk = Mount(stage.cluster.drives["h0"], stage.world.loop)
         with pytest.raises(WrongCluster):

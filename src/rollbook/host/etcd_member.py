@@ -208,7 +208,7 @@ class Member:
         """A quorum of old disks has forgotten writes that this disk may be the last to have."""
         seen = last_seen(self._config, self._host) if self._has_data() else None
         # Once it has been found out, a record that has merely forgotten so old a version will not do.
-        if seen and (not seen.led_to(run) or (self._ahead and seen.serial not in run.stamps)):
+        if seen and (not seen.led_to(run) or (self._ahead and seen.serial < min(run.stamps, default=0))):
             self._ahead = True
             raise ControlUnavailable(
                 f"The other members lack version {seen.serial} of the run's record, so {self._data} is kept "

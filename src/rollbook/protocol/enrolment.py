@@ -28,6 +28,7 @@ async def enrol(process: Process) -> Incarnation | None:
     if not isinstance(reply, Enrolled):
         return None
     process.view.learn(reply.run)
+    process.view.fresh = False
     return Incarnation(process.name, reply.run.roster[process.name])
 
 

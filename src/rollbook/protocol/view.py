@@ -72,6 +72,8 @@ class View:
         self.listeners: list[Callable[[], None]] = []
         self.changed = Signal()
         self.problem: str | None = None
+        self.fresh = True
+        """It has not written the run's record, nor been enrolled by one that has. See `Run.stamps`."""
         self.doubt: str | None = None
         """Why the store may be an old one. A keeper enrols and evicts nobody meanwhile."""
 
@@ -255,13 +257,16 @@ class View:
         other = change.decided if change.decided is not stored else None
         if (differs := digest_of([before.stored, stored, other])) or change.run:
             run = change.run or run
-            run = stamped(replace(run, kept=run.kept ^ differs), max(run.serial, before.run.serial + 1))
+            run = replace(run, kept=run.kept ^ differs, serial=max(run.serial, before.run.serial + 1))
+            if self.fresh:
+                run = stamped(run, before.run.serial + 1, self._random.getrandbits(31) + 1)
             put[_RUN] = msgpack.encode(run)
         if changes != before.changes:
             put[CHANGES_KEY] = msgpack.encode(changes)
         version = await self._store.swap(before.versions, put)
         if version is None:
             return None
+        self.fresh &= _RUN not in put
         self.learn(run)
         written = {key: 0 if put[key] is None else version for key in before.versions if key in put}
         return Reading(run, stored, before.versions | written, changes)

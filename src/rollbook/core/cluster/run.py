@@ -9,9 +9,8 @@ from functools import reduce
 from hashlib import blake2b
 from operator import xor
 from typing import Literal, NamedTuple
-from zlib import crc32
 
-from msgspec import Struct, msgpack
+from msgspec import Struct
 from msgspec.structs import replace
 
 from rollbook.core.call import Incarnation
@@ -249,16 +248,19 @@ class Run(Struct, frozen=True):
     kept: int = 0
     """From format 3, the `digest_of` the checkpoints' records, so that no loss passes for a deletion."""
     stamps: dict[int, int] = {}
-    """A digest of each of its latest versions, by serial. Serials recur once the store has been put back."""
+    """A random number for each stretch of versions, by its first serial, since serials recur once the store
+    has been put back. Only a process that starts later can go on from there, so each begins a stretch."""
 
     @property
     def stamp(self) -> int:
-        return self.stamps.get(self.serial, 0)
+        return self._stamp_at(self.serial)
+
+    def _stamp_at(self, serial: int) -> int:
+        return next((stamp for first, stamp in reversed(self.stamps.items()) if first <= serial), 0)
 
     def follows(self, serial: int, stamp: int) -> bool:
         """Whether it is that version or came of it, as far as it remembers. A stamp of 0 is unknown."""
-        remembered = stamp and serial >= min(self.stamps, default=serial + 1)
-        return serial <= self.serial and (not remembered or self.stamps.get(serial) == stamp)
+        return serial <= self.serial and (not stamp or self._stamp_at(serial) in (0, stamp))
 
     def enrols(self, incarnation: Incarnation) -> bool:
         return self.roster.get(incarnation.worker) == incarnation.number
@@ -297,9 +299,8 @@ class Change(NamedTuple):
     """The name whose record is removed."""
 
 
-def stamped(run: Run, serial: int) -> Run:
-    """The version to write. Its stamp covers the earlier ones."""
-    stamp = crc32(msgpack.encode(run := replace(run, serial=serial))) or 1
+def stamped(run: Run, serial: int, stamp: int) -> Run:
+    """With a stretch that begins at that serial."""
     return replace(run, stamps=dict([*run.stamps.items(), (serial, stamp)][-_STAMPS_KEPT:]))
 
 

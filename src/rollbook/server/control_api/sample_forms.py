@@ -86,7 +86,9 @@ async def sample_lines(
     end |= {"timeline": scope.timeline if scope else harvest.timeline}
     end |= {"split_counts": splits, "left_out_counts": omissions}
     async for page in outlines:
-        chosen = [(o, *sift(o.steps)) for o in page if query.state in (None, _state(o.ended))]
+        wanted = {o.rollout for o in page if query.state in (None, _state(o.ended))}
+        covered = [o for o in page if o.rollout in wanted or "rollouts" in end]
+        chosen = [(o, *sift(o.steps if o.rollout in wanted else [])) for o in covered]
         stored = harvest.rows(scope, [(o.rollout, step) for o, included, _ in chosen for step in included])
         for outline, included, left_out in chosen:
             about = _rollout_json(outline.rollout, outline.ended) | {"left_out": left_out}
