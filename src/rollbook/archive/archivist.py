@@ -44,7 +44,7 @@ class Archivist:
 
     async def save(self, checkpoint: Checkpoint, location: str) -> Saved:
         archive = Archive(location)
-        async with turn(archive.store, "save") as marker:
+        async with turn(archive.store, "save", self._worker.process.new_id()) as marker:
             return await Save(self._worker, archive, marker, slim(checkpoint)).run()
 
 

@@ -30,9 +30,9 @@ class Busy(ApiError):
 
 
 @asynccontextmanager
-async def turn(store: Store, kind: Literal["save", "prune"]) -> AsyncIterator[str]:
+async def turn(store: Store, kind: Literal["save", "prune"], id: str = "") -> AsyncIterator[str]:
     """Any number of saves, or any number of prunes, may have a turn at once. Gives the marker's name."""
-    mine, other = f"{_FOLDER}/{uuid.uuid4().hex}.{kind}", "prune" if kind == "save" else "save"
+    mine, other = f"{_FOLDER}/{id or uuid.uuid4().hex}.{kind}", "prune" if kind == "save" else "save"
     over, marking = asyncio.Event(), Trouble(logger, f"Renewing or removing the marker of a {kind}")
 
     async def renew() -> None:
