@@ -4,7 +4,7 @@
 
 **How it showed.** OpenAI's SDK sends the null for `top_logprobs=None`, and the call got `bad_upstream_reply`.
 
-**Cause.** vLLM computes no logprobs if that field is null, and the worker passed it on beside its own request for them.
+**Cause.** Some releases of vLLM compute no logprobs if that field is null, and the worker passed it on beside its own request for them.
 
 **Fix.** The null is dropped.
 

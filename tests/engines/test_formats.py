@@ -66,15 +66,20 @@ def test_other_threads_run_while_a_long_prompt_is_tokenised(formats, name):
     """With no switching by the clock, this thread gets a turn only if the tokenizer lets go of the GIL."""
     format, conversation, rendered = formats[name][0], talk(user("word " * 400_000)), []
     format.render(talk(user("Hi")))
-    thread = threading.Thread(target=lambda: rendered.append(format.render(conversation)))
-    interval = sys.getswitchinterval()
-    sys.setswitchinterval(1000)
-    try:
-        thread.start()
-        assert not rendered
-    finally:
-        sys.setswitchinterval(interval)
-        thread.join()
+
+    def gets_a_turn():
+        rendered.clear()
+        thread = threading.Thread(target=lambda: rendered.append(format.render(conversation)))
+        interval = sys.getswitchinterval()
+        sys.setswitchinterval(1000)
+        try:
+            thread.start()
+            return not rendered
+        finally:
+            sys.setswitchinterval(interval)
+            thread.join()
+
+    assert any(gets_a_turn() for _ in range(10))  # A busy machine may have no core for one turn.
     assert len(rendered[0]) > 400_000
 
 

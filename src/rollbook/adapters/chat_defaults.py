@@ -149,8 +149,10 @@ class ChatDefaults:
         return max(1, room)  # The engine's own error tells of a full context.
 
     async def context(self, rollout: str, model: Any) -> int | None:
-        card = await self._card(rollout, model)
-        return card["max_model_len"] if card else None
+        with suppress(Rejected):  # A gateway may list no models.
+            if card := await self._card(rollout, model):
+                return int(card["max_model_len"])
+        return None
 
     async def _card(self, rollout: str, model: Any) -> Json | None:
         return questions.model_card(await self._remembered(rollout, "models", _models, needed=True), model)
