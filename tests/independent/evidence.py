@@ -179,9 +179,11 @@ class Evidence:
 
         return {call.id: verdict(call) for call in delivered}
 
-    def checkpoint(self, held):
-        """What a checkpoint keeps, if those open calls were held and taken."""
+    def checkpoint(self, held, unacknowledged=()):
+        """What a checkpoint keeps, if those open calls were held and taken, or held and sent to no answer."""
         kept = copy.deepcopy(self)
+        for name in unacknowledged:
+            kept.lose(kept.calls[name])
         for name in held:
             kept.deliver(kept.calls[name])
         for call in kept.having("in doubt"):

@@ -308,7 +308,8 @@ class Story:
     def in_pause(self):
         """Takes the snapshot, and gives the number of replies that are now to be held."""
         self.held = [self.open.call] if self.posture == "held" else []
-        self.kept = self.evidence.checkpoint(self.held)
+        lost = [self.open.call] if self.posture == "not taken" else []
+        self.kept = self.evidence.checkpoint(self.held, lost)
         if self.posture == "queued":
             self.decide()
             self.open = self.send(*self.own())

@@ -56,6 +56,11 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
     longest = max(matches, key=lambda match: (match.end, not match.call.discarded), default=None)
     if buried := _buried(prompt, known.echoes, longest.end if longest else 0):
         return Fingerprint(request, buried)
+    # One that ends inside the longest one's prompt is its history. Any later one may be what the client had.
+    rivals = [m.call for m in matches if longest and m.end > longest.start and not m.call.discarded]
+    if longest and any(rival is not longest.call for rival in rivals):
+        ids = tuple(rival.id for rival in rivals[-limits.CANDIDATES_SHOWN :])
+        return Fingerprint(request, None, unresolved=Link("unresolved", reason="ambiguous", candidates=ids))
     # It has all of a later call's prompt and then more, which may be that call's reply with an edit.
     edited = [
         _Match(call, start, end)
@@ -72,11 +77,6 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
             return Fingerprint(request, None)
         first = Quote() if _too_short_to_quote(prompt, known.calls) else None
         return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=first)
-    # One that ends inside the longest one's prompt is its history. Any later one may be what the client had.
-    rivals = [match.call for match in matches if match.end > longest.start and not match.call.discarded]
-    if any(rival is not longest.call for rival in rivals):
-        ids = tuple(rival.id for rival in rivals[-limits.CANDIDATES_SHOWN :])
-        return Fingerprint(request, None, unresolved=Link("unresolved", reason="ambiguous", candidates=ids))
     discarded = [match.call.id for match in matches if match.end > longest.start and match.call.discarded]
     return Fingerprint(request, longest.call.mark, follows=longest.call.id, discarded=tuple(discarded))
 
