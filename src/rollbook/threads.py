@@ -5,6 +5,8 @@ import socket
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
+from contextlib import suppress
+from ipaddress import ip_address
 from typing import TypeVar
 
 T = TypeVar("T")
@@ -25,6 +27,8 @@ def in_new_thread(job: Callable[[], T], name: str, *, daemon: bool = True) -> as
 
 
 async def addresses_of(name: str) -> list[str]:
+    with suppress(ValueError):
+        return [str(ip_address(name))]
     found = await in_new_thread(
         lambda: socket.getaddrinfo(name, None, type=socket.SOCK_STREAM), "rollbook-dns"
     )

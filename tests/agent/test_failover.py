@@ -4,6 +4,10 @@ import asyncio
 import json
 import multiprocessing
 import socket
+import subprocess
+import sys
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, nullcontext
 
@@ -11,7 +15,7 @@ import openai
 import pytest
 from aiohttp import web
 
-from rollbook.agent import AsyncHttpClient, HttpClient, failover, receipts, route
+from rollbook.agent import AsyncHttpClient, HttpClient, failover, receipts, route, transport
 from tests.support.threaded import serving
 from tests.support.waiting import PATIENCE_S, until
 
@@ -24,7 +28,7 @@ class Worker:
         self.calls, self.receipts, self.probes, self.left = [], [], 0, 0
         self.drops, self.drop_after_s = 0, 0
         self.listing, self.frozen, self.generating, self.refusals = None, False, False, []
-        self.key = "k"
+        self.key, self.refuses_receipts = "k", False
         app = web.Application(client_max_size=2**24)
         app.router.add_route("*", "/r/{rollout}/v1/{what:.*}", self.handle)
         self.url = stack.enter_context(serving(app))
@@ -48,6 +52,8 @@ class Worker:
             return web.Response(status=401)
         if what == "workers":
             return web.json_response({"workers": self.listing or []})
+        if self.refuses_receipts and what == "receipts":
+            return web.json_response({"error": {"code": "worker_stopping"}}, status=503)
         if self.refusals and (is_call or given != "none"):
             status, code = self.refusals.pop(0)
             return web.json_response(
@@ -252,6 +258,95 @@ def test_a_forked_child_can_use_its_parents_client(workers):
     child.join(PATIENCE_S)
     create(**ASK)
     assert child.exitcode == 0 and len({key for key, _ in tries(workers[0])}) == 3
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+@pytest.mark.parametrize("in_thread", [False, True])
+def test_a_forked_child_sends_its_last_receipt_as_it_exits(workers, monkeypatch, in_thread):
+    monkeypatch.setattr(receipts, "WAIT_S", 3600)
+    client = sdk(workers[0].url)
+
+    def agent():
+        if in_thread:
+            threading.main_thread().join()
+        client.chat.completions.create(**ASK)
+
+    target = (lambda: threading.Thread(target=agent).start()) if in_thread else agent
+    (child := multiprocessing.get_context("fork").Process(target=target)).start()
+    child.join(PATIENCE_S)
+    assert (child.exitcode, workers[0].receipts) == (0, [("receipts", "1:c1")])
+
+
+def run_agent(url, then):
+    script = f"""
+import threading, time
+from rollbook.agent import HttpClient, receipts
+from rollbook.agent.background import background
+receipts.WAIT_S, http = 3600, HttpClient([])
+def call():
+    http.post("{url}/r/r/v1/chat/completions", json={{}}, headers={{"Authorization": "Bearer k"}})
+{then}
+"""
+    assert subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=90).stderr == b""
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+def test_an_agent_may_begin_after_the_main_thread_has_ended(workers, host):
+    late = "threading.Thread(target=lambda: (threading.main_thread().join(), call())).start()"
+    run_agent(workers[0].url.replace("127.0.0.1", host), late)
+    assert workers[0].receipts == [("receipts", "1:c1")]
+
+
+def test_a_receipt_at_exit_goes_to_a_host_that_was_never_needed_before(workers, pool):
+    own, other = workers
+    own.listing, own.generating = [own.url, other.url.replace("127.0.0.1", "localhost")], True
+    agent = pool.submit(run_agent, own.url, "call()\nwhile background().network._tasks: time.sleep(0.01)")
+    until(lambda: own.calls, "the call")
+    own.refuses_receipts, own.generating = True, False
+    agent.result(90)
+    assert other.receipts == [("receipts", "1:c1")]
+
+
+def test_a_body_that_is_read_in_part_has_no_receipt(workers):
+    with sdk(workers[0].url) as client:
+        with client.chat.completions.with_streaming_response.create(**ASK) as response:
+            assert len(next(response.iter_bytes(16))) == 16
+        client.chat.completions.create(**ASK)
+    assert workers[0].receipts == [("receipts", "1:c2")]
+
+
+def test_only_a_model_call_carries_receipts(workers, monkeypatch):
+    monkeypatch.setattr(receipts, "WAIT_S", 3600)
+    with sdk(workers[0].url) as client:
+        client.chat.completions.create(**ASK)
+        client.post("/messages/count_tokens", body=ASK, cast_to=bytes)
+    assert workers[0].receipts == [("receipts", "1:c1")]
+
+
+def test_the_timeout_ends_a_plain_call_whatever_its_history_says(workers, pool, monkeypatch):
+    monkeypatch.setattr(transport, "_KEEP_ALIVE_S", 0)
+    workers[0].generating = True
+    create = sdk(workers[0].url, timeout=0.2).chat.completions.create
+    reply = pool.submit(create, **ASK, extra_body={"tool_input": {"stream": True}})
+    try:
+        assert isinstance(reply.exception(PATIENCE_S), openai.APITimeoutError)
+    finally:
+        workers[0].generating = False
+
+
+def test_the_timeout_ends_a_stream_only_once_its_worker_is_silent(workers, pool, monkeypatch):
+    monkeypatch.setattr(transport, "_KEEP_ALIVE_S", 0)
+    own, _ = workers
+    own.listing, own.generating = None, True
+    reply = pool.submit(sdk(own.url, timeout=0.2).chat.completions.create, **ASK, stream=True)
+    try:
+        until(lambda: own.calls, "the call")
+        time.sleep(1)
+        assert not reply.done()
+        own.frozen = True
+        assert isinstance(reply.exception(PATIENCE_S), openai.APITimeoutError)
+    finally:
+        own.frozen = own.generating = False
 
 
 def test_it_is_for_rollouts_only(workers):

@@ -30,7 +30,7 @@ from rollbook import (
     Unavailable,
 )
 from rollbook.cli.main import app
-from rollbook.client import transport
+from rollbook.client import lanes, transport
 from rollbook.core.cluster.placement import shard_of
 from tests.support.threaded import serving
 from tests.support.waiting import until
@@ -124,6 +124,30 @@ def test_a_slow_worker_that_shows_signs_of_life_is_waited_for(worker, monkeypatc
     slow, other = worker(checkpoint("prepared"), probes_first=5), worker(NOT_NOW)
     assert Rollbook([slow.url, other.url], TOKEN).prepare("step").state == "prepared"
     assert (len(slow.requests), other.requests) == (1, [])
+
+
+def test_thousands_of_requests_at_once_need_few_descriptors(worker):
+    only = worker({"rollout": "r", "state": "cancelled"}, probes_first=1)
+    script = f"""
+import asyncio, resource, rollbook
+resource.setrlimit(resource.RLIMIT_NOFILE, (200, 200))
+async def main(book):
+    await asyncio.gather(*(book.cancel(f"r{{n}}", timeline=3) for n in range(1000)))
+asyncio.run(main(rollbook.AsyncRollbook({only.url!r}, {TOKEN!r})))
+"""
+    assert subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=120).stderr == b""
+    assert len({path for path, _ in only.requests}) == 1000
+
+
+async def test_requests_that_wait_for_room_fail_in_one_timeout_and_delay_no_checkpoint(worker, monkeypatch):
+    monkeypatch.setattr(lanes, "AT_ONCE", 1)
+    only = worker(NOT_NOW)
+    book = AsyncRollbook(only.url, TOKEN, timeout_s=2)
+    book.enter_timeline(3)
+    asked = [*(book.cancel(f"r{n}") for n in range(200)), book.abort("step", epoch=7)]
+    errors = await asyncio.wait_for(asyncio.gather(*asked, return_exceptions=True), 60)
+    assert all(isinstance(each, Unavailable) for each in errors)
+    assert "/v1/checkpoints/step/abort" in {path for path, _ in only.requests}
 
 
 def test_a_commit_with_no_answer_says_that_its_outcome_is_unknown(worker, dead):

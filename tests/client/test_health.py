@@ -1,6 +1,7 @@
 """Which worker `base_url` gives."""
 
 import socket
+import threading
 from collections import Counter
 from contextlib import ExitStack
 
@@ -48,6 +49,25 @@ def test_a_dead_workers_rollouts_are_shared_among_the_rest(workers, fault, monke
         found = shares(Rollbook([*(each.url for each in workers), f"127.0.0.1:{dead.getsockname()[1]}"], "t"))
     assert found.keys() == {each.url for each in workers} and max(found.values()) < 130
     assert [each.asked for each in workers] == [1, 1, 1]
+
+
+def test_a_silent_host_with_many_workers_gets_no_rollout(workers):
+    with ExitStack() as stack:
+        silent = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(12)]
+        urls = [workers[0].url, *(f"127.0.0.1:{each.getsockname()[1]}" for each in silent)]
+        assert shares(Rollbook(urls, "t")).keys() == {workers[0].url}
+
+
+def test_after_an_outage_the_first_url_is_of_a_worker_that_came_back(workers, monkeypatch):
+    book = Rollbook([each.url for each in workers], "t")
+    for each in workers:
+        each.status = 503
+    first = book.base_url("r")
+    back = next(each for each in workers if not first.startswith(f"{each.url}/"))
+    until(lambda: not any(each.name == "rollbook-health" for each in threading.enumerate()), "the answers")
+    back.status = 200
+    monkeypatch.setattr(health, "RECHECK_S", 0)
+    assert book.base_url("r") == f"{back.url}/r/r/v1"
 
 
 def test_a_worker_loses_its_rollouts_while_it_is_unwell(workers, monkeypatch):

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import math
+import os
 import signal
 import subprocess
 import sys
@@ -10,8 +11,11 @@ import sys
 import pyarrow.parquet as pq
 import pytest
 from aiohttp import web
+from typer.testing import CliRunner
 
 from rollbook import Rollbook
+from rollbook.cli.main import app
+from rollbook.client import export as files
 from rollbook.client.export import GROUP_TOKENS, SAMPLES, read
 from tests.support.cluster import ROLLBOOK, running_cluster
 from tests.support.scene import Scene
@@ -196,6 +200,29 @@ def test_a_listing_that_breaks_off_leaves_the_old_file_alone(tmp_path, suffix):
         assert "--force" in export(file, "--url", url, status=2).stderr
         assert "broke off" in export(file, "--url", url, "--force", status=4).stderr
     assert [(each.name, each.read_text()) for each in tmp_path.iterdir()] == [(file.name, "old")]
+
+
+@pytest.mark.parametrize("has_links", [True, False])
+def test_a_file_that_appears_during_an_export_is_not_replaced(tmp_path, monkeypatch, has_links):
+    file, real = tmp_path / "out.jsonl", files.write_json_lines
+
+    def write(*arguments):
+        file.write_text("another's")
+        real(*arguments)
+
+    def no_link(*_):
+        raise PermissionError
+
+    if not has_links:
+        monkeypatch.setattr(os, "link", no_link)
+    monkeypatch.setattr(signal, "signal", lambda *_: None)
+    with listing([SAMPLE]) as url:
+        command = ["export", str(file), "--url", url]
+        assert CliRunner().invoke(app, command).exit_code == 0 and len(read(file)) == 1
+        file.unlink()
+        monkeypatch.setattr(files, "write_json_lines", write)
+        assert CliRunner().invoke(app, command).exit_code == 2
+    assert [(each.name, each.read_text()) for each in tmp_path.iterdir()] == [(file.name, "another's")]
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])

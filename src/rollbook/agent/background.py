@@ -6,6 +6,7 @@ blocking client and the async one are the same code.
 
 import asyncio
 import atexit
+import multiprocessing.util
 import os
 import threading
 from collections.abc import Coroutine
@@ -21,9 +22,32 @@ T = TypeVar("T")
 class Background:
     def __init__(self) -> None:
         self.loop = asyncio.SelectorEventLoop()
-        self.network = Network(self.loop)
+        self.network = Network()
         self.outbox = Outbox()
         threading.Thread(target=self.loop.run_forever, name="rollbook-agent", daemon=True).start()
+        if multiprocessing.parent_process():  # If it was forked, it exits with no `atexit`.
+            if multiprocessing.util.is_exiting():
+                self._flush_at_exit()
+            else:
+                multiprocessing.util.Finalize(None, self._flush_at_exit, exitpriority=0)
+
+    def _flush_at_exit(self) -> None:
+        """Agents may run on in other threads, for which the child then waits."""
+
+        def others() -> list[threading.Thread]:
+            running = {each for each in threading.enumerate() if each.is_alive() and not each.daemon}
+            return list(running - {last, threading.main_thread()})
+
+        def flush() -> None:
+            while running := others():
+                running[0].join()
+            self.run(self.outbox.flush()).result()
+
+        last = threading.Thread(target=flush, name="rollbook-agent-exit", daemon=False)
+        if others():
+            last.start()
+        else:
+            flush()
 
     def run(self, work: Coroutine[Any, Any, T]) -> Future[T]:
         return asyncio.run_coroutine_threadsafe(work, self.loop)

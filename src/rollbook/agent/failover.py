@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import aiohttp
 import msgspec
 
-from rollbook.agent.network import FAILURES, Answer
+from rollbook.agent.network import FAILURES, Answer, Worker
 from rollbook.agent.route import Route
 
 PATIENCE_S = 30.0
@@ -44,6 +44,8 @@ class Request:
     body: bytes
     tries: int = 0
     """Those that a worker may have seen. A first try that wakes up late must not displace a later one."""
+    worker: Worker | None = None
+    """That of the latest try."""
 
 
 async def fail_over(route: Route, request: Request) -> Answer:
@@ -53,7 +55,7 @@ async def fail_over(route: Route, request: Request) -> Answer:
         answer, problem = None, f"{route.origin.host} has no address"
         if worker := await route.choose():
             headers = request.headers | {"x-stainless-retry-count": str(request.tries)}
-            request.tries += 1
+            request.tries, request.worker = request.tries + 1, worker
             began = time.monotonic()
             try:
                 answer = await route.send(

@@ -14,6 +14,8 @@ from typing import Any, NamedTuple
 import aiohttp
 from yarl import URL
 
+from rollbook.threads import addresses_of
+
 CONNECT_S = 3.0
 RESOLVED_S = 30.0
 AVOID_FAILED_S, AVOID_REFUSED_S = 30.0, 5.0
@@ -70,8 +72,7 @@ def trusting(ca: str | None) -> ssl.SSLContext:
 
 
 class Network:
-    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
-        self._loop = loop
+    def __init__(self) -> None:
         self._sessions: dict[bool, aiohttp.ClientSession] = {}
         self._workers: dict[tuple[URL, str, str | None], Worker] = {}
         self._addresses: dict[str, list[str]] = {}
@@ -104,9 +105,8 @@ class Network:
         return [self._workers.get(key) or self._workers.setdefault(key, Worker(*key)) for key in keys]
 
     async def _look_up(self, name: str) -> None:
-        with suppress(OSError, UnicodeError, RuntimeError):  # The last, because the process is exiting.
-            found = await self._loop.getaddrinfo(name, None, type=socket.SOCK_STREAM)
-            self._addresses[name] = list(dict.fromkeys(str(each[4][0]) for each in found))
+        with suppress(OSError, UnicodeError, RuntimeError):  # Python 3.12 starts no thread at exit.
+            self._addresses[name] = await addresses_of(name)
 
     async def exchange(
         self, worker: Worker, method: str, target: str, headers: Mapping[str, str], body: bytes, *, call: bool

@@ -156,6 +156,7 @@ class Route:
                 urls = [URL(url) for url in msgspec.json.decode(answer.body, type=_Listing).workers]
                 # Behind a proxy or a translated address, those URLs may mean other machines, or none.
                 network.siblings[origin] = urls if origin in urls else []
+            await self._everyone()  # Their names may be needed when no more can be looked up.
 
         again_s = LISTED_S if origin in network.siblings else PROBE_EVERY_S
         if time.monotonic() > network.asked.get(origin, -math.inf) + again_s:

@@ -1,8 +1,10 @@
 """What the SDKs' HTTP library sees: it gives a request, and gets a response or one of its own errors."""
 
 import asyncio
+import json
 import os
 import re
+import time
 import uuid
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from functools import lru_cache, partial
@@ -18,11 +20,13 @@ from rollbook.agent.receipts import RECEIPT, RECEIPTS, spelled
 from rollbook.agent.route import Route
 
 _BASE = re.compile(r".*?/r/[^/?]+")
-_STREAMS = re.compile(rb'"stream"\s*:\s*true')
+_MODEL_CALL = re.compile(r"/(completions|messages|responses|generate)/?$")
+"""Any other request, such as one that counts tokens, would only delay a receipt."""
 _KEY, _COUNT = "idempotency-key", "x-stainless-retry-count"
 _OF_ONE_CONNECTION = ("host", "connection", "content-length", "transfer-encoding", "accept-encoding")
 _KEEP_ALIVE_S = 30.0
-"""A stream's keep-alive events would come this often, so a longer timeout never ends one."""
+"""A stream's keep-alive events would come this often, so a longer timeout ends only a silent one."""
+_LOOK_AGAIN_S = 0.5
 _REMEMBERED = 1024
 
 
@@ -63,7 +67,7 @@ class Transport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
         request = Request(given.method, given.url.raw_path.decode(), headers, given.content)
         route = self._route(where, given.url, request)
         self._give_key(request)
-        carried = where.outbox.take(route)
+        carried = where.outbox.take(route) if _MODEL_CALL.search(given.url.path) else []
         headers[RECEIPTS] = spelled(carried)
         answer = None
         try:
@@ -110,11 +114,21 @@ class Transport(httpx2.BaseTransport, httpx2.AsyncBaseTransport):
 
 
 async def _within(timeout_s: float | None, route: Route, request: Request) -> Answer:
-    def expire() -> None:
-        if (timeout_s or 0) <= _KEEP_ALIVE_S or not _STREAMS.search(request.body):
-            limit.reschedule(0)
+    """A stream's timeout is for silence, and the answers to probes stand for its keep-alive events."""
+    timer: asyncio.TimerHandle | None = None
 
-    timer = asyncio.get_running_loop().call_later(timeout_s, expire) if timeout_s is not None else None
+    def expire(seconds: float, *, known_to_stream: bool = False) -> None:
+        nonlocal timer
+        streams = known_to_stream or (seconds > _KEEP_ALIVE_S and _streams(request.body))
+        worker = request.worker
+        if not streams or (worker and worker.heard < min(worker.failed, time.monotonic() - seconds)):
+            limit.reschedule(0)
+        else:
+            timer = loop.call_later(_LOOK_AGAIN_S, partial(expire, seconds, known_to_stream=True))
+
+    loop = asyncio.get_running_loop()
+    if timeout_s is not None:
+        timer = loop.call_later(timeout_s, expire, timeout_s)
     try:
         async with asyncio.timeout(None) as limit:
             return await fail_over(route, request)
@@ -123,8 +137,16 @@ async def _within(timeout_s: float | None, route: Route, request: Request) -> An
             timer.cancel()
 
 
+def _streams(body: bytes) -> bool:
+    try:
+        asked = json.loads(body)
+    except (ValueError, RecursionError):
+        return False
+    return isinstance(asked, dict) and asked.get("stream") is True
+
+
 class _Reply(httpx2.SyncByteStream, httpx2.AsyncByteStream):
-    """It counts as read when the SDK asks for its end, which for a stream is the last event."""
+    """It counts as read when the SDK asks for its end, which is a stream's last event, or the last byte."""
 
     def __init__(self, body: bytes, read: Callable[[], object]) -> None:
         self._body = body
@@ -132,7 +154,7 @@ class _Reply(httpx2.SyncByteStream, httpx2.AsyncByteStream):
 
     def __iter__(self) -> Iterator[bytes]:
         body = self._body
-        last = body.rfind(b"\n\n", 0, -2) + 2 if body.endswith(b"\n\n") else 0
+        last = body.rfind(b"\n\n", 0, -2) + 2 if body.endswith(b"\n\n") else len(body) - 1
         if last > 1:
             yield body[:last]
             body = body[last:]

@@ -57,8 +57,9 @@ def export(
         fail("--finished chooses among samples, so it does not go with --calls.", Exit.USAGE)
     if archive is not None and target.named:
         fail("--archive reads with no cluster, so it does not go with --dir, --config or --url.", Exit.USAGE)
+    exists = f"{file} exists. Choose another name, or add --force to replace a file."
     if paths.is_directory(file) or (paths.exists(file) and not force):
-        fail(f"{file} exists. Choose another name, or add --force to replace a file.", Exit.USAGE)
+        fail(exists, Exit.USAGE)
 
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # Or importing NumPy starts a spinning thread a core.
     from rollbook.client import export as files
@@ -85,12 +86,14 @@ def export(
             rows, schema = map(files.sample_row, samples(state=state)), files.SAMPLES
         progress = _Progress("calls" if calls else "samples")
         try:
-            with files.whole_or_absent(file) as out:
+            with files.whole_or_absent(file, replace=force) as out:
                 if file.suffix.lower() == ".parquet":
                     files.write_parquet(out, progress.watch(rows, out), schema)
                 else:
                     files.write_json_lines(out, progress.watch(rows, out))
                 size = out.tell()
+        except FileExistsError:
+            fail(exists, Exit.USAGE)
         except OSError as error:
             fail(f"Cannot write {file}: {error.strerror or error}.", Exit.FAILED)
         if as_json:

@@ -114,14 +114,29 @@ def read(path: str | os.PathLike[str]) -> pa.Table:
 
 
 @contextmanager
-def whole_or_absent(path: Path) -> Iterator[BinaryIO]:
-    """A file that takes the name `path` only once the block has ended well and its bytes are on disk."""
+def whole_or_absent(path: Path, *, replace: bool = True) -> Iterator[BinaryIO]:
+    """A file that takes the name `path` only once the block has ended well and its bytes are on disk.
+
+    Without `replace`, it raises FileExistsError if another has taken the name by then.
+    """
     partial = path.with_name(f".{uuid.uuid4().hex[:12]}.partial")
     try:
         with open(partial, "xb") as file:
             yield file
             file.flush()
             os.fsync(file.fileno())
-        partial.replace(path)
+        if replace or not _link(partial, path):
+            partial.replace(path)
     finally:
         partial.unlink(missing_ok=True)
+
+
+def _link(file: Path, name: Path) -> bool:
+    try:
+        os.link(file, name)
+    except FileExistsError:
+        raise
+    except OSError:  # Mounted buckets have no links. An empty file reserves the name.
+        name.touch(exist_ok=False)
+        return False
+    return True

@@ -5,6 +5,7 @@ import ssl
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import Future
 from contextlib import closing
 from functools import cache
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
@@ -21,36 +22,69 @@ SEARCH_S = 3.0
 RECHECK_S = 2.0
 
 
+class _Question:
+    """It has a deadline, since a resolver may hang, and its thread is gone after a fork."""
+
+    def __init__(self) -> None:
+        self.answer: Future[bool] = Future()
+        self._deadline = time.monotonic() + SEARCH_S
+
+    def is_open(self) -> bool:
+        return not self.answer.done() and time.monotonic() < self._deadline
+
+    def is_well(self) -> bool:
+        try:
+            return self.answer.result(max(0, self._deadline - time.monotonic()))
+        except TimeoutError:
+            return False
+
+
 class Health:
     def __init__(self) -> None:
         self._well_at: dict[str, float] = {}
         self._unwell_at: dict[str, float] = {}
+        self._questions: dict[str, _Question] = {}
 
     def __reduce__(self) -> tuple[type["Health"], tuple[()]]:
         return Health, ()  # Its times mean nothing on another machine.
 
     def choose(self, cluster: Cluster, rollout: str, preferred: str) -> str:
         """`preferred`, unless it is unwell and another is well. Only a new failure takes time."""
-        deadline = time.monotonic() + SEARCH_S
+        if len(cluster.urls) == 1:
+            return preferred
         for worker in _candidates(cluster, rollout, preferred):
-            moment = time.monotonic()
             if (unwell_at := self._unwell_at.get(worker)) is not None:
-                if moment > unwell_at + RECHECK_S:
-                    self._unwell_at[worker] = moment
-                    threading.Thread(target=self._ask, args=(worker, cluster.ca), daemon=True).start()
-                continue
-            fresh = moment < self._well_at.get(worker, -math.inf) + FRESH_S
-            if fresh or moment > deadline or len(cluster.urls) == 1 or self._ask(worker, cluster.ca):
+                if time.monotonic() > unwell_at + RECHECK_S:
+                    self._ask(worker, cluster.ca)
+            elif self._is_fresh(worker) or self._ask(worker, cluster.ca).is_well():
                 return worker
-        return preferred
+            else:  # Its whole host may be silent, so the others are not waited for one after another.
+                for other in cluster.urls:
+                    if other not in self._unwell_at and not self._is_fresh(other):
+                        self._ask(other, cluster.ca)
+        # All may have failed in an outage that is over.
+        questions = ((each, self._questions.get(each)) for each in _candidates(cluster, rollout, preferred))
+        return next((each for each, question in questions if question and question.is_well()), preferred)
 
-    def _ask(self, worker: str, ca: str | None) -> bool:
-        if well := _is_well(worker, ca):
-            self._well_at[worker] = time.monotonic()
-            self._unwell_at.pop(worker, None)
-        else:
-            self._unwell_at[worker] = time.monotonic()
-        return well
+    def _is_fresh(self, worker: str) -> bool:
+        return time.monotonic() < self._well_at.get(worker, -math.inf) + FRESH_S
+
+    def _ask(self, worker: str, ca: str | None) -> _Question:
+        """In the background, unless it is being asked already."""
+        if (last := self._questions.get(worker)) and last.is_open():
+            return last
+        question = self._questions[worker] = _Question()
+
+        def ask() -> None:
+            if well := _is_well(worker, ca):
+                self._well_at[worker] = time.monotonic()
+                self._unwell_at.pop(worker, None)
+            else:
+                self._unwell_at[worker] = time.monotonic()
+            question.answer.set_result(well)
+
+        threading.Thread(target=ask, name="rollbook-health", daemon=True).start()
+        return question
 
 
 def _candidates(cluster: Cluster, rollout: str, preferred: str) -> Iterator[str]:

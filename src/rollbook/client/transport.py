@@ -5,6 +5,7 @@ it needs no closing, and it may move between event loops, threads and processes.
 """
 
 import asyncio
+import errno
 import json
 import logging
 import socket
@@ -31,6 +32,7 @@ from rollbook.client.errors import (
     TimelineEnded,
     Unavailable,
 )
+from rollbook.client.lanes import Lane, Patience, lane_of
 from rollbook.client.records import Checkpoint
 from rollbook.threads import addresses_of
 
@@ -51,6 +53,8 @@ MAX_BACKOFF_S = 1.0
 PACKED = "application/vnd.rollbook.samples.v1"
 """Samples as frames: two lengths, the JSON, and the arrays. Only lists of samples come in this form."""
 _LENGTHS = struct.Struct("<QQ")
+_OF_THIS_PROCESS = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM, errno.EADDRNOTAVAIL)
+"""A probe that fails so says nothing of the worker."""
 _UNEXPECTED = "unexpected_answer"
 _GIVE_CA = "Give the cluster's ca.pem as `ca=`, or to a command as ROLLBOOK_CA."
 
@@ -150,15 +154,30 @@ class Transport:
     async def _fail_over(
         self, session: aiohttp.ClientSession, what: str, ask: Callable[[str], Awaitable[T]]
     ) -> T:
+        method, _, collection, *item = what.partition("?")[0].split("/")
+        # Whoever keeps a transport open says how many requests go at once, so each has a lane to itself.
+        with lane_of(ask if self._kept else (self._cluster.urls[0], method, collection, *item[1:])) as lane:
+            try:
+                answer = await self._try_each(session, what, ask, lane)
+            except (RequestRejected, CheckpointRefused):
+                lane.note_answer()
+                raise
+            lane.note_answer()
+            return answer
+
+    async def _try_each(
+        self, session: aiohttp.ClientSession, what: str, ask: Callable[[str], Awaitable[T]], lane: Lane
+    ) -> T:
         urls, index = self._cluster.urls, self._preferred
-        deadline = time.monotonic() + self._timeout_s
+        patience = Patience(time.monotonic() + self._timeout_s)
         failures: dict[str, str] = {}
         untrusted: set[str] = set()
         backoff_s = 0.05
-        while (left_s := deadline - time.monotonic()) > 0:
-            limit = asyncio.timeout(left_s)
+        while patience.left_s > 0:
             try:
-                async with limit:
+                async with lane.turn(patience):
+                    if not failures:  # While it waited, others may have found a worker silent.
+                        index = self._preferred
                     return await _unless_silent(session, urls[index], ask)
             except _WORTH_RETRYING as error:
                 if isinstance(error, aiohttp.ClientConnectorCertificateError):
@@ -167,11 +186,11 @@ class Transport:
                         raise RollbookError(f"{urls[index]}: {_why(error)}. {_GIVE_CA}") from error
                 earlier = failures.pop(urls[index], None)
                 # Being cut short by our own deadline says less than its last answer did.
-                failures[urls[index]] = earlier if earlier and limit.expired() else _why(error)
+                failures[urls[index]] = earlier if earlier and patience.left_s <= 0 else _why(error)
                 index = self._preferred = (index + 1) % len(urls)
                 # A dead worker costs the cluster nothing to ask. One that said "not now" deserves a wait.
                 if isinstance(error, _NotNow) or len(failures) == len(urls):
-                    await asyncio.sleep(min(backoff_s, deadline - time.monotonic()))
+                    await asyncio.sleep(min(backoff_s, patience.left_s))
                     backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
         latest = "".join(f"\n  {url}: {why}" for url, why in list(failures.items())[-4:])
         raise Unavailable(
@@ -264,8 +283,9 @@ async def _until_silent(session: aiohttp.ClientSession, worker: str) -> None:
         try:
             async with session.get(f"{worker}/healthz", timeout=limit, allow_redirects=False):
                 pass  # Any status is a sign of life.
-        except (aiohttp.ClientError, OSError):
-            return
+        except (aiohttp.ClientError, OSError) as error:
+            if getattr(error, "errno", None) not in _OF_THIS_PROCESS:
+                return
 
 
 async def _read_answer(response: aiohttp.ClientResponse) -> Any:
