@@ -127,16 +127,17 @@ def test_a_slow_worker_that_shows_signs_of_life_is_waited_for(worker, monkeypatc
 
 
 def test_thousands_of_requests_at_once_need_few_descriptors(worker):
-    only = worker({"rollout": "r", "state": "cancelled"}, probes_first=1)
+    only = worker({"rollout": "r", "state": "cancelled"}, probes_first=100)
     script = f"""
-import asyncio, resource, rollbook
+import asyncio, resource, rollbook.client.transport
+rollbook.client.transport.SILENT_AFTER_S = 60
 resource.setrlimit(resource.RLIMIT_NOFILE, (200, 200))
 async def main(book):
     await asyncio.gather(*(book.cancel(f"r{{n}}", timeline=3) for n in range(1000)))
 asyncio.run(main(rollbook.AsyncRollbook({only.url!r}, {TOKEN!r})))
 """
     assert subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=120).stderr == b""
-    assert len({path for path, _ in only.requests}) == 1000
+    assert len({path for path, _ in only.requests}) == len(only.requests) == 1000
 
 
 async def test_requests_that_wait_for_room_fail_in_one_timeout_and_delay_no_checkpoint(worker, monkeypatch):
