@@ -14,10 +14,15 @@ import pytest
 import zstandard
 
 from rollbook.core import limits
+from rollbook.core.errors import ApiError
+from rollbook.wire import rows
+from rollbook.wire.chat import history_in
+from rollbook.wire.engine import read_generation
 from tests.support.cluster import health
 from tests.support.http import Exchange, bearer, fetch
 from tests.support.scene import RETRY, Scene
 from tests.support.waiting import until
+from tests.wire.samples import answer
 
 CAP = 1536 * limits.MIB
 BUDGET = CAP // limits.CAP_SHARE
@@ -145,6 +150,19 @@ def test_a_history_by_reference_has_the_same_limit(scene):
     for _ in range(2):
         previous = post(agent, "responses", body | {"previous_response_id": previous}).id
     assert post(agent, "responses", {"input": "Hi", "previous_response_id": previous}).error[0] == 413
+
+
+@pytest.mark.parametrize(
+    "message", [f"[{'{},' * 250_000}{{}}]", f'"{"," * 1_500_000}"'], ids=["values", "commas"]
+)
+def test_a_history_by_reference_may_be_no_more_complex_than_one_spelled_out(message):
+    request = b'{"messages":[{"role":"user","content":"Hi","x":%b}]}' % message.encode()
+    reply = json.dumps(answer()).encode()
+    _, row = rows.pack(request, reply, read_generation(reply), None)
+    assert len(history_in([row])) == 2
+    with pytest.raises(ApiError) as refusal:
+        history_in([row, row])
+    assert refusal.value.code == "request_too_complex"
 
 
 def test_a_promise_of_too_much_is_refused_before_the_body_is_sent(scene):

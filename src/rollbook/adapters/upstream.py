@@ -172,7 +172,7 @@ class Upstreams:
         self.note_weights()
         # A server may hold a request through an update or go on with it, so either weights may have made it.
         version = self._version if self._updates == updates else None
-        await self.scheduler.for_reply()
+        await self.scheduler.for_reply(len(answer))
         try:
             made = read_generation(answer, chat=chat, experts_from=experts_from)
             if chat:

@@ -414,7 +414,7 @@ class CallPage(Message):
 
 
 class ReadAncestry(Message):
-    """The rows of a call and its verified ancestors, oldest first. Answered by one `CallPage`."""
+    """The rows of a call and its verified ancestors, newest first, as far as one `CallPage` goes."""
 
     rollout: str
     call: str

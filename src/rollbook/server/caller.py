@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack
+from typing import TypeVar
 
 from aiohttp import HttpVersion11, web
 from msgspec.structs import replace
@@ -22,8 +23,9 @@ from rollbook.server import meters, receipts
 from rollbook.server.intake import Seat
 from rollbook.server.plain import PlainRequest
 from rollbook.wire import rows, token_lineage
-from rollbook.wire.dialect import Dialect, ModelRequest
+from rollbook.wire.dialect import Dialect, ModelRequest, on_one_line
 from rollbook.wire.jsontext import dumps, loads
+from rollbook.wire.long_logprobs import put_back, set_aside
 from rollbook.wire.token_request import TokenRequest
 
 _JSON = b"Content-Type: application/json\r\n"
@@ -35,6 +37,14 @@ _SILENT_LOOK_S = 0.5
 _LARGE_BYTES = 2**20
 _packer = ThreadPoolExecutor(1, "packer")
 """For rows that would stop the event loop for 10 ms or more. Hashing and compressing release the GIL."""
+
+T = TypeVar("T")
+
+
+async def _packed(size: int, work: Callable[..., T], *arguments: object) -> T:
+    if size < _LARGE_BYTES:
+        return work(*arguments)
+    return await asyncio.get_running_loop().run_in_executor(_packer, work, *arguments)
 
 
 def _chunk(data: bytes) -> bytes:
@@ -73,7 +83,8 @@ class HttpCaller:
         self._call: str | None = None
         self._timeline: Callable[[], int] | None = None
         self._waits_since = reached
-        self._reply = self._body = b""
+        self._reply = self._logprobs = b""
+        self._body: list[bytes] = []
         self._timer: asyncio.TimerHandle | None = None
 
     def give_receipt(self, timeline: Callable[[], int]) -> None:
@@ -100,16 +111,11 @@ class HttpCaller:
             generation = generation._replace(restarts=generation.restarts + 1)
         mark = self._chat.mark(generation)
         reply = dumps(self._chat.reply(call, generation))
-        if (
-            len(generation.prompt) + len(generation.experts.data if generation.experts else b"")
-            < _LARGE_BYTES
-        ):
-            own_basis, row = self._chat.row(reply, generation, basis)
-        else:
-            off_loop = asyncio.get_running_loop().run_in_executor
-            own_basis, row = await off_loop(_packer, self._chat.row, reply, generation, basis)
-        self._keep(reply)
-        self._seat.add(len(self._body) + len(row))
+        size = (
+            len(reply) + len(generation.prompt) + len(generation.experts.data if generation.experts else b"")
+        )
+        own_basis, row = await _packed(size, self._chat.row, reply, generation, basis)
+        self._keep(*await _packed(len(reply), self._split, reply), len(row))
         mark = token_lineage.with_tokens(mark, generation, own_basis)
         return Draft(mark, own_basis, row, generation.weight_version)
 
@@ -118,16 +124,11 @@ class HttpCaller:
         self._lap(meters.ADMISSION_WAIT)
 
     async def adopt(self, call: str, draft: Draft) -> Draft:
-        if len(draft.row) < _LARGE_BYTES // 4:
-            reply, row = rows.renamed(draft.row, call)
-        else:
-            reply, row = await asyncio.get_running_loop().run_in_executor(
-                _packer, rows.renamed, draft.row, call
-            )
+        reply, row = await _packed(rows.opened_size(draft.row), rows.renamed, draft.row, call)
+        parts = await _packed(len(reply), self._split, reply)
         meters.ADOPTIONS.labels("adopted").inc()
         self._waits_since = now()
-        self._keep(reply)
-        self._seat.add(len(self._body) + len(row))
+        self._keep(*parts, len(row))
         return replace(draft, row=row)
 
     def outlast(self) -> Callable[[bool], None]:
@@ -145,21 +146,29 @@ class HttpCaller:
 
     def recall(self, row: bytes) -> None:
         self._lap(meters.ADMISSION_WAIT)
-        reply = rows.completion_of(row)
+        reply, logprobs = self._split(rows.completion_of(row))
         self._call = loads(reply)["id"]
-        self._keep(reply)
-        self._seat.add(len(self._body))
+        self._keep(reply, logprobs)
 
     def _lap(self, stage: Histogram) -> None:
         began, self._waits_since = self._waits_since, now()
         stage.observe(self._waits_since - began)
 
-    def _keep(self, reply: bytes) -> None:
+    def _split(self, reply: bytes) -> tuple[bytes, bytes]:
+        rest, logprobs = set_aside(reply)
+        return rest, on_one_line(logprobs) if logprobs and self._dialect.stream else logprobs
+
+    def _keep(self, reply: bytes, logprobs: bytes, row_bytes: int = 0) -> None:
         """Renders it now, so that releasing thousands of held replies costs only their writes."""
         if self._dialect.stream:
-            self._reply, self._body = reply, self._dialect.events(loads(reply))
+            self._reply, self._logprobs = reply, logprobs
+            self._render_events()
         else:
-            self._body = self._dialect.reply(reply)
+            self._body = put_back(self._dialect.reply(reply), logprobs)
+        self._seat.add(sum(map(len, self._body)) + row_bytes)
+
+    def _render_events(self) -> None:
+        self._body = put_back(self._dialect.events(loads(self._reply)), self._logprobs)
 
     @property
     def kept_alive(self) -> bool:
@@ -185,7 +194,7 @@ class HttpCaller:
         event = _chunk(self._dialect.keep_alive(self._call, int(time.time()))) + _CHUNK_END
         self.socket.write_aside(event if self.socket.begun else _CHUNKED + event)
         if self._reply:  # A dialect may number its events.
-            self._keep(self._reply)
+            self._render_events()
 
     def fail(self, error: ApiError) -> None:
         """Ends a stream of keep-alive events, whose status can no longer say that the call failed."""
@@ -198,7 +207,7 @@ class HttpCaller:
         self._users -= 1
         if not self._users:
             self._chat.forget()
-            self._reply = self._body = b""
+            self._reply, self._logprobs, self._body = b"", b"", []
 
     def presence(self) -> Presence:
         return self.socket.presence()
@@ -210,12 +219,13 @@ class HttpCaller:
         """A stream that needed no keep-alive has a Content-Length, and so no trailer to leave unread."""
         self.quieten()
         self._lap(meters.REPLY_WAIT)
-        body = self._body
+        size = sum(map(len, self._body))
         if self.socket.begun:
-            return self.socket.write(_chunk(body), lease_s, _STREAM_END)
+            return self.socket.write(b"".join((b"%x\r\n" % size, *self._body)), lease_s, _STREAM_END)
         if self._timeline and self._call:
             self._head += receipts.header_line(self._timeline(), self._call)
-        return self.socket.write(b"%bContent-Length: %d\r\n\r\n%b" % (self._head, len(body), body), lease_s)
+        head = b"%bContent-Length: %d\r\n\r\n" % (self._head, size)
+        return self.socket.write(b"".join((head, *self._body)), lease_s)
 
     def resume(self, lease_s: float) -> None:
         self.socket.resume(lease_s)

@@ -27,7 +27,7 @@ from rollbook.server.caller import HttpCaller
 from rollbook.server.intake import Intake, Seat
 from rollbook.server.order import Order
 from rollbook.server.plain import Head, PlainRequest, Refusal
-from rollbook.server.references import completions_of
+from rollbook.server.references import completions_of, without_logprobs
 from rollbook.text import utf8
 from rollbook.wire.chat_dialect import Chat
 from rollbook.wire.completions import Completions
@@ -150,11 +150,14 @@ def add_routes(
             if chat:
                 seat.grow(len(chat.for_engine))
                 if isinstance(chat, TokenRequest):
-                    chat.link(await worker.replies(rollout))
+                    known = await worker.replies(rollout)
+                    async with parsing:
+                        chat.link(known)
                 return dialect, chat
             earlier = await worker.ancestry(rollout, dialect.follows or "")
             ensure(earlier, "A call that a client may have received has no row")
             seat.grow(len(text) + sum(map(len, earlier)))
+            earlier = await without_logprobs(earlier, parsing)
 
     async def call(kind: type[Dialect], http: _Http, rollout: str, timeline: int | None) -> bool:
         """Writes the reply, and says whether the connection may be used again."""

@@ -9,12 +9,13 @@ from msgspec.structs import replace
 from rollbook.core import limits
 from rollbook.core.lineage import Mark
 from rollbook.wire import rows, transcript
-from rollbook.wire.bounds import load_stored, too_complex, too_large
+from rollbook.wire.bounds import check_shape, check_text, load_stored, too_complex, too_large
 from rollbook.wire.canonical import History, Tools, spelling
 from rollbook.wire.chat_turns import tools_of, turn_of, without_billing_line
 from rollbook.wire.engine import ASK_FOR, NOT_THE_CLIENTS, Generation, keeps_stop, matched_stop
 from rollbook.wire.fields import Json, Malformed, flag, invalid, unsupported, without_blanks
 from rollbook.wire.jsontext import dumps, dumps_for_tokenizer, loads
+from rollbook.wire.long_logprobs import load_without
 from rollbook.wire.origins import AFTER_TURN, INSTRUCTED, OWN_KEYS, QUOTED, is_chat
 from rollbook.wire.setbacks import unusable
 from rollbook.wire.transcript import Place
@@ -120,7 +121,7 @@ def history_in(line: Sequence[bytes]) -> list[Json]:
     """The messages and replies of a call and its verified ancestors, given their rows, oldest first."""
     messages: list[Json] = []
     request: Json = {}
-    size, stop = 0, None
+    size, values, stop = 0, 0, None
     for row in line:
         text = rows.request_of(row)
         if (size := size + len(text)) > limits.BODY_BYTES:
@@ -129,11 +130,14 @@ def history_in(line: Sequence[bytes]) -> list[Json]:
             raise invalid("`previous_response_id` names a call of token ids, which has no messages.")
         if isinstance(stop, str) and QUOTED in request:
             _put_back(stop, messages, request[QUOTED])
-        choice = loads(rows.completion_of(row))["choices"][0]
+        choice = load_without(rows.completion_of(row))["choices"][0]
         reply, stop = choice["message"], matched_stop(choice)
         if (turn := request.get(AFTER_TURN)) is not None:
             del messages[transcript.turn_ends(messages)[turn] :]
         messages += *request["messages"], {"content": ""} | without_blanks(reply)
+        values = check_shape({"messages": [*request["messages"], messages[-1]]}, values - 1)
+    if len(line) > 1:  # The limits are those of a request that spells the history out.
+        check_text(dumps(messages))
     return messages[1:] if request.get(INSTRUCTED) else messages
 
 

@@ -80,6 +80,11 @@ def server_sent(events: Iterable[dict[str, Any]], *, named: bool) -> bytes:
         b"%bdata: %b\n\n" % (b"event: %b\n" % event["type"].encode() if named else b"", dumps(event))
         for event in events
     )
+    return on_one_line(text)
+
+
+def on_one_line(text: bytes) -> bytes:
+    """JSON for an event."""
     for character in "\x85\u2028\u2029":  # Clients that use `str.splitlines` would end an event at these.
         text = text.replace(character.encode(), b"\\u%04x" % ord(character))
     return text

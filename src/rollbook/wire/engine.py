@@ -26,8 +26,8 @@ NOT_THE_CLIENTS = ("routed_experts_start_len", "routed_experts_prompt_start")
 """A row needs every routed expert that its parent's lacks."""
 
 _PROMPT_IDS = re.compile(rb'"prompt_token_ids"\s*:\s*\[')
-_LOGPROBS_START = b'"logprobs":{"content":['
-_ENTRY_LEVELS = 3
+LOGPROBS_START = b'"logprobs":{"content":['
+ENTRY_LEVELS = 3
 """An entry's `top_logprobs` is a list of objects, each with a list of bytes."""
 _EXPERTS_START = b'"routed_experts":"'
 _STAND_IN = 7_305_196_482_113_907
@@ -257,11 +257,11 @@ def _without_parsing_logprobs(text: bytes) -> tuple[Any, list[float]] | None:
 
     Each entry would be a dictionary and two lists.
     """
-    if (start := text.find(_LOGPROBS_START)) < 0:
+    if (start := text.find(LOGPROBS_START)) < 0:
         return None
-    start += len(_LOGPROBS_START) - 1
+    start += len(LOGPROBS_START) - 1
     try:
-        column, end = native.column(text, start + 1, _ENTRY_LEVELS, b"logprob")
+        column, end = native.column(text, start + 1, ENTRY_LEVELS, b"logprob")
         values = _decode_floats(column)
         completion = loads(b"%b%d %b" % (text[:start], _STAND_IN, text[end:]))
         holder = completion["choices"][0]["logprobs"]

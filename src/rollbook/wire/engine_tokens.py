@@ -3,9 +3,11 @@
 import json
 import re
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from copy import copy
 from typing import Any, NamedTuple
+
+from msgspec import Raw
 
 from rollbook.core.errors import ApiError
 from rollbook.text import utf8
@@ -178,7 +180,8 @@ class Conversation:
             if choice.get("finish_reason") == "stop":
                 choice["finish_reason"] = "tool_calls"
         entries = chat_logprobs(choice.get("logprobs") or {}, self._body.get("top_logprobs") or 0)
-        choice |= {"message": message, "logprobs": {"content": entries}}
+        listed = Raw(b"[%b]" % b",".join(map(dumps, entries)))  # As objects they may be millions.
+        choice |= {"message": message, "logprobs": {"content": listed}}
         completion = generation.completion | {"object": "chat.completion", "choices": [choice]}
         return generation._replace(completion=completion)
 
@@ -235,11 +238,11 @@ def _wire_call(tool_call: ToolCall, call: str, index: int) -> dict[str, Any]:
     return {"id": id, "type": "function", "function": {"name": name, "arguments": text}}
 
 
-def chat_logprobs(logprobs: dict[str, Any], most: int) -> list[dict[str, Any]]:
+def chat_logprobs(logprobs: dict[str, Any], most: int) -> Iterator[dict[str, Any]]:
     """The text endpoint lists the sampled token among the likeliest even if that makes one too many."""
     tokens, values = logprobs.get("tokens") or (), logprobs.get("token_logprobs") or ()
     tops = logprobs.get("top_logprobs") or [None] * len(tokens)
-    return [
+    return (
         _entry(token, value)
         | {
             "top_logprobs": [
@@ -247,7 +250,7 @@ def chat_logprobs(logprobs: dict[str, Any], most: int) -> list[dict[str, Any]]:
             ]
         }
         for token, value, top in zip(tokens, values, tops, strict=False)
-    ]
+    )
 
 
 def _entry(token: Any, logprob: float) -> dict[str, Any]:

@@ -9,6 +9,7 @@ from rollbook.core.worker.samples import Medium, Origin
 from rollbook.wire.bounds import load_stored
 from rollbook.wire.engine import ASK_FOR
 from rollbook.wire.jsontext import dumps_for_tokenizer, loads
+from rollbook.wire.long_logprobs import load_without
 
 INSTRUCTED = "rollbook_instructions"
 AFTER_TURN = "rollbook_after_turn"
@@ -28,7 +29,7 @@ _NOT_SAMPLING = {
 
 def origin(request: bytes, reply: bytes, added: bytes, restarts: int | None) -> Origin:
     """`added` is the JSON of the settings that the worker added or replaced, or empty. A null drops one."""
-    asked, answered = load_stored(request) | loads(added or b"{}"), loads(reply)
+    asked, answered = load_stored(request) | loads(added or b"{}"), load_without(reply)
     match answered:
         case {"choices": [{"finish_reason": finish_reason}]}:
             pass

@@ -118,7 +118,7 @@ class Partial:
     def _list(self, logprobs: Json) -> None:
         """Keeps them as the first piece's endpoint lists them."""
         if "content" in self._listed and "content" not in logprobs:
-            logprobs = {"content": chat_logprobs(logprobs, self._request.get("top_logprobs") or 0)}
+            logprobs = {"content": [*chat_logprobs(logprobs, self._request.get("top_logprobs") or 0)]}
         if (offsets := self._listed.get("text_offset")) and offsets[-1] >= 0:
             shift = offsets[-1] + len(self._listed["tokens"][-1])
             logprobs["text_offset"] = [shift + offset for offset in logprobs.get("text_offset") or ()]

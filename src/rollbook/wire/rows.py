@@ -23,6 +23,7 @@ from rollbook.core.worker.samples import Delta
 from rollbook.wire.engine import Generation, check_usage, matched_stop
 from rollbook.wire.engine_extras import Experts, Span
 from rollbook.wire.jsontext import dumps, loads, number
+from rollbook.wire.long_logprobs import load_without, put_back, set_aside
 from rollbook.wire.origins import origin
 from rollbook.wire.setbacks import unusable
 
@@ -145,8 +146,20 @@ def pack(request: bytes, reply: bytes, generation: Generation, basis: bytes | No
 def renamed(row: bytes, call: str) -> tuple[bytes, bytes]:
     """The same generation's reply and row, under another call's id."""
     stored = _open(row)
-    stored.reply = dumps(loads(stored.reply) | {"id": call})
+    rest, logprobs = set_aside(stored.reply)
+    stored.reply = b"".join(put_back(dumps(loads(rest) | {"id": call}), logprobs))
     return stored.reply, _compressed(stored)
+
+
+def without_logprobs(row: bytes) -> bytes:
+    """For reading its messages. Its reply has a stand-in for any long list of logprobs."""
+    stored = _open(row)
+    stored.reply, logprobs = set_aside(stored.reply)
+    return _compressed(stored) if logprobs else row
+
+
+def opened_size(row: bytes) -> int:
+    return zstandard.frame_content_size(memoryview(row)[1:])
 
 
 def _compressed(row: _Row) -> bytes:
@@ -182,7 +195,7 @@ def completion_of(row: bytes) -> bytes:
 
 def reply_of(row: bytes) -> bytes:
     """JSON of the assistant message, or of a text completion's text as one."""
-    choice = loads(completion_of(row))["choices"][0]
+    choice = load_without(completion_of(row))["choices"][0]
     message = choice.get("message")
     is_chat = isinstance(message, dict) and message.get("role") == "assistant"
     return dumps(message if is_chat else {"role": "assistant", "content": choice["text"]})

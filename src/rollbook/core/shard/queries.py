@@ -1,6 +1,6 @@
 """Questions that read a shard's book and change nothing."""
 
-from rollbook.core import commands, limits
+from rollbook.core import commands
 from rollbook.core.call import DELIVERED, IN_DOUBT, Call
 from rollbook.core.commands import Answer, Row, Scope
 from rollbook.core.facts import Ended
@@ -98,16 +98,16 @@ def _ancestry(book: Book, query: commands.ReadAncestry) -> Answer:
         return commands.Refused(410, "rollout_ended", f"This rollout was {branch.ended.ending} and deleted.")
     calls = branch.calls
     child = calls.get(query.call) if query.from_parent else None
-    call = named(book, query.rollout, (child and child.parent.id) or query.call)
+    call = calls[child.parent.id] if child and child.parent.id else named(book, query.rollout, query.call)
     if isinstance(call, commands.Refused):
         return call
-    line = [call]
-    while parent := line[-1].parent.id:
-        line.append(calls[parent])
-    if not query.from_parent and sum(c.stored.size for c in line if c.stored) > limits.ANCESTRY_BYTES:
-        message = f"The calls behind `previous_response_id` take over {limits.ANCESTRY_BYTES} bytes."
-        return commands.Refused(413, "request_too_large", message)
-    return commands.CallPage([_row(call, None, True) for call in reversed(line)], None)
+    rows, size = list[Row](), 0
+    while True:
+        rows.append(_row(call, None, True))
+        size += call.stored.size if call.stored else 0
+        if not call.parent.id or size >= PAGE_BYTES or len(rows) >= PAGE_CALLS:
+            return commands.CallPage(rows, None)
+        call = calls[call.parent.id]
 
 
 def missing_seal(book: Book, scope: Scope) -> commands.Refused | None:

@@ -26,6 +26,8 @@ WOKEN_PER_TURN = 4
 """These go on however long the turn is."""
 MOST_PER_TURN = 24
 """And these while it has time left, since calls that take a step together cost less."""
+LARGE_REPLY_BYTES = 4 * limits.MIB
+"""Larger ones are read one at a time, and each leaves the loop to other work for as long as it took."""
 REOPENING_S = 1.0
 """The longest that a reopening keeps other work waiting."""
 LULL_S = 0.05
@@ -111,6 +113,7 @@ class Scheduler:
         self._unwritten = 0
         self._reopened = self._written = -math.inf
         self._backlog = Backlog()
+        self._large = asyncio.Lock()
         self._replies: _Queue = deque()
         self._retries: _Queue = deque()
         self._requests: _Queue = deque()
@@ -151,10 +154,16 @@ class Scheduler:
 
     # Calls
 
-    async def for_reply(self) -> None:
+    async def for_reply(self, size: int = 0) -> None:
         if self._is_full():
             await self._wait(self._replies, self._clock())
         self._backlog.replied()
+        if size > LARGE_REPLY_BYTES:
+            await self._large.acquire()
+            asyncio.get_running_loop().call_soon(self._rest_after_large, self._clock())
+
+    def _rest_after_large(self, began: float) -> None:
+        asyncio.get_running_loop().call_later(self._clock() - began, self._large.release)
 
     def admits(self) -> bool:
         """Asked once for each request, before its body is read, since a refusal must cost little."""

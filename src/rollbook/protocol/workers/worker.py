@@ -4,7 +4,9 @@ import asyncio
 import logging
 import math
 from collections.abc import Awaitable, Callable
+from functools import partial
 
+from rollbook.core import limits
 from rollbook.core.cluster import run as barrier
 from rollbook.core.commands import (
     ABANDONED,
@@ -46,6 +48,7 @@ from rollbook.protocol.workers.ledger import Fenced, TimelineEnded, require_reac
 from rollbook.protocol.workers.lookout import Lookout
 from rollbook.protocol.workers.scheduler import Scheduler
 from rollbook.protocol.workers.session import Session
+from rollbook.protocol.workers.shared_reads import SharedReads
 
 logger = logging.getLogger(__name__)
 
@@ -64,6 +67,7 @@ class Worker:
         self._stopping = False
         self._timeline, self._timeline_since = 1, -math.inf
         self._next_look: asyncio.Task[ControlUnavailable | None] | None = None
+        self._histories, self._replies = SharedReads[list[bytes]](), SharedReads[Answer]()
         self.lookout: Lookout | None = None
         self.run_errand: Callable[[bytes], Awaitable[Reply]] | None = None
 
@@ -144,12 +148,26 @@ class Worker:
 
     async def ancestry(self, rollout: str, call: str, *, from_parent: bool = False) -> list[bytes]:
         """The rows that hold a call's history, oldest first. Raises unless a client may go on from it."""
-        page = await self._read(ReadAncestry(rollout, call, from_parent))
-        assert isinstance(page, CallPage)
-        return [row.data for row in page.items if row.data]
+        read = partial(self._ancestry, ReadAncestry(rollout, call, from_parent))
+        # A call that has been admitted waits behind no other.
+        return await (read() if from_parent else self._histories.get(rollout, call, read))
+
+    async def _ancestry(self, first: ReadAncestry) -> list[bytes]:
+        query, line, size = first, list[bytes](), 0
+        while True:
+            page = await self._read(query)
+            assert isinstance(page, CallPage)
+            line += (row.data for row in page.items if row.data)
+            size += sum(len(row.data or b"") for row in page.items)
+            if size > limits.ANCESTRY_BYTES and not first.from_parent:
+                message = f"The calls behind `previous_response_id` take over {limits.ANCESTRY_BYTES} bytes."
+                raise ApiError(413, "request_too_large", message)
+            if not page.items[-1].parent.id:
+                return line[::-1]
+            query = ReadAncestry(first.rollout, page.items[-1].id, from_parent=True)
 
     async def replies(self, rollout: str) -> Replies:
-        found = await self._read(ListReplies(rollout))
+        found = await self._replies.get(rollout, None, partial(self._read, ListReplies(rollout)))
         assert isinstance(found, Replies)
         return found
 
