@@ -55,7 +55,7 @@ class Echo:
             case "mute":
                 raise Rejected(498, b"", {})
         await asyncio.sleep(0)
-        caller._body = repr(request).encode()
+        caller._body = [repr(request).encode()]
         assert caller.write(5)
         while (progress := caller.progress()).unacknowledged and not progress.closed:
             caller.resume(5)
