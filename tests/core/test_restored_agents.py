@@ -84,6 +84,14 @@ def test_a_side_call_stays_when_another_that_was_open_is_repeated(run, key):
     assert not run.left_out()
 
 
+def test_so_it_does_when_an_unconfirmed_one_is_repeated(run):
+    run.call("side")
+    run.call("lost", "other", outcome=UNKNOWN)
+    run.round_trip()
+    run.call("again", "other")
+    assert not run.left_out()
+
+
 @pytest.mark.parametrize("key", [None, b"key"])
 @pytest.mark.parametrize("answered", ["before the restore", "after it"])
 def test_a_request_that_has_been_answered_since_shows_an_older_snapshot_again(run, answered, key):

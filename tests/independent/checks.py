@@ -390,17 +390,15 @@ def errors(h):
     for a in h.attempts:
         if a["status"] == 410:
             given_up = h.requests[a["tag"]]["rollout"] in ended
-            keyed = "Idempotency-Key" in a["headers"]
-            replaced = keyed and a["code"] == "call_abandoned" and any(replaces(b, a) for b in h.rivals(a))
-            fine = (given_up or replaced) and a["code"] not in ("discarded_history", "timeline_ended")
-            yield fine, ("no ending or retry explains it", a, h.rivals(a))
+            fine = given_up and a["code"] not in ("discarded_history", "timeline_ended")
+            yield fine, ("no ending explains it", a, h.rivals(a))
         elif a["status"] not in (None, 200):
             yield a["status"] == 503 and a["retry_after"], a
             if a["code"] == "overtaken":
                 stated = "x-stainless-retry-count" in a["headers"]
                 yield stated and any(count(b) > count(a) for b in h.rivals(a)), ("by no later retry", a)
             if a["code"] == "call_replaced":
-                yield any(count(b) > count(a) for b in h.rivals(a)), ("by no later retry", a)
+                yield any(replaces(b, a) for b in h.rivals(a)), ("by no later retry", a)
 
 
 @check("stall: a checkpoint's own figures agree with the trainer's clock")

@@ -40,6 +40,7 @@ class Evidence:
         self.calls, self.clock, self.begun = {}, 0, False
         self.state, self.last_named = "live", False
         self.unanswered = set()  # The requests, with their keys, that were open in the restored checkpoint.
+        self.discarded = set()  # Likewise those that were unconfirmed in it, and have been given up.
 
     def having(self, *fates):
         return [call for call in self.calls.values() if call.fate in fates]
@@ -103,7 +104,8 @@ class Evidence:
             for call in restored
             if any(a.request == request and (a.proven or not a.replayed) for a in self.line(call))
         ]
-        if any(request == each for each, _ in self.unanswered):
+        unconfirmed = {(call.request, call.key) for call in self.having("unconfirmed")}
+        if any(request == each for each, _ in self.unanswered | self.discarded | unconfirmed):
             return repeated, []
         same_reply = (call for call in restored if call.request[-2:-1] == request[-2:-1])
         return repeated, [call for call in same_reply if not (call.proven or call.went_on or call.replayed)]
@@ -122,7 +124,7 @@ class Evidence:
             call.replayable &= call.id != parent
             own = call.request == request and (not (key and call.key) or key == call.key)
             if call.fate == "unconfirmed" and own and (request, key) not in self.unanswered:
-                del self.calls[call.id]
+                self.discard(call)
         self.calls[name] = Call(name, request, parent, count, key, highest=count, diverged=diverged)
         return self.calls[name]
 
@@ -143,7 +145,11 @@ class Evidence:
         for call in self.having("in doubt"):
             call.fate = "given up"
         for call in self.having("unconfirmed"):
-            del self.calls[call.id]
+            self.discard(call)
+
+    def discard(self, call):
+        self.discarded.add((call.request, call.key))
+        del self.calls[call.id]
 
     def end(self, state, last_call=None):
         if last_call:
@@ -189,7 +195,7 @@ class Evidence:
         for call in kept.having("in doubt"):
             call.fate = "unconfirmed"
         behind = kept.left_behind()
-        rows, asked = kept.having("delivered", "unconfirmed"), set()
+        rows, asked, kept.discarded = kept.having("delivered", "unconfirmed"), kept.discarded, set()
         for call in kept.calls.values():
             if call in rows:
                 asked.discard((call.request, call.key))
@@ -209,7 +215,7 @@ class Evidence:
         last_read = max((call.order for call in read), default=0)
         for call in back.calls.values():
             side_call = call.parent == ROOT and call.fate == "delivered" and call.order < last_read
-            call.went_on, call.replayed = side_call or (call.text,) in quotes, False
+            call.went_on, call.replayed, call.diverged = side_call or (call.text,) in quotes, False, False
             call.fate = "owed" if call.id in held else call.fate
             call.count, call.any_count = 0, call.fate == "delivered"
             call.restored, call.replayable = True, call.fate == "delivered" and call.id not in parents

@@ -71,7 +71,7 @@ def note_new_call(entry: Entry, branch: Branch, new: Call, steps: bytes, equal: 
         return
     # Of replies that were replayed, one that is unproven is ranked against its equals like any other.
     passed = [call for call in equal if not call.replayed_in or call.ever_proven]
-    if new.request not in branch.unanswered:
+    if new.request not in branch.unanswered and all(call.listed for call in equal):  # Nor was it unconfirmed.
         # A request from before its worker's gate closed can arrive later, and must find them too.
         passed += _passed_over(branch, new, steps, last=new.arrived_in <= entry.book.summary.open_epoch)
     _leave_behind(entry, branch, passed, new.arrived_in, new.id)
