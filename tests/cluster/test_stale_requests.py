@@ -162,7 +162,7 @@ def test_a_guard_in_the_query_is_not_ignored(scene):
 @pytest.mark.parametrize("spoil", [lambda body: body[:-1], lambda body: zstandard.compress(b"{}") + body])
 def test_a_zstd_body_that_is_not_one_whole_frame_is_refused(scene, spoil):
     cluster, checkpoint = scene.cluster, scene.checkpoint().take()
-    body = spoil(zstandard.compress(json.dumps({"dry_run": True}).encode()))
+    body = spoil(zstandard.compress(json.dumps({"dry_run": True}).encode() + b" " * 200))
     headers = bearer(cluster.token) | {"Content-Encoding": "zstd"}
     answer = fetch("DELETE", cluster.next_worker() + checkpoint.path, body, headers)
     assert (answer.status, checkpoint.show()["state"]) == (400, "committed")
