@@ -25,6 +25,7 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [What age costs](age.md)
 - [How many rounds a call needs](rounds-of-a-call.md)
 - [410s that never expire](graves.md)
+- [What each deletion trusts](what-deletion-trusts.md)
 - [What the keepers spend on a call](keeper-cost.md)
 - [A keeper's tasks, timers and threads](keeper-wake-ups.md)
 - [Snapshots in slices](sliced-snapshots.md)
@@ -101,6 +102,8 @@ the time. [Performance](../docs/performance.md) has the current ones.
 - [Running the manual](manual.md)
 
 ## Bugs
+
+The folder `bugs` has one file for each bug that was fixed after commit 8dc032c, or that resisted an attempt. These pages have the earlier ones.
 
 - [Found by the simulator](bugs-simulator.md)
 - [Found by the fault matrix](bugs-drills.md)

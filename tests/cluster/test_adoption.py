@@ -57,7 +57,8 @@ def test_the_retry_is_a_new_call_of_the_next_epoch_with_the_same_tokens(scene, f
 
     rows = agent.rows("?include=reply,tokens")
     assert [rows[call]["fate"] for call in (old, new)] == ["abandoned", "delivered"]
-    assert (rows[new]["epoch"], rows[new]["weight_version"]) == (epoch + 1, f"old-{agent.rollout}")
+    version = f"old-{agent.rollout}" if finished else None  # Nobody knows which weights finished it.
+    assert (rows[new]["epoch"], rows[new]["weight_version"]) == (epoch + 1, version)
     made = scene.upstream.generations[answer.message["content"]]
     assert (rows[new]["prompt_token_ids"], rows[new]["token_ids"]) == (made.prompt_token_ids, made.token_ids)
     assert checkpoint.kinds() == {first: "delivered"}
