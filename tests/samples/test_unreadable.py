@@ -1,6 +1,7 @@
 """A row that cannot be read is named, and costs the other rollouts nothing."""
 
 import json
+from functools import partial
 
 import pytest
 from aiohttp import web
@@ -56,7 +57,9 @@ async def test_the_samples_of_other_rollouts_are_listed():
 
 async def test_the_other_calls_are_listed_with_their_tokens():
     source, end = Source(SOUND[:20]), {}
-    lines = await listed(rows_json(source.calls(), {"reply", "tokens"}, end, with_kind=False))
+    lines = await listed(
+        rows_json(source.calls(), partial(source.rows, None), {"reply", "tokens"}, end, with_kind=False)
+    )
     assert {line["id"]: line["token_ids"] for line in lines} == {c: [4, 5] for c in source.data} | {"b1": []}
     assert end == {"unreadable": ["b"]}
 

@@ -80,10 +80,8 @@ def export(
             every = book.calls if checkpoint is None else partial(book.checkpoint_calls, checkpoint)
             listed = partial(every, reply=True, tokens=True)
             samples = partial(book.all_samples, checkpoint=checkpoint)
-        if calls:
-            rows, schema = map(files.call_row, listed()), files.CALLS
-        else:
-            rows, schema = map(files.sample_row, samples(state=state)), files.SAMPLES
+        rows = map(files.call_row, listed()) if calls else files.sample_rows(samples(state=state))
+        schema = files.CALLS if calls else files.SAMPLES
         progress = _Progress("calls" if calls else "samples")
         try:
             with files.whole_or_absent(file, replace=force) as out:

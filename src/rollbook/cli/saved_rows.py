@@ -3,6 +3,7 @@
 import asyncio
 import json
 from collections.abc import AsyncIterator, Iterator
+from functools import partial
 from typing import Any, Literal
 
 import msgspec
@@ -10,20 +11,22 @@ import msgspec
 from rollbook.archive.files import Archive
 from rollbook.archive.offline import Offline
 from rollbook.client import Call, Sample
+from rollbook.client.samples import Completer
 from rollbook.core.errors import ApiError
 from rollbook.server.control_api.forms import rows_json
 from rollbook.server.control_api.sample_forms import SamplesQuery, sample_lines
 
 
 def saved_calls(archive: Archive, name: str | None) -> Iterator[Call]:
-    pages = rows_json(_open(archive, name).calls(), {"reply", "tokens"}, {}, with_kind=True)
+    offline = _open(archive, name)
+    pages = rows_json(offline.calls(), partial(offline.rows, None), {"reply", "tokens"}, {}, with_kind=True)
     return map(Call.from_json, _lines(pages))
 
 
 def saved_samples(archive: Archive, name: str | None, state: Literal["finished"] | None) -> Iterator[Sample]:
     offline = _open(archive, name)
-    pages = sample_lines(offline, offline.outlines(), None, SamplesQuery(state=state), {})
-    return map(Sample.from_json, _lines(pages))
+    pages = sample_lines(offline, offline.outlines(), None, SamplesQuery(state=state, brief=True), {})
+    return map(Completer(), map(Sample.from_json, _lines(pages)))
 
 
 def _open(archive: Archive, name: str | None) -> Offline:

@@ -15,7 +15,7 @@ from rollbook.client import snapshot_ids
 from rollbook.client.attempt import Attempt
 from rollbook.client.base import ClientBase
 from rollbook.client.errors import CheckpointRefused, RequestRejected, Unavailable
-from rollbook.client.follow import Feed, ending_pages, query, samples_query
+from rollbook.client.follow import Feed, Samples, ending_pages, query, samples_query
 from rollbook.client.hosts import Hosts
 from rollbook.client.inquiries import Explanation, Tree
 from rollbook.client.records import (
@@ -36,7 +36,7 @@ from rollbook.client.records import (
     WeightVersion,
 )
 from rollbook.client.rolling import ROLL_LIMIT_S, Roll
-from rollbook.client.samples import Ending, Sample
+from rollbook.client.samples import Completer, Ending, Sample
 from rollbook.client.timeline import Timeline
 from rollbook.client.transport import ANSWER_LIMIT_S, Listing, Rows, Transport, parse
 from rollbook.client.verification import Verification
@@ -324,7 +324,7 @@ class AsyncRollbook(ClientBase):
         async with self._in(timeline) as timeline:
             options = samples_query(routed_experts, timeline=timeline)
             samples, _ = await self._transport.whole(path + options, Sample)
-        return samples
+        return [*map(Completer(), samples)]
 
     def all_samples(
         self,
@@ -336,7 +336,7 @@ class AsyncRollbook(ClientBase):
         """The samples of a committed checkpoint, or of the run. `state` keeps only those rollouts."""
         prefix = "/v1" if checkpoint is None else _checkpoint(checkpoint)
         options = samples_query(routed_experts, state=state)
-        return Listing(self._transport, f"{prefix}/samples{options}", Sample)
+        return Samples(self._transport, f"{prefix}/samples{options}", Sample)
 
     def follow(
         self,

@@ -29,6 +29,7 @@ GROUP_ROWS = 4096
 
 _TOKEN_BYTES = 16
 """About what a token takes in memory, with its mask and logprob."""
+_JSON_TEXTS = "metadata", "weight_versions", "split", "left_out", "media"
 _TEXT, _INT, _IDS, _LOGPROBS = pa.string(), pa.int64(), pa.list_(pa.int64()), pa.list_(pa.float64())
 
 
@@ -52,11 +53,16 @@ CALLS = pa.schema(
 )
 
 
-def sample_row(sample: Sample) -> Row:
-    row = {name: getattr(sample, name) for name in SAMPLES.names}
-    for name in "metadata", "weight_versions", "split", "left_out", "media":
-        row[name] = json.dumps(msgspec.to_builtins(row[name]))
-    return row | {"spans": [_span_row(span) for span in sample.spans]}
+def sample_rows(samples: Iterable[Sample]) -> Iterator[Row]:
+    """What a sample shares with the one before it is spelled once."""
+    texts: dict[str, tuple[Any, str]] = {}
+    for sample in samples:
+        row = {name: getattr(sample, name) for name in SAMPLES.names}
+        for name in _JSON_TEXTS:
+            if name not in texts or texts[name][0] is not row[name]:
+                texts[name] = row[name], json.dumps(msgspec.to_builtins(row[name]))
+            row[name] = texts[name][1]
+        yield row | {"spans": [_span_row(span) for span in sample.spans]}
 
 
 def _span_row(span: Span) -> Row:
@@ -93,7 +99,7 @@ def write_parquet(file: BinaryIO, rows: Iterable[Row], schema: pa.Schema) -> Non
         for row in rows:
             group.append(row)
             tokens += len(row["token_ids"]) + len(row.get("prompt_token_ids", ()))
-            tokens += len(row.get("media", "")) // _TOKEN_BYTES
+            tokens += sum(len(row.get(name, "")) for name in _JSON_TEXTS) // _TOKEN_BYTES
             if tokens >= GROUP_TOKENS or len(group) >= GROUP_ROWS:
                 writer.write_table(pa.Table.from_pylist(group, schema))
                 group, tokens = [], 0

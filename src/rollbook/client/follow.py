@@ -2,15 +2,16 @@
 
 import asyncio
 from collections.abc import AsyncGenerator, AsyncIterator
+from contextlib import aclosing
 from itertools import takewhile
 from urllib.parse import urlencode
 
 import msgspec
 
 from rollbook.client.errors import RequestRejected
-from rollbook.client.samples import EndedRollout, Ending, LeftOut, Sample
+from rollbook.client.samples import Completer, EndedRollout, Ending, LeftOut, Sample
 from rollbook.client.timeline import Timeline
-from rollbook.client.transport import Rows, Transport
+from rollbook.client.transport import Listing, Rows, Transport
 
 AT_ONCE = 32
 """This many of the longest ids fit in a request line of 8 KB."""
@@ -83,6 +84,7 @@ class Feed(Rows[EndedRollout]):
             if error.code != "rollout_deleted":
                 raise
             return []  # It went while it was being read. The next try finds it gone.
+        samples = [*map(Completer(), samples)]
         return [
             EndedRollout(
                 **msgspec.structs.asdict(ending),
@@ -93,6 +95,14 @@ class Feed(Rows[EndedRollout]):
             else None
             for ending, found in zip(endings, end["rollouts"], strict=False)
         ]
+
+
+class Samples(Listing[Sample]):
+    async def batches(self) -> AsyncGenerator[list[Sample], None]:
+        complete = Completer()
+        async with aclosing(super().batches()) as batches:
+            async for batch in batches:
+                yield [*map(complete, batch)]
 
 
 async def ending_pages(
@@ -113,7 +123,7 @@ async def ending_pages(
 
 
 def samples_query(experts: bool, **fields: object) -> str:
-    return query(**fields, include="routed_experts" if experts else None)
+    return query(**fields, include="routed_experts" if experts else None, brief="true")
 
 
 def query(**fields: object) -> str:

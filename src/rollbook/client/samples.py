@@ -12,6 +12,8 @@ if TYPE_CHECKING:
     import numpy as np
     from numpy.typing import NDArray
 
+_AS_BEFORE = object()
+
 
 class Span(Struct):
     """A call's reply is `token_ids[start:end]`. If it is not `trained` here, it is in another sample."""
@@ -93,6 +95,10 @@ class Sample:
         """`value` is a line of JSON, or the JSON of a frame with the frame's `arrays`."""
         import numpy as np
 
+        if isinstance(value, dict) and "left_out" not in value:
+            sample = cls.from_json(value | {"metadata": None, "left_out": []})
+            sample.metadata = _AS_BEFORE
+            return sample
         if isinstance(value, dict) and "arrays" in value:
             return cls._unpacked(msgspec.convert(value, _SampleFrame))
         line = msgspec.convert(value, SampleLine)
@@ -132,6 +138,20 @@ class Sample:
         """The size of its arrays and media."""
         arrays = self.token_ids, self.loss_mask, self.logprobs, self.routed_experts
         return sum(each.nbytes for each in arrays if each is not None) + _characters(self.media)
+
+
+class Completer:
+    """Takes a brief listing's samples in order, and gives each what only its rollout's first one has."""
+
+    def __init__(self) -> None:
+        self._metadata: Any = None
+        self._left_out: list[LeftOut] = []
+
+    def __call__(self, sample: Sample) -> Sample:
+        if sample.metadata is _AS_BEFORE:
+            sample.metadata, sample.left_out = self._metadata, self._left_out
+        self._metadata, self._left_out = sample.metadata, sample.left_out
+        return sample
 
 
 def _characters(value: Any) -> int:

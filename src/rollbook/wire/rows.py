@@ -46,6 +46,16 @@ class Tokens(NamedTuple):
     """May hold infinities, which `jsontext.dumps` writes faithfully."""
 
 
+class Addition(NamedTuple):
+    """A call's tokens and routed experts, after those that it shares with its parent."""
+
+    shared: int
+    tokens: bytes
+    """Packed, with the reply's."""
+    shared_experts: int
+    experts: Experts | None
+
+
 class _Row(Struct, array_like=True, gc=False):
     request: bytes
     """JSON. With a verified parent, it has no tools and only the messages after the parent's reply."""
@@ -213,6 +223,16 @@ def tokens_of(row: bytes, parent: Tokens | None) -> Tokens:
     ensure(len(prompt) == stored.shared, "A row was read without the tokens of its parent")
     logprobs = unpack_logprobs(stored.logprobs, stored.token_ids)
     return Tokens(prompt + _unpack_ids(stored.prompt), _unpack_ids(stored.token_ids), logprobs)
+
+
+def addition_of(row: bytes) -> Addition:
+    stored = _open(row)
+    return Addition(stored.shared, stored.prompt + stored.token_ids, stored.shared_experts, stored.experts)
+
+
+def tokens_after(row: bytes, shared: bytes) -> Tokens:
+    """`shared` is the packed tokens that it takes from its parent."""
+    return tokens_of(row, Tokens(_unpack_ids(shared), [], []))
 
 
 def delta_of(row: bytes) -> Delta:

@@ -12,6 +12,7 @@ from rollbook.core.commands import OnDoubt, Row
 from rollbook.core.errors import ApiError
 from rollbook.core.limits import DELETIONS, HOLDS, METADATA_BYTES, WITHOUT
 from rollbook.core.request import checked_name
+from rollbook.server.control_api.pasts import Past, Reread
 from rollbook.server.control_api.unreadable import noting_unreadable
 from rollbook.wire import rows
 from rollbook.wire.bounds import load_stored, too_complex, too_large
@@ -222,43 +223,58 @@ def included(values: list[str]) -> set[str]:
 
 
 async def rows_json(
-    pages: AsyncIterator[list[Row]], include: set[str], end: dict[str, Any], *, with_kind: bool
+    pages: AsyncIterator[list[Row]],
+    reread: Reread,
+    include: set[str],
+    end: dict[str, Any],
+    *,
+    with_kind: bool,
 ) -> AsyncIterator[list[dict[str, Any]]]:
     """A row with tokens can be a megabyte, so those come one at a time. `end` is the last line."""
-    rollout = ""
-    tokens: dict[str, rows.Tokens] = {}
-    experts: dict[str, Experts | None] = {}
-
-    def data_json(row: Row, data: bytes | None) -> dict[str, Any]:
-        line: dict[str, Any] = {}
-        if "reply" in include:
-            line["reply"] = Raw(rows.reply_of(data)) if data else None
-        if "routed_experts" in include:
-            if data:
-                experts[row.id] = rows.routed_experts_of(data, experts.get(row.parent.id or ""))
-            line["routed_experts"] = experts_json(experts[row.id] if data else None)
-        if "tokens" in include:
-            if data:
-                tokens[row.id] = rows.tokens_of(data, tokens.get(row.parent.id or ""))
-            own = tokens[row.id] if data else rows.Tokens([], [], [])
-            line |= own._asdict() | {"logprobs": Raw(dumps(own.logprobs))}
-            line["weight_versions"] = rows.weight_versions_of(data) if data else []
-        return line
-
+    past = None
     async for page in pages:
         lines = []
         for row in page:
-            if row.rollout != rollout:
-                rollout, tokens, experts = row.rollout, {}, {}
-            data = None
-            if include:
-                with noting_unreadable(rollout, end):
-                    data = data_json(row, row.data)
-            lines.append(_row_json(row, with_kind) | (data or data_json(row, None)))
+            if not past or past.rollout != row.rollout:
+                past = Past(
+                    row.rollout, reread, tokens="tokens" in include, experts="routed_experts" in include
+                )
+            data = await _read(row, row.data, include, past, end) if row.data and include else None
+            lines.append(_row_json(row, with_kind) | (data or _data_json(None, include)))
             if include - {"reply"}:
                 yield lines
                 lines = []
         yield lines
+
+
+async def _read(row: Row, data: bytes, include: set[str], past: Past, end: dict[str, Any]) -> dict[str, Any]:
+    own, line = None, {}
+    with noting_unreadable(row.rollout, end):
+        if include == {"reply"}:
+            return _data_json(data, include)
+        own = past.addition(data)
+    if own:
+        tokens, experts = await past.inherited(row, own)
+        with noting_unreadable(row.rollout, end):
+            line = _data_json(data, include, tokens, experts)
+            past.add(row, own)
+    return line
+
+
+def _data_json(
+    data: bytes | None, include: set[str], tokens: bytes = b"", experts: Experts | None = None
+) -> dict[str, Any]:
+    """`tokens` and `experts` are those that the call takes from its parent."""
+    line: dict[str, Any] = {}
+    if "reply" in include:
+        line["reply"] = Raw(rows.reply_of(data)) if data else None
+    if "routed_experts" in include:
+        line["routed_experts"] = experts_json(rows.routed_experts_of(data, experts) if data else None)
+    if "tokens" in include:
+        own = rows.tokens_after(data, tokens) if data else rows.Tokens([], [], [])
+        line |= own._asdict() | {"logprobs": Raw(dumps(own.logprobs))}
+        line["weight_versions"] = rows.weight_versions_of(data) if data else []
+    return line
 
 
 def messages_json(row: bytes | None) -> dict[str, Raw | None]:

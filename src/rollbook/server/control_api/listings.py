@@ -1,6 +1,7 @@
 """The requests that answer with a list, one line for each item."""
 
 from collections.abc import AsyncIterator
+from functools import partial
 from typing import Any
 
 from aiohttp import web
@@ -54,9 +55,11 @@ async def _checkpoint_line(request: Request, checkpoint: Checkpoint) -> list[Che
 async def checkpoint_calls(request: Request) -> web.StreamResponse:
     include = forms.included(request.http.query.getall("include", []))
     checkpoint = whole(await request.find_checkpoint())
-    pages = records.checkpoint_calls(await request.shards(), checkpoint, with_data=bool(include))
+    shards = await request.shards()
+    pages = records.checkpoint_calls(shards, checkpoint, with_data=bool(include))
+    reread = partial(Harvest(shards).rows, checkpoint.scope)
     end: dict[str, Any] = {}
-    return await request.stream(forms.rows_json(pages, include, end, with_kind=True), end)
+    return await request.stream(forms.rows_json(pages, reread, include, end, with_kind=True), end)
 
 
 async def checkpoint_rollouts(request: Request) -> web.StreamResponse:
@@ -76,9 +79,11 @@ async def checkpoint_unconfirmed(request: Request) -> web.StreamResponse:
 
 async def calls(request: Request) -> web.StreamResponse:
     include = forms.included(request.http.query.getall("include", []))
-    pages = records.calls(await request.shards_in(), request.rollout or None, with_data=bool(include))
+    shards = await request.shards_in()
+    pages = records.calls(shards, request.rollout or None, with_data=bool(include))
+    reread = partial(Harvest(shards).rows, None)
     end: dict[str, Any] = {}
-    return await request.stream(forms.rows_json(pages, include, end, with_kind=False), end)
+    return await request.stream(forms.rows_json(pages, reread, include, end, with_kind=False), end)
 
 
 async def samples(request: Request) -> web.StreamResponse:

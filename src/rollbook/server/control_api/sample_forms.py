@@ -30,6 +30,9 @@ MOST_CHOSEN = 100
 CHOSEN_TOKENS = 2**20
 """An answer about chosen rollouts ends with the one that takes it to this many tokens. Media count
 as the tokens that would take as many bytes."""
+REPEATED_BYTES = 2**12
+"""A brief listing repeats a rollout's metadata and left-out calls only if they take no more than this."""
+_LEFT_OUT_BYTES = 80
 SLICE_S = 0.001
 """Building samples gives way to the worker's calls after this long."""
 Lines = AsyncIterator[list[dict[str, Any]]]
@@ -42,6 +45,9 @@ class Query(Struct, forbid_unknown_fields=True):
 class SamplesQuery(Query):
     state: Literal["live", "cancelled", "finished"] | None = None
     include: Literal["routed_experts"] | None = None
+    brief: Annotated[
+        bool, Meta(description="Only a rollout's first sample need have its `metadata` and `left_out`.")
+    ] = False
 
 
 class RunSamplesQuery(SamplesQuery):
@@ -92,6 +98,7 @@ async def sample_lines(
         stored = harvest.rows(scope, [(o.rollout, step) for o, included, _ in chosen for step in included])
         for outline, included, left_out in chosen:
             about = _rollout_json(outline.rollout, outline.ended) | {"left_out": left_out}
+            repeated = about
             untrained = dict.fromkeys(step.id for step in included)
             reading = partial(noting_unreadable, outline.rollout, end)
             async for sample, experts in _build(included, stored, slices, reading, with_experts=with_experts):
@@ -100,7 +107,9 @@ async def sample_lines(
                         del untrained[span.call]
                 splits[sample.split.reason] += 1
                 tokens += (len(sample.token_ids) + sum(map(len, sample.media))) // TOKEN_BYTES
-                yield [about | _sample_json(sample) | arrays(sample, experts, with_experts)]
+                yield [repeated | _sample_json(sample) | arrays(sample, experts, with_experts)]
+                if query.brief and len(about["metadata"]) + _LEFT_OUT_BYTES * len(left_out) > REPEATED_BYTES:
+                    repeated = {key: about[key] for key in ("rollout", "state")}
             left_out = [*left_out, *(LeftOut(call, UNREADABLE) for call in untrained)]
             about["left_out"] = left_out
             omissions.update(call.reason for call in left_out)
