@@ -1,12 +1,14 @@
-"""An agent that does what its task says, for the tests that need no real trainer."""
+"""An agent that does what its task says, and ways to run it, for the tests that need no real trainer."""
 
 import asyncio
+import json
 from collections import defaultdict
 from copy import deepcopy
 
 import aiohttp
 
 from rollbook.trainers import Outcome
+from tests.support.waiting import PATIENCE_S, until
 
 
 async def ask(episode, messages):
@@ -49,3 +51,29 @@ class Chatter:
 
     async def snapshot(self, name, state):
         return state
+
+
+def start(runner, name, **options):
+    return runner.start(name, {"prompt": name}, **options)
+
+
+def run(runner, name, **options):
+    return start(runner, name, **options).result(PATIENCE_S)
+
+
+def get_stuck(runner, agent, *names):
+    started = [start(runner, name) for name in names]
+    until(lambda: all(agent.calls.get(name) for name in names), "a reply for each")
+    return started
+
+
+def calls_of(result):
+    return [call for sample in result.samples for call in sample.calls]
+
+
+def saved(folder):
+    return json.loads((folder / "rollbook.json").read_text())
+
+
+def known(book, rollout):
+    return any(call.rollout == rollout for call in book().calls())

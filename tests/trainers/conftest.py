@@ -1,6 +1,10 @@
+from contextlib import ExitStack
+from functools import partial
+
 import pytest
 
 from rollbook import Rollbook
+from rollbook.trainers import Runner
 from tests.support.cluster import running_cluster
 
 pytest.register_assert_rewrite("tests.trainers.jobs")
@@ -17,3 +21,16 @@ def small_cluster(tmp_path_factory):
 def book(small_cluster):
     """Ask it for a client after the last restore."""
     return lambda: Rollbook.from_dir(small_cluster.dir)
+
+
+@pytest.fixture
+def launch(small_cluster, tmp_path):
+    with ExitStack() as stack:
+        yield lambda agent, **options: stack.enter_context(
+            Runner(small_cluster.dir, agent, tmp_path, **options)
+        )
+
+
+@pytest.fixture(params=[None, 2], ids=["in one pause", "rolling"])
+def either(request, launch):
+    return partial(launch, snapshots_at_once=request.param)

@@ -1,11 +1,8 @@
 """A job is killed here by closing its runner, which tells the cluster nothing."""
 
 import asyncio
-import json
 import shutil
 from concurrent.futures import CancelledError
-from contextlib import ExitStack
-from functools import partial
 
 import numpy as np
 import pytest
@@ -14,46 +11,7 @@ from rollbook import RollbookError, TimelineEnded
 from rollbook.trainers import AgentFailed, Outcome, Runner
 from tests.support.http import bearer, fetch
 from tests.support.waiting import PATIENCE_S, until
-from tests.trainers.agents import Chatter, ask
-
-
-@pytest.fixture
-def launch(small_cluster, tmp_path):
-    with ExitStack() as stack:
-        yield lambda agent, **options: stack.enter_context(
-            Runner(small_cluster.dir, agent, tmp_path, **options)
-        )
-
-
-@pytest.fixture(params=[None, 2], ids=["in one pause", "rolling"])
-def either(request, launch):
-    return partial(launch, snapshots_at_once=request.param)
-
-
-def start(runner, name, **options):
-    return runner.start(name, {"prompt": name}, **options)
-
-
-def run(runner, name, **options):
-    return start(runner, name, **options).result(PATIENCE_S)
-
-
-def get_stuck(runner, agent, *names):
-    started = [start(runner, name) for name in names]
-    until(lambda: all(agent.calls.get(name) for name in names), "a reply for each")
-    return started
-
-
-def calls_of(result):
-    return [call for sample in result.samples for call in sample.calls]
-
-
-def saved(folder):
-    return json.loads((folder / "rollbook.json").read_text())
-
-
-def known(book, rollout):
-    return any(call.rollout == rollout for call in book().calls())
+from tests.trainers.agents import Chatter, ask, calls_of, get_stuck, known, run, saved, start
 
 
 def test_a_result_has_the_reward_and_the_samples_under_the_trainers_version_and_settings(launch):
@@ -353,3 +311,10 @@ def test_mistakes_are_named_at_once(launch, tmp_path):
         runner.restore(tmp_path, 1)
     with pytest.raises(ValueError, match="above 0"):
         launch(Chatter(), tries=0)
+
+
+def test_a_reward_that_is_no_number_reaches_the_trainer(launch):
+    async def agent(episode):
+        return Outcome(float("nan"), None)
+
+    assert np.isnan(run(launch(agent), "a").reward)

@@ -26,7 +26,12 @@ def private_loop() -> Iterator[asyncio.AbstractEventLoop]:
 
     def run() -> None:
         try:
-            asyncio.run(idle())
+            with asyncio.Runner() as runner:
+                loop = runner.get_loop()
+                idling = loop.create_task(idle())
+                while not idling.done():
+                    with suppress(SystemExit):  # Whoever awaits that task gets it, and the others go on.
+                        loop.run_until_complete(idling)
         except (OSError, SystemExit, KeyboardInterrupt) as error:  # The last two are also a task's outcome.
             if not started.done():  # No descriptors are left for a loop.
                 started.set_exception(error)

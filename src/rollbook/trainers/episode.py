@@ -22,9 +22,9 @@ class Episode:
     """The trainer's settings, by their Chat Completions names. Its loss assumes that the agent sends them."""
     restored: Any = None
     """What `snapshot` returned, if this rollout goes on from a checkpoint."""
-    snapshot: Callable[[str], Awaitable[Any]] | None = None
-    """Set by the agent. It gets a checkpoint's name while no reply can arrive, and returns JSON other than
-    null. Without it, a resumed job starts this task again under a new rollout id."""
+    snapshot: Callable[[str], Any] | None = None
+    """Set by the agent, async or not. It gets a checkpoint's name while no reply can arrive, and returns JSON
+    other than null. Without it, a resumed job starts this task again under a new rollout id."""
 
 
 class Outcome(Struct, frozen=True):

@@ -7,19 +7,20 @@ far each has come. So losing what it saved costs time, and can neither skip a ta
 import asyncio
 import logging
 import os
+import sys
 from collections.abc import Callable, Coroutine, Iterable
-from concurrent.futures import Future
-from contextlib import ExitStack, suppress
-from copy import copy
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
 from rollbook import paths
-from rollbook.client import AsyncRollbook, RequestRejected, RollbookError, TimelineEnded
+from rollbook.client import AsyncRollbook
 from rollbook.client.threads import private_loop
-from rollbook.trainers import cuts, saved
+from rollbook.trainers import saved
 from rollbook.trainers.episode import Agent, Result
-from rollbook.trainers.saved import Progress, Saved
+from rollbook.trainers.saved import Progress
+from rollbook.trainers.saving import Saver
 from rollbook.trainers.tasks import REQUESTS_AT_ONCE, Job, Task
 
 log = logging.getLogger(__name__)
@@ -32,7 +33,7 @@ class Runner:
     """Agents run on an event loop in a thread of its own, so they go on while the trainer computes.
 
     `cluster` is the directory of `rollbook up`, a cluster's TOML file, or a client. The trainer's checkpoints
-    are folders in `directory`.
+    are folders in `directory`. A try fails if `check` raises for its result.
     """
 
     def __init__(
@@ -45,6 +46,7 @@ class Runner:
         save_every_s: float = 600.0,
         snapshots_at_once: int | None = None,
         keep_rollouts: bool = False,
+        check: Callable[[Result], object] | None = None,
     ) -> None:
         if tries < 1 or not save_every_s > 0:
             raise ValueError(f"`tries` and `save_every_s` must be above 0, not {tries} and {save_every_s}.")
@@ -55,20 +57,16 @@ class Runner:
         self._book = cluster if isinstance(cluster, AsyncRollbook) else _connect(Path(cluster))
         self._directory = Path(directory).resolve()
         prefix = f"job-{saved.digest(os.fsencode(self._directory))[:8]}."
-        self._job = Job(self._book, agent, tries, prefix, asyncio.Semaphore(REQUESTS_AT_ONCE))
-        self._save_every_s, self._keep_rollouts = save_every_s, keep_rollouts
-        # Unset, all snapshots share one short pause. A roll takes any number, but the trainer waits for it.
-        self._snapshots_at_once = snapshots_at_once
+        requests = asyncio.Semaphore(REQUESTS_AT_ONCE)
+        self._job = Job(self._book, agent, tries, prefix, requests, keep_rollouts, check)
         self._tasks: dict[str, Task] = {}
         self._unfinished = 0
-        self._all_finished = asyncio.Event()
-        self._last: Saved | None = None
-        self._current: tuple[Path, int] | None = None
-        """The folder and step of the trainer's last checkpoint, until the engines have later weights."""
-        self._lock = asyncio.Lock()
+        self._saver = Saver(self._job, self._tasks, self._directory, save_every_s, snapshots_at_once)
         self._stack = ExitStack()
         self._loop = self._stack.enter_context(private_loop())
-        self._saving = self._submit(self._keep_saving())
+        # With a limit, agents' tools could take every thread from saves, snapshots and look-ups of names.
+        self._loop.set_default_executor(ThreadPoolExecutor(sys.maxsize, "rollbook-agent"))
+        self._saving = self._submit(self._saver.keep_saving())
 
     def start(self, key: str, task: Any, sampling: dict[str, Any] | None = None) -> Future[Result]:
         """Run the agent on `task`, which is JSON. If `key` has had this task, go on with that rollout."""
@@ -80,7 +78,7 @@ class Runner:
 
     def set_weights(self, step: int) -> None:
         """Label later calls with the number of steps that the engines' weights have been trained for."""
-        self._submit(self._set_weights(step)).result()
+        self._submit(self._saver.set_weights(step)).result()
 
     def set_engines(self, upstreams: Iterable[str]) -> None:
         """Send later calls to these model servers, for a trainer that starts its own."""
@@ -89,13 +87,26 @@ class Runner:
     def save(self, folder: Location, step: int) -> None:
         """Add the tasks' progress to the trainer's checkpoint of that step, and keep it up to date.
 
-        If the ledger's checkpoint fails, the folder gets the last one that did not.
+        If the ledger's checkpoint fails, the folder gets the last good one until a later try succeeds.
         """
-        self._submit(self._save(self._inside(folder), step)).result()
+        self._submit(self._saver.save(self._inside(folder), step)).result()
 
-    def restore(self, folder: Location, step: int) -> None:
-        """Go back to what was saved there, before any `start`. No agent runs until its task is started."""
-        self._submit(self._restore(Path(folder).resolve(), step)).result()
+    def restore(self, folder: Location, step: int) -> set[str]:
+        """Go back to what was saved there, before any `start`. No agent runs until its task is started.
+
+        Returns the keys whose rollouts can go on.
+        """
+        return self._submit(self._saver.restore(Path(folder).resolve(), step)).result()
+
+    def begin(self, origin: Any, *, resume: bool) -> None:
+        """Keep the first step's rollouts, for a trainer that has no checkpoint of step 0.
+
+        `origin` is JSON that names the first weights. With `resume`, rollouts of the same origin go on.
+        """
+        folder = saved.start_folder(self._directory, origin)
+        saved.forget_starts(self._directory, but=folder)
+        if not (resume and paths.exists(folder / saved.FILE) and self.restore(folder, 0)):
+            self.save(folder, 0)
 
     def close(self) -> None:
         """Stop the agents. What was saved can still be restored."""
@@ -137,115 +148,18 @@ class Runner:
     def _finished(self, running: asyncio.Task[Result]) -> None:
         self._unfinished -= 1
         if not self._unfinished and not running.cancelled():
-            self._all_finished.set()
+            self._saver.hurry()
 
     async def _release(self, done_with: Callable[[str], bool]) -> None:
-        async with self._lock:
-            tasks = [self._tasks.pop(key) for key in list(self._tasks) if done_with(key)]
-            await _stop(tasks)
-            ended = {task.progress.rollout for task in tasks if task.ended}
-            await self._discard({task.progress.rollout for task in tasks} - ended, ended)
-
-    async def _discard(self, live: set[str], ended: set[str]) -> None:
-        async def cancel(rollout: str) -> None:
-            async with self._job.requests:
-                await self._book.cancel(rollout)
-
-        await asyncio.gather(*map(cancel, live))
-        if not self._keep_rollouts and (live or ended):
-            await self._book.delete_rollouts(live | ended)
-
-    async def _set_weights(self, step: int) -> None:
-        async with self._lock:
-            if self._current and step > self._current[1]:
-                self._current = None
-            await self._book.set_weights(step)
-
-    async def _save(self, folder: Path, step: int) -> None:
-        async with self._lock:
-            self._current = folder, step
-            await self._update(folder)
-
-    async def _keep_saving(self) -> None:
-        """Rollouts are worth adding to the trainer's last checkpoint while its weights generate them."""
-        while True:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(self._save_every_s):
-                    await self._all_finished.wait()
-            self._all_finished.clear()
-            async with self._lock:
-                if self._current and self._tasks and paths.is_directory(self._current[0]):
-                    try:
-                        await self._update(self._current[0])
-                    except (OSError, RollbookError):
-                        log.exception("Could not bring %s up to date.", self._current[0])
-
-    async def _update(self, folder: Path) -> None:
-        try:
-            self._last = await self._checkpoint()
-        except TimelineEnded:
-            self._current = None
-            raise
-        except RollbookError as error:
-            log.warning("The rollouts' latest progress is not in %s. %s", folder, error)
-            if self._last:
-                await asyncio.to_thread(saved.write, folder, self._last)
-            return
-        await asyncio.to_thread(saved.write, folder, self._last)
-        try:
-            await self._tidy(self._last.checkpoint)
-        except (OSError, ValueError, RollbookError) as error:
-            log.warning("Old checkpoints and rollouts are left until the next save. %s", error)
-
-    async def _checkpoint(self) -> Saved:
-        book, name = self._book, self._job.new_name()
-        # A killed job may have left one open, and this one would be refused until that reached its limit.
-        for left in [each async for each in book.checkpoints(metadata=False)]:
-            ours = left.name.startswith(self._job.prefix) and left.timeline == await book.timeline()
-            if ours and left.state in ("preparing", "prepared", "rolling"):
-                await book.abort(left.name, epoch=left.epoch)
-        if self._snapshots_at_once:
-            return Saved(1, name, await cuts.rolling(book, name, self._tasks, self._snapshots_at_once))
-        return Saved(1, name, await cuts.in_one_pause(book, name, self._tasks))
-
-    async def _tidy(self, checkpoint: str) -> None:
-        """Drop the checkpoints that no folder names, and the rollouts of failed tries and of killed jobs."""
-        book, prefix = self._book, self._job.prefix
-        live = {each.rollout async for each in book.checkpoint_rollouts(checkpoint)}
-        ended = {each.rollout for each in await book.endings()}
-        wanted = {task.progress.rollout for task in self._tasks.values()}
-        strays = {rollout for rollout in (live | ended) - wanted if rollout.startswith(prefix)}
-        await self._discard(strays - ended, strays & ended)
-
-        in_use = await asyncio.to_thread(saved.checkpoints_in_use, self._directory)
-        names = {each.name async for each in book.checkpoints(metadata=False)}
-        await book.delete_checkpoints(
-            name for name in names - in_use - {checkpoint} if name.startswith(prefix)
-        )
-
-    async def _restore(self, folder: Path, step: int) -> None:
-        async with self._lock:
-            if self._tasks:
-                raise RuntimeError("Restore before starting any task.")
-            found = await asyncio.to_thread(saved.read, folder)
-            if folder.parent == self._directory:
-                self._current = folder, step
-            if found is None:
-                log.warning("%s has no %s, so unfinished tasks start again.", folder, saved.FILE)
-                return
-            try:
-                await self._book.restore(found.checkpoint)
-            except RequestRejected as error:
-                if error.code != "unknown_checkpoint":
-                    raise
-                log.warning("The cluster lacks %s, so unfinished tasks start again.", found.checkpoint)
-                return
-            self._last = found
-            self._tasks = {key: Task(self._job, copy(progress)) for key, progress in found.tasks.items()}
-            await self._tidy(found.checkpoint)
+        async with self._saver.lock:
+            tasks = {key: self._tasks.pop(key) for key in list(self._tasks) if done_with(key)}
+            self._saver.forget(tasks)
+            await _stop(tasks.values())
+            ended = {task.progress.rollout for task in tasks.values() if task.ended}
+            await self._job.discard({task.progress.rollout for task in tasks.values()} - ended, ended)
 
     async def _close(self) -> None:
-        async with self._lock:  # Or a checkpoint under way would leave the gate closed until its limit.
+        async with self._saver.lock:  # Or a checkpoint under way would leave the gate closed until its limit.
             self._saving.cancel()
             await _stop(self._tasks.values())
 

@@ -1,6 +1,9 @@
 """The file that ties a trainer's checkpoint to one of the ledger's."""
 
 import hashlib
+import shutil
+from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Literal
 
@@ -12,6 +15,8 @@ from rollbook.client import RollbookError
 from rollbook.trainers.episode import Outcome
 
 FILE = "rollbook.json"
+START = "_rollbook-start-"
+"""Opens the name of a folder that stands in for the checkpoint of step 0, which no trainer writes."""
 
 
 class Progress(Struct, omit_defaults=True):
@@ -21,20 +26,22 @@ class Progress(Struct, omit_defaults=True):
     rollout: str
     outcome: Outcome | None = None
     snapshot: Any = None
+    taken_in: str | None = None
+    """The checkpoint whose name `snapshot` was given, if that is an earlier one than the file's."""
 
 
 class Saved(Struct):
     format: Literal[1]
     checkpoint: str
     tasks: dict[str, Progress]
+    step: int | None = None
 
-
-class _Name(Struct):
-    checkpoint: str
+    def checkpoints(self) -> set[str]:
+        """Users delete snapshots with their checkpoint, so each of these must stay."""
+        return {self.checkpoint, *(each.taken_in for each in self.tasks.values() if each.taken_in)}
 
 
 def write(folder: Path, saved: Saved) -> None:
-    folder.mkdir(parents=True, exist_ok=True)
     durable.write_private(folder / FILE, msgspec.json.encode(saved))
 
 
@@ -48,9 +55,31 @@ def read(folder: Path) -> Saved | None:
         raise RollbookError(f"Cannot read {folder / FILE}: {error}. {advice}") from error
 
 
+def every(directory: Path) -> Iterator[tuple[Path, Saved]]:
+    """The folders that this job could resume from."""
+    for folder in paths.inside(directory):
+        try:
+            there = paths.is_file(folder / FILE)
+        except PermissionError:  # The job can enter the folders that it has made.
+            continue
+        with suppress(RollbookError):
+            if there and (found := read(folder)):
+                yield folder, found
+
+
 def checkpoints_in_use(directory: Path) -> set[str]:
-    files = filter(paths.is_file, (folder / FILE for folder in paths.inside(directory)))
-    return {msgspec.json.decode(file.read_bytes(), type=_Name).checkpoint for file in files}
+    return {name for _, found in every(directory) for name in found.checkpoints()}
+
+
+def start_folder(directory: Path, origin: Any) -> Path:
+    """No checkpoint has the first weights, so `origin` tells one job's from another's."""
+    return directory / f"{START}{task_digest(as_json(origin))}"
+
+
+def forget_starts(directory: Path, but: Path | None = None) -> None:
+    for folder in paths.inside(directory, f"{START}*"):
+        if folder != but:
+            shutil.rmtree(folder)
 
 
 def as_json(value: Any) -> bytes:

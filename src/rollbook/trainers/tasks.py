@@ -1,14 +1,18 @@
 """One task's life: its tries, each a rollout of its own, until one has an outcome."""
 
 import asyncio
+import inspect
 import logging
+import math
+from collections.abc import Callable
+from copy import copy
 from dataclasses import dataclass
 from typing import Any
 from uuid import uuid4
 
 import msgspec
 
-from rollbook.client import AsyncRollbook
+from rollbook.client import AsyncRollbook, RequestRejected, TimelineEnded
 from rollbook.trainers import saved
 from rollbook.trainers.episode import Agent, AgentFailed, Episode, Outcome, Result
 from rollbook.trainers.saved import Progress
@@ -17,6 +21,8 @@ log = logging.getLogger(__name__)
 
 REQUESTS_AT_ONCE = 32
 """A batch may end all at once, and each request to the cluster takes a descriptor."""
+SNAPSHOT_TRIES = 3
+SNAPSHOT_RETRY_S = 0.5
 
 
 @dataclass
@@ -29,9 +35,20 @@ class Job:
     prefix: str
     """Of its rollouts and checkpoints. It touches no others."""
     requests: asyncio.Semaphore
+    keep_rollouts: bool
+    check: Callable[[Result], object] | None
 
     def new_name(self) -> str:
         return f"{self.prefix}{uuid4().hex[:16]}"
+
+    async def discard(self, live: set[str], ended: set[str]) -> None:
+        async def cancel(rollout: str) -> None:
+            async with self.requests:
+                await self.book.cancel(rollout)
+
+        await asyncio.gather(*map(cancel, live))
+        if not self.keep_rollouts and (live or ended):
+            await self.book.delete_rollouts(live | ended)
 
 
 class Task:
@@ -42,55 +59,125 @@ class Task:
         self.running: asyncio.Task[Result] | None = None
         """None if it was restored, and the trainer has yet to ask for it."""
         self.ended = False
+        self.snapshot_failed = False
+        """In the latest cut."""
 
     async def run(self, task: bytes, sampling: dict[str, Any]) -> Result:
         job, failures = self._job, 0
-        while self.progress.outcome is None:
+        while True:
             try:
-                self.progress.outcome = await self._try(task, sampling)
-            except Exception as error:
+                return await self._try(task, sampling)
+            except _FailedTry as failure:
                 failures += 1
-                failed = self.progress.rollout
-                self.progress = Progress(self.progress.digest, job.new_name())
+                error, failed, ended = failure.__cause__, self.progress.rollout, self.ended
+                self.progress, self.ended = Progress(self.progress.digest, job.new_name()), False
+            if not ended:
                 async with job.requests:
                     await job.book.cancel(failed)
-                if failures >= job.tries:
-                    raise AgentFailed(f"Try {failures}, {failed}, failed too: {error!r}") from error
-                log.warning("The agent of %s failed, so its task starts again.", failed, exc_info=True)
-        rollout, outcome = self.progress.rollout, self.progress.outcome
-        async with job.requests:  # A restore undoes an ending in the pause, and a repeat does no harm.
-            await job.book.finish(rollout, last_call=outcome.last_call, metadata={"reward": outcome.reward})
-            self.ended = True
-            return Result(rollout, outcome.reward, await job.book.samples(rollout))
+            if failures >= job.tries:
+                raise AgentFailed(f"Try {failures}, {failed}, failed too: {error!r}") from error
+            log.warning("The agent of %s failed, so its task starts again.", failed, exc_info=error)
 
-    async def _try(self, task: bytes, sampling: dict[str, Any]) -> Outcome:
+    async def _try(self, task: bytes, sampling: dict[str, Any]) -> Result:
+        job, progress = self._job, self.progress
+        rollout, outcome = progress.rollout, progress.outcome or await _guarded(self._play, task, sampling)
+        stored = outcome.reward if math.isfinite(outcome.reward or 0) else None  # JSON has no NaN.
+        async with job.requests:  # A restore undoes an ending in the pause, and a repeat does no harm.
+            try:
+                await job.book.finish(rollout, last_call=outcome.last_call, metadata={"reward": stored})
+            except TimelineEnded:
+                raise
+            except RequestRejected as error:  # No resume would get any further with this outcome.
+                raise _FailedTry from error
+            self.ended = True
+            result = Result(rollout, outcome.reward, await job.book.samples(rollout))
+        if job.check:
+            await _guarded(job.check, result)
+        return result
+
+    async def _play(self, task: bytes, sampling: dict[str, Any]) -> Outcome:
         book, rollout = self._job.book, self.progress.rollout
         url = book.base_url(rollout, timeline=await book.timeline())
         restored = msgspec.json.decode(saved.as_json(self.progress.snapshot))
         self._episode = Episode(
             rollout, msgspec.json.decode(task), url, book.key(rollout), sampling, restored
         )
-        self.progress.snapshot = None  # From here on it falls behind the ledger.
         try:
             outcome = await self._job.agent(self._episode)
         finally:
             self._episode = None
         if not isinstance(outcome, Outcome):
             raise TypeError(f"An agent must return an Outcome, not {outcome!r}.")
-        return Outcome(None if outcome.reward is None else float(outcome.reward), outcome.last_call)
+        if not isinstance(outcome.last_call, str | None):
+            raise TypeError(f"`last_call` must be a reply's id, not {outcome.last_call!r}.")
+        reward = None if outcome.reward is None else float(outcome.reward)
+        self.progress.outcome = Outcome(reward, outcome.last_call)
+        return self.progress.outcome
 
     async def cut(self, checkpoint: str, limit_s: float) -> Progress | None:
-        """Call it while the rollout can get no reply. None if it could not go on from this checkpoint."""
-        progress, episode = self.progress, self._episode
-        snapshot = progress.snapshot
-        if episode and episode.snapshot:
-            try:
-                async with asyncio.timeout(limit_s):
-                    snapshot = msgspec.json.decode(saved.as_json(await episode.snapshot(checkpoint)))
-            except Exception:
-                log.warning("There is no snapshot of %s in %s.", episode.rollout, checkpoint, exc_info=True)
+        """Call it while the rollout can get no reply. None if it could not go on from this checkpoint.
+
+        Without a new snapshot it has the restored one, which is good only until the rollout's next call.
+        """
+        progress, snapshot = self.progress, None
+        self.snapshot_failed = False
+        try:
+            async with asyncio.timeout(limit_s):
+                snapshot = await self._snapshot(checkpoint)
+        except (TimeoutError, _FailedTry):
+            self.snapshot_failed = True
+            log.warning("There is no snapshot of %s in %s.", progress.rollout, checkpoint, exc_info=True)
         if progress is not self.progress:  # That try has failed meanwhile.
             return None
         if progress.outcome:
             return Progress(progress.digest, progress.rollout, progress.outcome)
-        return None if snapshot is None else Progress(progress.digest, progress.rollout, snapshot=snapshot)
+        if snapshot is None:
+            return None if progress.snapshot is None else copy(progress)
+        progress.snapshot = progress.taken_in = None  # Its checkpoint may now be deleted.
+        return Progress(progress.digest, progress.rollout, snapshot=snapshot)
+
+    async def _snapshot(self, checkpoint: str) -> Any:
+        episode, failures = self._episode, 0
+
+        async def take(snapshot: Callable[[str], Any]) -> Any:
+            return msgspec.json.decode(saved.as_json(await _called(snapshot, checkpoint)))
+
+        while episode and episode is self._episode and episode.snapshot:
+            try:
+                return await _guarded(take, episode.snapshot)
+            except _FailedTry:
+                if (failures := failures + 1) == SNAPSHOT_TRIES:
+                    raise
+            await asyncio.sleep(SNAPSHOT_RETRY_S)
+        return None
+
+
+class _FailedTry(Exception):
+    """Its cause is the user's own error."""
+
+
+async def _called(function: Callable[..., Any], *arguments: Any) -> Any:
+    returned = function(*arguments)
+    return await returned if inspect.isawaitable(returned) else returned
+
+
+async def _guarded(function: Callable[..., Any], *arguments: Any) -> Any:
+    """Runs the user's code. Whatever it raises is a failed try, unless the caller is being cancelled.
+
+    It has an asyncio task of its own, so that nothing it does to that task looks like the runner's doing.
+    """
+
+    async def call() -> Any:
+        try:
+            return await _called(function, *arguments)
+        except BaseException as error:
+            raise _FailedTry from error
+
+    try:
+        return await asyncio.create_task(call())
+    except _FailedTry as failure:
+        if not ((caller := asyncio.current_task()) and caller.cancelling()):
+            raise
+        if not isinstance(failure.__cause__, asyncio.CancelledError):
+            log.warning("An agent raised an error as it was stopped.", exc_info=failure.__cause__)
+        raise asyncio.CancelledError from None

@@ -1,0 +1,246 @@
+"""Keeps the file in the trainer's last checkpoint up to date, and deletes what no file needs."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from rollbook import paths
+from rollbook.client import RequestRejected, RollbookError, TimelineEnded
+from rollbook.client.records import CheckpointRollout
+from rollbook.trainers import cuts, saved
+from rollbook.trainers.saved import Saved
+from rollbook.trainers.tasks import Job, Task
+
+log = logging.getLogger(__name__)
+
+FIRST_RETRY_S = 1.0
+"""After a save that fell short. It doubles with each further one, up to the usual period."""
+SLOW_S = 60.0
+
+
+@dataclass
+class _Cut:
+    file: Saved
+    live: dict[str, CheckpointRollout]
+    """The rollouts that had not ended in the ledger's checkpoint."""
+
+    def reached(self, key: str) -> tuple[str, object] | None:
+        """The task's rollout, and its outcome or last call. None if it would go on from nothing."""
+        if progress := self.file.tasks.get(key):
+            record = self.live.get(progress.rollout)
+            if mark := progress.outcome or (record and record.last_call):
+                return progress.rollout, mark
+        return None
+
+
+@dataclass
+class _Target:
+    folder: Path
+    step: int
+
+
+class Saver:
+    def __init__(
+        self, job: Job, tasks: dict[str, Task], directory: Path, every_s: float, at_once: int | None
+    ) -> None:
+        self._job, self._tasks, self._directory, self._every_s = job, tasks, directory, every_s
+        # Unset, all snapshots share one short pause. A roll takes any number, but the trainer waits for it.
+        self._at_once = at_once
+        self.lock = asyncio.Lock()
+        self._writing = asyncio.Lock()
+        self._due = asyncio.Event()
+        self._target: _Target | None = None
+        """The trainer's last checkpoint, until the engines have later weights."""
+        self._last: _Cut | None = None
+        """What was last written or restored, less the tasks that have been released since."""
+        self._released = False
+        """Since then."""
+        self._restored: dict[str, CheckpointRollout] = {}
+        """Each rollout's calls as its restored snapshot knows them."""
+
+    def hurry(self) -> None:
+        self._due.set()
+
+    async def set_weights(self, step: int) -> None:
+        """It waits for no checkpoint, since calls that queue in a paused engine would get the old version."""
+        if self._target and step > self._target.step:
+            self._target = None
+        await self._job.book.set_weights(step)
+        async with self._writing:  # After this, the older folder's file stays as it is.
+            pass
+
+    def forget(self, keys: Iterable[str]) -> None:
+        for key in keys:
+            self._released = True
+            if self._last:
+                self._last.file.tasks.pop(key, None)
+
+    async def save(self, folder: Path, step: int) -> None:
+        async with self.lock, self._watched(folder):
+            self._target = _Target(folder, step)
+            await asyncio.to_thread(folder.mkdir, parents=True, exist_ok=True)
+            try:
+                cut = await self._cut(step)
+            except TimelineEnded:
+                raise
+            except RollbookError as error:
+                log.warning("The rollouts' latest progress is not in %s. %s", folder, error)
+                self.hurry()
+                await self._fall_back(folder, step)
+                return
+            await self._write(folder, cut)
+            await self._tidy(cut)
+            if self._lacks_snapshots():
+                self.hurry()
+
+    async def _fall_back(self, folder: Path, step: int) -> None:
+        # Restoring an older checkpoint would take the rollouts that were trained on since out of the ledger.
+        if self._last and not (self._job.keep_rollouts and self._released):
+            self._last.file.step = step
+            await asyncio.to_thread(saved.write, folder, self._last.file)
+        else:  # A job that was killed in this step may have left one.
+            self._last = None
+            await asyncio.to_thread((folder / saved.FILE).unlink, missing_ok=True)
+
+    async def keep_saving(self) -> None:
+        """Rollouts are worth adding to the trainer's last checkpoint while its weights generate them."""
+        wait_s, retry_s = self._every_s, FIRST_RETRY_S
+        while True:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(wait_s):
+                    await self._due.wait()
+            async with self.lock:
+                self._due.clear()
+                whole = True
+                if (target := self._target) and self._tasks:
+                    try:
+                        async with self._watched(target.folder):
+                            whole = await self._update(target)
+                    except Exception as error:
+                        whole, known = False, isinstance(error, OSError | RollbookError)
+                        message = "The rollouts' latest progress is not in %s. %s"
+                        log.warning(message, target.folder, error, exc_info=not known)
+            if whole:
+                wait_s, retry_s = self._every_s, FIRST_RETRY_S
+            else:
+                wait_s = min(retry_s, self._every_s)
+                retry_s = 2 * wait_s
+
+    async def _update(self, target: _Target) -> bool:
+        """Returns whether nothing is left for another try."""
+        await asyncio.to_thread(self._follow, target)
+        cut = await self._cut(target.step)
+        ahead, lost = self._changes(cut)
+        if self._target is not target:
+            pass  # The weights changed meanwhile, so it may have calls of later ones than the folder's.
+        elif lost and lost >= ahead:
+            message = "%s is left as it is, since a save now would lose %d rollouts and bring %d forward."
+            log.warning(message, target.folder, lost, ahead)
+        else:
+            await self._write(target.folder, cut)
+        await self._tidy(cut)
+        return not lost and not self._lacks_snapshots()
+
+    def _changes(self, cut: _Cut) -> tuple[int, int]:
+        """How many tasks have come further than in the file, and how many would have to start again."""
+        pairs = [(self._last and self._last.reached(key), cut.reached(key)) for key in self._tasks]
+        ahead = sum(1 for before, now in pairs if now and now != before)
+        return ahead, sum(1 for before, now in pairs if before and not now)
+
+    def _lacks_snapshots(self) -> bool:
+        return any(task.snapshot_failed for task in self._tasks.values())
+
+    def _follow(self, target: _Target) -> None:
+        """A trainer may write its checkpoint under one name, and then give it another."""
+        if paths.is_directory(target.folder):
+            return
+        for folder, found in saved.every(self._directory):
+            if self._last and (found.checkpoint, found.step) == (self._last.file.checkpoint, target.step):
+                target.folder = folder
+                return
+        raise FileNotFoundError(f"That folder is gone, and no other in {self._directory} has its file.")
+
+    @asynccontextmanager
+    async def _watched(self, folder: Path) -> AsyncIterator[None]:
+        message = "The save to %s is still under way after %g s."
+        alarm = asyncio.get_running_loop().call_later(SLOW_S, log.warning, message, folder, SLOW_S)
+        try:
+            yield
+        except TimelineEnded:
+            self._target = None
+            raise
+        finally:
+            alarm.cancel()
+
+    async def _write(self, folder: Path, cut: _Cut) -> None:
+        async with self._writing:
+            await asyncio.to_thread(saved.write, folder, cut.file)
+        self._last, self._released = cut, False
+
+    async def _cut(self, step: int) -> _Cut:
+        book, name = self._job.book, self._job.new_name()
+        # A killed job may have left one open, and this one would be refused until that reached its limit.
+        for left in [each async for each in book.checkpoints(metadata=False)]:
+            ours = left.name.startswith(self._job.prefix) and left.timeline == await book.timeline()
+            if ours and left.state in ("preparing", "prepared", "rolling"):
+                await book.abort(left.name, epoch=left.epoch)
+        if self._at_once:
+            tasks = await cuts.rolling(book, name, self._tasks, self._at_once)
+        else:
+            tasks = await cuts.in_one_pause(book, name, self._tasks)
+        live = await self._live(name)
+        for key, progress in list(tasks.items()):
+            begun = progress.taken_in and self._tasks[key].running
+            if begun and live.get(progress.rollout) != self._restored.get(progress.rollout):
+                del tasks[key]  # The ledger has calls that the restored snapshot knows nothing of.
+        return _Cut(Saved(1, name, tasks, step), live)
+
+    async def _live(self, checkpoint: str) -> dict[str, CheckpointRollout]:
+        return {each.rollout: each async for each in self._job.book.checkpoint_rollouts(checkpoint)}
+
+    async def _tidy(self, cut: _Cut) -> None:
+        """Drop the checkpoints that no folder names, and the rollouts of failed tries and of killed jobs."""
+        book, prefix = self._job.book, self._job.prefix
+        try:
+            ended = {each.rollout for each in await book.endings()}
+            wanted = {task.progress.rollout for task in self._tasks.values()}
+            strays = {each for each in (cut.live.keys() | ended) - wanted if each.startswith(prefix)}
+            await self._job.discard(strays - ended, strays & ended)
+
+            in_use = await asyncio.to_thread(saved.checkpoints_in_use, self._directory)
+            if self._last:
+                in_use |= self._last.file.checkpoints()
+            names = {each.name async for each in book.checkpoints(metadata=False)}
+            await book.delete_checkpoints(name for name in names - in_use if name.startswith(prefix))
+        except (OSError, RollbookError) as error:
+            log.warning("Old checkpoints and rollouts are left until the next save. %s", error)
+
+    async def restore(self, folder: Path, step: int) -> set[str]:
+        async with self.lock:
+            if self._tasks:
+                raise RuntimeError("Restore before starting any task.")
+            found = await asyncio.to_thread(saved.read, folder)
+            self._target = _Target(folder, step) if folder.parent == self._directory else None
+            self._last, self._released = None, False
+            if found is None:
+                log.warning("%s has no %s, so unfinished tasks start again.", folder, saved.FILE)
+                return set()
+            try:
+                await self._job.book.restore(found.checkpoint)
+            except RequestRejected as error:
+                if error.code != "unknown_checkpoint":
+                    raise
+                log.warning("The cluster lacks %s, so unfinished tasks start again.", found.checkpoint)
+                return set()
+            self._restored = await self._live(found.checkpoint)
+            self._last = _Cut(found, self._restored)
+            for key, progress in found.tasks.items():
+                taken_in = None if progress.outcome else progress.taken_in or found.checkpoint
+                self._tasks[key] = Task(self._job, replace(progress, taken_in=taken_in))
+            await self._tidy(self._last)
+            return set(found.tasks)

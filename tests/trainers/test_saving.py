@@ -1,0 +1,347 @@
+"""What a runner has saved must outlast faults, and its saves must go on."""
+
+import asyncio
+import json
+import shutil
+import sys
+import threading
+from pathlib import Path
+
+import pytest
+
+from rollbook.trainers import AgentFailed, Outcome
+from tests.support.waiting import PATIENCE_S, until
+from tests.trainers.agents import Chatter, ask, calls_of, get_stuck, known, run, saved, start
+
+
+def calls_saved(folder, name):
+    return saved(folder)["tasks"].get(name, {}).get("snapshot", {}).get("calls")
+
+
+def checkpoints(book):
+    return {each.name for each in book().checkpoints()}
+
+
+def killed_part_way(launch, folder, *names):
+    runner = launch(agent := Chatter(stuck=names))
+    get_stuck(runner, agent, *names)
+    runner.save(folder, 1)
+    runner.close()
+    return agent
+
+
+@pytest.mark.parametrize("tries", ["all fail", "the next waits"])
+def test_tries_that_fail_together_do_not_erase_what_was_saved(either, tmp_path, caplog, tries):
+    old = killed_part_way(either, tmp_path / "1", "a", "b")
+
+    async def no_engine(episode):
+        if episode.restored or tries == "all fail":
+            raise ConnectionError
+        episode.snapshot = lambda _: "nothing yet"
+        await asyncio.Event().wait()
+
+    runner = either(no_engine, save_every_s=0.2)
+    runner.restore(tmp_path / "1", 1)
+    for name in "ab":
+        start(runner, name)
+    until(lambda: "would lose 2" in caplog.text or not calls_saved(tmp_path / "1", "a"), "a timed save")
+    runner.close()
+
+    runner = either(Chatter())
+    runner.restore(tmp_path / "1", 1)
+    assert [calls_of(run(runner, name))[0] for name in "ab"] == [old.calls[name][0] for name in "ab"]
+
+
+def test_a_task_that_has_failed_for_good_does_not_end_the_saves_of_the_others(launch, tmp_path):
+    killed_part_way(launch, tmp_path / "1", "bad")
+    chatter = Chatter()
+
+    async def agent(episode):
+        return None if episode.task["prompt"] == "bad" else await chatter(episode)
+
+    runner = launch(agent)
+    runner.restore(tmp_path / "1", 1)
+    with pytest.raises(AgentFailed):
+        run(runner, "bad")
+    run(runner, "a"), run(runner, "b")
+    until(lambda: saved(tmp_path / "1")["tasks"].keys() == {"a", "b"}, "a save")
+
+
+def test_a_snapshots_checkpoint_stays_for_as_long_as_a_file_has_the_snapshot(either, book, tmp_path):
+    killed_part_way(either, tmp_path / "1", "slow")
+    first = saved(tmp_path / "1")["checkpoint"]
+    for _ in range(2):
+        runner = either(agent := Chatter(stuck=["slow"]))
+        runner.restore(tmp_path / "1", 1)
+        runner.save(tmp_path / "1", 1)
+        assert first in checkpoints(book)
+    start(runner, "slow")
+    until(lambda: agent.calls, "the agent")
+    runner.save(tmp_path / "1", 1)
+    assert first not in checkpoints(book)
+
+
+@pytest.mark.parametrize("calls", [False, True])
+def test_a_restored_snapshot_is_saved_again_until_its_rollout_makes_a_call(either, tmp_path, calls):
+    old, ready = killed_part_way(either, tmp_path / "1", "a"), []
+
+    async def starting_its_sandbox(episode):
+        if calls:
+            await ask(episode, episode.restored["messages"])
+        ready.append(True)
+        await asyncio.Event().wait()
+
+    runner = either(starting_its_sandbox)
+    runner.restore(tmp_path / "1", 1)
+    start(runner, "a")
+    until(lambda: ready, "the agent")
+    runner.save(tmp_path / "2", 2)
+    assert calls_saved(tmp_path / "2", "a") == (None if calls else old.calls["a"])
+
+
+def test_the_file_of_an_earlier_release_is_restored(launch, tmp_path):
+    old = killed_part_way(launch, tmp_path / "1", "a")
+    now = saved(tmp_path / "1")
+    task = {name: now["tasks"]["a"][name] for name in ("digest", "rollout", "snapshot")}
+    earlier = {"format": 1, "checkpoint": now["checkpoint"], "tasks": {"a": task}}
+    (tmp_path / "1" / "rollbook.json").write_text(json.dumps(earlier))
+    runner = launch(Chatter())
+    runner.restore(tmp_path / "1", 1)
+    assert calls_of(run(runner, "a"))[0] == old.calls["a"][0]
+
+
+def test_tools_in_threads_hold_up_no_save_and_no_snapshot(launch, tmp_path):
+    done, began = threading.Event(), []
+
+    async def agent(episode):
+        episode.snapshot = lambda _: asyncio.to_thread(str, "a disk")
+        began.append(episode)
+        await asyncio.to_thread(done.wait, 2 * PATIENCE_S)
+        return Outcome(1, None)
+
+    runner = launch(agent, save_every_s=0.05)
+    runner.save(tmp_path / "1", 1)
+    try:
+        for number in range(40):
+            start(runner, str(number))
+        until(lambda: len(began) == 40, "the agents")
+        until(lambda: len(saved(tmp_path / "1")["tasks"]) == 40, "a save")
+    finally:
+        done.set()
+
+
+async def cancelled_helper():
+    helper = asyncio.create_task(asyncio.Event().wait())
+    helper.cancel()
+    await helper
+
+
+async def cancel_itself():
+    asyncio.current_task().cancel()
+    await asyncio.sleep(0)
+
+
+ODD_ERRORS = {
+    "a cancelled helper": cancelled_helper,
+    "its own task is cancelled": cancel_itself,
+    "an exit in a thread": lambda: asyncio.to_thread(sys.exit, 1),
+    "an exit in a helper": lambda: asyncio.create_task(asyncio.to_thread(sys.exit, 1)),
+}
+
+
+@pytest.mark.parametrize("error", ODD_ERRORS)
+def test_any_error_of_an_agent_or_a_snapshot_is_tried_again(launch, tmp_path, error):
+    class Unlucky(Chatter):
+        tries = snapshots_taken = 0
+
+        async def __call__(self, episode):
+            self.tries += 1
+            return await (ODD_ERRORS[error]() if self.tries == 1 else super().__call__(episode))
+
+        async def snapshot(self, name, state):
+            self.snapshots_taken += 1
+            return await ODD_ERRORS[error]() if self.snapshots_taken == 1 else state
+
+    runner = launch(agent := Unlucky(stuck="a"))
+    get_stuck(runner, agent, "a")
+    runner.save(tmp_path / "1", 1)
+    assert calls_saved(tmp_path / "1", "a") == agent.calls["a"]
+
+
+def test_a_save_that_lacks_a_snapshot_is_made_again_soon(either, tmp_path, monkeypatch):
+    monkeypatch.setattr("rollbook.trainers.tasks.SNAPSHOT_RETRY_S", 0, raising=False)
+
+    class Blip(Chatter):
+        failures = 0
+
+        async def snapshot(self, name, state):
+            self.failures += 1
+            if self.failures <= 6:
+                raise ConnectionError
+            return state
+
+    runner = either(agent := Blip(stuck="a"))
+    get_stuck(runner, agent, "a")
+    runner.save(tmp_path / "1", 1)
+    until(lambda: calls_saved(tmp_path / "1", "a"), "another save")
+
+
+def test_a_snapshot_need_not_be_async(launch, tmp_path):
+    began = []
+
+    async def agent(episode):
+        episode.snapshot = lambda checkpoint: checkpoint
+        began.append(episode)
+        await asyncio.Event().wait()
+
+    start(runner := launch(agent), "a")
+    until(lambda: began, "the agent")
+    runner.save(tmp_path / "1", 1)
+    file = saved(tmp_path / "1")
+    assert file["tasks"]["a"]["snapshot"] == file["checkpoint"]
+
+
+def test_a_refused_save_does_not_bring_back_a_released_task(launch, book, tmp_path):
+    runner = launch(Chatter())
+    trained = run(runner, "a")
+    runner.save(tmp_path / "1", 1)
+    runner.release(["a"])
+    with book().checkpoint("in-the-way-of-a-release"):
+        runner.save(tmp_path / "2", 2)
+        runner.close()
+
+    runner = launch(Chatter())
+    runner.restore(tmp_path / "2", 2)
+    assert run(runner, "a").rollout != trained.rollout
+
+
+def test_a_refused_save_loses_no_rollout_that_is_to_be_kept(launch, book, tmp_path):
+    runner = launch(Chatter(), keep_rollouts=True)
+    runner.save(tmp_path / "1", 1)
+    runner.set_weights(2)
+    trained = run(runner, "a")
+    runner.release(["a"])
+    with book().checkpoint("in-the-way-of-keeping"):
+        runner.save(tmp_path / "2", 2)
+        runner.close()
+
+    launch(Chatter(), keep_rollouts=True).restore(tmp_path / "2", 2)
+    assert known(book, trained.rollout)
+
+
+def test_a_refused_save_is_tried_until_it_succeeds(launch, book, tmp_path, caplog):
+    runner = launch(agent := Chatter(stuck="a"))
+    runner.save(tmp_path / "1", 1)
+    get_stuck(runner, agent, "a")
+    with book().checkpoint("in-the-way-twice"):
+        runner.save(tmp_path / "2", 2)
+        until(lambda: caplog.text.count("latest progress is not in") > 1, "a second refusal")
+    until(lambda: calls_saved(tmp_path / "2", "a"), "a save")
+
+
+def test_saves_follow_a_folder_that_is_renamed(launch, tmp_path, caplog):
+    runner = launch(Chatter())
+    runner.save(tmp_path / "draft", 1)
+    (tmp_path / "draft").rename(tmp_path / "1")
+    run(runner, "a")
+    until(lambda: saved(tmp_path / "1")["tasks"], "a save")
+    shutil.rmtree(tmp_path / "1")
+    run(runner, "b")
+    until(lambda: "folder is gone" in caplog.text, "a warning")
+
+
+def test_new_weights_wait_for_no_save_and_stay_out_of_it(either, book, tmp_path):
+    copying, told = threading.Event(), threading.Event()
+
+    class Slow(Chatter):
+        async def snapshot(self, name, state):
+            copying.set()
+            self.in_time = await asyncio.to_thread(told.wait, 15)
+            return state
+
+    runner = either(agent := Slow(stuck="a"), save_every_s=0.05)
+    runner.save(tmp_path / "1", 1)
+    start(runner, "a")
+    assert copying.wait(PATIENCE_S)
+    before = saved(tmp_path / "1")
+    runner.set_weights(2)
+    told.set()
+    runner.close()
+    assert agent.in_time
+    assert saved(tmp_path / "1") == before
+
+
+def test_other_things_in_the_directory_stop_no_resume_and_no_deletion(launch, book, tmp_path, monkeypatch):
+    runner = launch(Chatter())
+    for step in 1, 2:
+        runner.save(tmp_path / str(step), step)
+    runner.close()
+    old = saved(tmp_path / "1")["checkpoint"]
+    (tmp_path / "1" / "rollbook.json").write_text("")
+    (tmp_path / "notes.txt").touch()
+    (tmp_path / "lost+found").mkdir()
+
+    def stat(path, real=Path.stat, **options):
+        if path.parent.name == "lost+found":
+            raise PermissionError
+        return real(path, **options)
+
+    monkeypatch.setattr(Path, "stat", stat)
+    launch(Chatter()).restore(tmp_path / "2", 2)
+    assert old not in checkpoints(book)
+
+
+def test_releasing_does_not_start_an_agent_again_whose_clean_up_raises(launch):
+    tries = []
+
+    async def agent(episode):
+        tries.append(episode)
+        if len(tries) > 1:
+            return Outcome(1, None)
+        try:
+            await asyncio.Event().wait()
+        finally:
+            raise OSError("The sandbox is busy.")
+
+    start(runner := launch(agent), "a")
+    until(lambda: tries, "the agent")
+    runner.release(["a"])
+    assert len(tries) == 1
+
+
+def test_an_outcome_that_the_ledger_rejects_is_a_failed_try_even_if_it_was_saved(launch, tmp_path):
+    runner = launch(Chatter())
+    killed_part_way(launch, tmp_path / "1", "a")
+    file = saved(tmp_path / "1")
+    file["tasks"]["a"]["outcome"] = {"reward": 1, "last_call": "chatcmpl-of-the-judge"}
+    (tmp_path / "1" / "rollbook.json").write_text(json.dumps(file))
+    runner.restore(tmp_path / "1", 1)
+    result = run(runner, "a")
+    assert result.rollout != file["tasks"]["a"]["rollout"]
+    assert len(calls_of(result)) == 3
+
+
+def test_a_result_that_the_trainer_cannot_take_is_not_saved(launch, tmp_path):
+    def check(result):
+        raise ValueError("It has an image.")
+
+    runner = launch(Chatter(), check=check)
+    with pytest.raises(AgentFailed, match="an image"):
+        run(runner, "a")
+    runner.save(tmp_path / "1", 1)
+    assert saved(tmp_path / "1")["tasks"] == {}
+
+
+@pytest.mark.parametrize(("origin", "resume"), [("model", True), ("model", False), ("another", True)])
+def test_the_first_steps_rollouts_go_on_under_the_same_weights(launch, tmp_path, origin, resume):
+    runner = launch(Chatter())
+    runner.begin("model", resume=True)
+    before = run(runner, "a")
+    (folder,) = tmp_path.iterdir()
+    until(lambda: saved(folder)["tasks"], "a save")
+    runner.close()
+
+    runner = launch(Chatter())
+    runner.begin(origin, resume=resume)
+    assert (run(runner, "a").rollout == before.rollout) == (origin == "model" and resume)
+    assert len(list(tmp_path.iterdir())) == 1
