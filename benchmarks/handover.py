@@ -34,7 +34,7 @@ def to_rows(trainer):
         joined = importlib.import_module("rollbook.trainers.trl_rows").joined
         return lambda result: joined(sequences(result), 0)
     outputs = importlib.import_module("rollbook.trainers.verl_agent_loop").outputs
-    return lambda result: outputs(result, 0, 0)
+    return lambda result: outputs(result, 0, 0, 0)
 
 
 def measure(cluster, convert, rollouts, tokens, directory):

@@ -15,6 +15,10 @@ A synchronous trainer has no rollout under way when it saves, so a save by itsel
 with this design its file can be rewritten at any time. So the runner keeps it up to date until the weights change. The other option was to start TRL's next batch early. That makes
 GRPO off-policy and needs a look into its data loader, so it was not built.
 
+A file names one checkpoint of the ledger, so a newer one replaces it whole, and a rollout that has failed since is lost with it. A timed save is therefore written only if it
+brings more rollouts forward than it loses. Writing nothing once a task has failed for good was rejected: a save between two tries would still erase the file, and TRL may wait an hour
+for other rollouts before it stops.
+
 ## Several samples in TRL
 
 TRL's groups, advantages and loss averages assume one row for each rollout. Extra rows would need each loss type's normalisation rewritten, and keeping one sample would drop generated tokens.
@@ -22,7 +26,8 @@ So the samples are joined in one row, and taken apart around the model's forward
 
 ## What the trainers do that had to be undone
 
-- **TRL reshuffles after a resume.** With a batch spread over four steps and a resume after two, its unseeded shuffle trained on 13 of 16 rollouts. The adapter seeds it by the batch's number.
+- **TRL reshuffles after a resume.** With a batch spread over four steps and a resume after two, its unseeded shuffle trained on 13 of 16 rollouts. The adapter seeds it by the batch's number, once the agents have run.
+- **TRL loses its place after a resume** in a later epoch, and scores a restored batch with the present weights. The adapter sets the epoch and the count of passes, and saves the old logprobs.
 - **TRL resumes from a half-written folder,** going by its source. The adapter takes the last whose state file is whole.
 - **verl's asynchronous mode drops a prompt whose agent loop raises, and takes the next.** With a bug of ours in every rollout, it went round the dataset for nine minutes without a step. Now the prompt stays running and the job stops.
 - **verl names prompts at random,** so rollouts that began after its save could not be found again. They are now named by step and position.

@@ -24,7 +24,7 @@ GROUP = 2
 
 
 class Job:
-    def __init__(self, directory, cluster, server, trainer, prompts):
+    def __init__(self, directory, cluster, server, trainer, prompts, **columns):
         self.dir, self.cluster, self.book = directory, cluster, Rollbook.from_dir(cluster.dir)
         self.prompts, self.checkpoints = directory / "prompts.jsonl", directory / "checkpoints"
         rows = [
@@ -34,6 +34,7 @@ class Job:
                 "data_source": "sums",
             }
             | {"reward_model": {"ground_truth": str(2 * n)}}
+            | columns
             for n in range(prompts)
         ]
         self.prompts.write_text("".join(json.dumps(row) + "\n" for row in rows))
@@ -99,6 +100,10 @@ class Job:
             )
         return []
 
+    def first_folder(self):
+        """The one that stands in for a checkpoint of step 0."""
+        return next((each.name for each in self.checkpoints.glob("_rollbook-start-*")), "none")
+
     def stuck_in(self, folder):
         """The calls so far of each rollout that was saved as it waited for its tool."""
         under_way = [each for each in self.saved(folder) if each.get("snapshot", {}).get("stuck")]
@@ -108,7 +113,7 @@ class Job:
         files = self.runs[run].glob(f"{name}*.jsonl")
         return [json.loads(line) for file in files for line in file.read_text().splitlines()]
 
-    def check(self, *, resumed_from, prompts, under_way):
+    def check(self, *, resumed_from, prompts, under_way, epochs=1):
         """Returns the samples that the last weights have learned from."""
         before = [each for each in self.notes(0, "trained") if each["step"] <= resumed_from]
         after = self.notes(1, "trained")
@@ -117,7 +122,8 @@ class Job:
         by_rollout = defaultdict(list)
         for sample in before + after:
             by_rollout[sample["rollout"]].append(sample)
-        assert Counter(agents[each]["number"] for each in by_rollout) == dict.fromkeys(range(prompts), GROUP)
+        counts = Counter(agents[each]["number"] for each in by_rollout)
+        assert counts == dict.fromkeys(range(prompts), GROUP * epochs)
 
         for rollout, trained in by_rollout.items():
             recorded = self.book.samples(rollout)

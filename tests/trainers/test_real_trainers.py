@@ -60,14 +60,14 @@ def stub():
 def new_job(tmp_path):
     with ExitStack() as stack:
 
-        def new(trainer, prompts):
+        def new(trainer, prompts, **columns):
             server = REAL_SERVER or stack.enter_context(serving(stub()))
             # verl's adapter must name its server. The cluster's own stub gives ids that no model has.
             upstreams = [f"{server}/v1"] if trainer == "trl" else []
             cluster = stack.enter_context(
                 running_cluster(tmp_path / "run", hosts=1, workers=1, upstreams=upstreams)
             )
-            job = Job(tmp_path, cluster, server, trainer, prompts)
+            job = Job(tmp_path, cluster, server, trainer, prompts, **columns)
             stack.callback(job.kill)
             return job
 
@@ -79,11 +79,23 @@ def check_on_policy(job, samples):
         assert job.versions(sample["rollout"]) == {sample["step"] - 1}
 
 
+def trl(job, model, settings, ranks=1):
+    launch = (
+        "-m",
+        "torch.distributed.run",
+        "--standalone",
+        "--local-addr=127.0.0.1",
+        f"--nproc-per-node={ranks}",
+    )
+    program = PROGRAMS / "trl_job.py", job.cluster.dir, model, job.prompts, json.dumps(settings)
+    return "python", *(launch if ranks > 1 else ()), *program
+
+
 def test_trl_goes_on_with_the_rollouts_of_the_step_that_it_was_killed_in(new_job, model):
     job = new_job("trl", 8)
     settings = {"per_device_train_batch_size": 2, "gradient_accumulation_steps": 2, "beta": 0.01}
     settings |= {"eval_strategy": "steps", "eval_steps": 2, "per_device_eval_batch_size": 2}
-    command = "python", PROGRAMS / "trl_job.py", job.cluster.dir, model, job.prompts, json.dumps(settings)
+    command = trl(job, model, settings)
 
     job.start(*command, stuck=[5])
     job.wait_for(lambda: (job.checkpoints / "checkpoint-2" / "trainer_state.json").exists())
@@ -103,15 +115,7 @@ def test_trl_goes_on_with_the_rollouts_of_the_step_that_it_was_killed_in(new_job
 def test_trl_on_two_ranks_is_killed_in_a_save_between_the_steps_of_one_batch(new_job, model):
     job = new_job("trl", 8)
     settings = {"per_device_train_batch_size": 2, "steps_per_generation": 4, "ddp_backend": "gloo"}
-    launch = (
-        "python",
-        "-m",
-        "torch.distributed.run",
-        "--standalone",
-        "--local-addr=127.0.0.1",
-        "--nproc-per-node=2",
-    )
-    command = *launch, PROGRAMS / "trl_job.py", job.cluster.dir, model, job.prompts, json.dumps(settings)
+    command = trl(job, model, settings, ranks=2)
 
     job.start(*command, HANG_IN_STEP="3")
     job.wait_for(lambda: len(job.notes(0, "hung")) == 2)
@@ -122,6 +126,63 @@ def test_trl_on_two_ranks_is_killed_in_a_save_between_the_steps_of_one_batch(new
     samples = job.check(resumed_from=2, prompts=8, under_way={})
     assert job.notes(1, "agents") == []
     assert max(distance(each, "scores", "alone") for each in samples) < 1e-3
+
+
+def test_trl_on_two_ranks_repeats_a_step_of_a_later_shuffled_epoch_exactly(new_job, model):
+    job = new_job("trl", 18)  # An epoch is nine passes, so its fifth step is a short one.
+    settings = {"per_device_train_batch_size": 2, "steps_per_generation": 3, "gradient_accumulation_steps": 2}
+    settings |= {"num_train_epochs": 2, "shuffle_dataset": True, "learning_rate": 3e-3, "ddp_backend": "gloo"}
+    command = trl(job, model, settings, ranks=2)
+
+    job.start(*command, HANG_IN_STEP="7")
+    job.wait_for(lambda: len(job.notes(0, "hung")) == 2)
+    job.kill()
+    (job.checkpoints / "checkpoint-5.tar").touch()
+    job.start(*command)
+    job.wait()
+
+    job.check(resumed_from=6, prompts=18, under_way={}, epochs=2)
+    # Steps 6 and 7 share a batch. The second pass of step 7 begins the next, which may be made again.
+    made_before = {each["rollout"] for each in job.notes(0, "trained") if each["step"] == 6}
+    first, again = (
+        {each["rollout"]: each["old"] for each in job.notes(run, "trained") if each["step"] == 7}
+        for run in (0, 1)
+    )
+    shared = first.keys() & again.keys()
+    assert len(shared) >= 4
+    assert not made_before & again.keys()
+    assert [again[each] for each in shared] == pytest.approx([first[each] for each in shared], abs=1e-3)
+
+
+def test_trl_trains_again_in_one_process_from_the_second_pass_over_a_stream(new_job, model):
+    job = new_job("trl", 9)
+    settings = {"per_device_train_batch_size": 2, "steps_per_generation": 3, "gradient_accumulation_steps": 2}
+    (later := job.dir / "later").mkdir()
+
+    job.start(*trl(job, model, settings | {"max_steps": 10}), STREAM="1", FAIL_IN_STEP="7", LATER_NOTES=later)
+    job.wait()
+    job.runs.append(later)
+    job.check(resumed_from=6, prompts=9, under_way={}, epochs=2)
+
+
+def test_trl_keeps_the_first_steps_rollouts_and_those_of_a_step_that_a_signal_ends(new_job, model):
+    job = new_job("trl", 4)
+    settings = {"per_device_train_batch_size": 2, "gradient_accumulation_steps": 2, "save_steps": 100}
+    command = trl(job, model, settings | {"enable_jit_checkpoint": True, "max_steps": 3})
+
+    job.start(*command, stuck=[1])
+    job.wait_for(lambda: len(job.stuck_in(job.first_folder())) == GROUP)
+    job.kill()
+    under_way = job.stuck_in(job.first_folder())
+    job.start(*command, SIGNAL_IN_STEP="2")
+    job.wait()
+
+    first, second = (
+        {each["rollout"] for each in job.notes(1, "trained") if each["step"] == n} for n in (1, 2)
+    )
+    assert under_way.keys() < first
+    assert {each["rollout"] for each in job.saved("checkpoint-1")} == second != set()
+    assert job.first_folder() == "none"
 
 
 def verl(job, model, *settings):
@@ -163,6 +224,42 @@ def test_verl_goes_on_with_rollouts_that_span_its_steps(new_job, model):
         told = [step for each in samples if each["rollout"] == rollout for step in each["versions"]]
         assert {min(told), max(told)} == {min(job.versions(rollout)), max(job.versions(rollout))}
         assert rollout not in under_way or max(told) >= 2
+    assert job.notes(1, "ages") == [{"step1-1": 1, "step2-1": 2}]  # verl drops stale prompts by these.
+
+
+def test_verl_keeps_a_prompt_that_ends_after_its_queue_was_saved(new_job, model):
+    job = new_job("verl", 8)
+    command = verl(job, model, "trainer.v1.trainer_mode=colocate_async", "trainer.total_training_steps=2")
+
+    job.start(*command, stuck=range(3, 8), GRADED="[0]")
+    job.wait_for(lambda: len(job.stuck_in("global_step_1")) == 3 * GROUP)  # Two of them began in step 2.
+    job.kill()
+    finished = {each["rollout"] for each in job.saved("global_step_1") if "outcome" in each}
+    graded = {each["rollout"] for each in job.notes(0, "grading")}
+    assert len(graded) == GROUP
+    assert graded <= finished
+
+
+def test_verl_runs_the_agent_on_every_row_and_rewards_each_rollout_for_its_last_answer(new_job, model):
+    job = new_job("verl", 10, agent_name="single_turn_agent")
+    command = verl(job, model, f"reward.custom_reward_function.path={PROGRAMS / 'watched_agent.py'}")
+    plan = {"TRAINER_REWARDS": "1", "SIDE_WORDS": "200", "SILENT": "[3]"}
+
+    job.start(*command, stuck=[1], **plan)
+    job.wait_for(lambda: len(job.stuck_in(job.first_folder())) == GROUP)
+    job.kill()
+    under_way = job.stuck_in(job.first_folder())
+    job.start(*command, **plan)
+    job.wait()
+
+    trained, agents = {each["rollout"]: each for each in job.notes(1, "trained")}, job.notes(1, "agents")
+    assert len(trained) == 10 * GROUP
+    assert under_way.keys() < trained.keys()
+    scored = [each["text"] for each in job.notes(1, "scored")]
+    assert all(any(each["text"].strip() in text for text in scored) for each in agents)
+    (spoke,) = (each["rollout"] for each in agents if each["number"] == 3 and each["calls"])
+    assert trained[spoke]["advantage"] == pytest.approx(0.707, abs=1e-3)
+    assert len(list(job.book.checkpoints())) == 3  # Of the two steps that are kept, and the one before them.
 
 
 def test_verl_goes_on_with_the_rollouts_of_the_step_that_it_was_killed_in(new_job, model):

@@ -3,6 +3,7 @@
 import asyncio
 import enum
 import importlib
+import pkgutil
 import sys
 from types import SimpleNamespace
 
@@ -27,7 +28,7 @@ async def agent(episode):
     _, reply = await ask(episode, messages)
     await ask(episode, [{"role": "user", "content": "A side call."}])
     call, _ = await ask(episode, [*messages, reply, {"role": "user", "content": "Go on."}])
-    return Outcome(float(episode.task["label"]), call)
+    return Outcome(episode.task["label"] and float(episode.task["label"]), call)
 
 
 @pytest.fixture
@@ -36,6 +37,11 @@ def slime(monkeypatch, small_cluster, book, tmp_path):
         assert url == "http://router:1/workers"
         return {"workers": [{"url": engine.removesuffix("/v1")}]}
 
+    async def call_reward_function(args, given):
+        return await args.custom_rm_path(args, given)
+
+    hub = SimpleNamespace(async_rm=call_reward_function, batched_async_rm=call_reward_function)
+    monkeypatch.setitem(sys.modules, "slime.rollout.rm_hub", hub)
     (engine,) = book().engines().upstreams
     monkeypatch.setitem(sys.modules, "slime.utils.http_utils", SimpleNamespace(get=get))
     state = SimpleNamespace(aborted=False, tokenizer=SimpleNamespace(decode=str))
@@ -52,6 +58,8 @@ def slime(monkeypatch, small_cluster, book, tmp_path):
         rollout_top_p=1.0,
         use_rollout_routing_replay=False,
         partial_rollout=False,
+        group_rm=False,
+        custom_rm_path=None,
         rewards_normalization=True,
         advantage_estimator="grpo",
         grpo_std_normalization=True,
@@ -61,8 +69,8 @@ def slime(monkeypatch, small_cluster, book, tmp_path):
         state.rollbook._runner.close()
 
 
-def prompt(text="Hello"):
-    return Sample(index=5, prompt=text, label="2", metadata={"mine": 1})
+def prompt(text="Hello", label="2"):
+    return Sample(index=5, prompt=text, label=label, metadata={"mine": 1})
 
 
 async def test_each_sample_of_a_rollout_becomes_one_of_slimes(slime, book):
@@ -83,6 +91,26 @@ async def test_each_sample_of_a_rollout_becomes_one_of_slimes(slime, book):
     assert scored.status == Sample.Status.TRUNCATED
 
 
+async def reward_one(_, sample):
+    return sample.response_length
+
+
+async def reward_several(_, samples):
+    return [sample.response_length for sample in samples]
+
+
+@pytest.mark.parametrize("function", [reward_one, reward_several])
+@pytest.mark.parametrize("label", [None, "2"], ids=["no reward", "the agent's reward"])
+async def test_the_jobs_reward_function_rewards_a_rollout_as_a_whole(slime, function, label):
+    adapter, args, _ = slime
+    args.custom_rm_path = function
+    made = await adapter.generate(args, prompt(label=label), {})
+    # As slime goes on, once a generate function has returned a list.
+    path, unrewarded = args.custom_rm_path, [sample for sample in made if sample.reward is None]
+    rewards = await (path if callable(path) else pkgutil.resolve_name(path))(args, unrewarded)
+    assert rewards == ([] if label else [made[-1].response_length] * 2)
+
+
 async def test_an_abort_stops_the_agent(slime):
     adapter, args, state = slime
     state.aborted = True
@@ -99,7 +127,9 @@ def test_a_rollout_counts_once_in_its_own_group(slime):
     assert normalised == pytest.approx([0.7071] * 3 + [-0.7071, 0, 0], abs=1e-4)
 
 
-@pytest.mark.parametrize("setting", [{"rollout_top_p": 0.9}, {"partial_rollout": True}, {"rollbook": {}}])
+@pytest.mark.parametrize(
+    "setting", [{"rollout_top_p": 0.9}, {"partial_rollout": True}, {"group_rm": True}, {"rollbook": {}}]
+)
 async def test_a_setting_that_cannot_work_is_refused(slime, setting):
     adapter, args, _ = slime
     vars(args).update(setting)

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from rollbook.client import RollbookError
+from rollbook.client.samples import Sample, Span
 from rollbook.trainers.episode import Result
 
 
@@ -21,16 +22,29 @@ class Sequence:
     """Some of those tokens have no version, so they may be as old as the rollout."""
 
 
-def sequences(result: Result) -> list[Sequence]:
-    found = []
+def nothing(token: int) -> Sequence:
+    """For a rollout with no sample, whose reward still counts in its group."""
+    return Sequence([token], [token], [0], [0.0], calls=0, truncated=False, versions=[])
+
+
+def check_text(result: Result) -> None:
     for sample in result.samples:
-        trained = [span for span in sample.spans if span.trained and span.end > span.start]
-        if not trained:
-            continue
-        if any(span.media for span in sample.spans):
+        if _trained(sample) and any(span.media for span in sample.spans):
             raise RollbookError(
                 f"{result.rollout} has an image or the like, and adapters hand over only text."
             )
+
+
+def _trained(sample: Sample) -> list[Span]:
+    return [span for span in sample.spans if span.trained and span.end > span.start]
+
+
+def sequences(result: Result) -> list[Sequence]:
+    check_text(result)
+    found = []
+    for sample in result.samples:
+        if not (trained := _trained(sample)):
+            continue
         start, ids = trained[0].start, sample.token_ids
         ranges = [each for each in sample.weight_versions if each.end > start]
         found.append(

@@ -14,12 +14,13 @@ from copy import copy
 from typing import Any
 from uuid import uuid4
 
+from slime.rollout.rm_hub import async_rm, batched_async_rm
 from slime.rollout.sglang_rollout import GenerateState
 from slime.utils.http_utils import get
 
 from rollbook.trainers.episode import Result
 from rollbook.trainers.runner import Runner
-from rollbook.trainers.sequences import Sequence, sequences
+from rollbook.trainers.sequences import check_text, nothing, sequences
 
 ABORT_POLL_S = 0.2
 """slime gives up the rollouts that it no longer needs by setting a flag."""
@@ -33,8 +34,7 @@ CHAT_NAMES = {
     "stop_token_ids": "stop_token_ids",
     "sampling_seed": "seed",
 }
-NOTHING = Sequence([0], [0], [0], [0.0], calls=0, truncated=False, versions=[])
-"""For a rollout with no sample, whose reward still counts in its group."""
+REWARD = f"{__name__}.reward"
 
 
 async def generate(args: Any, sample: Any, sampling_params: dict[str, Any], evaluation: bool = False) -> Any:
@@ -42,6 +42,8 @@ async def generate(args: Any, sample: Any, sampling_params: dict[str, Any], eval
     state = GenerateState(args)
     if not hasattr(state, "rollbook"):
         state.rollbook = _Agents(args)
+    if args.custom_rm_path != REWARD:
+        args.rollbook_rm_path, args.custom_rm_path = args.custom_rm_path, REWARD
     task = {"prompt": sample.prompt, "label": sample.label, "metadata": sample.metadata}
     given = {name: value for name, value in sampling_params.items() if value is not None}
     sampling = {chat_name: given[name] for name, chat_name in CHAT_NAMES.items() if name in given}
@@ -51,6 +53,27 @@ async def generate(args: Any, sample: Any, sampling_params: dict[str, Any], eval
         return [sample]
     made = _samples(sample, result, state.tokenizer)
     return made[-1:] if evaluation else made
+
+
+async def reward(args: Any, samples: Any, **options: Any) -> Any:
+    """Stands before the job's reward function, so that a rollout's samples all get the reward of its last.
+
+    slime gives it those of one rollout that have no reward yet, or what another generate function made.
+    """
+    own = copy(args)
+    own.custom_rm_path = args.rollbook_rm_path
+    if not isinstance(samples, list):
+        return await async_rm(own, samples, **options)
+    if not samples:
+        return []
+    if "rollout" not in (samples[-1].metadata or {}):
+        return await batched_async_rm(own, samples, **options)
+    # slime's manual has the function take one sample, but slime passes it a list if `generate` returns one.
+    try:
+        (last,) = await batched_async_rm(own, samples[-1:], **options)
+    except (AttributeError, TypeError):
+        last = await async_rm(own, samples[-1], **options)
+    return [last] * len(samples)
 
 
 def normalise_rewards(args: Any, samples: list[Any]) -> tuple[list[float], list[float]]:
@@ -85,8 +108,10 @@ class _Agents:
             raise ValueError("The adapter cannot give slime the replay data of top-p sampling or of routing.")
         if args.partial_rollout:
             raise ValueError("slime's --partial-rollout cannot keep a rollout that has several samples.")
+        if args.group_rm:
+            raise ValueError("slime's --group-rm cannot reward a rollout that has several samples.")
         agent = pkgutil.resolve_name(options.pop("agent"))
-        self._runner = Runner(agent=agent, directory=args.save or ".", **options)
+        self._runner = Runner(agent=agent, directory=args.save or ".", check=check_text, **options)
         self._router = f"http://{args.sglang_router_ip}:{args.sglang_router_port}"
         self._under_way = 0
 
@@ -113,7 +138,7 @@ class _Agents:
 
 def _samples(asked: Any, result: Result, tokenizer: Any) -> list[Any]:
     made = []
-    for sequence in sequences(result) or [NOTHING]:
+    for sequence in sequences(result) or [nothing(0)]:
         sample = copy(asked)
         sample.rollout_id = asked.index  # So that slime averages the loss over the whole rollout.
         sample.tokens = sequence.prompt_ids + sequence.response_ids

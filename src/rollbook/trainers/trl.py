@@ -1,24 +1,21 @@
 """TRL's GRPO trainer, with its completions made by agents that call the model through rollbook."""
 
-import json
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from typing import Any
 
 import torch
 from accelerate.utils import broadcast_object_list, gather_object
-from transformers.trainer import TRAINER_STATE_NAME
-from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
+from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, has_length
 from trl import GRPOTrainer
 
-from rollbook import paths
 from rollbook.client import AsyncRollbook
-from rollbook.trainers import trl_rows
+from rollbook.trainers import saved, trl_resume, trl_rows
 from rollbook.trainers.episode import Agent, Result
 from rollbook.trainers.runner import Location, Runner
-from rollbook.trainers.sequences import sequences
+from rollbook.trainers.sequences import check_text, sequences
 
 RUNNER_OPTIONS = ("tries", "save_every_s", "snapshots_at_once", "keep_rollouts")
 
@@ -60,20 +57,37 @@ class RollbookGRPOTrainer(GRPOTrainer):
         self._sync_weights = sync_weights
         self._engines_step: int | None = None
         self._rows: list[dict[str, Any]] = []
+        self._resumed = trl_resume.Extra()
+        self._step: int = 0
+        """TRL's count of passes, of which a step of the optimiser has one or more."""
+        self._epoch_began = (0, 0)
+        """The epoch, and the passes before it."""
+        self._step_began = (-1, 0)
+        """The optimiser's steps and the passes so far, as of the first pass of the latest step."""
+        self._old_logprobs: dict[int, dict[str, Any]] = {}
+        """By batch and rollout, under the weights that generated it."""
         self._runner: Runner | None = None
         """Only the main process has one."""
         if self.accelerator.is_main_process:
-            self._runner = Runner(cluster, agent, self.args.output_dir, **ours)
+            self._runner = Runner(cluster, agent, self.args.output_dir, check=check_text, **ours)
             if use_vllm:
                 self._runner.set_engines([f"{self.vllm_generation.vllm_client.base_url.rstrip('/')}/v1"])
 
     def train(self, resume_from_checkpoint: Location | bool | None = None, **options: Any) -> Any:
         """`True` resumes from the last checkpoint that was written whole, or starts afresh if none was."""
         given = resume_from_checkpoint
-        folder = _last_whole(Path(self.args.output_dir)) if given is True else Path(given) if given else None
+        directory = Path(self.args.output_dir)
+        folder = trl_resume.last_whole(directory) if given is True else Path(given) if given else None
         self._engines_step = None
-        if folder and self._runner:
-            self._runner.restore(folder, _step_of(folder))
+        # TRL would keep those of an earlier call.
+        self._step, self._buffered_inputs, self._last_loaded_step = 0, None, -1
+        self._step_began, self._old_logprobs = (-1, 0), {}
+        if self._runner and folder:
+            self._runner.restore(folder, trl_resume.step_of(folder))
+        elif self._runner and self.args.save_strategy != "no" and not self.state.global_step:
+            origin = [self.model.name_or_path, self.args.seed, self._sampling() | {"model": None}]
+            self._runner.begin(origin, resume=bool(given))
+        (self._resumed,) = broadcast_object_list([self._runner and trl_resume.read(folder)])
         try:
             return super().train(folder and str(folder), **options)
         finally:
@@ -81,27 +95,72 @@ class RollbookGRPOTrainer(GRPOTrainer):
                 self._runner.release(lambda _: True)
             self._engines_step = None  # `load_best_model_at_end` changes the weights, and not the step.
 
+    def _init_training_state(self, *arguments: Any, **options: Any) -> tuple[int, int]:
+        """The epoch, and its passes so far. transformers takes a stream to be always in its first epoch."""
+        position: tuple[int, int] = super()._init_training_state(*arguments, **options)
+        if self._resumed.position and not (has_length(self.train_dataset) or self.args.ignore_data_skip):
+            return self._resumed.position
+        return position
+
+    def _run_epoch(self, **given: Any) -> None:
+        epoch, loader, skipped = given["epoch"], given["train_dataloader"], 0
+        if epoch == given["epochs_trained"] and not self.args.ignore_data_skip:
+            skipped = given["steps_trained_in_current_epoch"]
+            self._step = epoch * given["steps_in_epoch"] + skipped
+            if self._resumed.position and not has_length(self.train_dataset):
+                self._step = self._resumed.passes
+        self._epoch_began = epoch, self._step - skipped
+        if hasattr(loader, "set_epoch"):
+            loader.set_epoch(epoch)  # Once it is wrapped for skipping, that no longer reaches the sampler.
+        super()._run_epoch(**given)
+
     def _save_checkpoint(self, model: Any, trial: Any) -> None:
-        if self._runner:  # First, so that every whole checkpoint has it.
-            step = self.state.global_step
+        step, directory, passes = self.state.global_step, Path(self.args.output_dir), self._learned()
+        # A resume makes any later batch with the very weights that it scores it with.
+        under_way = self._old_logprobs.get(passes // self._every, {}) if passes % self._every else {}
+        old = dict(gather_object(list(under_way.items())))
+        if self._runner:  # First, so that every whole checkpoint has them.
+            folder = directory / f"{PREFIX_CHECKPOINT_DIR}-{step}"
             self._release()
-            self._runner.save(Path(self.args.output_dir, f"{PREFIX_CHECKPOINT_DIR}-{step}"), step)
+            self._runner.save(folder, step)
+            epoch, began = self._epoch_began
+            old = old or (self._resumed.old_logprobs if self._buffered_inputs is None else {})
+            trl_resume.write(folder, trl_resume.Extra(passes, (epoch, passes - began), old))
         self.accelerator.wait_for_everyone()
         super()._save_checkpoint(model, trial)
+        if self._runner:
+            saved.forget_starts(directory)
 
     def _prepare_inputs(self, generation_batch: Any) -> Any:
-        # TRL shuffles a batch before it spreads it over steps. A job that resumes between two of those steps
-        # must shuffle it the same way, or it would train on some rollouts twice and on others never.
-        every = self.args.steps_per_generation * self.num_iterations
-        resumed = self._buffered_inputs is None and not self.args.ignore_data_skip
-        step = self.state.global_step * self.args.gradient_accumulation_steps if resumed else self._step
-        with torch.random.fork_rng(devices=[]):
-            torch.default_generator.manual_seed(self.args.seed + step // every)
+        if self.model.training and self._step_began[0] != self.state.global_step:
+            self._step_began = self.state.global_step, self._step
+        self._passes = self._step
+        with ExitStack() as self._shuffling:
             return super()._prepare_inputs(generation_batch)
 
     def _generate_and_score_completions(self, inputs: list[dict[str, Any]]) -> Any:
         self._rows = inputs  # TRL gives its hook only their prompts.
-        return super()._generate_and_score_completions(inputs)
+        if not self.model.training:
+            return super()._generate_and_score_completions(inputs)
+        self._step = self._passes  # After a resume TRL counts them as if no epoch had ended in a short step.
+        batch = super()._generate_and_score_completions(inputs)
+        if "old_per_token_logps" in batch:
+            self._keep_old_logprobs(batch["old_per_token_logps"])
+        # TRL now shuffles the batch, and spreads it over steps. A job that resumes between two of those steps
+        # must shuffle it the same way, or it would train on some rollouts twice and on others never.
+        self._shuffling.enter_context(torch.random.fork_rng(devices=[]))
+        torch.default_generator.manual_seed(self.args.seed + self._batch())
+        return batch
+
+    def _keep_old_logprobs(self, scores: Any) -> None:
+        """TRL scores a batch with the present weights, but one that was restored may be from older ones."""
+        kept = self._old_logprobs[self._batch()] = {}
+        for row, (rollout, length) in zip(scores, self._lengths, strict=True):
+            if rollout in self._resumed.old_logprobs:
+                row[:length] = self._resumed.old_logprobs[rollout]
+            kept[rollout] = row[:length].to("cpu", copy=True)
+        first = self._learned() // self._every
+        self._old_logprobs = {batch: each for batch, each in self._old_logprobs.items() if batch >= first}
 
     def _roll_out(self) -> dict[str, list[Any]]:
         step = self.state.global_step
@@ -119,6 +178,9 @@ class RollbookGRPOTrainer(GRPOTrainer):
         mine: list[Result] = results[self.accelerator.process_index * count :][:count]
         end = self._tokenizer.eos_token_id
         joined = [trl_rows.joined(sequences(result), end) for result in mine]
+        self._lengths = [
+            (result.rollout, len(row["completion_ids"])) for result, row in zip(mine, joined, strict=True)
+        ]
         return {name: [row[name] for row in joined] for name in joined[0]} | {
             "agent_reward": [result.reward for result in mine],
             "rollout": [result.rollout for result in mine],
@@ -133,14 +195,24 @@ class RollbookGRPOTrainer(GRPOTrainer):
             runner.release(keys)
         return results
 
+    @property
+    def _every(self) -> int:
+        """Passes for each batch of rollouts."""
+        return int(self.args.steps_per_generation * self.num_iterations)
+
     def _batch(self) -> int:
-        """The number of the batch of rollouts that the next pass trains on."""
-        return int(self._step // (self.args.steps_per_generation * self.num_iterations))
+        """The number of the batch that the next pass trains on."""
+        return self._step // self._every
+
+    def _learned(self) -> int:
+        """The passes that the weights have learned from. A signal can bring a save inside a step."""
+        step, passes = self._step_began
+        return passes if step == self.state.global_step else self._step
 
     def _release(self) -> None:
         if self._runner:
-            needed = f"{self._batch()}."
-            self._runner.release(lambda key: not key.startswith(needed))
+            needed = {str(batch) for batch in range(self._learned() // self._every, self._batch() + 1)}
+            self._runner.release(lambda key: key.partition(".")[0] not in needed)
 
     def _sampling(self) -> dict[str, Any]:
         args = self.args
@@ -176,16 +248,3 @@ class RollbookGRPOTrainer(GRPOTrainer):
             None if entropies[0] is None else torch.cat(entropies),
             None if auxiliary[0] is None else torch.stack(auxiliary).mean(),
         )
-
-
-def _step_of(folder: Path) -> int:
-    return int(json.loads((folder / TRAINER_STATE_NAME).read_text())["global_step"])
-
-
-def _last_whole(directory: Path) -> Path | None:
-    """The trainer's state is the last file that it writes."""
-    steps = {}
-    for folder in paths.inside(directory, f"{PREFIX_CHECKPOINT_DIR}-*"):
-        with suppress(FileNotFoundError, ValueError):
-            steps[_step_of(folder)] = folder
-    return steps[max(steps)] if steps else None

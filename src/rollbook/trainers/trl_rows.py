@@ -13,7 +13,7 @@ from typing import Any
 import torch
 from torch.nn.utils.rnn import pad_sequence
 
-from rollbook.trainers.sequences import Sequence
+from rollbook.trainers.sequences import Sequence, nothing
 
 BREAK = 2**31 - 1
 """It is in no vocabulary, so decoding passes over it."""
@@ -23,9 +23,7 @@ Scores = tuple[Any, Any, Any]
 
 
 def joined(parts: list[Sequence], end: int) -> dict[str, list[Any]]:
-    """A rollout with no sample still has a row, with nothing to train on."""
-    if not parts:
-        return {"prompt_ids": [end], "completion_ids": [end], "env_mask": [0], "logprobs": [0.0]}
+    parts = parts or [nothing(end)]
     ids, mask, logprobs = [], [], []
     for index, part in enumerate(parts):
         opening = [BREAK, *part.prompt_ids, BREAK] if index else []

@@ -7,13 +7,18 @@ from typing import Any
 from rollbook.client import RollbookError
 from rollbook.trainers.episode import Result
 from rollbook.trainers.runner import Runner
+from rollbook.trainers.sequences import check_text
 
 ACTOR = "rollbook-runner"
 
 
+def prompt_of(key: str) -> str:
+    return key.rpartition("_")[0]
+
+
 class RunnerActor:
     def __init__(self, agent: str, **options: Any) -> None:
-        self._runner = Runner(agent=pkgutil.resolve_name(agent), **options)
+        self._runner = Runner(agent=pkgutil.resolve_name(agent), check=check_text, **options)
         self._failure: str | None = None
 
     async def run(self, key: str, task: Any, sampling: dict[str, Any]) -> Result:
@@ -29,7 +34,7 @@ class RunnerActor:
             )
 
     async def keep_only(self, prompts: set[str]) -> None:
-        await self.call("release", lambda key: key.rpartition("_")[0] not in prompts)
+        await self.call("release", lambda key: prompt_of(key) not in prompts)
 
-    async def call(self, method: str, *arguments: Any) -> None:
-        await asyncio.to_thread(getattr(self._runner, method), *arguments)
+    async def call(self, method: str, *arguments: Any, **options: Any) -> Any:
+        return await asyncio.to_thread(getattr(self._runner, method), *arguments, **options)

@@ -1,6 +1,7 @@
 """verl's agent loop. It asks the runner's actor for a rollout, and gives its samples in verl's form."""
 
 import asyncio
+import re
 import time
 import traceback
 from functools import cache
@@ -8,14 +9,34 @@ from typing import Any
 
 import ray
 from verl.experimental.agent_loop.agent_loop import AgentLoopBase, AgentLoopMetrics, AgentLoopOutput
+from verl.trainer.ppo.v1.agent_loop_tq import AgentLoopWorkerTQ
 
 from rollbook.trainers.episode import Result
-from rollbook.trainers.sequences import sequences
+from rollbook.trainers.sequences import nothing, sequences
 from rollbook.trainers.verl_actor import ACTOR
 
 NAME = "rollbook"
 VERLS_OWN = ("uid", "session_id", "global_steps", "dummy_tensor")
 """Fields that are no part of a task. A resumed job gives a task another `global_steps`."""
+_VerlsWorker: Any = AgentLoopWorkerTQ.__ray_actor_class__
+
+
+def prompt_name(step: int, position: int) -> str:
+    return f"step{step}-{position}"
+
+
+class Worker(_VerlsWorker):
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        """Ray would ship the inherited one with a copy of its class, in which `super()` fails."""
+        super().__init__(*arguments, **options)
+
+    async def _run_agent_loop(self, *arguments: Any, **row: Any) -> Any:
+        """A dataset may name one of verl's own loops, which would run in the agent's place."""
+        return await super()._run_agent_loop(*arguments, **row | {"agent_name": NAME})
+
+    async def _compute_score(self, outputs: list[AgentLoopOutput], kwargs: dict[str, Any]) -> None:
+        """verl scores the last for all. Beside a longer one it is padded, and then cut in the wrong place."""
+        await super()._compute_score(outputs[-1:], kwargs)
 
 
 class AgentLoop(AgentLoopBase):
@@ -37,7 +58,9 @@ class AgentLoop(AgentLoopBase):
         if self.apply_chat_template_kwargs:
             sampling["chat_template_kwargs"] = dict(self.apply_chat_template_kwargs)
         result = await _runner().run.remote(key, task, sampling)
-        return outputs(result, row["global_steps"] - 1, time.monotonic() - began)
+        named = re.match(r"step(\d+)-", row["uid"])
+        step = int(named[1]) if named else row["global_steps"]
+        return outputs(result, step - 1, time.monotonic() - began, self.tokenizer.eos_token_id)
 
 
 @cache
@@ -45,10 +68,10 @@ def _runner() -> Any:
     return ray.get_actor(ACTOR)
 
 
-def outputs(result: Result, step: int, seconds: float) -> list[AgentLoopOutput]:
+def outputs(result: Result, step: int, seconds: float, end: int) -> list[AgentLoopOutput]:
     """One for each sample. verl counts the rollout's reward once in its group, and trains on them all."""
     found = []
-    for sequence in sequences(result):
+    for sequence in sequences(result) or [nothing(end)]:
         steps = [int(version) for version in sequence.versions if version.isdecimal()]
         steps += [step] * (sequence.unlabelled or not steps)
         extra = {"min_global_steps": min(steps), "max_global_steps": max(steps), "rollout": result.rollout}

@@ -5,13 +5,24 @@ from typing import Any
 
 import ray
 import transfer_queue
+from omegaconf import OmegaConf
 from verl.trainer.main_ppo import TaskRunnerV1
+from verl.trainer.ppo.v1 import agent_loop_tq
 from verl.trainer.ppo.v1.trainer_base import TRAINER_REGISTRY, PPOTrainer
 from verl.trainer.ppo.v1.trainer_colocate_async import PPOTrainerColocateAsync
 from verl.trainer.ppo.v1.trainer_sync import PPOTrainerSync
 from verl.utils import tensordict_utils
 
-from rollbook.trainers.verl_actor import ACTOR, RunnerActor
+from rollbook import paths
+from rollbook.trainers import saved
+from rollbook.trainers.verl_actor import ACTOR, RunnerActor, prompt_of
+from rollbook.trainers.verl_agent_loop import Worker, prompt_name
+
+
+def _waiting() -> dict[str, Any]:
+    """The tags of the prompts whose samples are not all in verl's queue."""
+    tags = (transfer_queue.kv_list("train") or {}).get("train", {})
+    return {key: tag for key, tag in tags.items() if tag.get("status") in ("pending", "running")}
 
 
 class _WithRunner(PPOTrainer):
@@ -27,6 +38,9 @@ class _WithRunner(PPOTrainer):
         self._runner = actor.remote(directory=self._directory, **config.rollbook)
         self._fetched = 0
         """Prompts, in this step."""
+        self._waiting_at_save: set[str] = set()
+        self._restored: set[str] = set()
+        """The prompts that have a rollout from before the resume."""
         self._forget_finished()  # A mistake in the settings shows now, before any model is loaded.
 
     def _build_replay_buffer(self) -> Any:
@@ -40,35 +54,54 @@ class _WithRunner(PPOTrainer):
         buffer._wait_for_next_poll = check_and_wait
         return buffer
 
-    def _tell(self, method: str, *arguments: Any) -> None:
-        ray.get(self._runner.call.remote(method, *arguments))
+    def _tell(self, method: str, *arguments: Any, **options: Any) -> Any:
+        return ray.get(self._runner.call.remote(method, *arguments, **options))
 
     def _forget_finished(self) -> None:
-        """Once a prompt's samples are in verl's queue, its own checkpoints have them."""
-        tags = (transfer_queue.kv_list("train") or {}).get("train", {})
-        waiting = {key for key, tag in tags.items() if tag.get("status") in ("pending", "running")}
-        ray.get(self._runner.keep_only.remote(waiting))
+        """Once a prompt's samples are in verl's queue, its next checkpoint has them. Its last does not."""
+        ray.get(self._runner.keep_only.remote(_waiting().keys() | self._waiting_at_save))
 
     def _folder(self) -> Path:
         return self._directory / f"global_step_{self.global_steps}"
 
     def _load_checkpoint(self) -> None:
         super()._load_checkpoint()
+        settings = self.config.trainer
         if self.global_steps:
-            settings = self.config.trainer
             folder = settings.resume_from_path if settings.resume_mode == "resume_path" else self._folder()
-            self._tell("restore", Path(folder).absolute(), self.global_steps)
+            keys = self._tell("restore", Path(folder).absolute(), self.global_steps)
+            self._restored = set(map(prompt_of, keys))
+        elif settings.save_freq > 0:
+            ours = self.config.actor_rollout_ref
+            sampling = [ours.rollout[name] for name in ("temperature", "top_p", "top_k", "response_length")]
+            origin = [OmegaConf.to_container(ours.model), sampling]
+            self._tell("begin", origin, resume=settings.resume_mode != "disable")
+
+    def _reissue_inflight_prompts(self, partition_id: str = "train") -> Any:
+        """verl counts their age anew, which is right only for those that start again."""
+        ages = {key: tag["global_steps"] for key, tag in _waiting().items() if key in self._restored}
+        count = super()._reissue_inflight_prompts(partition_id)
+        if ages:
+            tags = [{"global_steps": step} for step in ages.values()]
+            transfer_queue.kv_batch_put(keys=list(ages), partition_id=partition_id, tags=tags)
+        return count
 
     def _save_checkpoint(self) -> None:
         # First, so that it has every prompt that is still running when verl saves its queue.
+        self._waiting_at_save = set(_waiting())
         self._forget_finished()
         self._tell("save", self._folder(), self.global_steps)
         super()._save_checkpoint()
+        saved.forget_starts(self._directory)
+        if paths.exists(self._folder() / "actor"):  # Of an old step, verl removes only the weights.
+            for folder in paths.inside(self._directory, "global_step_*"):
+                if paths.is_directory(folder) and not paths.exists(folder / "actor"):
+                    (folder / saved.FILE).unlink(missing_ok=True)
 
     def _fetch_one_gen_batch(self) -> Any:
         """verl names prompts at random. These names come back after a resume, and find their rollouts."""
         batch = super()._fetch_one_gen_batch()
-        names = [f"step{self.global_steps}-{self._fetched + index}" for index in range(len(batch))]
+        names = [prompt_name(self.global_steps, self._fetched + index) for index in range(len(batch))]
         tensordict_utils.assign_non_tensor_stack(batch, "uid", names)
         self._fetched += len(batch)
         return batch
@@ -110,4 +143,5 @@ _VerlsTaskRunner: Any = TaskRunnerV1.__ray_actor_class__
 class TaskRunner(_VerlsTaskRunner):
     def run(self, config: Any) -> None:
         TRAINER_REGISTRY.update(TRAINERS)  # verl looks at the mode's name in many places, so those stay.
+        agent_loop_tq.AgentLoopWorkerTQ = ray.remote(Worker)
         super().run(config)

@@ -1,0 +1,13 @@
+# A resume inside a TRL batch trains on some rollouts twice
+
+**Found by** a model testing the trainer adapters from outside.
+
+**How it showed.** With an agent that drew from torch's generator, 5 of 16 rollouts were trained on twice and 5 never.
+
+**Cause.** The shuffle was seeded before the agents ran, and on a resume they do not run.
+
+**Fix.** It is seeded once the batch has been made and scored.
+
+**Cost.** None.
+
+**Test.** `tests/trainers/test_real_trainers.py`, `test_trl_on_two_ranks_repeats_a_step_of_a_later_shuffled_epoch_exactly`.
