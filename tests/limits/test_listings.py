@@ -101,5 +101,5 @@ def test_a_looping_rollouts_samples_share_what_is_left_out(start_scene):
             assert len({id(sample.left_out) for sample in many}) == 1
             assert [sample.metadata.pop("questions") for sample in few] == [2, 2]
         assert [len(json.loads(row["left_out"])) for row in export.sample_rows(asked)] == [60] * 60 + [0, 0]
-        lines = scene.cluster.get(f"/v1/rollouts/{loop.rollout}/samples").rows()
-        assert [len(line["left_out"]) for line in lines] == [60] * 60
+        *lines, _ = scene.cluster.get(f"/v1/rollouts/{loop.rollout}/samples").body.splitlines()
+        assert [len(json.loads(line)["left_out"]) for line in lines] == [60] * 60
