@@ -1,8 +1,8 @@
 """Rolling checkpoints of real agent processes, by a trainer that gets killed, against the stub model.
 
     uv run rollbook up --dir run                                # In another terminal.
-    uv run examples/rolling_checkpoints.py run work --crash     # Dies of SIGKILL in its second roll.
-    uv run examples/rolling_checkpoints.py run work             # Restores the first, and finishes.
+    uv run examples/rolling_checkpoints.py run work --crash     # Dies of SIGKILL in its third roll.
+    uv run examples/rolling_checkpoints.py run work             # Restores the second, and finishes.
 
 Give the second run a new cluster in place of `run`, and it goes on from the archive under `work`.
 
@@ -25,7 +25,7 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from uuid import uuid4
 
-from rollbook import AsyncRollbook, RequestRejected, stub
+from rollbook import AsyncRollbook, CheckpointRefused, RequestRejected, stub
 
 AGENT = Path(__file__).with_name("shell_agent.py")
 SNAPSHOT_S = 0.1
@@ -49,7 +49,7 @@ class Sandbox:
     def __init__(self, directory: Path, base_url: str, key: str):
         self.directory = directory
         environment = os.environ | {"OPENAI_BASE_URL": base_url, "OPENAI_API_KEY": key}
-        command = [sys.executable, "-IS", AGENT]
+        command = [sys.executable, "-IS", AGENT, str(os.getpid())]
         self.process = subprocess.Popen(command, cwd=directory, env=environment, process_group=0)
 
     def copy_to(self, snapshot: Path, *, drop: bool):
@@ -73,6 +73,7 @@ class Trainer:
     def __init__(self, cluster: Path, work: Path, agents: int, at_once: int, latency: float, crash: bool):
         self.book = AsyncRollbook.from_dir(cluster)
         self.work, self.archive = work.absolute(), work.absolute() / "archive"
+        self.work.mkdir(parents=True, exist_ok=True)
         self.agents, self.at_once, self.latency_s, self.crash = agents, at_once, latency, crash
         self.state = State(waiting=list(range(2 * agents)))
         self.sandboxes: dict[str, Sandbox] = {}
@@ -83,6 +84,9 @@ class Trainer:
         async with asyncio.TaskGroup() as self.jobs:
             if (self.work / "restore-point").exists():
                 await self.restore((self.work / "restore-point").read_text())
+            else:  # Before any agent starts, so that a restore can undo whatever they do.
+                await self.abort_leftovers()
+                await self.roll()
             self.timeline = await self.book.timeline()
             rolling = self.jobs.create_task(self.keep_rolling())
             await self.learn()
@@ -91,6 +95,13 @@ class Trainer:
                 rolling.cancel()
         assert sorted(self.state.learned) == list(range(2 * self.agents))
         print(f"learned from {len(self.state.learned)} tasks, and every sample matched its agent's files")
+
+    async def abort_leftovers(self):
+        """A trainer that was killed in a checkpoint leaves it open, and that refuses all others."""
+        for each in [each async for each in self.book.checkpoints(metadata=False)]:
+            if each.state in ("preparing", "prepared", "rolling"):
+                with contextlib.suppress(CheckpointRefused):  # Its commit was on its way.
+                    await self.book.abort(each.name, epoch=each.epoch)
 
     async def keep_rolling(self):
         await self.has_learned.wait()

@@ -67,7 +67,8 @@ def main():
 
 
 if __name__ == "__main__":
-    trainer, url = os.getppid(), urlsplit(os.environ["OPENAI_BASE_URL"])
+    trainer = int(sys.argv[1])  # Its parent, which may be dead already.
+    url = urlsplit(os.environ["OPENAI_BASE_URL"])
     connection = http.client.HTTPConnection(url.netloc)
     signal.signal(signal.SIGUSR1, freeze)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGUSR1])

@@ -10,6 +10,7 @@ tool, the reward and the weights are toys. Every use of rollbook is what a real 
 
 import argparse
 import asyncio
+import contextlib
 import hashlib
 import json
 import os
@@ -70,7 +71,15 @@ class Trainer:
                 await self.book.delete_rollouts([each.rollout for each in ended])
         print(f"weights {state.weights:.9f}, samples {state.digest[:16]}")
 
+    async def abort_leftovers(self):
+        """A trainer that was killed in a checkpoint leaves it open, and that refuses all others."""
+        for each in [each async for each in self.book.checkpoints(metadata=False)]:
+            if each.state in ("preparing", "prepared", "rolling"):
+                with contextlib.suppress(CheckpointRefused):  # Its commit was on its way.
+                    await self.book.abort(each.name, epoch=each.epoch)
+
     async def start_or_restore(self):
+        await self.abort_leftovers()
         committed = [  # One that an operator took has nothing of the trainer's.
             each
             async for each in self.book.checkpoints()

@@ -262,6 +262,18 @@ def test_a_checkpoint_that_was_loaded_back_trains_on_nothing_twice(lab):
     lab.check(*tasks)
 
 
+def test_a_trainer_that_dies_in_its_first_checkpoint_begins_again(lab):
+    Rollbook.from_dir(lab.cluster.dir).open("start")
+    (first := Trainer(lab))("begin")
+    lab.start(first, "task")
+    lab.play(2, "task")
+    first("checkpoint", "step-1", None)
+    first.kill()
+    second = Trainer(lab)
+    lab.run_to_the_end(second, second("begin"))
+    lab.check("task")
+
+
 def test_an_old_trainer_and_an_agent_that_keeps_its_url_are_stopped(lab):
     old, tasks = Trainer(lab), ["restored", "survivor"]
     lab.start(old, *tasks)

@@ -85,3 +85,9 @@ def test_it_resumes_after_the_recipe_for_a_full_disk_and_from_an_archive(tmp_pat
         book.load("step-2.1", tmp_path / "archive")
         lines = train(cluster)
         assert (lines[0], lines[-1]) == ("restored step-2.1 as timeline 2", result)
+
+
+def test_it_starts_after_a_trainer_that_died_in_its_first_checkpoint(tmp_path):
+    with running_cluster(tmp_path / "run", hosts=1, workers=1) as cluster:
+        Rollbook.from_dir(cluster.dir).prepare("start")
+        assert train(cluster)[-1].startswith("weights")

@@ -44,3 +44,15 @@ def test_the_trainer_is_killed_twice_and_goes_on_here_and_then_from_the_archive(
     state.write_text(json.dumps(agent))
     with pytest.raises(AssertionError):
         example.compare([sample], state.parent)
+
+
+def test_it_starts_after_a_kill_in_its_first_roll_and_after_one_that_follows_a_load(tmp_path):
+    work = tmp_path / "work"
+    with running_cluster(tmp_path / "first", hosts=1, workers=1) as cluster:
+        Rollbook.from_dir(cluster.dir).open("a-dead-trainers")
+        train(cluster, work, "--crash", status=-signal.SIGKILL)
+    with running_cluster(tmp_path / "second", hosts=1, workers=1) as cluster:
+        book, name = Rollbook.from_dir(cluster.dir), (work / "restore-point").read_text()
+        book.load(name, work / "archive")
+        book.restore(name)
+        assert train(cluster, work)[-1].startswith("learned from 12 tasks")
