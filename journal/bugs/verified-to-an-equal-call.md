@@ -11,6 +11,6 @@ the first.
 impossible, since the restored agent sends the same bytes. The oracle now excuses only a link to an equal reply that was sent in a timeline without
 the true parent. That one has to be verified, or a deterministic model would get no link for any turn that is done again.
 
-**Cost.** None.
+**Cost.** A restored agent's first link is `ambiguous` too if its parent got a twin after the checkpoint. The drill's check of links now allows that.
 
 **Test.** `tests/core/test_quotes.py`, `test_a_restore_does_not_decide_between_equal_replies`.

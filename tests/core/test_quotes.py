@@ -238,10 +238,11 @@ def test_an_echo_does_not_turn_away_a_quote_of_a_present_reply(run):
     assert chat(run, "b", history).detail == "reasoning_changed"
 
 
-def test_a_turn_that_is_done_again_with_the_same_reply_is_verified(run):
-    scope = run.seal()
-    chat(run, "discarded", [user("q")], "same")
-    run.restore(scope)
+@pytest.mark.parametrize("unconfirmed", [False, True])
+def test_a_turn_that_is_done_again_with_the_same_reply_is_verified(run, unconfirmed):
+    before = run.seal()
+    chat(run, "discarded", [user("q")], "same", outcome=CUT)
+    run.restore(run.seal() if unconfirmed else before)
     chat(run, "redone", [user("q")], "same")
     run.round_trip()
     assert chat(run, "next", [user("q"), assistant("same"), user("output")]).id == "redone"

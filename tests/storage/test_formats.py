@@ -9,7 +9,7 @@ from msgspec import msgpack, structs
 from rollbook.adapters.index import Database
 from rollbook.core import facts
 from rollbook.core.call import DELIVERED, TAKEN, Adoption, Call, Claim, Incarnation, Sighting, Stamp, Stored
-from rollbook.core.lineage import Link, Mark
+from rollbook.core.lineage import Link, Mark, Quote
 from rollbook.core.saved import Place, SavedCall
 from rollbook.core.shard import frames, summary, upgrade
 from rollbook.core.shard.book import Book
@@ -179,6 +179,36 @@ def test_adoption():
     assert msgpack.decode(bytes.fromhex("95a161c3a162c2c3"), type=Adoption) == Adoption(
         source="a", orphaned=True, adopter="b", given_up=False, interrupted=True
     )
+
+
+QUOTE = Quote(call="p", gist=b"g")
+KEPT = dict(quote=QUOTE, resent=True, superseded_by="b", mark=Mark(b"c", b"i", b"r", gist=b"g", tokens=b"t"))  # noqa: C408
+UNANSWERED = {b"q": [b"k", None]}
+FACTS_4 = [
+    facts.Arrived(
+        "r", "a", Incarnation("w", 1), 2, b"q", None, Link("root"), None, quote=QUOTE, outdates=("b",)
+    ),
+    facts.LeftBehind(rollout="r", calls=["a"], epoch=1, by="b"),
+    facts.Used(rollout="r", call="a", epoch=1, replayed=True),
+    facts.ProofPostponed("r", [], [], 1, read=["a"], behind={"b": True}),
+    facts.Joined(rollout="r", attempt="t"),
+    facts.Imported(
+        -1, [facts.SavedRollout("r", None, [structs.replace(SAVED, **KEPT)], unanswered=UNANSWERED)]
+    ),
+]
+CALLS_3 = {
+    "a": structs.replace(CALL, **KEPT, replayed_in=1, went_on=True),
+    "b": structs.replace(CALL, id="b", diverged=True, went_on=True),
+    "c": structs.replace(CALL, id="c", outdated=True),
+}
+RECORD_3 = Rollout("r", 1, {2: Branch(CALLS_3, begun_in=6, unanswered=UNANSWERED)}, ("x",), obeyed_in=7)
+
+
+def test_quotes_and_what_a_restore_keeps():
+    assert frames.decode(bytes.fromhex(STORED["frame_4"]), 0, 100).facts == FACTS_4
+    assert from_record(bytes.fromhex(STORED["record_3"])) == RECORD_3
+    hold = Hold(token=3, attempts=[], read=["a"], behind={"b": True}, discarded=["c"])
+    assert msgpack.decode(bytes.fromhex("970390909091a16181a162c391a163"), type=Hold) == hold
 
 
 def test_an_index(tmp_path):

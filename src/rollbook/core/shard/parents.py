@@ -108,7 +108,8 @@ def _had_a_twin(book: Book, call: Call, discarded: list[str]) -> bool:
     if not known or call.cause != RESTORED or call.sending or call.replayed_in:
         return False
     branches = (branch for branch in known.branches.values() if call.id in branch.calls)
-    return any(twin in branch.calls for branch in branches for twin in discarded)
+    twins = (branch.calls.get(twin) for branch in branches for twin in discarded)
+    return any(twin and twin.maybe_received for twin in twins)
 
 
 def _is_asked_again(fingerprint: Fingerprint, call: Call) -> bool:

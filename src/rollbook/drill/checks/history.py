@@ -155,9 +155,16 @@ class History:
         parent = self.first_receipt.get(attempt.parent or "")
         if not parent:
             return False
-        known = self.receipts[attempt.timeline], self.base(attempt.timeline)
         twins = self._twins[parent.request, parent.reply] - {parent.call}
-        return not any(twin in calls for twin in twins for calls in known)
+        # Until this timeline sends it, an agent that outlived the restore may have had an earlier one's twin.
+        sent_here = parent.call in self.receipts[attempt.timeline]
+        timelines = [attempt.timeline] if sent_here else range(parent.timeline, attempt.timeline + 1)
+
+        def has(timeline: int, call: str | None) -> bool:
+            return call in self.receipts[timeline] or call in self.base(timeline)
+
+        shared = (each for each in timelines if each == attempt.timeline or has(each, parent.call))
+        return not any(has(timeline, twin) for timeline in shared for twin in twins)
 
     def may_be_replay(self, attempt: Attempt) -> bool:
         """Whether its reply may have been generated for an earlier request, and so have taken no time."""

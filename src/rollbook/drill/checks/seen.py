@@ -156,11 +156,24 @@ class _Rollout:
     def _may_be_superseded(self, call: str) -> bool:
         known = self._made.keys()
         rivals = [*self._equals(call), *(self._delivered - known)] if call in known else self._delivered
+        if call not in self._proven and self._has_a_held_equal(call):
+            return True
         return call not in self._proven and any(
             other != call
             and self._reasons.get(other) not in ("superseded", "left_behind")
             and (other in self._maybe_proven or not self._outranks(call, other))
             for other in rivals
+        )
+
+    def _has_a_held_equal(self, call: str) -> bool:
+        """A restore made that one owed, and changes no verdict."""
+        history = self._history
+        made = history.first_receipt.get(call)
+        return any(
+            (row := history.base(timeline).get(other.call or "")) and row.kind == "held" and row.id != call
+            for timeline in self._moment.timelines
+            for other in history.of_rollout[self._name]
+            if made and other.request == made.request
         )
 
     def _may_be_unproven(self, call: str) -> bool:
@@ -190,12 +203,24 @@ class _Rollout:
         """For a call that is unproven."""
         made = self._made[call]
         for new in self._linked:
-            if new.parent == made.parent and call in self._history.base(new.timeline):
+            sibling = new.parent == made.parent and call in self._history.base(new.timeline)
+            if sibling and not self._may_have_been_open(new):
                 repeats = (
                     a for a in self._attempts if a.timeline >= new.timeline and a.request == made.request
                 )
                 if all(attempt.call not in (None, call) for attempt in repeats):
                     return True
+        return False
+
+    def _may_have_been_open(self, new: Attempt) -> bool:
+        """Its request was first made before the restore, so to repeat it is not to go another way."""
+        for timeline in self._moment.timelines:
+            origin = self._history.origins.get(timeline) if timeline <= new.timeline else None
+            tries = self._history.tries.get((origin.timeline, new.request), []) if origin else []
+            if origin and any(
+                a.sent < origin.ended and a.call not in self._history.base(timeline) for a in tries
+            ):
+                return True
         return False
 
     @cached_property
