@@ -1,14 +1,18 @@
 """Loads beside deletions."""
 
+import asyncio
 import time
 from concurrent.futures import ThreadPoolExecutor
+from uuid import uuid4
 
 import pytest
 
+from rollbook.archive.files import Archive
 from rollbook.core.cluster import retention
 from rollbook.core.cluster.run import Checkpoint, Run
 from rollbook.core.errors import ApiError
-from tests.archives.support import load, loaded, moved, save
+from tests.archives.support import listing, load, loaded, moved, save
+from tests.support.waiting import until
 
 UPKEEP_S = 2
 """Long enough for the shards to act on a deletion."""
@@ -39,6 +43,44 @@ def test_a_deleted_checkpoint_loads_again_and_other_deletions_spare_a_load(new_s
     time.sleep(UPKEEP_S)
     assert agent.link(agent.turn()) == ("verified", next(iter(expected)))
     assert loaded(new, checkpoint, archive).kinds() == expected
+
+
+@pytest.mark.parametrize("kept", ["in blocks", "in graves"])
+def test_deleted_ids_and_discarded_histories_are_turned_away_by_every_successor(new_scene, tmp_path, kept):
+    scene, archive = new_scene(), tmp_path / "archive"
+    deleted, restored, unborn, deleted_later = scene.agents(4)
+    for agent in deleted, restored, deleted_later:
+        agent.turn()
+    first = scene.checkpoint().take()
+    stale = [restored.snapshot(), unborn.snapshot()]
+    for agent in stale:
+        agent.turn()
+    first.restore().ok()
+    for agent in deleted, deleted_later:
+        agent.tell("finish").ok()
+    scene.cluster.request("DELETE", f"/v1/rollouts/{deleted.rollout}").ok()
+    checkpoint = scene.checkpoint().take()
+    scene.cluster.request("DELETE", f"/v1/rollouts/{deleted_later.rollout}").ok()
+    if kept == "in graves":
+        scene.cluster.request("DELETE", first.path).ok()
+
+        def buried():
+            save(checkpoint, place := tmp_path / uuid4().hex).ok()
+            return any(
+                part.block < 0 for part in asyncio.run(Archive(str(place)).manifest(checkpoint.name)).parts
+            )
+
+        until(buried, "a grave")
+    for hosts in 2, 1:
+        save(checkpoint, archive).ok()
+        scene = new_scene(hosts=hosts)
+        loaded(scene, checkpoint, archive).restore().ok()
+        assert moved(deleted, scene).ask().error == (410, "rollout_ended")
+        assert {moved(agent, scene).ask().error for agent in stale} == {(410, "discarded_history")}
+        assert [row["rollout"] for row in listing(scene.cluster, "/v1/endings")] == [deleted_later.rollout]
+        checkpoint = scene.checkpoint().take()
+    for agent in restored, unborn:
+        moved(agent, scene).turn()
 
 
 def test_tries_at_a_load_agree_until_it_is_deleted_or_displaced():

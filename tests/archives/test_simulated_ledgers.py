@@ -65,8 +65,8 @@ def load(rollouts, epoch, rng):
 
 def restored(book, rollout, timeline, epoch):
     branch = book.branch(rollout, timeline).restored(epoch)
-    if branch.deleted_in:  # A checkpoint omits what was deleted before it, tombstone and all.
-        return None, []
+    if branch.deleted_in:
+        return branch.ended.ending, branch.deleted_in
     unsaved = {"arrived_in": 0, "trail": ()}  # An archive keeps the call, and not what befell it on the way.
     return branch.ended, [structs.replace(c, stored=c.stored[1:], **unsaved) for c in branch.calls.values()]
 
@@ -91,9 +91,11 @@ def test_incremental_saves_load_as_the_checkpoints_that_they_came_from(monkeypat
                     endings = sorted(
                         (b.place, b.ended)
                         for id in other.starting_with(b"")
-                        if (b := other.branch(id, FROZEN)).ended
+                        if (b := other.branch(id, FROZEN)).ended_by(epoch)
                     )
-                    assert endings == list(enumerate((each.ended for each in saved if each.ended), 1))
+                    assert endings == list(
+                        enumerate((each.ended for each in saved if each.ended and not each.deleted_in), 1)
+                    )
                     for id in book.starting_with(b""):
                         assert restored(other, id, FROZEN, epoch) == restored(book, id, number, epoch), seed
                     seen.update(held=cut.tally.held, endings=len(endings), later_timelines=number > 1)

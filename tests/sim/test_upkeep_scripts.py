@@ -11,7 +11,7 @@ from rollbook.core.cluster import retention, run
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.cluster.retention import Target
 from rollbook.core.errors import ApiError
-from rollbook.core.facts import Card
+from rollbook.core.facts import Card, SavedRollout
 from rollbook.core.lineage import Link
 from rollbook.core.shard import transfer, upkeep
 from rollbook.core.shard.census import Recount, Roll
@@ -19,7 +19,7 @@ from rollbook.core.shard.lookup import Lookup
 from rollbook.core.shard.rollout import Branch
 from rollbook.core.tally import Tally
 from rollbook.protocol import timing
-from rollbook.protocol.control import restoring
+from rollbook.protocol.control import coordinator, restoring
 from rollbook.protocol.control.harvest import Harvest
 from rollbook.protocol.control.retention import CheckpointDeleter
 from rollbook.protocol.control.shards import Shards
@@ -99,6 +99,11 @@ async def a_restore_is_repeated_after_its_checkpoint_was_deleted_and_loaded_agai
     **ARCHIVING | {"churns": False},
 )
 async def a_deletion_outlasts_a_load_though_the_leader_has_listed_the_loaded_checkpoint(stage):
+    """As an earlier release saved it, with no date and no deleted ids."""
+    stage.patch(
+        coordinator, "sealed", lambda attempt, cuts, _, real=coordinator.sealed: real(attempt, cuts, None)
+    )
+    stage.patch(transfer, "_remains", lambda book, rollout, *_: SavedRollout(rollout.id, None, []))
     requests = stage.requests
     deleted, _ = await some_calls(stage, 2)
     await checkpoint(stage, "pin")

@@ -15,7 +15,7 @@ from rollbook.archive import files
 from rollbook.archive.doomed import doomed_files
 from rollbook.archive.errands import Errands
 from rollbook.archive.files import Archive, Damaged, Manifest, Part
-from rollbook.archive.parts import CheckPart, SavePart
+from rollbook.archive.parts import CheckPart, SaveGraves, SavePart
 from rollbook.archive.stores import unusable
 from rollbook.archive.turns import turn
 from rollbook.core import commands
@@ -123,6 +123,11 @@ class Save:
     async def _save_parts(self, sizes: dict[str, int], doomed: frozenset[str]) -> list[Part]:
         kept, jobs = await self._plan(sizes, doomed)
         moved = await self._errands.share(jobs)
+        # After the blocks, since a rollout may leave its block for a grave meanwhile. A grave stays.
+        where, shards = (self._archive.location, (self._marker,)), range(self._view.run.shards)
+        moved += await self._errands.share(
+            [SaveGraves(*where, self._checkpoint.scope, at, doomed) for at in shards]
+        )
         self._written += sum(each.written for each in moved)
         new = [part for each in moved for part in each.parts]
         self._sound |= {part.index: True for part in new}
@@ -203,6 +208,6 @@ async def _publish(archive: Archive, manifest: Manifest, *, repairing: bool) -> 
 
 
 def _precedes(earlier: Checkpoint, later: Checkpoint) -> bool:
-    """Each load of a checkpoint may put its rollouts in other blocks."""
+    """Each load of a checkpoint may put its rollouts in other blocks. Undated ones may lack deleted ids."""
     in_line = earlier.scope.timeline == later.scope.timeline and earlier.epoch <= later.epoch
-    return in_line and not earlier.loaded_from
+    return in_line and not earlier.loaded_from and earlier.committed_at is not None

@@ -9,7 +9,7 @@ from msgspec import msgpack
 
 from rollbook.archive import parts
 from rollbook.archive.files import Archive
-from rollbook.archive.parts import CheckPart, Job, LoadPart, Look, Moved, SavePart
+from rollbook.archive.parts import CheckPart, Job, LoadPart, Look, Moved, SaveGraves, SavePart
 from rollbook.core import commands
 from rollbook.core.cluster.placement import host_of
 from rollbook.core.errors import ApiError
@@ -34,7 +34,9 @@ class Errands:
 
     async def run(self, packed: bytes) -> Reply:
         try:
-            moved = await self._do(msgpack.decode(packed, type=Look | CheckPart | SavePart | LoadPart))
+            moved = await self._do(
+                msgpack.decode(packed, type=Look | CheckPart | SavePart | SaveGraves | LoadPart)
+            )
         except ApiError as error:
             where = f" That was on host {self._worker.process.host}." * (error.status == 424)
             return commands.Refused(error.status, error.code, error.message + where)
@@ -53,6 +55,8 @@ class Errands:
                 return await parts.check_part(job)
             case SavePart():
                 return await parts.save_part((await self._worker.enrolled()).ledger, job)
+            case SaveGraves():
+                return await parts.save_graves((await self._worker.enrolled()).ledger, job)
             case LoadPart():
                 return await parts.load_part((await self._worker.enrolled()).ledger, self._view, job)
         return Moved()

@@ -1,7 +1,7 @@
 """An archive's files.
 
     checkpoints/NAME.manifest   a checkpoint's record and its parts; written last
-    data/DIGEST.index           one part: a block of rollouts, with each call's state and its row's place
+    data/DIGEST.index           one part: graves, or a block of rollouts with each call's state and place
     data/DIGEST.pack            rows as the ledger stores them, end to end
     data/DIGEST.metadata        a checkpoint's metadata, unless that is small enough to be in the manifest
 
@@ -265,6 +265,8 @@ class Archive:
         if len({rollout.id for rollout in rollouts}) < len(rollouts):
             raise Damaged(self.location, file, "lists a rollout twice")
         for rollout in rollouts:
+            if rollout.deleted_in and (rollout.calls or not rollout.ended):
+                raise Damaged(self.location, file, "has a deleted rollout that has calls or has not ended")
             earlier: set[str | None] = {None}
             for call in rollout.calls:
                 if call.id in earlier or call.parent.id not in earlier:

@@ -40,7 +40,7 @@ class Offline:
 
     async def _pages(self, query: commands.PagedQuery) -> AsyncIterator[commands.Page]:
         await self._archive.require_files(self._manifest)
-        for part in self._manifest.parts:
+        for part in (each for each in self._manifest.parts if each.tally.rows):
             rollouts = await self._archive.rollouts(part)
             self._rows = await self._archive.rows(part, (call for each in rollouts for call in each.calls))
             book = Book()

@@ -29,6 +29,7 @@ PACK_BYTES = 2**23
 # A keeper handles a command without yielding, so these bound the delay that a transfer causes a call.
 COMMAND_BYTES = 2**20
 COMMAND_CALLS = 200
+PART_GRAVES = 10_000
 _NO_REPLACING = (
     "A load cannot replace a rollout's record there, which the live run and other checkpoints need too. "
     "Bring back a copy of that segment, or load the checkpoint into a new cluster."
@@ -62,6 +63,12 @@ class SavePart(Job):
     """The same block in another checkpoint, which says where most of its rows are already."""
     doomed: frozenset[str] = frozenset()
     """Files that a prune may yet delete. They are not used, and nothing is written under their names."""
+
+
+class SaveGraves(Job):
+    scope: Scope
+    shard: int
+    doomed: frozenset[str] = frozenset()
 
 
 class LoadPart(Job):
@@ -114,6 +121,21 @@ async def save_part(ledger: Ledger, job: SavePart) -> Moved:
     written += await _put(archive, name := files.index_file(index), index)
     ended = b"".join(rollout_digest(r.id) for r in rollouts) if all(r.ended for r in rollouts) else None
     return Moved([Part(job.shard, job.block, name, sizes | {name: len(index)}, tally, ended)], written)
+
+
+async def save_graves(ledger: Ledger, job: SaveGraves) -> Moved:
+    """Their parts have negative blocks, and are loaded with the live rollouts."""
+    archive, moved, found = Archive(job.location), Moved(), list[SavedRollout]()
+    after: str | None = ""
+    while after is not None:
+        page = await ledger.ask(job.shard, commands.ReadGraves(job.scope, after), 0)
+        assert isinstance(page, commands.GravePage)
+        found, after = found + page.items, page.after
+        if found and (after is None or len(found) >= PART_GRAVES):
+            index, found = await asyncio.to_thread(files.encode_index, found, job.doomed), []
+            moved.written += await _put(archive, name := files.index_file(index), index)
+            moved.parts.append(Part(job.shard, -1 - len(moved.parts), name, {name: len(index)}, Tally()))
+    return moved
 
 
 async def _put(archive: Archive, file: str, data: bytes) -> int:
@@ -227,4 +249,8 @@ def _call_weight(call: SavedCall) -> int:
 
 
 def _weight(piece: SavedRollout) -> int:
-    return sum(map(_call_weight, piece.calls)) + (len(piece.ended.metadata) if piece.ended else 0)
+    return (
+        sum(map(_call_weight, piece.calls))
+        + len(piece.echoes)
+        + (len(piece.ended.metadata) if piece.ended else 0)
+    )

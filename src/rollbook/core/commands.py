@@ -554,6 +554,18 @@ class BlockPage(Message):
     skip: int | None
 
 
+class ReadGraves(Message):
+    """What a checkpoint keeps of the rollouts that are in no block. Answered by `GravePage`."""
+
+    scope: Scope
+    after: str = ""
+
+
+class GravePage(Message):
+    items: list[SavedRollout]
+    after: str | None
+
+
 class Import(Message):
     """Add to a frozen timeline. A rollout's calls must come in order, but may come in several commands."""
 
@@ -654,6 +666,7 @@ Query = (
     | ListEndings
     | ListBlocks
     | ReadBlock
+    | ReadGraves
     | CountLoaded
 )
 Page = CallPage | RolloutPage | OutlinePage
@@ -677,6 +690,7 @@ Answer = (
     | Replies
     | Blocks
     | BlockPage
+    | GravePage
     | CallTrace
     | RolloutTrace
 )

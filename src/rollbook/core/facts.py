@@ -213,6 +213,14 @@ class SavedRollout(Struct, frozen=True, array_like=True, gc=False):
     without: bool = False
     """The checkpoint has no snapshot of it."""
     unanswered: Unanswered = {}
+    deleted_in: int = 0
+    echoes: bytes = b""
+    """As in a grave, of the replies from before the checkpoint that it lacks."""
+
+    @property
+    def is_grave(self) -> bool:
+        """It is there only to turn late calls away."""
+        return bool(self.deleted_in) or not (self.ended or self.calls or self.begun_in or self.without)
 
 
 class Imported(_Fact, frozen=True, tag=20):

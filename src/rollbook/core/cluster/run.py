@@ -459,7 +459,9 @@ def restore(
 ) -> Change:
     # A loaded checkpoint can be ahead of this cluster.
     timeline, epoch = max(run.timeline, checkpoint.timeline) + 1, max(run.epoch, checkpoint.epoch) + 1
-    taken_in = checkpoint.timeline if checkpoint.loaded_from == run.cluster else 0
+    # Earlier releases, which dated no checkpoint, saved no deleted ids.
+    own = checkpoint.loaded_from == run.cluster and checkpoint.committed_at is None
+    taken_in = checkpoint.timeline if own else 0
     origin = Origin(
         timeline, epoch, checkpoint.name, checkpoint.scope, run.timeline, taken_in, request_id, at
     )

@@ -262,6 +262,9 @@ class Book(Lookup):
         self._count_imported(timeline, *totals([call for saved in fact.rollouts for call in saved.calls]))
         for saved in fact.rollouts:
             rollout = self._touch(saved.id, position)
+            graves.take_in(rollout, fact.timeline, saved)
+            if saved.is_grave:
+                continue
             branch = self._branch(rollout, fact.timeline)
             if saved.ended:
                 self._end(branch, saved.ended)

@@ -6,12 +6,14 @@ in memory or in any listing. The log must be able to make the index again, so be
 part of the log that has a grave, it appends them all once more.
 """
 
+from collections.abc import Iterable
 from hashlib import blake2b
 
 from msgspec import msgpack
 
 from rollbook.core import facts
-from rollbook.core.facts import Grave
+from rollbook.core.call import Call
+from rollbook.core.facts import Grave, SavedRollout
 from rollbook.core.shard.rollout import Branch, Rollout
 
 _ECHO_BYTES = 4
@@ -33,22 +35,40 @@ def sizes_in(echoes: set[bytes]) -> list[int]:
     return [int.from_bytes(each) for each in echoes]
 
 
+def echoes_of(calls: Iterable[Call]) -> set[bytes]:
+    echoes = set[bytes]()
+    for call in calls:
+        if call.mark and call.maybe_received:
+            # An echo cannot tell a quote of an empty reply from its request, which a new agent may make.
+            chains = call.mark.chains[call.added_nothing :]
+            echoes |= {*map(echo, chains), echo(call.id.encode())}
+            if call.mark.tokens:
+                echoes.add(echo(call.mark.tokens))
+            if call.mark.size:
+                echoes.add(call.mark.size.to_bytes(_ECHO_BYTES))
+    return echoes
+
+
+def packed(echoes: set[bytes]) -> bytes:
+    return b"".join(sorted(echoes))
+
+
 def grave_of(rollout: Rollout, dormant: set[int]) -> Grave:
     """Nobody has had a reply from the `dormant` timelines."""
     deletions, echoes = [], echoes_in(rollout.echoes)
     for timeline, branch in rollout.branches.items():
         if branch.ended and branch.deleted_in:
             deletions.append((timeline, branch.ended.ending, branch.ended.epoch, branch.deleted_in))
-        for call in () if timeline in dormant else branch.calls.values():
-            if call.mark and call.maybe_received:
-                # An echo cannot tell a quote of an empty reply from its request, which a new agent may make.
-                chains = call.mark.chains[call.added_nothing :]
-                echoes |= {*map(echo, chains), echo(call.id.encode())}
-                if call.mark.tokens:
-                    echoes.add(echo(call.mark.tokens))
-                if call.mark.size:
-                    echoes.add(call.mark.size.to_bytes(_ECHO_BYTES))
-    return Grave(rollout.id, tuple(deletions), b"".join(sorted(echoes)))
+        echoes |= echoes_of(() if timeline in dormant else branch.calls.values())
+    return Grave(rollout.id, tuple(deletions), packed(echoes))
+
+
+def take_in(rollout: Rollout, timeline: int, saved: SavedRollout) -> None:
+    """What an archive has of its grave."""
+    if saved.echoes:
+        rollout.echoes = packed(echoes_in(rollout.echoes) | echoes_in(saved.echoes))
+    if saved.deleted_in:
+        rollout.branches[timeline] = Branch(ended=saved.ended, deleted_in=saved.deleted_in)
 
 
 def exhumed(grave: Grave, number: int = UNNUMBERED) -> Rollout:

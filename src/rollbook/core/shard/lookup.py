@@ -145,7 +145,7 @@ class Lookup:
         branch = rollout.branches.get(timeline) or Branch()
         # An empty branch says no more than none does. A leader may have kept one from a query.
         if restores and (first := restores[-1]).taken_in in self.summary.timelines and branch == Branch():
-            # An archive has no deleted rollouts, but this shard still knows those of its own checkpoint.
+            # An old archive has no deleted ids, but this shard still knows those of its own checkpoint.
             own = self.derived(rollout, first.taken_in)
             branch = own if own.deleted_by(first.base_epoch) else branch
         for base in reversed(restores[-2:]):  # The second restore drops what was owed. More change nothing.

@@ -47,6 +47,8 @@ def answer(book: Book, query: commands.Query) -> Answer:
             return transfer.changed_blocks(book, query.since)
         case commands.ReadBlock():
             return transfer.read_block(book, query)
+        case commands.ReadGraves():
+            return transfer.read_graves(book, query)
         case commands.ReadCalls():
             return _read_calls(book, query)
     raise AssertionError(query)

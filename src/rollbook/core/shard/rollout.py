@@ -224,6 +224,7 @@ class Branch:
                 left_behind=call.left_behind and flag_as_of(call.left_behind, epoch),
                 tries=call.tries and counts_as_of(call.tries, epoch),
                 inherited=True,
+                resent=call.resent and call.held_in(epoch),
                 replayed_in=0,
                 diverged=False,
                 went_on=call.id in went_on,

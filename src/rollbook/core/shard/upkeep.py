@@ -105,7 +105,7 @@ def _grave(book: Book, rollout: Rollout) -> facts.Grave:
 def rebury(decision: Entry, after: str, most: int, most_bytes: int, since: int) -> str | None:
     """Copy the next graves, in a pass that began at position `since`. Returns the last, if any."""
     page, size = list[facts.Grave](), 0
-    for grave in islice(_graves_after(decision.book, after), most):
+    for grave in islice(graves_after(decision.book, after), most):
         page.append(grave)
         if (size := size + len(grave.echoes)) >= most_bytes:
             break
@@ -113,7 +113,7 @@ def rebury(decision: Entry, after: str, most: int, most_bytes: int, since: int) 
     return page[-1].rollout if page else None
 
 
-def _graves_after(book: Book, after: str) -> Iterator[facts.Grave]:
+def graves_after(book: Book, after: str) -> Iterator[facts.Grave]:
     while page := book.shelf.graves(after, _GRAVES_READ):
         yield from page
         after = page[-1].rollout
@@ -136,7 +136,9 @@ def stow(decision: Entry, timeline: int, ended: list[SavedRollout], rows: dict[s
     shard, cards = decision.book.summary, list[Card]()
     for at, saved in enumerate(ended):
         branch = Branch(ended=saved.ended, place=shard.endings + at + 1, begun_in=saved.begun_in)
-        rollout = Rollout(saved.id, shard.numbered + at, {timeline: branch}, resting=True)
+        rollout = Rollout(
+            saved.id, shard.numbered + at, {timeline: branch}, resting=True, echoes=saved.echoes
+        )
         for call in saved.calls:
             rollout.add_row(stored := decision.attach(rows[call.id]))
             branch.calls[call.id] = call.revived(saved.id, stored.entry)

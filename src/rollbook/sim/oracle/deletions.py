@@ -37,7 +37,7 @@ def check_late_calls(evidence: Evidence) -> None:
 
 def _inherits_tombstone(evidence: Evidence, moment: Moment, rollout: str) -> bool:
     start = evidence.history.starts.get(moment.timeline)
-    if not start or start.loaded or start.base.timeline != moment.timeline - 1:
+    if not start or start.base.timeline != moment.timeline - 1:
         return False
     return evidence.deleted(evidence.moment(start.base, rollout), rollout).must
 

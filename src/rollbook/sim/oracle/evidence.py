@@ -223,14 +223,10 @@ class Evidence:
             return Bounds(must, may or moment.timeline > 1)
         base = self.moment(start.base, rollout)
         before = self.ended(base, rollout)
-        # No checkpoint holds a rollout that was deleted before it, so a restore may free its id.
-        freed = self.deleted(base, rollout).may
-        if start.loaded and all(row.rollout != rollout for row in (start.base.rows or {}).values()):
-            freed |= self._only_tombstone(base, rollout)
         if rollout in start.base.without:
             known = any(row.rollout == rollout for row in (start.base.rows or {}).values())
             before = Bounds(before.must or known, True)
-        return Bounds(must or (before.must and not freed), may or before.may)
+        return Bounds(must or before.must, may or before.may)
 
     def surely_read(self, moment: Moment, rollout: str) -> set[str | None]:
         """The calls whose receipts reached the ledger before the moment, and before any ending."""
@@ -240,14 +236,6 @@ class Evidence:
             if (at := word.answered_at) < moment.began_at
             and not self.ended(Moment(moment.timeline, at, at, at), rollout).may
         }
-
-    def _only_tombstone(self, moment: Moment, rollout: str) -> bool:
-        """It may have been deleted in an earlier timeline, and has had no call since."""
-        start = self.history.starts.get(moment.timeline)
-        if not start or any(each.call for each in self.by_rollout[moment.timeline, rollout]):
-            return False
-        base = self.moment(start.base, rollout)
-        return self.deleted(base, rollout).may or self._only_tombstone(base, rollout)
 
     def deleted(self, moment: Moment, rollout: str) -> Bounds:
         """In this timeline. Deleting a rollout that has not ended does nothing."""
