@@ -45,7 +45,7 @@ A pass comes once in each lap of compaction, and a lap needs half as much waste 
 
 ## Left alone
 
-Archives do not carry graves. They would grow with the run's whole past, and an agent of a lost cluster has the wrong address for the new one.
+[Archives carry graves](bugs/archives-forget-deleted-ids.md), though they grow with the run's whole past, since a new cluster may keep the old one's address and token.
 
 ## Two other bounds
 

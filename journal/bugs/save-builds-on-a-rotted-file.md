@@ -12,6 +12,7 @@ from the ledger. The rows of a damaged pack stay together, so the pack usually g
 --keep` reads all that it keeps before it drops anything.
 
 **Cost.** Each save, a repeat included, reads the whole checkpoint from the archive. So does a prune that drops any.
+With 263 MB and nothing new, a save took 0.3 s from a local directory in the page cache (`python -m tests.archives.measure`, four cores).
 
 **Test.** `tests/archives/test_done.py`, `test_a_save_mends_a_rotted_file_that_it_would_reuse` and
 `test_a_prune_drops_nothing_for_the_sake_of_a_rotted_checkpoint`.
