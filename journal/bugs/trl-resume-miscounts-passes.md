@@ -8,7 +8,7 @@
 
 **Fix.** The adapter counts passes from the epoch and the place in it, saves that place for a stream, and resets the count and the batch in `train`.
 
-**Cost.** A small file in each checkpoint, `rollbook-trl.pt`. A stream's checkpoint from an earlier release resumes as it did.
+**Cost.** A small file in each checkpoint, `rollbook-trl.msgpack`. A stream's checkpoint from an earlier release resumes as it did.
 
 **Test.** `tests/trainers/test_real_trainers.py`, `test_trl_trains_again_in_one_process_from_the_second_pass_over_a_stream`. Also
 `test_trl_on_two_ranks_repeats_a_step_of_a_later_shuffled_epoch_exactly`.

@@ -64,7 +64,7 @@ class RollbookGRPOTrainer(GRPOTrainer):
         """The epoch, and the passes before it."""
         self._step_began = (-1, 0)
         """The optimiser's steps and the passes so far, as of the first pass of the latest step."""
-        self._old_logprobs: dict[int, dict[str, Any]] = {}
+        self._old_logprobs: dict[int, dict[str, bytes]] = {}
         """By batch and rollout, under the weights that generated it."""
         self._runner: Runner | None = None
         """Only the main process has one."""
@@ -156,9 +156,9 @@ class RollbookGRPOTrainer(GRPOTrainer):
         """TRL scores a batch with the present weights, but one that was restored may be from older ones."""
         kept = self._old_logprobs[self._batch()] = {}
         for row, (rollout, length) in zip(scores, self._lengths, strict=True):
-            if rollout in self._resumed.old_logprobs:
-                row[:length] = self._resumed.old_logprobs[rollout]
-            kept[rollout] = row[:length].to("cpu", copy=True)
+            if old := self._resumed.old_logprobs.get(rollout):
+                row[:length] = torch.frombuffer(bytearray(old), dtype=torch.float32)
+            kept[rollout] = row[:length].float().cpu().numpy().tobytes()
         first = self._learned() // self._every
         self._old_logprobs = {batch: each for batch, each in self._old_logprobs.items() if batch >= first}
 

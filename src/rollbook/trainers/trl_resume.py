@@ -2,37 +2,32 @@
 
 import json
 from contextlib import suppress
-from dataclasses import dataclass, field
-from io import BytesIO
 from pathlib import Path
-from typing import Any
 
-import torch
+import msgspec
 from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
 
 from rollbook import durable, paths
 
-FILE = "rollbook-trl.pt"
+FILE = "rollbook-trl.msgpack"
 
 
-@dataclass
-class Extra:
+class Extra(msgspec.Struct):
     passes: int = 0
     position: tuple[int, int] | None = None
     """The epoch, and its passes so far."""
-    old_logprobs: dict[str, Any] = field(default_factory=dict)
-    """Of each rollout of a batch that is partly learned, under the weights that generated it."""
+    old_logprobs: dict[str, bytes] = msgspec.field(default_factory=dict)
+    """Of each rollout of a batch that is partly learned, under the weights that generated it, as float32."""
 
 
 def write(folder: Path, extra: Extra) -> None:
-    torch.save(vars(extra), data := BytesIO())
-    durable.write_private(folder / FILE, data.getvalue())
+    durable.write_private(folder / FILE, msgspec.msgpack.encode(extra))
 
 
 def read(folder: Path | None) -> Extra:
     if folder and paths.exists(folder / FILE):
-        return Extra(**torch.load(folder / FILE, weights_only=True))
+        return msgspec.msgpack.decode((folder / FILE).read_bytes(), type=Extra)
     return Extra()
 
 
