@@ -168,12 +168,15 @@ def test_the_level_catches_up_after_a_control_outage_and_a_restart(seed):
         def watch():
             stage.start(keeper, watch_space(stage.cluster.lives[keeper].program._process, disk, Marks()))
 
+        other, low = keeper_name("h0"), FakeSpace()
+        low.free = 200  # Or else the full host would stand aside.
+        stage.start(other, watch_space(stage.program(other)._process, low, Marks()))
         watch()
         store.cut_off[keeper] += 1
         disk.free = 50
         await asyncio.sleep(10)
         store.cut_off[keeper] -= 1
-        await stage.until(lambda: store.run.crowded == {"h1": "full"})
+        await stage.until(lambda: store.run.crowded == {"h0": "low", "h1": "full"})
         await stage.health()
         await asyncio.sleep(1)
         refused = stage.send(stage.workers[0])
@@ -184,7 +187,7 @@ def test_the_level_catches_up_after_a_control_outage_and_a_restart(seed):
         disk.free = 1000
         stage.cluster.start(keeper)
         watch()
-        await stage.until(lambda: not store.run.crowded)
+        await stage.until(lambda: store.run.crowded == {"h0": "low"})
         await asyncio.sleep(1)
         await stage.call(stage.workers[0])
 
