@@ -107,7 +107,7 @@ def test_a_configuration_shows_no_secret_even_when_it_is_wrong(tmp_path):
 def test_nothing_can_load_a_pickle():
     """The simulator's pool pickles between a parent and its own children. The stub only forks.
 
-    TRL's adapter makes tensors, and loads none.
+    TRL's adapter makes tensors, and loads none. The agent's client only hooks a child's exit.
     """
     risky = {"pickle", "cloudpickle", "dill", "marshal", "shelve", "joblib", "torch", "multiprocessing"}
     source, users = Path(rollbook.__file__).parent, set()
@@ -120,4 +120,8 @@ def test_nothing_can_load_a_pickle():
                     users.add(str(file.relative_to(source)))
         assert "allow_pickle=True" not in text and "trust_remote_code=True" not in text, file
         assert not re.search(r"torch\.(\w+\.)*load|from torch[\w.]* import .*load", text), file
-    assert users == {"sim/batch.py", "stub/server.py", "trainers/trl.py", "trainers/trl_rows.py"}
+    hook = "agent/background.py"
+    assert users == {"sim/batch.py", "stub/server.py", "trainers/trl.py", "trainers/trl_rows.py", hook}
+    used = set(re.findall(rf"\b(?:{'|'.join(risky)}|ProcessPoolExecutor)[\w.]*", (source / hook).read_text()))
+    allowed = "util", "util.Finalize", "util.is_exiting", "parent_process"
+    assert used == {f"multiprocessing.{name}" for name in allowed}
