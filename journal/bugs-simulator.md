@@ -270,8 +270,8 @@ Seeds 100706987, 100707965, 100761720, 100895030, 100909122 and 100975041 are th
 **Seed 100098238, `refusal`: the product was wrong.** A large row whose call gave up while it waited at the leader kept its place. It was later called
 in, never came, and held its room for 4 s. Three such rows in turn kept a held reply out for 10 s, and a calm commit was refused after 8 s.
 The simulator's dock holds one row, and the real one at least 1 MiB. A call's outcome or row now withdraws its offer, and that commit takes 1 s.
-The first of the three had another cause, which stays: its outcome overtook its offer. That costs its room for 4 s, as a dead worker's row does. To end
-it the leader would have to remember settled calls. Asking the book would not do, since a takeover loses arrivals and their rows would all come at once.
+The first of the three had another cause: its outcome overtook its offer. So the leader also
+[remembers the calls that gave up](bugs/an-outcome-overtakes-its-offer.md). Asking the book would not do, since a takeover loses arrivals and their rows would all come at once.
 
 **Seven seeds, `moves`: the oracle was wrong.** It wanted the last reply on the new voters, after the shard had rightly freed it. The probe showed each release.
 

@@ -1,8 +1,13 @@
 """A host that runs out of space. A file beside the ledger's takes up its quota."""
 
+import base64
+import time
+from random import Random
+
 import pytest
 
 from rollbook import Rollbook
+from rollbook.core import limits
 from tests.support.cluster import health, running_cluster
 from tests.support.scene import Scene
 from tests.support.waiting import until
@@ -78,3 +83,24 @@ def test_a_host_that_dies_while_it_is_full_does_not_stop_calls(cramped):
     assert agent.ask().status == 503
     cluster.hosts[2].kill()
     until(lambda: agent.ask().status == 200, "calls to be taken again")
+
+
+def test_one_rollout_cannot_fill_the_disk_for_the_others(upstream, tmp_path):
+    options = ["--disk-quota", 100]
+    with running_cluster(tmp_path / "run", workers=1, upstreams=[upstream.url], options=options) as cluster:
+        scene, random, served = Scene(cluster, upstream), Random(0), []
+        greedy, other = scene.agents(2)
+        while len(served) < 120:
+            key = {"Idempotency-Key": str(len(served))}
+            junk = base64.b64encode(random.randbytes(2**20)).decode()
+            if (answer := greedy.ask(key, junk=junk)).status != 200:
+                break
+            served.append((answer.id, key, junk))
+            time.sleep(0.05)  # The room is measured a few times a second.
+        assert answer.error == (503, "rollout_too_large")
+        assert len(served) >= limits.ROLLOUT_SMALL_BYTES // 2**20 - 1
+        last, key, junk = served[-1]
+        assert greedy.ask(key, junk=junk).id == last
+        call = other.turn()
+        assert scene.checkpoint().take().kinds().keys() == {call, *(id for id, _, _ in served)}
+        scene.hang_up()

@@ -1,13 +1,15 @@
 """Limits that would take a minute, or an engine that misbehaves, to reach on a cluster."""
 
 import asyncio
+from functools import partial
 
 import pytest
 from aiohttp import web
 
+from rollbook.adapters import cgroup
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
-from rollbook.server.intake import Intake, Usage
+from rollbook.server.intake import Intake, Usage, default_bytes
 
 BODY = {"model": "m", "messages": [{"role": "user", "content": "Hi"}]}
 
@@ -79,3 +81,25 @@ def test_a_retry_may_go_beyond_its_rollouts_share():
         with room.seat("a", retry=True) as retry:
             retry.grow(400)
             assert room.used == Usage(2, 800)
+
+
+@pytest.mark.parametrize(
+    ("groups", "files", "mib"),
+    [
+        ("0::/", {"memory.max": 2**33}, 512),
+        ("0::/pod/box", {"pod/memory.max": 2**32, "pod/box/memory.max": "max"}, 256),
+        ("5:cpu:/other\n4:memory:/docker/1\n0::/", {"memory/memory.limit_in_bytes": 2**34}, 1024),
+        ("4:memory:/", {"memory/memory.limit_in_bytes": 2**63 - 4096}, 2048),
+        ("0::/", {"memory.max": 2**29}, 128),
+        ("0::/", {}, 2048),
+    ],
+)
+def test_four_workers_buffers_fit_their_container(tmp_path, monkeypatch, groups, files, mib):
+    for name, text in {
+        "proc/self/cgroup": groups,
+        **{f"sys/fs/cgroup/{n}": t for n, t in files.items()},
+    }.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(f"{text}\n")
+    monkeypatch.setattr(cgroup, "memory_limit", partial(cgroup.memory_limit, tmp_path))
+    assert default_bytes(4) == mib * limits.MIB

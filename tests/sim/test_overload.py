@@ -18,6 +18,7 @@ from rollbook.protocol.keepers import log, quorum
 from rollbook.protocol.keepers.flow_control import Credits
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.keepers.watchdog import Watchdog
+from rollbook.protocol.messages import Offer
 from rollbook.protocol.waiting import now
 from rollbook.protocol.workers import flow_control
 from rollbook.protocol.workers.attempt import Attempt
@@ -345,6 +346,25 @@ async def a_client_leaves_while_its_row_waits_to_be_called_in(stage):
     began = stage.world.now
     await stage.call(stage.workers[2])
     assert stage.world.now - began < timing.PEER, "It waited for a row that never came."
+
+
+async def an_outcome_overtakes_its_offer(stage):
+    credits = stage.program(keeper_name(stage.leader)).replicas[0].leading.credits
+    ledger = stage.program(stage.workers[0]).session.ledger
+    await stage.start(stage.workers[0], ledger.ask(0, commands.Settle("r", "late", UNSENT, "client_left"), 1))
+    await stage.start(keeper_name(stage.leader), credits.offer(Offer(0, "late", granting.MOST_BYTES)))
+    began = stage.world.now
+    await stage.call(stage.workers[2])
+    assert stage.world.now - began < timing.PEER, "It waited for a row that never came."
+
+
+def test_an_offer_that_comes_after_its_outcome_takes_no_room(monkeypatch):
+    monkeypatch.setattr(flow_control, "SHARD_BYTES", 100)
+    monkeypatch.setattr(granting, "MOST_BYTES", 100)
+    script, shape = an_outcome_overtakes_its_offer, SHAPE | {"shards": 1}
+    assert not perform(script, 1, **shape)
+    undone = Plant(Credits.offer, "in self._given_up", "in ()")
+    assert "never came" in str(perform(script, 1, undone, **shape))
 
 
 def test_a_row_that_was_given_up_is_not_called_in(monkeypatch):

@@ -5,11 +5,14 @@ from unittest.mock import patch
 
 import pytest
 
+from rollbook.core import commands
 from rollbook.core.call import Incarnation
 from rollbook.core.cluster.placement import host_of, keeper_name
 from rollbook.core.cluster.run import evict
 from rollbook.protocol import timing
 from rollbook.protocol.keepers.holds import Waiters
+from rollbook.protocol.keepers.leader import Leader
+from rollbook.protocol.messages import NotLeader
 from rollbook.sim.history import NEVER, Start
 from rollbook.sim.rolls import Over, RollRequests
 from tests.sim.stage import perform
@@ -93,6 +96,24 @@ async def a_snapshot_takes_40_s(stage):
     assert (cut, round(exchange.written_at - exchange.generated_at)) == ([], 28)
     await roll.hold([rollout])
     await roll.release({rollout: True})
+    assert await committed(stage, roll) == {exchange.call: "delivered"}
+
+
+async def a_reply_waits_for_a_leader_and_then_for_a_hold(stage):
+    answer, until = Leader._answer, stage.world.now + 9
+
+    def leaderless(leader, asked, decision):
+        away = isinstance(asked.command, commands.Record) and stage.world.now < until
+        return NotLeader() if away else answer(leader, asked, decision)
+
+    with patch.object(Leader, "_answer", leaderless):
+        roll, connection = await with_a_held_reply(stage, stage.workers[0])
+    exchange = connection.exchange
+    assert stage.world.now - exchange.generated_at > 8
+    await connection.over
+    assert round(exchange.written_at - exchange.generated_at) == 28
+    await roll.hold([exchange.prompt.rollout])
+    await roll.release({exchange.prompt.rollout: True})
     assert await committed(stage, roll) == {exchange.call: "delivered"}
 
 
@@ -241,6 +262,7 @@ async def an_id_that_a_restore_discarded_is_used_again_in_a_roll(stage):
         a_release_wakes_the_reply_at_once,
         a_commit_follows_a_release_whose_wake_up_is_lost,
         a_snapshot_takes_40_s,
+        a_reply_waits_for_a_leader_and_then_for_a_hold,
         a_reply_is_quoted_in_a_hold_whose_snapshot_fails,
         a_sandbox_answers_no_probe_during_its_snapshot,
         a_hold_outlives_its_leader_and_needs_no_control_store,

@@ -18,7 +18,9 @@ LONG_TRIES = 20
 """A try that outlasts the patience and then loses its connection starts that afresh, so that a generation
 gets through many snapshots. There is a limit, since a proxy's timeout looks the same."""
 FIRST_BACK_OFF_S, LONGEST_BACK_OFF_S = 0.05, 1.0
-_CLUSTER_WIDE = frozenset({"upstream_unavailable", "disk_full", "ledger_busy", "rollout_busy"})
+_CLUSTER_WIDE = frozenset(
+    {"upstream_unavailable", "disk_full", "ledger_busy", "rollout_busy", "rollout_too_large"}
+)
 """Another worker would give the same 503, so the SDK's own rules for retrying apply."""
 _NOT_SENT = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError)
 

@@ -40,6 +40,8 @@ ANSWER_BYTES = 128 * MIB
 # One rollout, over all workers
 ROLLOUT_OPEN_CALLS = 512
 ROLLOUT_CALLS = 50_000
+ROLLOUT_SMALL_BYTES = 32 * MIB
+"""One that has stored more may go on only while the disks have as much again to spare."""
 ANCESTRY_BYTES = 2 * BODY_BYTES
 """Of the stored rows that a `previous_response_id` stands for."""
 
@@ -54,6 +56,8 @@ COSTLY_S = 0.002
 TURN_PATIENCE_S = 10.0
 CAP_SHARE = 8
 """Under a cap on its memory, a worker holds one part in this many. The rest is for copies and parsing."""
+CONTAINER_SHARE = 4
+"""And this is for a container's workers together. Its limit counts only the memory that is in use."""
 
 # The work of one arrival. Past these, nothing is refused.
 EQUAL_CALLS = 2 * ROLLOUT_OPEN_CALLS

@@ -14,6 +14,7 @@ from typing import Self
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
+from rollbook.adapters import cgroup
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
 from rollbook.protocol.workers.scheduler import Parsing
@@ -24,9 +25,12 @@ HANDLER_ARGS = {"auto_decompress": False, "max_line_size": limits.URL_BYTES}
 """For the app. aiohttp would go on inflating a body that we have refused, even one with no valid key."""
 
 
-def default_bytes() -> int:
+def default_bytes(workers: int) -> int:
+    """`workers` is how many share this one's container."""
     caps = [resource.getrlimit(kind)[0] for kind in (resource.RLIMIT_AS, resource.RLIMIT_DATA)]
     shares = [cap // limits.CAP_SHARE for cap in caps if cap != resource.RLIM_INFINITY]
+    if limit := cgroup.memory_limit():
+        shares.append(limit // limits.CONTAINER_SHARE // workers)
     return max(min([limits.WORKER_BYTES, *shares]), 2 * limits.BODY_BYTES)
 
 

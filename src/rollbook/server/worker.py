@@ -78,7 +78,8 @@ async def serve(config: Config, host: str, index: int, pulse: int) -> None:
 
         app = web.Application(client_max_size=limits.BODY_BYTES, handler_args=intake.HANDLER_ARGS)
         app.router.add_get("/healthz", health)
-        room = intake.Intake((config.worker_buffer_mib or 0) * limits.MIB or intake.default_bytes())
+        workers = config.workers * (len(config.hosts) if config.on_loopback else 1)
+        room = intake.Intake((config.worker_buffer_mib or 0) * limits.MIB or intake.default_bytes(workers))
         worker.scheduler = upstreams.scheduler
         upstreams.tally.count = lambda outcome: meters.ENGINE_TRIES.labels(outcome).inc()
         probes.add_routes(app, config.token)

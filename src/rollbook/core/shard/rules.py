@@ -4,6 +4,9 @@ Every fact about a rollout passes through here in one order. A cancel or a retry
 the permission to send that another asks for, meet in the same log, and whichever came first wins.
 """
 
+import math
+from collections.abc import Callable
+
 from rollbook.core import commands, facts, limits
 from rollbook.core.call import (
     ASKED_AGAIN,
@@ -62,6 +65,8 @@ class Decision(Entry):
     def __init__(self, book: Book, position: int) -> None:
         super().__init__(book, position)
         self._witness = ""
+        self.allowance: Callable[[], float] = _unbounded
+        """The bytes that a rollout may have, and still make calls."""
         self.evicted: list[tuple[str, str, Refused]] = []
         """Each request that lost its claim: its worker, attempt and answer. Telling it only saves time."""
 
@@ -142,6 +147,8 @@ class Decision(Entry):
         was_open = branch.was_open(request.fingerprint.request, request.key)
         repeat = find_repeat(request, parent, equal, was_open=was_open)
         if index and (refusal := _over_limit(branch, index.open_calls, repeat)):
+            return refusal
+        if refusal := self._too_large(request.rollout, index.step_bytes if index else 0, repeat):
             return refusal
         if repeat:
             action, earlier = repeat
@@ -394,6 +401,19 @@ class Decision(Entry):
         known = self.book.summary.timelines.get(timeline)
         return bool(known and not known.loading)
 
+    def _too_large(self, rollout: str, step_bytes: int, repeat: Repeat | None) -> Refused | None:
+        """A call that fails leaves no row, but its steps are stored."""
+        size = step_bytes + (known.size if (known := self.book.find(rollout)) else 0)
+        if size <= limits.ROLLOUT_SMALL_BYTES or (repeat and repeat.action in (Action.REPLAY, Action.WAIT)):
+            return None
+        if size <= self.allowance():
+            return None
+        message = (
+            f"This rollout takes {size // limits.MIB} MiB of the ledger's disks, which is more than is "
+            "left for all the others. End it, or have the operator free or add space."
+        )
+        return Refused(503, "rollout_too_large", message)
+
     def _evict(self, call: Call, cause: str, answer: Refused = ABANDONED) -> None:
         """End the call's claim, unless it is too late because it has permission to send."""
         if call.claim and not call.sending:
@@ -436,6 +456,10 @@ class Decision(Entry):
         sent = call.claim.permitted if call.claim and call.sending else call.delivery
         dated = event in (CUT, UNKNOWN, PROVEN) and call.state is not DELIVERED
         self.add(facts.Moved(call.rollout, call.id, event, cause, state, stamp, by, sent if dated else 0))
+
+
+def _unbounded() -> float:
+    return math.inf
 
 
 def _over_limit(branch: Branch, open_calls: int, repeat: Repeat | None) -> Refused | None:

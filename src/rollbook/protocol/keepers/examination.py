@@ -2,6 +2,7 @@
 
 import asyncio
 from bisect import bisect_right
+from collections.abc import Callable
 from contextlib import suppress
 from hashlib import sha256
 from itertools import pairwise
@@ -31,10 +32,11 @@ class _Changed(Exception):
 
 
 class Examiner:
-    """All of a keeper's examinations share one rate."""
+    """All of a keeper's examinations share its part of the host's rate."""
 
-    def __init__(self, crew: Crew) -> None:
-        self._crew = crew
+    def __init__(self, crew: Crew, slowness: Callable[[], float]) -> None:
+        """`slowness` gives how many copies the host has for each of this keeper's."""
+        self._crew, self._slowness = crew, slowness
         self._jobs: dict[tuple[int, int], _Examination] = {}
         self._busy_until = 0.0
 
@@ -49,7 +51,7 @@ class Examiner:
         return await job.report()
 
     async def spend(self, seconds: float) -> None:
-        self._busy_until = max(self._busy_until, now()) + seconds
+        self._busy_until = max(self._busy_until, now()) + seconds * self._slowness()
         await asyncio.sleep(self._busy_until - now())
 
 

@@ -40,6 +40,7 @@ class Credits:
         self._granted: dict[str, _Row] = {}
         self._shares: OrderedDict[str, tuple[int, float]] = OrderedDict()
         """Each worker's, and when it runs out."""
+        self._given_up: OrderedDict[str, float] = OrderedDict()
         self._in_shares = self._in_grants = 0
 
     @property
@@ -62,7 +63,8 @@ class Credits:
 
     async def offer(self, offer: Offer) -> Reply:
         """A row that is told to wait keeps its place if it is offered again."""
-        attempt = offer.attempt
+        if (attempt := offer.attempt) in self._given_up:
+            return Wait()
         if not (row := self._granted.get(attempt)):
             row = self._offered.setdefault(attempt, _Row(offer.size))
             row.expires = now() + timing.PEER
@@ -79,6 +81,13 @@ class Credits:
             return reply
         self._granted[attempt].expires = math.inf
         return self._clear(attempt, reply)
+
+    def give_up(self, attempt: str) -> None:
+        """The call has ended unsent. Its outcome may have overtaken an offer, whose row will never come."""
+        self._given_up[attempt] = moment = now()
+        self._given_up.move_to_end(attempt)
+        while next(iter(self._given_up.values())) < moment - timing.LEDGER_PATIENCE:
+            self._given_up.popitem(last=False)
 
     async def _clear(self, attempt: str, reply: Awaitable[Reply]) -> Reply:
         answer = await reply

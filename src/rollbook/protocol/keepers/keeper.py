@@ -91,7 +91,7 @@ class Keeper:
         self._shards = shards or SHARDS_PER_HOST * len(hosts)
         self._watchdog = Watchdog(process)
         self._registrar = Registrar(process)
-        self._examiner = Examiner(process.crew)
+        self._examiner = Examiner(process.crew, self._slowness)
         self._candidates: dict[int, asyncio.Task[None]] = {}
         self.replicas: dict[int, Replica] = {}
         self.booted = False
@@ -122,15 +122,19 @@ class Keeper:
             await view.changed.wait(timing.PEER)
             await self._match_placements()
 
+    def _slowness(self) -> float:
+        """What divides a pace of the host's among its keepers, by the copies that each has."""
+        process = self._process
+        copies = sum(process.host in placement.members for placement in process.view.placements)
+        return max(1, copies / max(1, len(self.replicas)))
+
     async def _scrub(self) -> None:
         """Damage that nobody read would wait until the other copies were damaged too.
 
         The pace is the host's, however many keepers it has.
         """
-        process = self._process
         for turn in itertools.count():
-            copies = sum(process.host in placement.members for placement in process.view.placements)
-            await asyncio.sleep(until_tick(timing.SCRUB * max(1, copies / max(1, len(self.replicas)))))
+            await asyncio.sleep(until_tick(timing.SCRUB * self._slowness()))
             if replicas := list(self.replicas.values()):
                 await replicas[turn % len(replicas)].log.scrub()
 

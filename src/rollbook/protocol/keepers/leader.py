@@ -7,13 +7,14 @@ from functools import partial
 from typing import TypeVar, get_args
 
 from rollbook.core import commands, facts
-from rollbook.core.call import TAKEN, Stored
+from rollbook.core.call import TAKEN, UNSENT, Stored
 from rollbook.core.errors import ensure
 from rollbook.core.shard import decoded, late
 from rollbook.core.shard.lookup import Wanted
 from rollbook.core.shard.rules import Decision
 from rollbook.protocol import timing
 from rollbook.protocol.keepers import mishaps
+from rollbook.protocol.keepers.allowance import Allowance
 from rollbook.protocol.keepers.flow_control import Credits
 from rollbook.protocol.keepers.holds import Waiters
 from rollbook.protocol.keepers.log import Log, Lost, Unreadable
@@ -68,6 +69,7 @@ class Leader(Quorum):
         """The long records that are being read."""
         self._read = Signal()
         self.credits = Credits()
+        self._allowance = Allowance(process, shard)
         self._waiters = Waiters(process, log)
         self._members: object = None
         self._fenced_at = 0
@@ -104,6 +106,8 @@ class Leader(Quorum):
         for command in _parts(asked.command):
             if type(command) is commands.Record or type(command) is commands.Settle:
                 reply = self.credits.receive(command.attempt, reply)
+            if type(command) is commands.Settle and command.event is UNSENT:
+                self.credits.give_up(command.attempt)
         return reply
 
     def _begin(self, asked: Ask) -> Awaitable[Reply]:
@@ -233,6 +237,7 @@ class Leader(Quorum):
             return NotLeader()
         if self._log.mishaps.any() and any(self._log.mishaps.recent(_name(c)) for c in _parts(asked.command)):
             return self._failed(asked.command, Mishap())
+        decision.allowance = self._allowance
         return late.answer(decision.book, asked.command, partial(decision.answer, sender=asked.sender))
 
     def _attempt(self, work: Callable[[Decision], T], decision: Decision) -> T:
