@@ -24,6 +24,8 @@ imports alone took about 25 s. Each row is one run.
    192 hedged reads over new connections left etcd unable to answer the keepers. Workers joined 32 s after it was whole, and now do in 5 s.
    The serial that a worker has heard serves as well: with a stale one the keeper declines, and news soon follows.
 
+With many keepers too, the hedges themselves [kept etcd from answering](bugs/a-first-start-hangs-on-few-cores.md), so they now follow its latency.
+
 We did not hold the workers back in the supervisor. Their ports would be closed, so `/healthz` could not say what the host is waiting for.
 
 On 16 VMs with 64 workers each, a first start then took 16 s.

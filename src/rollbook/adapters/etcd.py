@@ -6,6 +6,7 @@ import math
 import random
 import time
 from base64 import b64decode
+from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from ssl import SSLContext
@@ -26,6 +27,8 @@ FIRST_HEDGE_S = 0.15
 RETRY_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 1.0
 SLOW_WRITE_S = 0.75
+LINGER_S = 30.0
+"""A request that is no longer awaited goes on this long, since ending it would close its connection."""
 FRESH_S = 0.1
 """A member that answered this recently is taken to work."""
 
@@ -82,6 +85,8 @@ class EtcdStore:
         self._gateway = Gateway(tls)
         self._watches: dict[tuple[str, str], _Watch] = {}
         self._news = asyncio.Event()
+        self._attempts: set[asyncio.Future[Json]] = set()
+        self._latencies = deque([0.0], maxlen=3)
 
     @property
     def urls(self) -> list[str]:
@@ -99,6 +104,8 @@ class EtcdStore:
     async def aclose(self) -> None:
         for watch in self._watches.values():
             watch.task.cancel()
+        for attempt in self._attempts:
+            attempt.cancel()
         await self._gateway.aclose()
 
     async def read(self, *prefixes: str) -> Snapshot:
@@ -229,18 +236,19 @@ class EtcdStore:
     async def _ask_any(self, ask: Callable[[str], Awaitable[Json]]) -> Json:
         """The first answer to a request that is safe to repeat.
 
-        The next member is asked whenever one fails or is slow. Slow attempts stay in the race.
+        The next member is asked whenever one fails or is slow. Slow attempts stay in the race. If the
+        last few answers were all slow, it is CPU that is short, and asking more would only take more of it.
         """
         order = list(self._urls)
         attempts: dict[asyncio.Future[Json], str] = {}
         failures: dict[str, str] = {}
         damaged: set[str] = set()
-        hedge_s = max(FIRST_HEDGE_S, self._pause_s())
+        hedge_s = max(FIRST_HEDGE_S, self._pause_s(), min(2 * min(self._latencies), self._limit_s / 2))
         try:
             async with asyncio.timeout(self._limit_s):
                 while True:
                     for url in order:
-                        attempts[asyncio.ensure_future(ask(url))] = url
+                        attempts[self._attempt(ask(url))] = url
                         done, _ = await asyncio.wait(
                             attempts, timeout=hedge_s, return_when=asyncio.FIRST_COMPLETED
                         )
@@ -272,8 +280,19 @@ class EtcdStore:
                 if url in failures:
                     watch.task.cancel()
             for attempt in attempts:
-                attempt.cancel()
-                attempt.add_done_callback(lambda loser: loser.cancelled() or loser.exception())
+                asyncio.get_running_loop().call_later(LINGER_S, attempt.cancel)
+
+    def _attempt(self, request: Awaitable[Json]) -> asyncio.Future[Json]:
+        began, attempt = time.monotonic(), asyncio.ensure_future(request)
+
+        def end(_: object) -> None:
+            self._attempts.remove(attempt)
+            if not attempt.cancelled() and not attempt.exception():
+                self._latencies.append(time.monotonic() - began)
+
+        self._attempts.add(attempt)
+        attempt.add_done_callback(end)
+        return attempt
 
 
 def _has_version(key: str, version: int) -> Json:
