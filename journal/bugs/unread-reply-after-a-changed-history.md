@@ -15,8 +15,8 @@ compared. Replies recur, so a call is spared if a later call of the checkpoint q
 earlier reply counts as a first one. None of this makes a link or a proof.
 
 **Cost.** About 25 bytes more for each call in the log, in memory and in archives, and as much again if its link is unresolved. Three short hashes for
-each assistant turn that is read. Calls of earlier releases have no gist, and are compared as before. A prompt of ids from which earlier turns were
-pruned is still not matched to the reply that it has.
+each assistant turn that is read. Calls of earlier releases have no gist, and are compared as before. A call of ids keeps its reply's last 12 as text,
+which a pruned prompt of ids is searched for. That misses a reply of under four tokens, or one whose end token the loop leaves off.
 
 **Failed attempts.** Comparing only the last reply's digest was rejected on paper: an agent that runs one command several times would lose every turn
 that followed it.

@@ -10,6 +10,9 @@ with no child, and a restore counts neither unconfirmed nor discarded children.
 
 **Fix.** Both are now `unresolved`. The check of a prefill runs for every parent that came from a checkpoint, and looks at discarded calls too.
 
+A loop that prunes results from its ids had every call verified to its first, so a restore dropped them all as siblings. Such a prompt has the end of a
+later reply in it, and is now `unresolved` too.
+
 **Cost.** A loop that throws a reply away and appends a correction to the same prompt of ids gets an unresolved link, since nothing tells that from an
 edit.
 

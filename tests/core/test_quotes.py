@@ -178,6 +178,30 @@ def test_ids_that_go_on_from_an_edited_reply_are_not_verified_to_the_call_before
     assert tokens(run, "next", [*SECOND, *kept, 53, 8, 54], [9]).id == "rerun"
 
 
+@pytest.mark.parametrize("keeps_the_start", [True, False])
+def test_ids_from_which_results_were_pruned_go_on_from_the_last_reply_that_they_have(run, keeps_the_start):
+    turns = []
+
+    def turn(id, number):
+        """Only the last result but one is still there."""
+        past = [token for result, reply in turns[:-1] for token in (0, *reply)]
+        past += [token for result, reply in turns[-1:] for token in (result, *reply)]
+        start, reply = FIRST if keeps_the_start else [number, *FIRST], [*range(number, number + 20), 2]
+        return tokens(run, id, [*start, *past, number if turns else 0], reply), (
+            number if turns else 0,
+            reply,
+        )
+
+    for n in range(1, 6):
+        link, made = turn(f"c{n}", 1000 * n)
+        assert link.id in (None, f"c{n - 1}")
+        turns.append(made)
+    turn("unread", 6000)
+    run.round_trip()
+    turn("rerun", 7000)
+    assert run.left_out() == {"unread": "left_behind"}
+
+
 @pytest.mark.parametrize(
     ("prompt", "left_out"),
     [([*FIRST[:-1], 7], ["a"]), ([7, 8, *FIRST[1:]], ["a"]), ([7, *FIRST[1:], *range(20)], [])],

@@ -80,6 +80,8 @@ class Mark(Struct, frozen=True, array_like=True, gc=False):
     gist: bytes = b""
     tokens: bytes = b""
     """For a call of messages, the `chain` that it would have as one of token ids, with a `size`."""
+    last_ids: bytes = b""
+    """For a call of token ids, the text of its reply's last few, by which a pruned prompt shows it."""
 
     @property
     def replies(self) -> list[bytes]:

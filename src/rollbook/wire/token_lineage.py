@@ -5,6 +5,8 @@ rollout's replies from the shard, and tries each against the prompt. A client ha
 request that extends it, so the list cannot lack the true parent.
 """
 
+from collections.abc import Iterable
+from itertools import islice, takewhile
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -18,6 +20,9 @@ from rollbook.wire.engine import Generation
 
 _LEAST_TURN_TOKENS = 16
 """A prompt that goes on from a reply is longer than that call's by this much, or else by the whole reply."""
+_LAST_IDS, _LEAST_IDS = 12, 4
+"""They end in the end token, so no tool's output has them. Fewer than the least could be anything."""
+_SOUGHT_REPLIES = 16
 _NO_MATCH = Link("unresolved", reason="no_match")
 
 
@@ -29,7 +34,9 @@ class _Match(NamedTuple):
 
 
 def mark(generation: Generation) -> Mark:
-    return Mark(rows.tokens_digest(generation), b"", b"", _size(generation))
+    ids = generation.token_ids
+    last_ids = b"," + rows.ids_text(ids[-_LAST_IDS:]) if len(ids) >= _LEAST_IDS else b""
+    return Mark(rows.tokens_digest(generation), b"", b"", _size(generation), last_ids=last_ids)
 
 
 def with_tokens(own: Mark, generation: Generation, basis: bytes) -> Mark:
@@ -68,9 +75,11 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
         if not end and (longest.end if longest else 1) <= start < len(prompt)
         if longest or not call.discarded
     ]
-    if edited:
-        source = max(reversed(edited), key=lambda match: (match.start, not match.call.discarded))
-        return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=Quote(source.call.id))
+    source = max(reversed(edited), key=lambda match: (match.start, not match.call.discarded), default=None)
+    since = takewhile(lambda call: not longest or call is not longest.call, reversed(known.calls))
+    compared = source.start if source else longest.end if longest else 0
+    if later := _last_in(prompt, compared, since) or (source and source.call):
+        return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=Quote(later.id))
     if not longest:
         again = any(c.root and start == len(prompt) for c, (start, _) in zip(known.calls, found, strict=True))
         if again or all(call.discarded for call in known.calls):
@@ -79,6 +88,18 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
         return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=first)
     discarded = [match.call.id for match in matches if match.end > longest.start and match.call.discarded]
     return Fingerprint(request, longest.call.mark, follows=longest.call.id, discarded=tuple(discarded))
+
+
+def _last_in(prompt: bytes, start: int, latest_first: Iterable[SentReply]) -> SentReply | None:
+    """The reply that comes last in the rest of the prompt. What lay before it has been pruned or changed."""
+    sought = islice(
+        (call for call in latest_first if call.mark.last_ids and not call.discarded), _SOUGHT_REPLIES
+    )
+    found = None
+    for call in sought:
+        if (at := prompt.rfind(call.mark.last_ids, max(start - 1, 0))) >= 0:
+            found, start = call, at + len(call.mark.last_ids)
+    return found
 
 
 def _too_short_to_quote(prompt: bytes, calls: list[SentReply]) -> bool:
