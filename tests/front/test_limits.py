@@ -1,7 +1,10 @@
 """Limits that would take a minute, or an engine that misbehaves, to reach on a cluster."""
 
 import asyncio
+import gzip
+import json
 from functools import partial
+from random import Random
 
 import pytest
 from aiohttp import web
@@ -9,6 +12,7 @@ from aiohttp import web
 from rollbook.adapters import cgroup
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
+from rollbook.server.control_api import forms
 from rollbook.server.intake import Intake, Usage, default_bytes
 
 BODY = {"model": "m", "messages": [{"role": "user", "content": "Hi"}]}
@@ -33,6 +37,36 @@ async def test_a_body_that_trickles_gets_a_408(front, monkeypatch):
     async with post(front, data=trickle()) as response:
         assert await error_of(response) == (408, "request_timeout")
     assert front.worker.requests == []
+
+
+async def test_a_malformed_chunk_gets_a_400_and_no_wait_for_more(front):
+    reader, writer = await asyncio.open_connection("127.0.0.1", front.port)
+    head = f"POST /r/a/v1/chat/completions HTTP/1.1\r\nHost: h\r\nx-api-key: {front.token}\r\n"
+    async with asyncio.timeout(limits.BODY_PATIENCE_S / 2):
+        writer.write(f"{head}Transfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n".encode())
+        assert b" 100 " in await reader.readuntil(b"\r\n\r\n")
+        writer.write(b"1\r\n{\r\nnonsense\r\n")
+        assert b" 400 " in await reader.readline()
+    writer.close()
+
+
+@pytest.mark.parametrize(
+    ("members", "after", "status"), [(2, b"", 200), (300, b"", 200), (2, b"\x1f", 400), (20_000, b"", 400)]
+)
+async def test_a_gzip_body_may_have_several_members(front, members, after, status):
+    text = json.dumps(BODY | {"x": Random(0).randbytes(100_000).hex()}).encode()
+    size = len(text) // members + 1
+    body = b"".join(gzip.compress(text[at : at + size]) for at in range(0, len(text), size)) + after
+    headers = {"x-api-key": front.token, "Content-Encoding": "gzip"}
+    async with front.http.post("/r/a/v1/chat/completions", data=body, headers=headers) as response:
+        assert response.status == status
+    assert [asked["x"] for _, asked in front.engine.seen] == [json.loads(text)["x"]] * (status == 200)
+
+
+def test_a_weight_version_is_no_longer_as_a_number_than_as_text():
+    assert forms.parse(b'{"version":%d}' % 2**64, forms.Weights).version == 2**64
+    with pytest.raises(ApiError, match="200 characters"):
+        forms.parse(b'{"version":%d}' % 10**200, forms.Weights)
 
 
 async def test_a_chunked_body_with_no_end_gets_a_413(front):

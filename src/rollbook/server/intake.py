@@ -6,7 +6,7 @@ what it sent. It keeps that room while it is queued, generating or held, so one 
 
 import asyncio
 import resource
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from io import BytesIO
 from typing import Self
@@ -23,6 +23,7 @@ from rollbook.wire.codings import DECODERS, UNDECODABLE
 
 HANDLER_ARGS = {"auto_decompress": False, "max_line_size": limits.URL_BYTES}
 """For the app. aiohttp would go on inflating a body that we have refused, even one with no valid key."""
+_CHUNK_LOOK_S = 0.5
 
 
 def default_bytes(workers: int) -> int:
@@ -157,10 +158,19 @@ async def _receive(http: web.Request, limit: int, seat: Seat | None) -> bytes:
     with Upload(limit, seat) as upload:
         while True:
             async with asyncio.timeout_at(upload.deadline):
-                chunk = await content.readany()
-            if not chunk:
+                piece = await (content.readany() if http.content_length else _next_chunk(http))
+            if not piece:
                 return upload.body()
-            upload.add(chunk)
+            upload.add(piece)
+
+
+async def _next_chunk(http: web.Request) -> bytes:
+    """aiohttp does not tell a body's reader of a malformed chunk. It queues an error as the next request."""
+    while http.content.is_eof() or not http.protocol._messages:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_CHUNK_LOOK_S):
+                return await http.content.readany()
+    raise web.RequestPayloadError
 
 
 class Upload:

@@ -2,19 +2,31 @@
 
 import zlib
 from collections.abc import Callable
+from io import BytesIO
 
 import zstandard
 
 from rollbook.core import limits
 
+_MEMBERS = 10_000
+_PIECE_BYTES = 2**16
+
 
 def _inflate(data: bytes, most: int) -> bytes:
-    """One gzip member or zlib stream, as its header says."""
-    stream = zlib.decompressobj(32 + zlib.MAX_WBITS)
-    plain = stream.decompress(data, most)
-    if len(plain) < most and (not stream.eof or stream.unused_data):
-        raise zlib.error
-    return plain
+    """Gzip members or zlib streams, as their headers say. What follows one is copied, so it is kept short."""
+    plain, at = BytesIO(), 0
+    for _ in range(_MEMBERS):
+        stream = zlib.decompressobj(32 + zlib.MAX_WBITS)
+        while not stream.eof:
+            if not (piece := data[at : at + _PIECE_BYTES]):
+                raise zlib.error
+            plain.write(stream.decompress(piece, most - plain.tell()))
+            if plain.tell() == most:
+                return plain.getvalue()
+            at += len(piece) - len(stream.unused_data)
+        if at == len(data):
+            return plain.getvalue()
+    raise zlib.error
 
 
 def _unzstd(data: bytes, most: int) -> bytes:

@@ -143,6 +143,10 @@ class Weights(Body, kw_only=True):
     version: Id | int
     """A step number is kept as its text, which is how engines report one."""
 
+    def __post_init__(self) -> None:
+        if len(str(self.version)) > 200:
+            raise ValueError("`version` is over 200 characters")
+
 
 class Engines(Body, kw_only=True):
     upstreams: Annotated[list[Annotated[str, Meta(max_length=512)]], Meta(min_length=1, max_length=1024)]
