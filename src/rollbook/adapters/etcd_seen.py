@@ -20,6 +20,9 @@ from rollbook.protocol.view import View
 
 logger = logging.getLogger(__name__)
 
+_LOOK_S = 2.0
+"""A member that has just joined has no note, even if the record does not change."""
+
 
 class Seen(Struct):
     cluster: str
@@ -31,7 +34,8 @@ class Seen(Struct):
 
 
 def _file(config: Config, host: str) -> Path:
-    return config.host_dir(host) / "etcd" / "seen.json"
+    """etcd makes that folder, so there is a note only where there is data."""
+    return config.host_dir(host) / "etcd" / "member" / "seen.json"
 
 
 def last_seen(config: Config, host: str) -> Seen | None:
@@ -42,7 +46,7 @@ def last_seen(config: Config, host: str) -> Seen | None:
 
 async def keep_note(config: Config, host: str, view: View) -> NoReturn:
     def note(run: Run) -> None:
-        if not (seen := last_seen(config, host)) or seen.led_to(run):
+        if not (seen := last_seen(config, host)) or (seen.serial < run.serial and seen.led_to(run)):
             with suppress(FileNotFoundError):  # This host has no member just now.
                 write_private(
                     _file(config, host), msgspec.json.encode(Seen(run.cluster, run.serial, run.stamp))
@@ -53,5 +57,5 @@ async def keep_note(config: Config, host: str, view: View) -> NoReturn:
         run = view.run
         with trouble.catching(OSError):
             await asyncio.to_thread(note, run)
-        while view.run is run:
-            await view.changed.wait()
+        if view.run is run:
+            await view.changed.wait(_LOOK_S)
