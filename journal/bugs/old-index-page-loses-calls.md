@@ -12,7 +12,7 @@ also have revived an old record, or let compaction trim live rows.
 back while the keeper runs is caught too. The keeper then makes the index again from the log. A copy that has moved is removed only once two voters say that
 they have it all. [What each deletion trusts](../what-deletion-trusts.md) goes through the other places.
 
-**Cost.** The index has format 3. The first start after the upgrade reads each log from its beginning. A lookup reads a run of items and the nodes above it.
+**Cost.** The index has format 3. The first start after the upgrade reads each log from its beginning. In an index of 100,000 items, on a busy machine, a lookup took 56 µs of CPU where it took 17, and a write 53 µs a key where it took 38.
 
 **Failed attempts.** One digest of all items, checked before a copy leads, was argued and not built. It reads the whole index at each start, and misses a page that
 goes back afterwards.
