@@ -83,6 +83,18 @@ def test_deleted_ids_and_discarded_histories_are_turned_away_by_every_successor(
         moved(agent, scene).turn()
 
 
+@pytest.mark.xfail(
+    strict=True, reason="A new cluster cannot know the replies that came after the checkpoint."
+)
+def test_an_old_agent_that_is_past_the_checkpoint_is_turned_away_by_a_new_cluster(new_scene, tmp_path):
+    old, new = new_scene(), new_scene()
+    (agent := old.agent()).turn()
+    save(checkpoint := old.checkpoint().take(), tmp_path / "archive").ok()
+    agent.turn()
+    loaded(new, checkpoint, tmp_path / "archive").restore().ok()
+    assert moved(agent, new).ask().status == 410
+
+
 def test_tries_at_a_load_agree_until_it_is_deleted_or_displaced():
     ours, other = (Checkpoint("c", "committed", 7, 1, loaded_from=cluster) for cluster in "ab")
     run = retention.begin_load(Run("here", ("h0",), 2, deletions=3), ours).run
