@@ -11,7 +11,8 @@ histories parsed it too. The scheduler let four replies into a turn whatever the
 **Fix.** `wire/long_logprobs.py` sets a long list aside, the rest is read or rendered with a stand-in, and the pieces are joined when they are sent. Large rows
 are packed off the loop. Answers over 4 MiB are read one at a time, each followed by a rest as long as it took. A reply that goes on after an abort still has
 its pieces' lists parsed.
+Eight such Responses streams of one rollout are 2.4 GB, and got the others `worker_busy`. So a rollout now counts for at most half of the buffer against small requests.
 
-**Cost.** None.
+**Cost.** A worker that one rollout has overfilled may take half a buffer more.
 
-**Test.** `tests/front/test_long_logprobs.py`.
+**Test.** `tests/front/test_long_logprobs.py`, and `test_one_rollouts_huge_replies_leave_room_for_the_others_ordinary_requests` in `tests/front/test_limits.py`.

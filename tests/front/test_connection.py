@@ -292,8 +292,9 @@ async def test_an_upload_that_outgrows_the_room_gets_a_503_and_keeps_its_connect
     async with site(room=Intake(2**20)) as served, connected(served) as (reader, writer):
         writer.write((request := post(body=bytes(2**19)))[:1000])
         await until(lambda: served.room.used.bytes)
-        with served.room.seat("other") as other:
-            other.add(2**19 + 2**18)
+        with served.room.seat("other") as other, served.room.seat("third") as third:
+            other.add(2**19)
+            third.add(2**18)
             writer.write(request[1000:])
             refusal = await reader.readuntil(b"}}")
         writer.write(LAST)

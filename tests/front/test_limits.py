@@ -98,12 +98,28 @@ def test_a_full_worker_refuses_and_gets_all_its_room_back():
     with room.seat("a") as first, room.seat("b") as second:
         with pytest.raises(ApiError, match="2 open requests"), room.seat("c"):
             pass
-        first.grow(600)
+        first.grow(200)
         first.add(300)
+        second.grow(500)
         with pytest.raises(ApiError, match="1000 bytes"):
-            second.grow(101)
+            second.grow(501)
     first.add(5)
     assert room.used == Usage()
+
+
+def test_one_rollouts_huge_replies_leave_room_for_the_others_ordinary_requests():
+    room = Intake(most_bytes=100 * limits.MIB)
+    with room.seat("ordinary") as ordinary, room.seat("second") as second:
+        with room.seat("huge") as huge:
+            huge.add(200 * limits.MIB)
+            ordinary.grow(1000)
+            with pytest.raises(ApiError, match="This worker"):
+                ordinary.grow(2 * limits.MIB)
+            second.add(50 * limits.MIB)
+            with pytest.raises(ApiError, match="This worker"):
+                ordinary.grow(2000)
+        ordinary.grow(2 * limits.MIB)
+    assert (room.used, room.excess) == (Usage(), 0)
 
 
 def test_a_retry_may_go_beyond_its_rollouts_share():

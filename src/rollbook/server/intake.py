@@ -45,6 +45,8 @@ class Intake:
     def __init__(self, most_bytes: int = limits.WORKER_BYTES, most_requests: int = limits.WORKER_REQUESTS):
         self.most = Usage(most_requests, most_bytes)
         self.used = Usage()
+        self.excess = 0
+        """What rollouts take beyond half of the room each. It keeps out no other's ordinary request."""
         self._rollouts: dict[str, Usage] = {}
 
     def seat(self, rollout: str, *, retry: bool = False) -> "Seat":
@@ -100,7 +102,9 @@ class Seat:
         if self._rollout.bytes + more > self._share and self._rollout.requests > self._alone:
             raise _rollout_busy(f"{most // limits.ROLLOUT_SHARE} bytes of open calls on one worker")
         # Large requests leave the last eighth to ordinary ones.
-        if self._intake.used.bytes + more > (most - most // 8 if size > limits.MIB else most):
+        others_excess = self._intake.excess - max(0, self._rollout.bytes - most // 2)
+        room = most - most // 8 if size > limits.MIB else most + others_excess
+        if self._intake.used.bytes + more > room:
             raise _worker_busy(f"{most} bytes of open calls")
 
     def grow(self, size: int) -> None:
@@ -111,6 +115,8 @@ class Seat:
     def add(self, size: int) -> None:
         """Never refused: a reply that has been generated is kept, and new requests make way for it."""
         if not self._given_up:
+            half, before = self._intake.most.bytes // 2, self._rollout.bytes
+            self._intake.excess += max(before + size, half) - max(before, half)
             self._bytes += size
             self._rollout.bytes += size
             self._intake.used.bytes += size

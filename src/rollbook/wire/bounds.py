@@ -54,10 +54,10 @@ def _check_digits(text: bytes) -> None:
         raise too_complex(f"the equal of {limits.LONG_NUMBERS} numbers of {_MOST_DIGITS} digits")
 
 
-def check_shape(body: dict[str, Any], values: int = 0) -> int:
+def check_shape(body: dict[str, Any], values: int = 0, nesting: int = limits.NESTING) -> int:
     """Returns how many JSON values it has, on top of the `values` in other parts of the same request."""
     level: list[Any] = [body]
-    for _ in range(limits.NESTING):
+    for _ in range(nesting):
         inner: list[Any] = []
         for holder in level:
             inner += holder.values() if type(holder) is dict else holder

@@ -135,7 +135,8 @@ def history_in(line: Sequence[bytes]) -> list[Json]:
         if (turn := request.get(AFTER_TURN)) is not None:
             del messages[transcript.turn_ends(messages)[turn] :]
         messages += *request["messages"], {"content": ""} | without_blanks(reply)
-        values = check_shape({"messages": [*request["messages"], messages[-1]]}, values - 1)
+        added = {"messages": [*request["messages"], messages[-1]]}
+        values = check_shape(added, values - 1, nesting=limits.VALUES)  # An engine may nest as it likes.
     if len(line) > 1:  # The limits are those of a request that spells the history out.
         check_text(dumps(messages))
     return messages[1:] if request.get(INSTRUCTED) else messages
