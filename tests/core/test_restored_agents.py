@@ -136,14 +136,18 @@ def test_an_agent_that_outlived_the_restore_cannot_go_on_from_an_owed_reply(run)
     assert run.fates() == {"held": "delivered", "next": "delivered"}
 
 
-@pytest.mark.parametrize("sent", ["before it was held", "since, with no outcome", "since, and cut off"])
+@pytest.mark.parametrize(
+    "sent", ["before it was held", "since, with no outcome", "since, and cut off", "since, and given up"]
+)
 def test_a_restored_agent_that_may_have_an_owed_reply_can(run, sent):
     if sent == "before it was held":
         run.call("x", "q", outcome=UNKNOWN)
     run.call("replay" if sent == "before it was held" else "x", "q", held=True)
     run.round_trip()
-    if sent == "since, and cut off":
+    if sent.startswith("since, and"):
         run.call("again", "q", outcome=CUT)
+        if sent.endswith("given up"):
+            run.declare(abandon=True)
     elif sent == "since, with no outcome":
         run.arrive("again", "q")
         run.record("again", Stamp(run.epoch))

@@ -65,7 +65,7 @@ def keyed_tries(stage):
     return partial(send, stage.workers[0], marked=False), partial(send, stage.workers[1], marked=True)
 
 
-@script(Plant(repeats._overtaken, "return not by.sending", "return False"), "called it off", generate_s=5)
+@script(Plant(repeats._overtaken, "return not by.sending", "return False"), "call_replaced", generate_s=5)
 async def a_first_try_arrives_while_its_retry_is_open(stage):
     first, again = keyed_tries(stage)
     retry = again()
@@ -73,7 +73,7 @@ async def a_first_try_arrives_while_its_retry_is_open(stage):
     stale = first()
     await retry.over
     await stale.over
-    assert retry.exchange.read
+    assert retry.exchange.read, retry.exchange.error
 
 
 @script(Plant(repeats._overtaken, "and by.has_child and", "and False and"), "a row for nobody")
@@ -204,7 +204,7 @@ async def calls_do_not_pile_up_at_a_stalled_shard(stage):
     await stage.call(worker)
 
 
-@script(Plant(Attempt._arrive, "is Presence.GONE", "is None"), "call_abandoned", generate_s=2)
+@script(Plant(Attempt._arrive, "is Presence.GONE", "is None"), "call_replaced", generate_s=2)
 async def a_dead_original_arrives_after_its_retry(stage):
     prompt = stage.fleet.first_prompt()._replace(key=b"key")
     thaw = stage.faults.freeze(stage.workers[0])

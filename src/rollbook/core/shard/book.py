@@ -8,8 +8,10 @@ from msgspec import Struct, msgpack
 from rollbook.core import epochs, facts
 from rollbook.core.call import (
     ASKED_AGAIN,
+    CUT,
     DELIVERED,
     IN_DOUBT,
+    OWED,
     TAKEN,
     TAKEN_SLOWLY,
     UNKNOWN,
@@ -482,6 +484,8 @@ class Book(Lookup):
         call.state, call.stamp = fact.state, fact.stamp
         if fact.cause == ASKED_AGAIN and (hold := self._hold(call.rollout)):
             hold.discarded.append(call.id)
+        if call.state is OWED and call.sending and fact.event in (CUT, UNKNOWN):
+            call.resent = True  # An `abandon` may clear `unconfirmed`, and a quote must still deliver it.
         if fact.event is TAKEN:
             call.restored_leaf = False
         if call.sending and fact.cause == WORKER_LOST:
