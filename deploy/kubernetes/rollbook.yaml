@@ -78,7 +78,7 @@ spec:
           # It passes only once this host's copies have caught up, which paces a rolling update.
           # There is no liveness probe: the node restarts its own processes.
           readinessProbe:
-            httpGet: {path: /healthz, port: w0}
+            httpGet: {path: /healthz, port: w0, scheme: HTTPS}
             periodSeconds: 2
             timeoutSeconds: 2
           resources:

@@ -158,7 +158,7 @@ class Rig:
         file, data = self.dir / "rollbook.toml", self.dir / "data"
         names = ",".join(f"{host.name}={host.address}" for host in self.hosts)
         init = [ROLLBOOK, "init", "--config", file, "--host", names, "--dir", data, "--workers", workers]
-        init += ["--port", PORT, "--upstream", f"http://{BRIDGE}:8000/v1", *options]
+        init += ["--port", PORT, "--upstream", f"http://{BRIDGE}:8000/v1", "--no-https", *options]
         subprocess.run(list(map(str, init)), check=True, stdout=log)
         self.config, self._key = load(file), bearer(tomllib.loads(file.read_text())["token"])
         if ca := tls.https_ca(self.config):

@@ -42,6 +42,8 @@ def test_a_pod_gets_what_its_node_needs(tmp_path):
     ports = [config.http_endpoint(names[0], index)[1] for index in range(config.workers)]
     assert [each["port"] for each in agents["spec"]["ports"]] == ports
     assert [each["containerPort"] for each in container["ports"]] == ports
+    assert config.https and container["readinessProbe"]["httpGet"]["scheme"] == "HTTPS"
+    assert agents["metadata"]["name"] in config.certified_names()
     # A node sets the mode of its directory, which it could not do to the volume's own.
     assert Path(config.dir).parent == Path(container["volumeMounts"][1]["mountPath"])
     assert pod["terminationGracePeriodSeconds"] > longest_drain_s(config)

@@ -185,6 +185,26 @@ def test_a_mistake_is_named_and_writes_nothing(tmp_path, options, complaint):
     assert list(tmp_path.iterdir()) == []
 
 
+@pytest.mark.parametrize(
+    ("hosts", "options", "scheme"),
+    [
+        ("a,b,c", [], "https"),
+        ("a=192.0.2.1", [], "https"),
+        ("a,b,c", ["--no-https"], "http"),
+        ("a=127.0.0.1", [], "http"),
+    ],
+)
+def test_the_token_crosses_a_network_in_clear_only_if_the_operator_says_so(tmp_path, hosts, options, scheme):
+    done = rollbook("init", "--host", hosts, "--upstream", "http://gpu/v1", *options, cwd=tmp_path)
+    assert load(tmp_path / "rollbook.toml").worker_urls("a")[0].startswith(f"{scheme}://")
+    assert ("ca.pem" in done.stdout) == (scheme == "https")
+
+
+def test_an_existing_file_gets_no_https_unasked(path):
+    assert rollbook("init", "--config", path).returncode == 0
+    assert not load(path).https
+
+
 def test_a_clusters_file_is_never_overwritten(path):
     assert "exists" in rollbook("init", "--config", path, "--host", "z", "--upstream", "http://gpu/v1").stderr
     assert path.read_text() == BY_HAND

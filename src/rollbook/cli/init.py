@@ -33,7 +33,13 @@ def init(
     ] = None,
     workers: Annotated[int | None, typer.Option(help="Workers on each host.", show_default="4")] = None,
     port: Annotated[int | None, typer.Option(help="Each host's first port.", show_default="8400")] = None,
-    https: Annotated[bool, typer.Option("--https", help="Serve agents and the trainer over TLS.")] = False,
+    https: Annotated[
+        bool | None,
+        typer.Option(
+            help="Serve agents and the trainer over TLS.",
+            show_default="yes, unless all hosts are on loopback",
+        ),
+    ] = None,
     dns_name: Annotated[
         str | None,
         typer.Option(metavar="NAME", help="A name with an address for each host, for agents' URLs."),
@@ -65,7 +71,7 @@ def init(
         "dir": directory and os.path.abspath(directory),
         "workers": workers,
         "port": port,
-        "https": https or None,
+        "https": https,
         "dns_name": dns_name,
         "engine": {name: value for name, value in engine.items() if value} or None,
     }

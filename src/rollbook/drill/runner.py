@@ -94,7 +94,7 @@ async def stage(
             await cluster.start()
             target = Cluster.from_dir(cluster.directory)
         if any(url.startswith("https:") for url in target.urls):
-            raise DrillError("The drill's agents speak plain HTTP. Run it before turning `https` on.")
+            raise DrillError("The drill's agents speak plain HTTP. Run it with `https = false`.")
         if not all(url.startswith("http://") and url.count("/") == 2 for url in target.urls):
             raise DrillError("The drill's agents need workers' own URLs, such as http://host:8400.")
         book = AsyncRollbook(target.urls, target.token, timeout_s=REQUEST_TIMEOUT_S)

@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from rollbook import paths
+from rollbook import paths, tls
 from rollbook.config import Config, ConfigError, in_words, load
 from rollbook.durable import write_private
 from rollbook.host import certificates
@@ -32,12 +32,17 @@ def initialize(path: Path, settings: dict[str, Any]) -> str:
         raise ConfigError(f"Cannot write {error.filename}: {error.strerror}.") from error
     assert config.certificates
     where = Path(config.certificates)
-    return (
+    said = (
         f"{'Wrote a' if issued else 'Kept the'} certificate for {', '.join(config.certified_names())}.\n"
         f"Copy {path} and {where} to every host, side by side, keeping their modes (`scp -rp`). Then run:\n"
         f"  rollbook node --config {shlex.quote(str(path))}\n"
         f"Keep {certificates.ca_key_path(where)} here: it signs the certificate when hosts change."
     )
+    if ca := tls.https_ca(config):
+        said += (
+            f"\nWorkers serve HTTPS, so have agents trust {ca}, with SSL_CERT_FILE or NODE_EXTRA_CA_CERTS."
+        )
+    return said
 
 
 def _new_config(settings: dict[str, Any]) -> Config:
@@ -49,4 +54,4 @@ def _new_config(settings: dict[str, Any]) -> Config:
         raise ConfigError(f"{in_words(error)}.") from error
     for address in config.addresses():  # Before anything is written.
         certificates.name_for(address)
-    return config
+    return msgspec.structs.replace(config, https=settings.get("https", not config.on_loopback))
