@@ -33,7 +33,7 @@ def restore_against_delete(winners):
         first, second = map(stage.program, stage.workers[:2])
         restoring = stage.start(stage.workers[0], restore(first.process, first.session.ledger, "c", 1))
         await asyncio.sleep(world.about(8 * world.shape.latency_s))
-        deleter = CheckpointDeleter(second.process.view, must_be_saved=False, dry_run=False)
+        deleter = CheckpointDeleter(second.process.view, dry_run=False)
         timelines = []
 
         def note_timeline():

@@ -25,7 +25,7 @@ from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.messages import Append, Follow
 from rollbook.protocol.view import View
 from rollbook.sim.books import check_books
-from rollbook.sim.disk import Mount
+from rollbook.sim.disk import Mount, OpenFile
 from rollbook.sim.history import Prompt
 from rollbook.sim.plants import PLANTS, Plant
 from tests.sim.stage import Scripts, perform
@@ -601,7 +601,8 @@ async def a_lost_arrival_comes_again_and_gets_another_parent(stage):
     await asyncio.sleep(1)
     child = stage.send(worker, stage.fleet.next_prompt(parent))
     generate, child.generate, ask, ledger.ask = child.generate, generate_slowly, ledger.ask, noting
-    await stage.until(lambda: child.exchange.call)
+    with patch.object(OpenFile, "write", lambda *_, **__: asyncio.Future()):  # No disk gets the arrival.
+        await stage.until(lambda: child.exchange.call)
     stage.faults.heal()
     await stage.health()
     await call(root)  # Its reply equals the parent's.
