@@ -3,7 +3,7 @@
 import itertools
 
 from tests.support.dialects import DIALECTS, Responses, Speaker, every_dialect, streamed_or_not
-from tests.support.http import bearer, fetch
+from tests.support.http import Exchange, bearer, fetch
 from tests.support.scene import RETRY
 
 TOOLS = [{"type": "function", "function": {"name": "run", "parameters": {"type": "object"}}}]
@@ -155,6 +155,17 @@ def test_previous_response_id_must_name_a_reply_that_this_rollout_may_have(scene
     checkpoint.restore().ok()
     assert follow(agent, discarded).error == (410, "discarded_history")
     assert agent.link(follow(agent, kept).id) == ("verified", kept)
+
+
+def test_counting_tokens_waits_for_the_end_of_a_pause(scene):
+    [agent], checkpoint = speakers(scene, DIALECTS[2], False, 1), scene.checkpoint()
+    url = f"{scene.cluster.next_worker()}/r/{agent.rollout}/v1/messages/count_tokens"
+    body = {"model": "stub", **agent.dialect.body(agent.messages, TOOLS)}
+    checkpoint.prepare().ok()
+    counting = Exchange("POST", url, body, bearer(scene.cluster.token))
+    answered = counting.has_bytes(1)
+    checkpoint.commit().ok()
+    assert counting.answer().ok()["input_tokens"] and not answered
 
 
 def test_counting_tokens_leaves_no_row_and_agrees_with_the_call(scene):

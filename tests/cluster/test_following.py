@@ -156,6 +156,14 @@ def test_a_restore_stops_a_follower_until_it_names_the_new_timeline(scene):
     assert {each.rollout for each in book.follow(saved, timeline=timeline, wait=False)} == kept
 
 
+def test_a_deleted_rollout_is_not_given_as_live(scene):
+    [name] = finished(scene, 1)
+    scene.cluster.request("DELETE", f"/v1/rollouts/{name}").ok()
+    [chosen] = json.loads(scene.cluster.get(f"/v1/samples?rollouts={name}").body)["rollouts"]
+    alone = json.loads(scene.cluster.get(f"/v1/rollouts/{name}/samples").body)
+    assert chosen["state"] == alone["state"] == "deleted"
+
+
 def test_chosen_rollouts_come_in_order_with_what_is_known_of_each(scene):
     names = [*finished(scene, 8), "never-called"]
     answer = scene.cluster.get(f"/v1/samples?rollouts={','.join(names)}")

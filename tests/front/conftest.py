@@ -80,6 +80,9 @@ class Worker:
             raise self.late_error
         await asyncio.create_task(self.send(caller))
 
+    async def wait_out_pause(self):
+        pass
+
     async def send(self, caller):
         if not caller.write(timing.SEND_LEASE):
             raise ApiError(499, "client_gone", "The client left.")

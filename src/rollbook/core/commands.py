@@ -495,6 +495,7 @@ class Outline(Struct, array_like=True, gc=False):
     steps: list[Step]
     """In order of arrival, so parents come first."""
     live: bool = False
+    deleted: bool = False
 
 
 class OutlinePage(Message):

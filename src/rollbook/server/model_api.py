@@ -68,6 +68,8 @@ class Worker(Protocol):
     async def serve(self, request: CallRequest, caller: Caller, waited_s: float) -> None:
         """Returns once `caller.write()` has succeeded. Cancelling it says that the client left."""
 
+    async def wait_out_pause(self) -> None: ...
+
     async def ancestry(self, rollout: str, call: str) -> list[bytes]: ...
 
     async def replies(self, rollout: str) -> Replies: ...
@@ -234,6 +236,7 @@ def add_routes(
                 _, chat = _parse(Counting, text, [], None, {})
             assert chat
             parent = await parent_of(rollout, chat.fingerprint.quote) if upstreams.extends_parents else None
+            await worker.wait_out_pause()
             generation = await upstreams.generate(
                 rollout,
                 chat.for_engine,

@@ -213,7 +213,7 @@ def _outlines(book: Book, query: commands.ListOutlines) -> commands.OutlinePage:
         if calls or query.chosen:
             judged = verdicts.judge(calls, ended, epoch)
             steps = [_step(call, scope, judged.get(call.id)) for call in calls]
-            found.append(commands.Outline(rollout, ended, steps, branch.live))
+            found.append(commands.Outline(rollout, ended, steps, branch.live, branch.deleted_by(epoch)))
     return commands.OutlinePage(found, _after(page))
 
 

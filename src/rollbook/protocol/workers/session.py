@@ -42,6 +42,7 @@ class Session:
         self.attempts: dict[str, Attempt] = {}
         self.orphans = Orphans(process, self.gate, self.ledger)
         self.settled = Signal()
+        self._reopened = Signal()
         self.unresolved: Counter[tuple[str, str]] = Counter()
         """Ended calls whose link was unresolved, by its reason and detail."""
         self.expired = 0
@@ -123,6 +124,11 @@ class Session:
         self._process.crew.spawn(attempt.run(arrived))
         return attempt
 
+    async def wait_out_pause(self) -> None:
+        """For what goes to the model and is no call."""
+        epoch = self.gate.open_epoch
+        await self._reopened.until(lambda: self.gate.epoch >= epoch)
+
     def _leave(self, attempt: Attempt, outcome: Event | None) -> None:
         """There is no outcome if the request never became a call."""
         self.gate.leave(attempt.id, outcome, replay=attempt.replays)
@@ -169,6 +175,7 @@ class Session:
         if reopened := self.gate.epoch > before:
             self._opened_at = now()
             self.orphans.observe()
+            self._reopened.fire()
         return reopened
 
     def _wake(self, attempts: list[str]) -> None:

@@ -146,6 +146,9 @@ class Worker:
                 await self._require_enrolled(session)
             raise
 
+    async def wait_out_pause(self) -> None:
+        await (await self.enrolled()).wait_out_pause()
+
     async def ancestry(self, rollout: str, call: str, *, from_parent: bool = False) -> list[bytes]:
         """The rows that hold a call's history, oldest first. Raises unless a client may go on from it."""
         read = partial(self._ancestry, ReadAncestry(rollout, call, from_parent))

@@ -98,6 +98,8 @@ async def sample_lines(
         stored = harvest.rows(scope, [(o.rollout, step) for o, included, _ in chosen for step in included])
         for outline, included, left_out in chosen:
             about = _rollout_json(outline.rollout, outline.ended) | {"left_out": left_out}
+            if outline.deleted:
+                about["state"] = "deleted"
             repeated = about
             untrained = dict.fromkeys(step.id for step in included)
             reading = partial(noting_unreadable, outline.rollout, end)
