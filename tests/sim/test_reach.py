@@ -14,6 +14,7 @@ from rollbook.protocol.keepers.election import Candidate
 from rollbook.protocol.keepers.keeper import Keeper
 from rollbook.protocol.keepers.quorum import Quorum
 from rollbook.protocol.keepers.watchdog import Watchdog
+from rollbook.protocol.messages import Ping
 from rollbook.protocol.reach import Reach
 from rollbook.protocol.routes import Routes
 from rollbook.protocol.workers import ledger
@@ -203,6 +204,25 @@ def test_a_cut_from_only_some_hosts_is_ridden_out(fault, far, undone, symptom):
     for seed in range(1, 4):
         assert run(seed) is None, f"seed {seed}"
     assert any(symptom in str(run(seed, undone)) for seed in range(1, 21))
+
+
+async def a_request_takes_a_detour_before_it_is_checked(stage):
+    routes, peer = stage.program("h4/w0").process.routes, "h0/w0"
+    routes.third_keepers = lambda _: ["h1/k", "h3/k"]
+    stage.cluster.network.cuts.update([("h4/w0", peer), ("h1/k", peer)])
+
+    async def ask():
+        routes._reroute(peer, silent=True)
+        assert not await routes.ask(peer, Ping(), timing.PEER)
+        assert await routes.ask(peer, Ping(), timing.PEER), "The good detour was dropped."
+
+    await stage.start("h4/w0", ask())
+
+
+def test_a_failure_on_the_first_guess_leaves_the_checked_detour():
+    run = partial(perform, a_request_takes_a_detour_before_it_is_checked, 1, hosts=5, **SHAPE)
+    assert run() is None
+    assert "dropped" in str(run(Plant(Routes._check, "since := now()", "since := route.since")))
 
 
 async def a_host_is_isolated_in_a_pause(stage):

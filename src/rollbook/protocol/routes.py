@@ -90,8 +90,10 @@ class Routes:
         """Its link to the peer may be cut too. The first keeper that gets through becomes the detour."""
         answer = await ask(self._network, keeper, CallBack(peer, None), timing.PEER)
         if isinstance(answer, CalledBack) and not answer.obstacle and self._routes[host_of(peer)] is route:
-            self._routes[host_of(peer)] = _Route(route.since, keeper, checked=True)
+            # Dated from now, so that a request which went by the first guess and fails does not undo it.
+            self._routes[host_of(peer)] = _Route(since := now(), keeper, checked=True)
             self._checked.fire()
+            await self._prolong(peer, since)
 
     async def _prolong(self, peer: str, since: float) -> None:
         """Trying the direct way with a knock spares the requests a wait whenever the detour would end."""
