@@ -13,7 +13,7 @@ from rollbook.protocol.ports import Presence
 from tests.front.test_client_socket import deafen, until
 from tests.support.dialects import Responses, events_in, every_dialect
 from tests.support.sdks import ERRORS, sdk_for
-from tests.wire.samples import answer, assistant, call, user
+from tests.wire.samples import answer, as_quoted, assistant, call, user
 
 REPLY = assistant("Secret text.", call("secret-id", arguments='{"secret": 1}'), reasoning="Secret thought.")
 IMPATIENT_S = 15
@@ -78,7 +78,7 @@ async def test_an_sdk_assembles_the_reply_that_follows_them(front, dialect):
         assert (id, text) == ("call-1", "Secret text.")
         assert not (await front.worker.settling).unacknowledged
         await sdk.ask([user("Hi"), *echo], False)
-    assert front.worker.requests[1].fingerprint.quote == front.worker.drafts[0].mark
+    assert front.worker.requests[1].fingerprint.quote == as_quoted(front.worker.drafts[0].mark)
 
 
 @every_dialect

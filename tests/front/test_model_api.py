@@ -8,7 +8,7 @@ from aiohttp import web
 
 from rollbook.core.errors import ApiError
 from rollbook.wire.engine import ASK_FOR
-from tests.wire.samples import answer, assistant, call, result, user
+from tests.wire.samples import answer, as_quoted, assistant, call, result, user
 
 BODY = {"model": "m", "messages": [user("Hi")]}
 TOOLS = [{"type": "function", "function": {"name": "run", "parameters": {"type": "object"}}}]
@@ -59,7 +59,7 @@ async def test_the_sdk_gets_tool_calls_and_its_echo_quotes_them(front, sdk, stre
     messages = [user("Hi"), choice.message.model_dump(), result("a", "1"), result("b", "2")]
     second = await complete(sdk, streamed, model="m", messages=messages, tools=TOOLS)
     assert (second.choices[0].message.content, second.choices[0].logprobs) == ("Hello.", None)
-    assert front.worker.requests[1].fingerprint.quote == front.worker.drafts[0].mark
+    assert front.worker.requests[1].fingerprint.quote == as_quoted(front.worker.drafts[0].mark)
     for headers, body in front.engine.seen:
         assert front.token not in str(headers) and "stream" not in body and "stream_options" not in body
 

@@ -11,7 +11,7 @@ from pydantic import TypeAdapter
 from rollbook.core.errors import ApiError
 from tests.support.dialects import Messages, Responses, events_in, every_dialect, streamed_or_not
 from tests.support.sdks import ERRORS, sdk_for
-from tests.wire.samples import answer, assistant, call, user
+from tests.wire.samples import answer, as_quoted, assistant, call, user
 
 ARGUMENTS = ['{"x": 1.0}', "{oops", "", "[1]", '{"x": NaN}', '{"x": "\\ud83d"}', '{"_raw_arguments": "{}"}']
 REPLIES = {
@@ -35,7 +35,7 @@ async def test_what_an_sdk_echoes_quotes_the_reply(front, dialect, streamed, rep
         assert (id, text) == ("call-1", REPLIES[reply]["content"] or "")
         await sdk.ask([user("Hi"), *echo, user("Go on.")], streamed)
     assert front.worker.requests[0].id_prefix == dialect.prefix
-    assert front.worker.requests[1].fingerprint.quote == front.worker.drafts[0].mark
+    assert front.worker.requests[1].fingerprint.quote == as_quoted(front.worker.drafts[0].mark)
 
 
 @pytest.mark.parametrize("finish", ["tool_calls", "length"])

@@ -2,6 +2,8 @@
 
 import json
 
+from msgspec.structs import replace
+
 from rollbook.wire.chat_dialect import Chat
 from rollbook.wire.engine import read_generation
 from rollbook.wire.fields import bad_input
@@ -71,3 +73,9 @@ def request(messages, **fields):
 
 def generation(*args, **fields):
     return read_generation(json.dumps(answer(*args, **fields)).encode())
+
+
+def as_quoted(mark):
+    """A chat call's mark also names its tokens, of which a request of messages knows nothing."""
+    assert mark.size and mark.tokens
+    return replace(mark, size=0, tokens=b"")
