@@ -111,4 +111,4 @@ A follower has one `Append` in flight, so on a busy shard an arrival also waits 
 With 180 workers and keepers that store 50 rows a second, a small command should wait under 3 s. The test of that ran one seed, and a change to the
 simulator dealt it afresh. It had passed by luck: at `0f3e9b8`, three of the first six seeds fail it. The floor of 1 MiB is ten such rows, or 0.6 s of a
 shard's work, on top of the 0.6 s that the dock aims at. After a burst the wait then reaches the 2 s at which a worker sends its command again.
-With a floor of 512 KiB, one of the first twelve seeds still fails. We measured this only in the simulator.
+With a floor of 512 KiB, two of 24 seeds still failed, so it is [now 128 KiB](bugs/a-crowd-of-rows-delays-small-commands.md). We measured this only in the simulator.

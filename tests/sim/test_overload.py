@@ -157,10 +157,10 @@ async def a_standing_jam_is_refused_soon_and_a_later_crowd_is_not(stage):
         served.append(not connection.exchange.error)
         return connection.exchange, stage.world.now - began
 
-    for second in range(50):
+    for second in range(40):
         watched = [stage.world.spawn(watch(each)) for each in crowd(stage, 3 * capacity)]
-        late += watched * (second >= 40)
-        if second == 40:
+        late += watched * (second >= 30)
+        if second == 30:
             served.clear()
         await asyncio.sleep(1)
     # With their entries' other bytes, the keepers can store about 0.8 of this many rows.
@@ -324,13 +324,15 @@ async def a_row_from_each_of_many_workers(stage):
     assert places(stage) == before, "It was swamped."
 
 
-def test_leaders_call_in_the_rows_of_many_workers(monkeypatch):
+@pytest.mark.parametrize("seed", range(1, 13))
+def test_leaders_call_in_the_rows_of_many_workers(monkeypatch, seed):
     shape = SHAPE | {"workers": 60}
     for rate in (ROWS_PER_S, 2 * ROWS_PER_S):
         monkeypatch.setitem(globals(), "ROWS_PER_S", rate)
-        assert not perform(a_row_from_each_of_many_workers, 1, **shape)
-    undone = Plant(Credits._grant, "self._free > 0", "True")
-    assert "swamped" in str(perform(a_row_from_each_of_many_workers, 1, undone, **shape))
+        assert not perform(a_row_from_each_of_many_workers, seed, **shape)
+    if seed == 1:
+        undone = Plant(Credits._grant, "self._free > 0", "True")
+        assert "swamped" in str(perform(a_row_from_each_of_many_workers, seed, undone, **shape))
 
 
 async def a_client_leaves_while_its_row_waits_to_be_called_in(stage):

@@ -16,8 +16,8 @@ from rollbook.protocol import timing
 from rollbook.protocol.messages import Offer, Reply
 from rollbook.protocol.waiting import Signal, now
 
-LEAST_BYTES = 2**19
-"""The window of a shard that has stored nothing lately."""
+LEAST_BYTES = 2**17
+"""The window of a shard that has stored nothing lately. Each shard of a keeper adds this to its backlog."""
 MOST_BYTES = 2**24
 """Between busy hosts a grant takes about 0.2 s to become a stored row, so this allows 80 MB a second."""
 _SHARED = 1 / 3
