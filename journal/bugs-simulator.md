@@ -364,3 +364,14 @@ So whichever seeds that runner took next had other timers. We found it by playin
 The oracle now also allows `left_behind` for a call that a checkpoint passed on as unconfirmed, under the same conditions as for a delivered one. The rule speaks of any call that came from a checkpoint, and a quote from
 after a snapshot proves nothing of that snapshot. All three seeds pass.
 A reviewer agreed, and found that the change could crash on a call that stays unconfirmed through two restores, which is mended. For such a call the oracle still misses a repeat of an ancestor's request in the middle timeline.
+
+## How the last failing seeds were settled
+
+Each is now a script, which no change of dealing can lose.
+
+| Seeds | Outcome |
+| --- | --- |
+| 922131744 | [Fixed](bugs/reply-sent-to-a-vanished-client-at-a-release.md) |
+| 921341924 | [Fixed](bugs/adopter-generates-after-a-restore.md) |
+| 920081545 and 922260427 | [Open](bugs/row-is-held-though-its-agent-had-it.md), since another run looks the same |
+| 302003864 and 302005370 | No leak. At `70082d7` the log's start kept moving, but a pass over 19 graves took about 3 s, and what was written meanwhile exceeded the check's bound. A script of that shape fails there in 3 of 24 seeds, and takes 20 s at the median. It now takes at most 2.5 s in those 24, with the check unchanged. We did not look for the commit that shortened the pass |

@@ -1,7 +1,13 @@
-"""Scripts in which the protocol is right, and the oracle must agree."""
+"""Scripts for the oracle, which must agree when the protocol is right, and object when it is not."""
 
+import asyncio
+from functools import partial
+
+from rollbook.core.shard.rules import Decision
 from rollbook.sim.history import NEVER, Listing
+from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
+from tests.sim.test_rolling import with_a_held_reply
 
 
 async def a_worker_holds_a_reply_until_it_hears_of_the_abort(stage):
@@ -35,3 +41,20 @@ async def a_worker_holds_a_reply_until_it_hears_of_the_abort(stage):
 def test_a_held_reply_whose_acknowledgement_is_lost_is_in_doubt():
     for seed in range(1, 6):
         assert perform(a_worker_holds_a_reply_until_it_hears_of_the_abort, seed) is None
+
+
+async def a_rollout_is_abandoned_while_its_reply_is_held(stage):
+    roll, connection = await with_a_held_reply(stage, stage.workers[0])
+    await stage.requests.declare("abandon", rollout := connection.exchange.prompt.rollout)
+    await asyncio.sleep(0.1)
+    await roll.release({rollout: True})
+    await connection.over
+
+
+def test_a_reply_that_outlasts_the_trainers_word_in_a_hold_is_noticed():
+    run = partial(perform, a_rollout_is_abandoned_while_its_reply_is_held, 1, pause_limit_s=28)
+    assert run() is None
+    spared = Plant(
+        Decision._declare, "self._evict(call, cause)", "book.is_held(rollout) or self._evict(call, cause)"
+    )
+    assert run(spared).check == "abandoned"

@@ -29,8 +29,9 @@ from rollbook.protocol.keepers.examination import Examiner
 from rollbook.protocol.keepers.log import Log
 from rollbook.sim.archives import Archives
 from rollbook.sim.books import check_books
-from rollbook.sim.history import NEVER, Start
+from rollbook.sim.history import NEVER, Listing, Start
 from rollbook.sim.plants import Plant
+from rollbook.sim.purge import Purge
 from tests.sim.stage import Scripts, perform
 from tests.sim.test_scripts import SEEDS, SEEDS_WITHOUT_FIX
 from tests.sim.test_storage_scripts import checkpoint, followers, log_on, some_calls, trim_past
@@ -59,7 +60,7 @@ async def restore_half_loaded(stage):
     stage.patch(Archive, "rollouts", slowly)
     await requests.ask("load", lambda worker, _: Loader(worker).load("c", pause.saved_to[0], False))
     stage.fleet.timeline = await requests.restore("c")
-    world.history.starts[2] = Start(pause, world.now, loaded=True)
+    world.history.starts[2] = Start(pause, world.now)
 
     async def finish():
         held.set_result(None)
@@ -104,6 +105,15 @@ async def a_deletion_outlasts_a_load_though_the_leader_has_listed_the_loaded_che
         coordinator, "sealed", lambda attempt, cuts, _, real=coordinator.sealed: real(attempt, cuts, None)
     )
     stage.patch(transfer, "_remains", lambda book, rollout, *_: SavedRollout(rollout.id, None, []))
+    await a_deletion_outlasts_a_load(stage)
+
+
+def test_a_deletion_outlasts_the_load_of_a_present_archive():
+    for seed in range(1, 6):
+        assert perform(a_deletion_outlasts_a_load, seed, **ARCHIVING | {"churns": False}) is None
+
+
+async def a_deletion_outlasts_a_load(stage):
     requests = stage.requests
     deleted, _ = await some_calls(stage, 2)
     await checkpoint(stage, "pin")
@@ -116,7 +126,7 @@ async def a_deletion_outlasts_a_load_though_the_leader_has_listed_the_loaded_che
     await archives.save(pause)
     await archives.load(pause)
     await archives.audit()
-    stage.world.history.starts[timeline := await requests.restore("c")] = Start(pause, stage.world.now, True)
+    stage.world.history.starts[timeline := await requests.restore("c")] = Start(pause, stage.world.now)
     late = stage.fleet.send(deleted.prompt, timeline, stage.workers[0], marked=False, pinned=False)
     await late.over
     assert late.exchange.error == "rollout_ended", "Its id was freed."
@@ -314,3 +324,20 @@ def test_a_script_passes_only_with_its_guard(function, undone, symptom, shape, m
         assert perform_afresh(seed) is None, seed
     failures = filter(None, (perform_afresh(seed, undone) for seed in SEEDS_WITHOUT_FIX))
     assert any(symptom in failure.message for failure in failures)
+
+
+async def a_busy_log_on_a_slow_disk_has_only_graves_left(stage):
+    """A pass over the graves holds the log's start, so what is written meanwhile must stay little."""
+    await some_calls(stage, 19)
+    await checkpoint(stage, "c")
+    history, began = stage.world.history, stage.world.now
+    history.final = Listing(1, await stage.requests.calls(None))
+    await Purge(stage.world, stage.cluster, stage.requests, stage.fleet).run()
+    history.final = None
+    assert stage.world.now - began < 8
+
+
+def test_a_pass_over_the_graves_keeps_up_with_the_log():
+    shape = {"churns": True, "hosts": 1, "sync_s": 0.02, "latency_s": 0.0002}
+    for seed in range(1, 9):
+        assert perform(a_busy_log_on_a_slow_disk_has_only_graves_left, seed, **shape) is None, f"seed {seed}"

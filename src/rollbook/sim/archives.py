@@ -80,7 +80,12 @@ class Archives:
             try:
                 return await work(worker, session)
             except ApiError as error:
-                if error.code in ("archive_unavailable", "ledger_damaged", "disk_full"):
+                drives = self._cluster.drives.values()
+                if (
+                    error.code == "archive_unavailable"
+                    or (error.code == "ledger_damaged" and any(each.ever_faulty for each in drives))
+                    or (error.code == "disk_full" and self._world.counts["fault.full_disk"])
+                ):
                     raise ApiError(503, error.code, error.message) from error
                 if error.code == "name_taken" and self._name_reused(pause):
                     raise ApiError(409, "not_committed", error.message) from error

@@ -186,8 +186,6 @@ class Start(NamedTuple):
 
     base: Pause
     answered_at: float
-    loaded: bool = False
-    """It may have been from an archive, which keeps no tombstones."""
 
 
 class Listing(NamedTuple):

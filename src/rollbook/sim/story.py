@@ -71,7 +71,7 @@ class Story:
             await self._lose_host()
         await self._progress()
         await self._audit()
-        judge(world)
+        judge(world, count_known_bugs=True)
         check_books(world, self._cluster)
         self._lift_deadline()
         await check_rest(world, self._cluster)
@@ -104,7 +104,7 @@ class Story:
         counts = self._world.counts
         if self._cluster.problem() and self._faults.vandal.excuses_stall():
             counts["stall.disaster" if counts["fault.disaster"] else "stall.bad_disk_and_torn_write"] += 1
-            judge(self._world)
+            judge(self._world, count_known_bugs=True)
             self._world.scheduler.stopped = True
 
     def _give_up(self) -> None:

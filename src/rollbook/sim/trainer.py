@@ -191,7 +191,7 @@ class Trainer:
             if self._busy:
                 fleet.fill()
             return
-        world.history.starts[fleet.timeline] = Start(base, world.now, base.archived)
+        world.history.starts[fleet.timeline] = Start(base, world.now)
         world.counts["trainer.restore"] += 1
         if not self._busy:
             return

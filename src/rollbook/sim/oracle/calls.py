@@ -1,6 +1,7 @@
 """Rows are durable and rightly linked, restores are continuous, and abandoned calls stay out."""
 
 from collections import Counter
+from collections.abc import Iterator
 
 from rollbook.core.commands import Row
 from rollbook.sim.history import NEVER, Exchange, Listing
@@ -29,27 +30,27 @@ def check_rows(evidence: Evidence) -> None:
 
 def _check_parent(evidence: Evidence, row: Row, exchange: Exchange, has_equals: bool) -> None:
     link, prompt = row.parent, exchange.prompt
-    present = bool(prompt.parent and evidence.surely_has(prompt.parent, exchange.timeline, NEVER))
+    message = f"{exchange} continues {prompt.parent}, but its link is {link}."
     if link.link == "root" or not prompt.quote:
         right = link.link == "root" and not prompt.quote
     elif link.link == "unresolved":
-        right = has_equals or not prompt.parent or evidence.may_be_forgotten(prompt.parent, exchange.timeline)
+        right = not prompt.parent or evidence.may_be_forgotten(prompt.parent, exchange.timeline)
+        right |= has_equals and link.reason == "ambiguous"
     else:
         right = bool(link.id and evidence.belongs(link.id, exchange.timeline))
-        right &= link.id == prompt.parent or bool(
-            link.id
-            and prompt.parent
-            and not present
-            and _stands_in(evidence, link.id, prompt.parent, exchange)
-        )
+        if right and link.id != prompt.parent:
+            right = bool(link.id and prompt.parent and _stands_in(evidence, link.id, prompt.parent, exchange))
+            evidence.known_bugs.append(Violation("equal_parent", message))
     if not right:
-        raise Violation("parent", f"{exchange} continues {prompt.parent}, but its link is {link}.")
+        raise Violation("parent", message)
 
 
 def _stands_in(evidence: Evidence, linked: str, parent: str, quote: Exchange) -> bool:
     """An equal reply went to an agent of a timeline that lacks `parent`, whose quote is the same bytes."""
     calls = evidence.history.calls
     made = calls[parent].exchange
+    if evidence.surely_has(parent, quote.timeline, NEVER):
+        return False
     return calls[linked].mark.chain == calls[parent].mark.chain and (
         evidence.may_be_forgotten(parent, quote.timeline)
         or not evidence.belongs(linked, made.timeline)
@@ -148,7 +149,6 @@ def _spent_keys(evidence: Evidence, timeline: int, owed: Row) -> set[bytes]:
 
 def check_evictions(evidence: Evidence) -> None:
     """A retry, or the trainer's word, keeps a call out even if its connection looks alive."""
-    pauses = [pause for pause in evidence.history.pauses.values() if pause.committed and not pause.rolling]
     for exchange in evidence.written:
         rivals = [other for other in _equals(evidence, exchange.timeline, exchange) if other is not exchange]
         for other in rivals:
@@ -158,12 +158,22 @@ def check_evictions(evidence: Evidence) -> None:
         for word in evidence.words[exchange.timeline, exchange.prompt.rollout]:
             covered = word.kind in ("cancel", "finish") or exchange.admitted_at < word.asked_at
             unsent = word.answered_at < exchange.ready_at or any(
-                pause.prepared_at < word.answered_at < pause.commit_asked_at <= exchange.written_at
-                and not evidence.unsure(exchange, NEVER)
-                for pause in pauses
+                start < word.answered_at < end and start < exchange.written_at
+                for start, end in _silences(evidence, exchange)
             )
             if word.kind != "ack" and covered and unsent:
                 raise Violation("abandoned", f"{exchange} was answered after the trainer's {word.kind}.")
+
+
+def _silences(evidence: Evidence, exchange: Exchange) -> Iterator[tuple[float, float]]:
+    """The pauses and holds in which no request of its rollout can have had permission to send."""
+    rollout = exchange.prompt.rollout
+    for pause in evidence.history.pauses.values():
+        if not pause.rolling:
+            yield evidence.surely_closed(pause)
+        elif pause.began_at >= evidence.history.founded_at and pause.timeline == exchange.timeline:
+            for hold in pause.holds.get(rollout, ()):
+                yield hold.held_at, evidence.surely_held_until(pause, rollout, hold)
 
 
 def _check_not_replaced(

@@ -6,16 +6,9 @@ from rollbook.sim.history import NEVER, Exchange, Pause
 from rollbook.sim.oracle.evidence import Evidence, Violation
 
 
-def _surely_closed(evidence: Evidence, pause: Pause) -> tuple[float, float]:
-    end = pause.commit_asked_at
-    if not pause.committed:
-        end = min(end, pause.ended_at, pause.began_at + pause.limit_s / (1 + evidence.clock_skew))
-    return pause.prepared_at, end
-
-
 def check_admission(evidence: Evidence, pause: Pause) -> None:
     """From the answer to `prepare` until the reopening, no call of a worker that counts reaches the model."""
-    start, end = _surely_closed(evidence, pause)
+    start, end = evidence.surely_closed(pause)
     for exchange in evidence.history.exchanges:
         worker = exchange.admitted_by
         counts = worker and evidence.history.left_roster.get(worker, NEVER) >= pause.began_at
@@ -25,7 +18,7 @@ def check_admission(evidence: Evidence, pause: Pause) -> None:
 
 def check_silence(evidence: Evidence, pause: Pause) -> None:
     """From the answer to `prepare` until the reopening, no reply reaches a client."""
-    start, end = _surely_closed(evidence, pause)
+    start, end = evidence.surely_closed(pause)
     for exchange in evidence.written:
         fenced = exchange.sender and evidence.history.left_roster.get(exchange.sender, NEVER) < pause.began_at
         if start < exchange.taken_at < end or start < exchange.written_at < end:
@@ -110,7 +103,20 @@ def _check_no_phantom(evidence: Evidence, pause: Pause, row: Row, inherited: dic
         raise Violation("exact", f"{pause.name} has {row.id} as delivered, but it was sent after the close.")
     released = [each for each in sends if each.written_at >= pause.commit_asked_at]
     if row.held and not any(each.arrived_at <= pause.prepared_at for each in released):
-        raise Violation("exact", f"{pause.name} has {row.id} as held, but it was not held at the reopening.")
+        message = f"{pause.name} has {row.id} as held, but it was not held at the reopening."
+        if not _was_sent_twice(evidence, pause, row.id):
+            raise Violation("exact", message)
+        evidence.known_bugs.append(Violation("sent_twice", message))
+
+
+def _was_sent_twice(evidence: Evidence, pause: Pause, call: str) -> bool:
+    """Before the close and at the reopening, and no socket showed which of the two arrived."""
+    sends = [each for each in evidence.by_call[pause.timeline, call] if each.written_at < pause.ended_at]
+    return (
+        all(each.seen != "taken" or evidence.unsure(each, pause.ended_at) for each in sends)
+        and any(each.written_at <= pause.prepared_at and each.taken_at < NEVER for each in sends)
+        and any(each.arrived_at <= pause.prepared_at < each.written_at for each in sends)
+    )
 
 
 def _check_no_orphan(evidence: Evidence, pause: Pause, exchange: Exchange, rows: dict[str, Row]) -> None:
@@ -167,7 +173,8 @@ def check_unconfirmed(evidence: Evidence, pause: Pause) -> None:
             and (evidence.denied(each, pause.ended_at) or evidence.asked_again(each, pause.ended_at))
             for each in sends
         )
-        lost = not ended and all(each.settled_at == NEVER for each in sends)
+        early = [each for each in sends if each.ready_at <= pause.closed_at(rollout)]
+        lost = not ended and all(each.settled_at == NEVER for each in early or sends)
         if (
             lost
             and history.keeping_since > pause.ended_at

@@ -60,6 +60,8 @@ class Evidence:
         self.history = history
         self.clock_skew = clock_skew
         self.calm = calm
+        self.known_bugs: list[Violation] = []
+        """Broken promises that the README lists, and that the ledger has no way to avoid."""
         self.by_call: dict[tuple[int, str], list[Exchange]] = defaultdict(list)
         self.by_rollout: dict[tuple[int, str], list[Exchange]] = defaultdict(list)
         self.sends: dict[str, list[Exchange]] = defaultdict(list)
@@ -92,6 +94,12 @@ class Evidence:
             return Moment(timeline, *opening, end, opening)
         over = rollout not in pause.without and rollout in pause.samples
         return Moment(timeline, pause.began_at, end, end, opening, over)
+
+    def surely_closed(self, pause: Pause) -> tuple[float, float]:
+        end = pause.commit_asked_at
+        if not pause.committed:
+            end = min(end, pause.ended_at, pause.began_at + pause.limit_s / (1 + self.clock_skew))
+        return pause.prepared_at, end
 
     def surely_held_until(self, roll: Pause, rollout: str, hold: Hold) -> float:
         if roll.cuts.get(rollout) is hold:
@@ -194,10 +202,20 @@ class Evidence:
             return False
         if prompt.key and all(each.prompt.key == prompt.key for each in sends):
             return True
-        return not (prompt.key and any(each.prompt.key for each in sends)) and not any(
-            each.prompt[:3] == prompt[:3] and each.timeline < exchange.timeline and each.call != call
-            for each in self.history.exchanges
+        other_key = prompt.key and any(each.prompt.key for each in sends)
+        return not other_key and not any(
+            each.prompt[:3] == prompt[:3] and each.call != call
+            for each in self.maybe_unanswered(exchange.timeline, prompt.rollout)
         )
+
+    def maybe_unanswered(self, timeline: int, rollout: str) -> Iterator[Exchange]:
+        """The requests that may have been waiting for a reply in a checkpoint that the timeline came from."""
+        if start := self.history.starts.get(timeline):
+            base = start.base
+            for each in self.by_rollout[base.timeline, rollout]:
+                if each.arrived_at < base.ended_at and each.call not in (base.rows or {}):
+                    yield each
+            yield from self.maybe_unanswered(base.timeline, rollout)
 
     def _may_be_taken_up(self, call: str, timeline: int) -> bool:
         """A quote or an ack of an unconfirmed call may have come before whatever discards it."""
@@ -262,9 +280,12 @@ class Evidence:
         return {rollout for rollout in absent if self.deleted(moment, rollout).may}
 
     def may_be_forgotten(self, call: str, timeline: int) -> bool:
-        """A cluster never forgets a discarded call of its own. It knows of no other cluster's."""
-        foreign = self.history.calls[call].exchange.sent_at < self.history.founded_at
-        return foreign and not self.surely_has(call, timeline, NEVER)
+        """A cluster never forgets a discarded call. Of another cluster's, it knows those in the archive."""
+        history = self.history
+        if history.calls[call].exchange.sent_at >= history.founded_at:
+            return False
+        loaded = min(history.pauses.values(), key=lambda pause: pause.began_at)
+        return call not in loaded.unconfirmed and not self.surely_has(call, timeline, NEVER)
 
     def surely_arrived(self, exchange: Exchange, moment: Moment) -> bool:
         """The ledger has this request, as one from before the moment. Faults can lose one with no reply."""

@@ -93,8 +93,14 @@ def _was_overtaken(world: World, exchange: Exchange) -> bool:
 
 
 def _was_replaced(world: World, exchange: Exchange) -> bool:
-    """By a try with its key, or a keyless retry that counts higher. A replay is not tied to any count."""
-    if (key := exchange.prompt.key) and any(each.prompt.key == key for each in _equals(world, exchange)):
+    """By a try with its key and no lower count, or a keyless one that counts higher.
+
+    A replay is not tied to any count.
+    """
+    if (key := exchange.prompt.key) and any(
+        each.prompt.key == key and (each.retry is None or each.retry >= (exchange.retry or 0))
+        for each in _equals(world, exchange)
+    ):
         return True
     retries = [each.retry for each in _equals(world, exchange) if each.retry and not each.prompt.key]
     return any(count > (exchange.retry or 0) or exchange.replay for count in retries)

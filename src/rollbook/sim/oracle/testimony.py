@@ -50,6 +50,7 @@ class Testimony:
         self._equal_replies = Counter(self._calls[call].mark.chain for call in self.sends)
         self._may_quote = {each.prompt.quote.chain for each in self._timely if each.prompt.quote}
         self._must_quote = {each.prompt.parent for each in self._sure if self._is_plain_quote(each)}
+        self._unanswered = {each.prompt[1:3] for each in evidence.maybe_unanswered(*key)}
         self._linked = set(parents.values())
         self._may_ack = self.with_ancestors(word.ack for past in self.pasts() for word in past.words)
         self._must_ack = self.with_ancestors(word.ack for past in self.pasts() for word in past.answered())
@@ -147,15 +148,6 @@ class Testimony:
             any(base.proven(each).may and not base.surely_before(each, call) for each in others),
         )
 
-    def _repeats_an_open_request(self, exchange: Exchange) -> bool:
-        """An equal request may have been waiting for its reply when a checkpoint before this was taken."""
-        return any(
-            each.prompt.digest == exchange.prompt.digest and each.call not in past._parents
-            for past in self.pasts()
-            if past is not self
-            for each in past.exchanges
-        )
-
     def counts(self, call: str) -> tuple[int, int]:
         """The least and the most that its retry count can be."""
         counts = [each.retry or 0 for each in self.sends[call] if each.ready_at < NEVER]
@@ -183,7 +175,7 @@ class Testimony:
             return Bounds(must, may)
         before, ended = self.base.closed(), evidence.ended(self.base._moment, rollout)
         without = rollout in evidence.history.starts[moment.timeline].base.without
-        freed = evidence.deleted(self.base._moment, rollout).may or not self.base._parents
+        freed = not self.base._parents
         must = ((must or (without and not freed)) and not ended.may) or (before.must and not freed)
         return Bounds(must, may or before.may or (without and not (ended.must and not freed)))
 
@@ -206,11 +198,15 @@ class Testimony:
             if each.replay and self._delivered_by(each) < began_at and (not live or each.taken_at < began_at)
         }
         # A proven reply that only a socket took again is left behind by yet another repeat of its request.
-        again = {each.prompt.digest for each in self.exchanges if not each.replay}
-        doubted = {call for call in taken if self.request(call) in again and self.proven(call).may}
+        doubted = {call for call in taken if self._is_repeated_after_a_replay(call) and self.proven(call).may}
         taken = (taken - doubted) | {self._parents.get(call) or "" for call in doubted}
         quoted = {self._parents[call] for call in self._parents if call not in self._restored}
         return self._with_lost_ancestors(may), self.with_ancestors(self._must_quote | taken | quoted)
+
+    def _is_repeated_after_a_replay(self, call: str) -> bool:
+        equal = [each for each in self.exchanges if each.prompt.digest == self.request(call)]
+        sent_at = min(each.written_at for each in equal if each.call == call)
+        return any(not each.replay and each.admitted_at > sent_at for each in equal)
 
     def _with_lost_ancestors(self, calls: list[str]) -> set[str]:
         """An owed call is not among the delivered, and yet has a parent that is."""
@@ -226,10 +222,14 @@ class Testimony:
         requests, own = set(map(self.request, self.ancestry(call))), self._calls[call].exchange.prompt
         went_on = self._went_on_after(call)
         must = before.must or any(
-            each.prompt.digest in requests
-            or (not proven.may and not went_on.may and self._has_parent_of(each, call))
+            (each.prompt.digest in requests and (each.prompt.digest, each.prompt.key) not in self._unanswered)
+            or (
+                not (proven.may or went_on.may)
+                and self._has_parent_of(each, call)
+                and all(each.prompt.digest != digest for digest, _ in self._unanswered)
+            )
             for each in self._sure
-            if not each.replay and not self._repeats_an_open_request(each)
+            if not each.replay
         )
         may = before.may or any(
             each.prompt.digest in requests

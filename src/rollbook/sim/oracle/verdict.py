@@ -5,7 +5,8 @@ from rollbook.sim.oracle.evidence import Evidence, Violation
 from rollbook.sim.world import World
 
 
-def judge(world: World) -> None:
+def judge(world: World, *, count_known_bugs: bool = False) -> None:
+    """With `count_known_bugs`, those that the README lists show in the counts and do not end the run."""
     evidence = Evidence(world.history, world.shape.clock_skew, calm=world.shape.weather == "calm")
     try:
         for pause in world.history.pauses.values():
@@ -29,5 +30,8 @@ def judge(world: World) -> None:
         deletions.check_late_calls(evidence)
         deletions.check_endings(evidence)
         samples.check_samples(evidence, world.counts)
+        if evidence.known_bugs and not count_known_bugs:
+            raise evidence.known_bugs[0]
+        world.counts.update({f"known_bug.{each.check}": 1 for each in evidence.known_bugs})
     except Violation as violation:
         world.fail(violation.check, str(violation))

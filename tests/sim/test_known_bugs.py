@@ -1,0 +1,93 @@
+"""Pairs of runs that no server can tell apart, and that need different answers. One of each is wrong."""
+
+import asyncio
+from functools import partial
+
+import pytest
+
+from rollbook.protocol.ports import Presence
+from rollbook.sim.history import NEVER, Prompt, Start
+from tests.sim.stage import perform
+from tests.sim.test_rolling import committed, opened, state_of_hold
+from tests.sim.test_storage_scripts import checkpoint
+
+
+class KnownBug(AssertionError):
+    pass
+
+
+KNOWN = pytest.mark.xfail(raises=KnownBug, strict=True, reason="The other run looks the same to the ledger.")
+
+
+def play(script, check):
+    for seed in range(1, 4):
+        failure = perform(script, seed, pause_limit_s=28, clock_skew=0)
+        if failure and failure.check == check:
+            raise KnownBug(failure.message)
+        assert failure is None
+
+
+def unacknowledged(connection, *, arrives):
+    connection._hear_ack = lambda left: None
+    if not arrives:
+        connection.at_step["written"] = partial(connection.leave, "silent")
+    return connection
+
+
+async def a_reply_is_sent_twice_and_quoted(rolling, arrives, stage):
+    """Two equal requests get it, one before the close and one at the reopening."""
+    first = unacknowledged(stage.send(stage.workers[0]), arrives=arrives == "first")
+    await stage.until(lambda: first.exchange.settled_at < NEVER)
+    await asyncio.sleep(0.5)
+    prompt, closed = first.exchange.prompt, []
+    replay = unacknowledged(stage.send(stage.workers[1], prompt), arrives=arrives == "replay")
+    presence = replay.presence
+    replay.presence = lambda: presence() if closed else Presence.SILENT
+    await stage.until(lambda: replay.exchange.replay)
+
+    async def quote():
+        await stage.until(lambda: replay.exchange.written_at < NEVER)
+        await asyncio.sleep(0.5)
+        await stage.send(stage.workers[2], stage.fleet.next_prompt(first.exchange)).over
+
+    quoting = stage.world.spawn(quote())
+    if rolling:
+        closed.append(await state_of_hold(roll := await opened(stage), prompt.rollout))
+        await asyncio.sleep(0.5)
+        await roll.release({prompt.rollout: True})
+        rows = await committed(stage, roll)
+    else:
+        closed.append(prepared := await stage.requests.prepare("c", 0, 28, "refuse"))
+        await asyncio.sleep(0.5)
+        await stage.requests.commit("c", prepared.epoch)
+        await stage.requests.read_checkpoint(pause := stage.world.history.pauses[prepared.epoch])
+        rows = pause.rows
+    await quoting
+    assert list(rows) == [first.exchange.call]
+
+
+@pytest.mark.parametrize("rolling", [False, True], ids=["pause", "roll"])
+@pytest.mark.parametrize("arrives", ["replay", pytest.param("first", marks=KNOWN)])
+def test_a_reply_that_was_sent_twice_has_the_kind_of_the_send_that_arrived(rolling, arrives):
+    play(partial(a_reply_is_sent_twice_and_quoted, rolling, arrives), "sent_twice")
+
+
+async def a_turn_is_done_again_with_the_same_reply(agent, stage):
+    async def call(prompt, timeline):
+        connection = stage.fleet.send(prompt, timeline, stage.workers[0], marked=False, pinned=False)
+        await connection.over
+        return connection.exchange
+
+    stage.world.habits.add("equal_replies")
+    await stage.requests.read_checkpoint(base := await checkpoint(stage, "c"))
+    had = {"old": await call(root := Prompt("r", b"\1\1\1\1", None), 1)}
+    stage.world.history.starts[await stage.requests.restore("c")] = Start(base, stage.world.now)
+    had["restored"] = await call(root, 2)
+    quote = await call(stage.fleet.next_prompt(had[agent]), 2)
+    rows = await stage.requests.calls("r")
+    assert agent == "old" or (rows[-1].id, rows[-1].parent.id) == (quote.call, had[agent].call)
+
+
+@pytest.mark.parametrize("agent", ["restored", pytest.param("old", marks=KNOWN)])
+def test_a_link_names_the_one_of_two_equal_calls_that_its_agent_had(agent):
+    play(partial(a_turn_is_done_again_with_the_same_reply, agent), "equal_parent")
