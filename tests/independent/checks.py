@@ -7,7 +7,6 @@ from itertools import pairwise
 
 CHECKS = {}
 TOKENS = ("prompt_token_ids", "token_ids", "logprobs")
-LEAVING_S = 0.1  # A worker that leaves this near to a `prepare` may refuse it.
 
 
 def check(name):
@@ -16,10 +15,6 @@ def check(name):
 
 def brief(row):
     return row and {k: v for k, v in row.items() if k not in TOKENS}
-
-
-def blames(checkpoint, worker):
-    return checkpoint.get("reason") == "worker_unreachable" and worker in checkpoint["detail"]
 
 
 def count(attempt):
@@ -105,17 +100,17 @@ class History:
             if not any(c["p1"] < min(made["end"], a["ended"]) and a["ended"] < c["c0"] for c in self.pauses)
         )
 
-    def left_near(self, c, fault):
-        """Does the refusal name a worker that may have left as it was prepared?
-
-        The leaving cannot be seen. It follows the signal and the worker's last reply, and precedes its exit.
-        """
-        for url, (worker, exited) in fault.get("exits", {}).items():
-            replies = [a["earliest"] for a in self.receipts if a["url"] == url and a["at"] < exited]
-            idle = max([fault["began"], *replies])
-            if blames(c["final"], worker) and idle < c["p1"] + LEAVING_S and c["p0"] - LEAVING_S < exited:
-                return True
-        return False
+    def was_ended(self, rollout, timeline, moment):
+        """Had the trainer begun to end it by then, in this timeline or in what that inherited?"""
+        words = (e for e in self.endings if (e["rollout"], e["timeline"]) == (rollout, timeline))
+        cancelling = (c for c in self.checkpoints if (c["timeline"], c["on_doubt"]) == (timeline, "cancel"))
+        doubted = (
+            c for c in cancelling for k in ("prepare", "final") if rollout in c.get(k, {}).get("doubted", ())
+        )
+        if any(e["began"] < moment for e in words) or any(c["p0"] < moment for c in doubted):
+            return True
+        source = self.named.get(self.timelines[timeline - 1]["from"])
+        return bool(source) and self.was_ended(rollout, source["timeline"], source["p1"])
 
     def struck(self, attempt):
         """Was its worker lost while it was open, or just after?"""
@@ -385,12 +380,10 @@ def waits(h):
 
 @check("errors: an agent gets a reply, a 503 with Retry-After, or a 410 with a cause")
 def errors(h):
-    ended = {e["rollout"] for e in h.endings}
-    ended |= {r for c in h.checkpoints for k in ("prepare", "final") for r in c.get(k, {}).get("doubted", [])}
     for a in h.attempts:
         if a["status"] == 410:
-            given_up = h.requests[a["tag"]]["rollout"] in ended
-            fine = given_up and a["code"] not in ("discarded_history", "timeline_ended")
+            given_up = h.was_ended(h.requests[a["tag"]]["rollout"], a["timeline"], a["at"])
+            fine = given_up and a["code"] == "rollout_ended"
             yield fine, ("no ending explains it", a, h.rivals(a))
         elif a["status"] not in (None, 200):
             yield a["status"] == 503 and a["retry_after"], a
@@ -416,7 +409,7 @@ def recovery(h):
     yield from ((False, problem) for problem in h.stuck)
 
 
-@check("draining: SIGTERM fails no call that had reached the model, and refuses a pause only as it starts")
+@check("draining: SIGTERM fails no call that had reached the model, and refuses no pause")
 def draining(h):
     for f in (f for f in h.faults if "draining" in f):
         yield "exited" in f, ("still running after 70 s", f)
@@ -430,7 +423,7 @@ def draining(h):
                     yield a["status"] in (200, 410), (a, f)
         for c in h.checkpoints:
             if c["p0"] < f["mended"] and f["began"] < c.get("c1", c.get("p1", 0)):
-                yield c["final"].get("reason") in (None, "in_doubt") or h.left_near(c, f), (c["final"], f)
+                yield c["final"].get("reason") in (None, "in_doubt"), (c["final"], f)
 
 
 @check("archives: a fresh cluster of another size has the saved rows, tokens, rollouts and samples")

@@ -420,9 +420,10 @@ def engines(h):
 @check("errors: an agent gets a reply, a 503, or a 410 with a cause; and the cluster recovers")
 def errors(h):
     for a in (a for a in h.attempts if a["status"] not in (None, 200)):
-        replaced = a["code"] == "call_abandoned" and len(h.tries[a["timeline"], a["tag"]]) > 1
-        ended = a["status"] == 410 and h.rollout(a) in h.cancelled(a["timeline"])
-        yield a["status"] == 503 or replaced or ended, a
+        ended = a["code"] == "rollout_ended" and h.rollout(a) in h.cancelled(a["timeline"])
+        yield a["status"] == 503 or ended, a
+        if a["code"] in ("call_replaced", "overtaken"):
+            yield len(h.tries[a["timeline"], a["tag"]]) > 1, ("by no other try", a)
     yield from ((e["status"] == 200 or e["rollout"] in h.cancelled(e["timeline"]), e) for e in h.endings)
     yield from ((False, problem) for problem in h.stuck)
 

@@ -5,12 +5,10 @@ import hmac
 import json
 import os
 import random
-import select
 import shutil
 import signal
 import ssl
 import subprocess
-import threading
 import time
 from pathlib import Path
 
@@ -123,20 +121,6 @@ class Cluster:
 
     def health(self, url):
         return Exchange(url, "GET", "/healthz").done(2)
-
-    def watch_exits(self, urls):
-        """{URL: (worker, when it exited)}, which fills as they do."""
-        exits = {}
-
-        def watch(url, handle):
-            select.select([handle], [], [])
-            exits[url] = self.names[url], time.time()
-            os.close(handle)
-
-        for url in urls:
-            handle = os.pidfd_open(until(lambda u=url: self.health(u).json, "healthz")["pid"])
-            threading.Thread(target=watch, args=(url, handle), daemon=True).start()
-        return exits
 
     def await_health(self):
         def well(url):

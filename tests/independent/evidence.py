@@ -79,7 +79,8 @@ class Evidence:
         maybe = {call.id for call in equal if call.fate == "given up"}
         if key:
             waiting = {call.id for call in equal if call.fate == "owed" or call.replayable}
-            maybe = {call.id for call in equal if call.fate == "given up" and call.restored}
+            # A replay that was cut off leaves its call owed, and one that met silence does not.
+            maybe = {call.id for call in equal if call.fate in ("in doubt", "given up") and call.restored}
         if own := [call for call in equal if key and call.key == key]:
             if own[-1].fate in ("in doubt", "owed", "delivered"):
                 return {own[-1].id}

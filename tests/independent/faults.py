@@ -34,7 +34,7 @@ class Fault(threading.Thread):
         self.pids, urls = self.choose(draw)
         self.note = {"kind": kind, "phase": phase, "host": self.host["name"], "urls": urls}
         if self.how == "term":  # These workers are not lost, so no check makes allowances for them.
-            self.note |= {"urls": [], "draining": urls, "exits": self.cluster.watch_exits(urls)}
+            self.note |= {"urls": [], "draining": urls}
         self.record = run.record
 
     def choose(self, draw):

@@ -160,20 +160,11 @@ def drop_the_calls_of_a_draining_worker(h):
 
 
 @forges("draining")
-def refuse_for_a_worker_that_left_earlier(h):
-    f = next(f for f in h.faults if f.get("exits"))
-    worker, exited = next(iter(f["exits"].values()))
-    final = {"reason": "worker_unreachable", "detail": worker}
-    f["mended"] = exited + 1
-    h.checkpoints.append({"p0": exited + 0.15, "p1": exited + 0.2, "final": final})
-
-
-@forges("draining")
-def refuse_for_a_worker_that_left_in_the_pause(h):
-    f = next(f for f in h.faults if f.get("exits"))
-    worker, exited = next(iter(f["exits"].values()))
-    final = {"reason": "worker_unreachable", "detail": worker}
-    h.checkpoints.append({"p0": f["began"] - 0.2, "p1": f["began"] - 0.15, "c1": exited, "final": final})
+def refuse_for_a_worker_that_drains(h):
+    f = next(f for f in h.faults if "draining" in f)
+    h.checkpoints.append(
+        {"p0": f["began"], "p1": f["began"] + 0.1, "final": {"reason": "worker_unreachable"}}
+    )
 
 
 @forges("archives")
@@ -367,6 +358,14 @@ def only_try(h):
 @forges("errors")
 def end_a_call_that_nobody_retried(h):
     only_try(h).update(status=410, code="call_abandoned")
+
+
+@forges("errors")
+def end_a_call_before_its_rollout_ends(h):
+    receipt = only_try(h)
+    receipt.update(status=410, code="rollout_ended")
+    rollout = h.requests[receipt["tag"]]["rollout"]
+    h.endings.append({"rollout": rollout, "timeline": receipt["timeline"], "began": receipt["at"] + 1})
 
 
 @forges("errors")

@@ -147,12 +147,13 @@ def parents(b):
 @probe("the table of repeats")
 def repeats(b):
     counted = ({"x-stainless-retry-count": count} for count in itertools.count())
-    for marks, replaced in [(counted, 503), (itertools.repeat({"Idempotency-Key": "k"}), 410)]:
+    for marks in counted, itertools.repeat({"Idempotency-Key": "k"}):
         r, tag = b.fresh(), b.fresh()
         old, turns = b.generating(r, tag, headers=next(marks)), [f"{tag} hold "]
         b.step(r, "prepare")
         new = b.send(r, turns, next(marks), stream=True)
-        b.equal(old.done(20).status, replaced, "open, marked: the earlier connection, in a pause")
+        told = old.done(20).status, old.code
+        b.equal(told, (503, "call_replaced"), "open, marked: the earlier connection, in a pause")
         b.step(r, "commit")
         b.release(tag)
         call, text = new.done().reply
@@ -170,7 +171,8 @@ def repeats(b):
         b.step(r + "b", "commit")
         b.equal(waiting.done().reply, (call, text), "that replay, afterwards")
         b.say(r, [*turns, text, "child"])
-        b.equal(b.say(r, turns, next(marks))[0] == call, False, "delivered with a child, marked")
+        replayed = b.say(r, turns, next(marks))[0] == call
+        b.equal(replayed, marks is not counted, "delivered with a child: only its key replays it")
     for what, headers, more in [
         ("unmarked", {}, {}),
         ("count 0", {"x-stainless-retry-count": 0}, {}),

@@ -128,6 +128,17 @@ def pause(b):
     b.equal(ids(b, "p"), rows, "the checkpoint, after all that")
 
 
+def vanished(b, r):
+    """What checkpoint `r` made of rollout `r`'s one held call. An ack tells whether it was sent."""
+    (row,), named = b.rows(f"rollouts/{r}/calls"), b.rows(f"checkpoints/{r}/unconfirmed")
+    b.equal(row["id"] in ids(b, r), False, "a row for a client that vanished")
+    unsent = b.post(f"rollouts/{r}/ack", call=row["id"]).code == "never_sent"
+    return row["fate"], "unsent" if unsent else "sent", row["id"] in [each["id"] for each in named]
+
+
+UNSENT, UNCONFIRMED = ("abandoned", "unsent", False), ("in_doubt", "sent", True)
+
+
 @probe("a held call whose client went silent")
 def silent(b):
     for seconds in (0, 2, 5):
@@ -136,8 +147,9 @@ def silent(b):
         b.release(r, held=1)
         exchange.go_silent()
         time.sleep(seconds)
-        outcome = b.step(r, "commit")[1], *b.fates(r)
-        b.equal(outcome, ("committed", "abandoned"), f"silent for {seconds} s")
+        b.equal(b.step(r, "commit"), (200, "committed"), f"the commit, after {seconds} s")
+        outcome, allowed = vanished(b, r), [UNSENT] if seconds else [UNSENT, UNCONFIRMED]
+        b.equal(outcome in allowed or outcome, True, f"silent for {seconds} s")
         exchange.close(reset=True)
         b.tidy()
 
@@ -241,11 +253,8 @@ def attempts(b):
     b.equal(b.step("two", "prepare", request_id="a")[0], 409, "a late copy, in the next attempt")
     b.equal(b.step("two", "abort"), (200, "aborted"), "the next attempt's end")
     b.equal(b.step("two", "prepare", request_id="c"), (409, "aborted"), "a late copy of the next attempt")
-    late = b.post("checkpoints/two/prepare", request_id="a").json  # By now the id may be forgotten.
-    outcome = late["state"], late["epoch"] == first["epoch"]
-    b.equal(
-        outcome in [("aborted", True), ("prepared", False)] or late, True, "its own attempt, or a new one"
-    )
+    b.equal(b.step("two", "prepare", request_id="a"), (409, "request_spent"), "a late copy of the first")
+    b.equal(b.get("status").json["pause"], None, "the gate after that")
     b.tidy()
     b.step("slow", "prepare", pause_limit_s=1)
     b.say("slow-trainer", ["slow-trainer"])
@@ -275,7 +284,8 @@ def last_second(b):
     b.release(r, held=1)
     exchange.go_silent()
     b.equal(b.step(r, "commit"), (200, "committed"), "the checkpoint goes ahead")
-    b.equal(b.fates(r), ["abandoned"], "the call")
+    b.equal((outcome := vanished(b, r)) in (UNSENT, UNCONFIRMED) or outcome, True, "the call")
+    b.equal(b.send(r, [b.fresh()]).done().status, 200, "its rollout, which is not cancelled")
     exchange.close(reset=True)
 
 

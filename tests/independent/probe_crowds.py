@@ -83,15 +83,16 @@ class Crowd:
         starts = collections.defaultdict(list)
         for made in list(b.model.generations.values()):
             starts[made["tag"]].append(made["start"])
-        longest, errors = 0, collections.Counter()
+        longest, which, errors = 0, None, collections.Counter()
         for name, tries in self.tries.items():
             for x in tries:
                 end = min([x.stamp or x.ended, *(start for start in starts[name] if start > x.began)])
-                longest = max(longest, end - x.sent)
+                if end - x.sent > longest:
+                    longest, which = end - x.sent, (name, x.sent, x.code or x.status, end in starts[name])
                 if x.status not in (None, 200):
                     errors[x.code] += 1
                     b.equal((x.status, "retry-after" in x.headers), (503, True), f"{x.code} for {name}")
-        b.equal(longest <= 30, True, f"the longest wait for the model or an error, {longest:.1f} s")
+        b.equal(longest <= 30, True, f"the longest wait for the model or an error, {longest:.1f} s: {which}")
         until(lambda: all(row["fate"] != "open" for row in b.rows("calls")), "no open call", 60)
         rows = [row for row in b.rows("calls?include=reply") if row["rollout"] in self.tries]
         delivered = {(r["id"], r["reply"]["content"]) for r in rows if r["fate"] == "delivered"}

@@ -20,7 +20,7 @@ UNSHARE = ["unshare", "--map-root-user", "--mount"]
 
 
 def fill(b):
-    """Calls of 1 MB until one is refused: (the replies, the levels seen on the way, that refusal)."""
+    """Calls of 1 MB until one is refused, or 20 find h0 full: (the replies, its levels, the last answer)."""
     got, levels = {}, []
     for _ in range(3 * SIZE_MIB):
         answer = b.send(r := b.fresh(), [f"{r} padded {noise(r, 1 << 20)}"]).done()
@@ -28,6 +28,8 @@ def fill(b):
         if not answer.reply:
             break
         got[r] = answer.reply
+        if levels.count("full") == 20:
+            break
         time.sleep(0.04 if levels[-1] else 0)  # Free space is measured twice a second.
     return got, list(dict.fromkeys(levels)), answer
 
@@ -36,18 +38,20 @@ def replies(b, path):
     return {r["rollout"]: (r["id"], r["reply"]["content"]) for r in b.rows(path + FULL) if r["reply"]}
 
 
-def fill_and_empty(b):
+def fill_and_empty(b, *, alone):
+    """With `alone` only h0 fills, and the other two copies carry on."""
     cluster = b.cluster
     waiting = b.generating("open", "open-" + (tag := b.fresh()))
-    got, levels, refusal = fill(b)
-    b.equal(
-        (refusal.status, refusal.code, "retry-after" in refusal.headers), (503, "disk_full", True), "full"
-    )
-    b.equal(any(host["name"].encode() in refusal.body for host in cluster.hosts), True, "the host's name")
+    got, levels, last = fill(b)
+    if alone:
+        b.equal((last.status, levels[-1]), (200, "full"), "calls while one disk is full")
+    else:
+        b.equal((last.status, last.code, "retry-after" in last.headers), (503, "disk_full", True), "full")
+        b.equal(any(host["name"].encode() in last.body for host in cluster.hosts), True, "the host's name")
     b.equal(levels[:2], [None, "low"], "a warning first")
     until(lambda: b.get("status").json["crowded"].get("h0") in ("low", "full"), "h0 in `crowded`", 10)
     b.equal(cluster.tool("status", "--dir", cluster.dir).returncode, 5, "rollbook status")
-    b.equal({cluster.health(url).status for url in cluster.urls}, {200}, "healthz")
+    b.equal({cluster.health(url).status for url in cluster.urls[alone:]}, {200}, "healthz")
     b.release("open-" + tag)
     got["open"] = waiting.done().reply
     b.settled("open", got["open"][0])
@@ -79,7 +83,7 @@ def quota(b):
     b.cluster.command += ["--disk-quota", SIZE_MIB]
     b.cluster.replace((3, 1))
     b.cluster.command += ["--disk-quota", 0]
-    spared = fill_and_empty(b)
+    spared = fill_and_empty(b, alone=False)
     restart(b)
     b.equal(replies(b, "calls") == spared, True, "after a restart")
 
@@ -95,16 +99,14 @@ def small_disk(b):
     cluster.wrapper = [*UNSHARE, "sh", "-c", mount, cluster.dir / "h0" / "ledger"]
     restart(b)
     cluster.wrapper = []
-    spared = fill_and_empty(b)
+    spared = fill_and_empty(b, alone=True)
     filler = Path(f"/proc/{cluster.up.pid}/root{cluster.dir}/h0/ledger/filler")
     with contextlib.suppress(OSError), filler.open("wb", buffering=0) as file:
         while True:
             file.write(bytes(1 << 16))
     for _ in range(30):
         answer = b.send(r := b.fresh(), [f"{r} padded {noise(r, 1 << 20)}"]).done()
-        b.equal(
-            bool(answer.reply) or (answer.status, answer.code) == (503, "disk_full"), True, "no room at all"
-        )
+        b.equal((answer.status, answer.code), (200, None), "one host with no room at all")
         spared |= {r: answer.reply} if answer.reply else {}
     b.equal(replies(b, f"checkpoints/{b.checkpoint()}/calls") == spared, True, "a checkpoint with no room")
     filler.unlink()

@@ -3,7 +3,6 @@
 import time
 from signal import SIGTERM, SIGUSR1
 
-from tests.independent.checks import LEAVING_S, blames
 from tests.independent.cluster import processes, send_signal, until
 from tests.independent.probe import probe
 from tests.independent.wire import Exchange
@@ -39,7 +38,6 @@ def open_calls(b):
         idle = {b.cluster.health(u).json["pid"] for u in host["workers"] if u != url and what != "worker"}
         drain(b, pid, url)
         until(lambda i=idle, h=host: not i & {*b.cluster.members(h)}, "the idle workers' exit", 10)
-        time.sleep(LEAVING_S)
         b.equal(b.cluster.health(url).status, 503, f"{what}: healthz")
         new = b.send(r := b.fresh(), [r], url=url).done()
         have = new.status, new.code, "retry-after" in new.headers, b.fates(r)
@@ -141,18 +139,12 @@ def until_committed(b, name):
 def leaving(b):
     for what in ("worker", "node", "group"):
         for delay in (0, 0.002, 0.005, 0.02, 0.1, 0.25, 0.5):
-            host, url, worker, pid = target(b, what)
-            exits = b.cluster.watch_exits([url] if what == "worker" else host["workers"])
+            host, _, worker, pid = target(b, what)
             send_signal(pid, SIGTERM)
             time.sleep(delay)
             refusals = until_committed(b, name := b.fresh())
             when = f"{delay} s after a signal to the {what}"
             b.equal(b.get(f"checkpoints/{name}").json["state"], "committed", f"{when}, in the end")
             comes_back(b, what, host, worker)
-            for began, refusal in refusals:
-                near = any(blames(refusal, w) and began - LEAVING_S < at for w, at in exits.values())
-                print(f"{'':9}refused {when}", flush=True)
-                b.equal(
-                    near or (began, exits, refusal), True, f"{when}: names a worker that was just leaving"
-                )
+            b.equal(refusals, [], f"{when}: refusals")
             b.tidy()

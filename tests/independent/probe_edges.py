@@ -147,14 +147,15 @@ def around_restores(b):
     b.step("ar-b", "commit")
     b.equal(b.say("ar2", ["ar-early hold "]), early, "owed, after a replay's client left at the gate")
     b.step("ar", "restore")
-    b.equal(
-        b.row("ar2", b.say("ar2", ["ar-early hold ", early[1], "on"])[0])["parent"]["id"] in (None, early[0]),
-        True,
-        "a quote",
-    )
+    quoting = ["ar-early hold ", early[1], "on"]
+    b.equal(b.send("ar2", quoting).done().code, "discarded_history", "a quote of a reply that is still owed")
+    b.equal(b.say("ar2", quoting[:1]), early, "owed, after that quote")
+    b.equal(b.row("ar2", b.say("ar2", quoting)[0])["parent"]["id"], early[0], "a quote after the replay")
     exchange = b.generating("ar", "ar-open")
+    late = b.post("rollouts/ar/abandon", request_id="once", timeline=timeline).code
+    b.equal((late, "open" in b.fates("ar")), ("timeline_ended", True), "an abandon repeated after a restore")
     b.post("rollouts/ar/abandon", request_id="once")
-    b.equal("open" in b.fates("ar"), True, "an abandon repeated after a restore")
+    b.equal(exchange.done(20).code, "call_abandoned", "the same id in the present timeline")
     exchange.close()
 
 

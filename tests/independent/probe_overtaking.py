@@ -114,7 +114,7 @@ def counts(b):
     b.cluster.start()
     b.equal(verdict(b.send(r, [r], marks(0, "k"))), OVERTAKEN, "after every host was killed")
     b.step(name, "restore")
-    b.equal(b.say(r, [r], marks(0, "k"))[0] == call, False, "after a restore, a new call")
+    b.equal(b.say(r, [r], marks(0, "k")), (call, text), "a restore forgets the counts, and keeps the key")
 
 
 @probe("overtaking: a retry ends its own earlier try and no other")

@@ -56,8 +56,7 @@ class Rolls(Run):
     def start(self, rollout, disk=None, otherwise=False):
         sandbox = self.sandboxes[rollout] = Sandbox(self, rollout, disk)
         self.births.setdefault(rollout, (time.time(), sandbox.first))
-        # A first prompt of ids that differs is unresolved, and the manual says that nothing can tell then.
-        if otherwise and (disk["last"] or not sandbox.by_ids):
+        if otherwise:
             sandbox.ask_otherwise()
         sandbox.start()
 

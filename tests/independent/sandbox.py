@@ -105,7 +105,7 @@ class Sandbox(threading.Thread):
 
     def take(self, exchanges):
         request, replies = self.disk["request"], [reply for x in exchanges if (reply := self.write_down(x))]
-        if any(x.status == 410 and x.code != "call_abandoned" for x in exchanges) and not replies:
+        if any(x.status == 410 for x in exchanges) and not replies:
             self.halt.set()
         if not replies:
             return

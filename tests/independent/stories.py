@@ -156,7 +156,7 @@ class Story:
         self.settle()
         attempt.exchange.close(reset=True)
         call = self.evidence.calls[attempt.call]
-        call.count = max(call.count, attempt.marks[2])
+        call.count, call.key = max(call.count, attempt.marks[2]), attempt.marks[3]
         self.evidence.lose(call)
 
     def read(self, call, text):

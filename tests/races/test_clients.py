@@ -92,6 +92,7 @@ def test_a_client_that_vanishes_just_before_the_commit_is_never_in_it(scene, on_
     [(call, fate)] = gone.fates().items()
     named = call in [row["id"] for row in scene.cluster.get(f"{checkpoint.path}/unconfirmed").rows()]
     assert (fate, named, committed["counts"]["abandoned"]) in [("in_doubt", True, 0), ("abandoned", False, 1)]
+    assert named or gone.tell("ack", call=call).error == (409, "never_sent")
     scene.cluster.post(f"/v1/rollouts/{gone.rollout}/abandon").ok()
 
 
