@@ -35,6 +35,7 @@ whole more than 4.9 s later, which is how long a `prepare` now waits after a fen
 
 The timeout is taken off as soon as the bytes are acknowledged, because Linux also applies it to keep-alive probes, and it would
 cut off a sandbox that is frozen for its snapshot. When the kernel gives up, that counts as silence and not as a reset.
+A worker may also freeze between its look at the clock and its send, so it [sends under a cork, and looks afterwards](bugs/worker-that-freezes-as-it-sends.md).
 
 ## What we had wrong
 

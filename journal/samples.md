@@ -34,9 +34,9 @@ was a wrong guess: a client can read a reply, ask again and get the second befor
 acknowledgement. With a stub that takes no time, the wrong reply was kept in 1 of 300 pairs.
 
 Numbering by permission to send gets every such pair right, and gets a reply wrong that was stuck in a full buffer while
-its twin went by. So a delivery dates from its permission, unless the worker saw it still unacknowledged after 0.25 s.
+its twin went by. So a delivery dates from its permission, unless the worker saw it wait for room, or still unacknowledged after 0.25 s.
 The wrong reply was then kept in 0 of 2,000 pairs. That is weak evidence for so rare a race, so a transcript test pins
-the order. A reply that is stuck for less than 0.25 s while a whole twin goes by still counts as the earlier.
+the order. A reply whose packet is lost for less than 0.25 s while a whole twin goes by still counts as the earlier.
 
 ## The same answer after a restore
 

@@ -13,6 +13,7 @@ from rollbook.adapters.client_socket import listen
 from rollbook.adapters.upstream import Upstreams
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
+from rollbook.protocol.waiting import now
 from rollbook.server.intake import HANDLER_ARGS
 from rollbook.server.model_api import add_routes
 from rollbook.server.port import open_port
@@ -84,13 +85,13 @@ class Worker:
         pass
 
     async def send(self, caller):
-        if not caller.write(timing.SEND_LEASE):
+        if not caller.write(now() + timing.SEND_LEASE):
             raise ApiError(499, "client_gone", "The client left.")
         self.settling = asyncio.create_task(self.settle(caller))
 
     async def settle(self, caller):
         while (progress := caller.progress()).unacknowledged and not progress.closed:
-            caller.resume(timing.SEND_LEASE)
+            caller.resume(now() + timing.SEND_LEASE)
             await asyncio.sleep(0.001)
         caller.release(reset=False)
         return progress

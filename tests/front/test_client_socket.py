@@ -7,39 +7,48 @@ import functools
 import select
 import socket
 import struct
+import termios
+import time
+from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
 import uvloop
 
+from rollbook.adapters import client_socket
 from rollbook.adapters.client_socket import ClientSocket, keep_alive, listen
 from rollbook.protocol.ports import Presence
 
 LARGE = bytes(2**20)  # Far more than the two small kernel buffers hold.
-LEASE_S = 60
 SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
 SIOCOUTQNSD = 0x894B
+
+
+def lease(seconds=60):
+    return time.monotonic() + seconds
+
+
+async def with_both_ends(scenario):
+    with listen("127.0.0.1", 0) as listener, socket.socket() as client:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2**16)
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**16)
+        client.connect(listener.getsockname())
+        client.setblocking(False)
+        loop = asyncio.get_running_loop()
+        accepted, _ = await loop.sock_accept(listener)
+        transport, _ = await loop.connect_accepted_socket(asyncio.Protocol, accepted)
+        try:
+            await scenario(client, transport)
+        finally:
+            transport.close()
 
 
 def connected(scenario):
     """Runs `scenario(client, transport)` with the two ends of a connection."""
 
-    async def run():
-        with listen("127.0.0.1", 0) as listener, socket.socket() as client:
-            listener.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2**16)
-            client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**16)
-            client.connect(listener.getsockname())
-            client.setblocking(False)
-            loop = asyncio.get_running_loop()
-            accepted, _ = await loop.sock_accept(listener)
-            transport, _ = await loop.connect_accepted_socket(asyncio.Protocol, accepted)
-            try:
-                await scenario(client, transport)
-            finally:
-                transport.close()
-
     @pytest.mark.parametrize("runner", [asyncio.run, uvloop.run], ids=["asyncio", "uvloop"])
     def test(runner):
-        runner(run())
+        runner(with_both_ends(scenario))
 
     return test
 
@@ -52,7 +61,7 @@ async def until(condition):
 async def settled(reply):
     """Sends the rest, as a worker does."""
     while (now := reply.progress()).unacknowledged and not now.closed:
-        reply.resume(LEASE_S)
+        reply.resume(lease())
         await asyncio.sleep(0.002)
     return now
 
@@ -62,7 +71,7 @@ async def stuck(reply):
     while True:
         await until(lambda: (now := reply.progress()).unacknowledged == now.unsent)
         before = reply.progress()
-        reply.resume(LEASE_S)
+        reply.resume(lease())
         if reply.progress() == before:
             return before.unsent
 
@@ -95,7 +104,7 @@ async def test_a_close_is_seen_before_the_loop_sees_it(client, transport):
     client.close()
     block_until(transport.get_extra_info("socket"), select.POLLRDHUP)
     assert not transport.is_closing()
-    assert reply.presence() is Presence.GONE and not reply.write(b"reply", LEASE_S)
+    assert reply.presence() is Presence.GONE and not reply.write(b"reply", lease())
 
 
 @connected
@@ -121,7 +130,7 @@ async def test_a_client_that_thaws_is_probed_without_waiting_for_the_next_turn(c
 @connected
 async def test_a_reply_leaves_at_once_and_stays_delivered_after_the_close(client, transport):
     reply = ClientSocket(transport)
-    assert reply.write(b"reply", LEASE_S)
+    assert reply.write(b"reply", lease())
     block_until(client, select.POLLIN)
     assert client.recv(9) == b"reply"
     client.close()
@@ -134,7 +143,7 @@ async def test_a_reply_leaves_at_once_and_stays_delivered_after_the_close(client
 @connected
 async def test_a_fin_from_a_client_that_goes_on_reading_is_not_closed(client, transport):
     reply = ClientSocket(transport)
-    assert reply.write(LARGE, LEASE_S) and reply.progress().unsent
+    assert reply.write(LARGE, lease()) and reply.progress().unsent
     client.shutdown(socket.SHUT_WR)
     await until(transport.is_closing)
     assert reply.progress().unacknowledged > len(LARGE) / 2 and not reply.progress().closed
@@ -147,7 +156,7 @@ async def test_a_fin_from_a_client_that_goes_on_reading_is_not_closed(client, tr
 @connected
 async def test_a_client_that_leaves_part_way_cuts_the_reply_off(client, transport):
     reply = ClientSocket(transport)
-    assert reply.write(LARGE, LEASE_S)
+    assert reply.write(LARGE, lease())
     await take(client, 1000)
     client.close()
     progress = await settled(reply)
@@ -159,7 +168,7 @@ async def test_a_client_that_leaves_part_way_cuts_the_reply_off(client, transpor
 async def test_a_reply_waits_for_what_the_transport_has_yet_to_send(client, transport):
     transport.write(LARGE)
     reply = ClientSocket(transport)
-    assert reply.write(b"reply", LEASE_S) and reply.progress() == (5, False, 5)
+    assert reply.write(b"reply", lease()) and reply.progress() == (5, False, 5)
     sending = asyncio.create_task(settled(reply))
     client.setblocking(True)
     assert await asyncio.to_thread(client.makefile("rb").read, len(LARGE) + 5) == LARGE + b"reply"
@@ -171,7 +180,7 @@ async def test_a_reply_waits_for_what_the_transport_has_yet_to_send(client, tran
 async def test_replies_on_one_connection_are_counted_apart(client, transport):
     first, second, third = (ClientSocket(transport) for _ in range(3))
     transport.write(b"an error response")
-    assert first.write(LARGE, LEASE_S) and second.write(LARGE, LEASE_S) and third.write(b"small", LEASE_S)
+    assert first.write(LARGE, lease()) and second.write(LARGE, lease()) and third.write(b"small", lease())
     assert second.progress() == (len(LARGE), False, len(LARGE)) and third.progress() == (5, False, 5)
     reading = asyncio.create_task(take(client, len(b"an error response") + len(LARGE)))
     assert await settled(first) == (0, False, 0)
@@ -188,7 +197,7 @@ async def test_replies_on_one_connection_are_counted_apart(client, transport):
 async def test_after_a_reset_a_client_that_comes_back_gets_nothing(client, transport):
     reply = ClientSocket(transport)
     deafen(client)
-    assert reply.write(b"reply", LEASE_S) and reply.progress() == (5, False, 0)
+    assert reply.write(b"reply", lease()) and reply.progress() == (5, False, 0)
     assert not reply.release(reset=True)  # Those bytes left, so it may have them.
     client.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
     client.send(b"still there?")
@@ -201,7 +210,7 @@ async def test_after_a_reset_a_client_that_comes_back_gets_nothing(client, trans
 async def test_a_reset_ends_a_transport_that_was_still_flushing(client, transport):
     reply, theirs = ClientSocket(transport), transport.get_extra_info("socket")
     transport.write(LARGE)
-    assert reply.write(LARGE, LEASE_S)
+    assert reply.write(LARGE, lease())
     transport.close()
     reply.release(reset=True)
     await until(lambda: theirs.fileno() == -1)
@@ -212,7 +221,7 @@ async def test_a_reset_ends_a_transport_that_was_still_flushing(client, transpor
 @connected
 async def test_a_client_with_no_room_for_the_end_of_a_reply_is_known_to_lack_it(client, transport):
     reply = ClientSocket(transport)
-    assert reply.write(LARGE, LEASE_S)
+    assert reply.write(LARGE, lease())
     await stuck(reply)
     assert reply.release(reset=True)
     with pytest.raises(ConnectionResetError):
@@ -222,7 +231,7 @@ async def test_a_client_with_no_room_for_the_end_of_a_reply_is_known_to_lack_it(
 @connected
 async def test_a_reset_spares_a_connection_that_has_taken_the_reply(client, transport):
     reply = ClientSocket(transport)
-    assert reply.write(b"reply", LEASE_S)
+    assert reply.write(b"reply", lease())
     await settled(reply)
     reply.release(reset=True)
     assert ClientSocket(transport).presence() is Presence.THERE
@@ -232,7 +241,7 @@ async def test_a_reset_spares_a_connection_that_has_taken_the_reply(client, tran
 async def test_the_kernel_keeps_nothing_for_a_reader_that_makes_room_later(client, transport):
     """A frozen worker calls nothing, so this is all that would reach such a reader."""
     reply, theirs = ClientSocket(transport), transport.get_extra_info("socket")
-    assert reply.write(LARGE, LEASE_S)
+    assert reply.write(LARGE, lease())
     sent = len(LARGE) - await stuck(reply)
     assert fcntl.ioctl(theirs.fileno(), SIOCOUTQNSD, bytes(4)) == bytes(4)
     assert await take(client, sent) == sent < len(LARGE)
@@ -246,7 +255,7 @@ async def test_the_kernel_keeps_nothing_for_a_reader_that_makes_room_later(clien
 async def test_the_kernel_stops_retransmitting_when_the_lease_ends(client, transport):
     reply = ClientSocket(transport)
     deafen(client)
-    assert reply.write(b"reply", 0.5)
+    assert reply.write(b"reply", lease(0.5))
     await asyncio.wait_for(until(transport.is_closing), 20)
     assert reply.progress() == (5, False, 0)  # The client is silent. It has not closed.
     client.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
@@ -257,11 +266,43 @@ async def test_the_kernel_stops_retransmitting_when_the_lease_ends(client, trans
     assert not reply.release(reset=True)
 
 
+def drained(client):
+    got = b""
+    with suppress(BlockingIOError, ConnectionResetError):
+        while data := client.recv(2**16):
+            got += data
+    return got
+
+
+@pytest.mark.parametrize("looks", range(1, 6))
+def test_a_worker_that_freezes_after_any_look_at_the_clock_sends_nothing_late(monkeypatch, looks):
+    async def scenario(client, transport):
+        reply, ends, in_time = ClientSocket(transport), lease(), []
+        theirs, left = transport.get_extra_info("socket").fileno(), looks
+
+        def clock():
+            nonlocal left
+            left -= 1
+            if left == 0:
+                while fcntl.ioctl(theirs, termios.TIOCOUTQ, bytes(4)) != bytes(4):
+                    time.sleep(0.01)  # The kernel goes on with what it has.
+                in_time.append(drained(client))
+            return ends - 60 if left >= 0 else ends + 10
+
+        monkeypatch.setattr(client_socket, "time", SimpleNamespace(monotonic=clock))
+        reply.write(b"reply", ends)
+        await until(lambda: (now := reply.progress()).unacknowledged == now.unsent or now.closed)
+        assert len(in_time) == 1 and drained(client) == b""
+        reply.release(reset=True)
+
+    asyncio.run(with_both_ends(scenario))
+
+
 @connected
 async def test_a_dead_workers_kernel_retransmits_nothing(client, transport):
     reply, theirs = ClientSocket(transport), transport.get_extra_info("socket")
     deafen(client)
-    assert reply.write(b"reply", LEASE_S)
+    assert reply.write(b"reply", lease())
     reply.release(reset=False)  # This and the next line close the descriptors, as a death does.
     transport.abort()
     await until(lambda: theirs.fileno() == -1)
@@ -275,7 +316,7 @@ async def test_a_dead_workers_kernel_retransmits_nothing(client, transport):
 @connected
 async def test_a_lease_does_not_outlast_its_bytes_and_cut_off_a_frozen_sandbox(client, transport):
     reply, theirs = ClientSocket(transport), transport.get_extra_info("socket")
-    assert reply.write(b"reply", 0.5)
+    assert reply.write(b"reply", lease(0.5))
     await settled(reply)
     reply.release(reset=False)
     deafen(client)
@@ -303,7 +344,7 @@ async def test_a_client_that_reads_and_resets_a_busy_connection_has_acknowledged
     for turn in range(40):
         client.send(b"request")
         reply = ClientSocket(transport)
-        assert reply.write(bytes(2000), LEASE_S)
+        assert reply.write(bytes(2000), lease())
         assert await take(client, 2000) == 2000
         if turn < 39:
             reply.release(reset=False)

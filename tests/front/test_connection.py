@@ -16,6 +16,7 @@ from aiohttp import web
 from rollbook.adapters.upstream import Rejected, Upstreams
 from rollbook.core import limits
 from rollbook.core.errors import ApiError
+from rollbook.protocol.waiting import now
 from rollbook.server import arrival, connection
 from rollbook.server.intake import HANDLER_ARGS, Intake
 from rollbook.server.model_api import add_routes
@@ -56,9 +57,9 @@ class Echo:
                 raise Rejected(498, b"", {})
         await asyncio.sleep(0)
         caller._body = [repr(request).encode()]
-        assert caller.write(5)
+        assert caller.write(now() + 5)
         while (progress := caller.progress()).unacknowledged and not progress.closed:
-            caller.resume(5)
+            caller.resume(now() + 5)
             await asyncio.sleep(0.001)
         caller.release(reset=False)
 

@@ -17,7 +17,7 @@ from rollbook import tls
 from rollbook.adapters.client_socket import ClientSocket, listen
 from rollbook.adapters.client_tls import ClientTls
 from rollbook.protocol.ports import Presence
-from tests.front.test_client_socket import LEASE_S, block_until, settled, until
+from tests.front.test_client_socket import block_until, lease, settled, until
 from tests.security.support import new_certificates, trusting
 
 
@@ -58,7 +58,7 @@ async def test_a_goodbye_with_no_fin_is_seen_before_the_loop_sees_it(client, ser
         client.unwrap()
     block_until(server.get_extra_info("socket"), select.POLLIN)
     assert not server.is_closing()
-    assert not ClientSocket(server).write(b"reply", LEASE_S)
+    assert not ClientSocket(server).write(b"reply", lease())
 
 
 @secured
@@ -74,11 +74,11 @@ async def test_looking_for_a_goodbye_loses_none_of_the_next_request(client, serv
 @secured
 async def test_a_reply_is_counted_in_ciphertext(client, server, above):
     size, reply = 2**24, ClientSocket(server)
-    assert reply.write(b"first", LEASE_S)
+    assert reply.write(b"first", lease())
     await settled(reply)
     reply.release(reset=False)
     earlier, later = ClientSocket(server), ClientSocket(server)
-    assert earlier.write(bytes(size), LEASE_S) and later.write(b"small", LEASE_S)
+    assert earlier.write(bytes(size), lease()) and later.write(b"small", lease())
     assert later.progress().unacknowledged > len(b"small")
     sending = asyncio.gather(settled(earlier), settled(later))
     got = await asyncio.to_thread(client.makefile("rb").read, size + 10)
@@ -92,7 +92,7 @@ async def test_a_reply_is_counted_in_ciphertext(client, server, above):
 async def test_a_trailer_can_follow_after_the_server_has_closed(client, server, above):
     reply = ClientSocket(server)
     reply.write_aside(b"keep-alive, ")
-    assert reply.write(b"reply, ", LEASE_S, b"trailer")
+    assert reply.write(b"reply, ", lease(), b"trailer")
     server.close()
     assert await settled(reply) == (0, False, 0)
     reply.release(reset=False)
@@ -124,7 +124,7 @@ def half_a_key_update(client, server):
 @secured
 async def test_a_client_that_stalls_tls_has_left_when_its_reply_is_ready(client, server, above):
     half_a_key_update(client, server)
-    assert not ClientSocket(server).write(b"reply", LEASE_S)
+    assert not ClientSocket(server).write(b"reply", lease())
     assert server.is_closing()
 
 

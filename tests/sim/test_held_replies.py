@@ -16,8 +16,8 @@ from tests.sim.test_rolling import committed, opened, state_of_hold, with_a_held
 script = Scripts()
 
 
-def generating_until(stage, worker, condition):
-    connection = stage.send(worker)
+def generating_until(stage, worker, condition, prompt=None):
+    connection = stage.send(worker, prompt)
     generate = connection.generate
 
     async def slowly(*args):
@@ -161,6 +161,20 @@ async def a_client_times_out_and_retries_in_a_lost_trainers_hold(stage):
     retry = stage.fleet.send(first.exchange.prompt, 1, stage.workers[1], marked=True, pinned=False)
     await retry.over
     assert retry.exchange.read and stage.world.now < kept_since + 30, "The hold's time started again."
+
+
+@script(Plant(Attempt._outcome, "self._held_up = True", "pass"), "the earlier")
+async def a_reply_is_stuck_for_a_moment_while_an_equal_one_goes_by(stage):
+    prompt = stage.fleet.first_prompt()
+    stuck = generating_until(stage, stage.workers[0], lambda: True, prompt)
+    twin = generating_until(stage, stage.workers[1], lambda: stuck.exchange.written_at < NEVER, prompt)
+    stuck.generate_s, twin.generate_s, stuck.stalls_s = 1, 0.1, 0.8 * timing.DELAYED_ACK
+    await asyncio.gather(stuck.over, twin.over)
+    await asyncio.sleep(1)
+    assert twin.exchange.taken_at < stuck.exchange.taken_at < stuck.exchange.written_at + timing.DELAYED_ACK
+    await stage.requests.read_samples(prompt.rollout)
+    [left_out] = stage.world.history.harvests[-1].rollouts[prompt.rollout].left_out
+    assert left_out.call == twin.exchange.call, "It trains on the earlier."
 
 
 @script.each()

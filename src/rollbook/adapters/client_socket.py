@@ -5,7 +5,8 @@ asks the socket. It reads Linux's `struct tcp_info`.
 
 A kernel goes on sending after its process has died or frozen, and a pause must be silent. So it is given
 only those bytes of a reply that it can send at once, under a lease: it must stop retransmitting them at a
-set time, or as soon as the process dies.
+set time, or as soon as the process dies. The process may also freeze just before it gives them, so the socket
+is corked meanwhile, and what turns out to have been given late is taken back.
 """
 
 import asyncio
@@ -19,6 +20,7 @@ import struct
 import sys
 import termios
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 
 from msgspec import Struct
@@ -44,7 +46,7 @@ _DROP_EVERYTHING = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0
 _libc = ctypes.PyDLL(None, use_errno=True)  # Keeps the GIL. None of these calls blocks.
 _info, _info_size = ctypes.create_string_buffer(_TCP_INFO.size), ctypes.pointer(ctypes.c_uint(_TCP_INFO.size))
 _STREAM = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
-_EOR, _EOR_AND_MORE = int(socket.MSG_EOR), int(socket.MSG_EOR | socket.MSG_MORE)
+_EOR = int(socket.MSG_EOR)
 
 
 def listen(address: str, port: int) -> socket.socket:
@@ -124,24 +126,16 @@ def _give_up_after(sock: socket.SocketType, milliseconds: int) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, milliseconds)
 
 
-def _send_for_prompt_ack(sock: socket.SocketType, data: memoryview) -> int:
-    """Like `send`, with the last three bytes in segments of their own.
+def _ends_of_pieces(size: int, room: int, info: _TcpInfo) -> Iterable[int]:
+    """A reply's last three bytes go in segments of their own, and its very last always does.
 
     A Linux client delays its acknowledgement by 40 ms, in which a reset or our crash would hide that it
     took the reply. But it acknowledges as soon as it has read two small segments. The third is for when
     the first of them happens to be acknowledged along with the rest.
     """
-    sent = 0
-    for end in range(max(1, len(data) - _SMALL_SEGMENTS), len(data) + 1):
-        flags = _EOR_AND_MORE if sent and end < len(data) else _EOR  # Holds each until the next is queued.
-        try:
-            sent += sock.send(data[sent:end], flags)
-        except OSError:
-            if not sent:
-                raise
-        if sent < end:
-            break
-    return sent
+    if size <= min(room, (info.spare_packets - _SMALL_SEGMENTS) * info.packet_size):
+        return range(max(1, size - _SMALL_SEGMENTS), size + 1)
+    return [min(room, max(1, size - 1))]
 
 
 class _Connection:
@@ -173,28 +167,44 @@ class _Connection:
             if not queued or before == info.acknowledged:
                 return info, info.acknowledged + queued
 
-    def send(self, data: memoryview, info: _TcpInfo, place: int, lease_s: float) -> int:
-        """Gives the kernel what can leave now, to be sent within `lease_s` or never. Returns how much.
+    def send(self, data: memoryview, info: _TcpInfo, place: int, until: float) -> int:
+        """Gives the kernel what can leave now, to be sent by `until` or never. Returns how much.
 
         Its timeout alone would not do, since that starts again whenever a slow reader takes a little more.
         """
-        packets = info.spare_packets
-        room = min(info.acknowledged + info.window - place, packets * info.packet_size)
-        if room <= 0:
+        room = min(info.acknowledged + info.window - place, info.spare_packets * info.packet_size)
+        if room <= 0 or (lease_s := until - time.monotonic()) <= 0:
             return 0
         # The timeout counts from the first retransmission, and a probe for a lost tail can precede that.
         patience_ms = max(1, int(lease_s * 1000) - 2 * info.timeout_us // 1000)
         _give_up_after(self.sock, patience_ms)
         self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
-        self._leased_until = time.monotonic() + patience_ms / 1000
-        try:
-            if len(data) <= min(room, (packets - _SMALL_SEGMENTS) * info.packet_size):
-                sent = _send_for_prompt_ack(self.sock, data)
-            else:
-                sent = self.sock.send(data[:room])
-        except BlockingIOError:
-            sent = 0
+        self._leased_until = until - lease_s + patience_ms / 1000
+        sent = self._give(data, _ends_of_pieces(len(data), room, info), until)
         self._leased_to = place + sent
+        return sent
+
+    def _give(self, data: memoryview, ends: Iterable[int], until: float) -> int:
+        """A cork keeps back the last segment, unless that is full, until the next comes or for 0.2 s.
+
+        So the clock can be read after each piece is given, when a freeze can no longer delay it.
+        """
+        sent = 0
+        self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        try:
+            for end in ends:
+                sent += self.sock.send(data[sent:end], _EOR)
+                if time.monotonic() > until:
+                    if self.info().waiting:
+                        self.reset()
+                    break
+                if sent < end:
+                    break
+        except OSError as error:
+            if not (sent or isinstance(error, BlockingIOError)):
+                raise
+        finally:
+            self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
         return sent
 
     def end_lease(self, info: _TcpInfo) -> None:
@@ -295,7 +305,7 @@ class ClientSocket:
         if sealed := self._sealed(data):
             self._transport.write(sealed)
 
-    def write(self, response: bytes, lease_s: float, trailer: bytes = b"") -> bool:
+    def write(self, response: bytes, until: float, trailer: bytes = b"") -> bool:
         """`trailer` follows once the client's end has all of `response`. The connection cannot be reused.
 
         A client that closed with the trailer unread would send a reset in place of its acknowledgement.
@@ -319,23 +329,23 @@ class ClientSocket:
         size, start = len(self._unsent), max(place + transport.get_write_buffer_size(), connection.end)
         self._end = connection.end = start + size
         try:
-            self._send(info, place, lease_s)
+            self._send(info, place, until)
         except OSError:
             self.release(reset=False)
             return False
         self._size, self._trailer = size, trailer
         return True
 
-    def resume(self, lease_s: float) -> None:
+    def resume(self, until: float) -> None:
         assert self._connection is not None
         with suppress(OSError):  # `progress` shows a connection that has ended, or else no progress.
-            self._send(*self._connection.measure(), lease_s)
+            self._send(*self._connection.measure(), until)
 
-    def _send(self, info: _TcpInfo, place: int, lease_s: float) -> None:
+    def _send(self, info: _TcpInfo, place: int, until: float) -> None:
         """Past the transport, which would go on writing with no permission."""
         assert self._connection is not None
         if info.state != _CLOSE and place == self._end - len(self._unsent):  # Or other bytes are ahead.
-            self._unsent = self._unsent[self._connection.send(self._unsent, info, place, lease_s) :]
+            self._unsent = self._unsent[self._connection.send(self._unsent, info, place, until) :]
 
     def progress(self) -> Progress:
         """A FIN does not count as closed: its sender may still read, and resets the connection if not."""

@@ -6,6 +6,7 @@ answer them with zeros. So this sends a reply over loopback with the workers' ow
 
 import asyncio
 import socket
+import time
 from collections.abc import Callable
 from contextlib import closing
 
@@ -41,7 +42,7 @@ async def _lack() -> str | None:
             if reply.presence() is not Presence.THERE:
                 return "it does not say that a client is connected"
             try:
-                if not reply.write(_REPLY, _PATIENCE_S) or reply.progress().unsent:
+                if not reply.write(_REPLY, time.monotonic() + _PATIENCE_S) or reply.progress().unsent:
                     return "it does not say how much room a client has"
                 client.recv(len(_REPLY), socket.MSG_WAITALL)
                 if not await _soon(lambda: not reply.progress().unacknowledged):

@@ -224,13 +224,13 @@ class Caller(Protocol):
     def unprobed_s(self) -> float:
         """How much longer than usual a silent client must wait until the kernel next tries to reach it."""
 
-    def write(self, lease_s: float) -> bool:
+    def write(self, until: float) -> bool:
         """Start sending the reply, unless the client has gone. False means that no byte was sent.
 
-        What this sends leaves the machine within `lease_s` or never, even if the worker dies or freezes.
+        What this sends leaves the machine by `until` or never, wherever the worker dies or freezes.
         """
 
-    def resume(self, lease_s: float) -> None:
+    def resume(self, until: float) -> None:
         """Send as much more of it as there is room for now, on the same terms."""
 
     def progress(self) -> Progress:

@@ -215,20 +215,20 @@ class HttpCaller:
     def unprobed_s(self) -> float:
         return self.socket.unprobed_s()
 
-    def write(self, lease_s: float) -> bool:
+    def write(self, until: float) -> bool:
         """A stream that needed no keep-alive has a Content-Length, and so no trailer to leave unread."""
         self.quieten()
         self._lap(meters.REPLY_WAIT)
         size = sum(map(len, self._body))
         if self.socket.begun:
-            return self.socket.write(b"".join((b"%x\r\n" % size, *self._body)), lease_s, _STREAM_END)
+            return self.socket.write(b"".join((b"%x\r\n" % size, *self._body)), until, _STREAM_END)
         if self._timeline and self._call:
             self._head += receipts.header_line(self._timeline(), self._call)
         head = b"%bContent-Length: %d\r\n\r\n" % (self._head, size)
-        return self.socket.write(b"".join((head, *self._body)), lease_s)
+        return self.socket.write(b"".join((head, *self._body)), until)
 
-    def resume(self, lease_s: float) -> None:
-        self.socket.resume(lease_s)
+    def resume(self, until: float) -> None:
+        self.socket.resume(until)
 
     def progress(self) -> Progress:
         return self.socket.progress()

@@ -282,7 +282,7 @@ class Connection:
     def unprobed_s(self) -> float:
         return 0.0
 
-    def write(self, lease_s: float) -> bool:
+    def write(self, until: float) -> bool:
         world = self._world
         if self._gone:
             return False
@@ -292,11 +292,11 @@ class Connection:
         self.exchange.written_at = world.now
         if self.stalls_s or world.tends("slow_reader", 0.05):
             self._room = 1
-        self.resume(lease_s)
+        self.resume(until)
         self._step("written")
         return True
 
-    def resume(self, lease_s: float) -> None:
+    def resume(self, until: float) -> None:
         """What the kernel is given needs no running worker. It arrives within the lease, or never."""
         world = self._world
         if not (size := min(self._room, self._unsent)):
@@ -304,7 +304,7 @@ class Connection:
         assert self._life
         self._room, self._unsent = self._room - size, self._unsent - size
         lost_s = world.random.uniform(0.2, 5) if world.tends("lost_packets", 0.04) else self.lost_s
-        if lost_s < (lease_s := lease_s / self._life.loop.rate):
+        if lost_s < (lease_s := (until - self._life.loop.time()) / self._life.loop.rate):
             self._after(lost_s + world.latency(), self._receive, self._unsent)
         else:
             self._after(lease_s, self._drop)

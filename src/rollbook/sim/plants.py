@@ -132,7 +132,7 @@ PLANTS = {
         Attempt._outcome,
         "now() - self._permitted_at < timing.FRESH_PERMISSION",
         "True",
-        Plant(vars(Attempt)["_lease_s"].fget, "self._permitted_at", "now()"),
+        Plant(vars(Attempt)["_lease_ends"].fget, "self._permitted_at", "now()"),
     ),
     # A marked retry leaves the earlier call open.
     "retry_evicts_nothing": Plant(

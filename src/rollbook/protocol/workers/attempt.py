@@ -188,7 +188,7 @@ class Attempt:
         if not (there and await self._permission(draft)):
             await self._sit_out_hold(ready_at)
         # Nothing may come between a fresh permission and the write.
-        if not self._caller.write(self._lease_s):
+        if not self._caller.write(self._lease_ends):
             raise ClientLeft
         self._written, self._draft = True, None
 
@@ -352,8 +352,8 @@ class Attempt:
             draft = None
 
     @property
-    def _lease_s(self) -> float:
-        return self._permitted_at + timing.SEND_LEASE - now()
+    def _lease_ends(self) -> float:
+        return self._permitted_at + timing.SEND_LEASE
 
     async def _record(self, draft: commands.Draft | None, stamp: Stamp | None) -> commands.Answer:
         record = commands.Record(self._request.rollout, self.id, draft, stamp, self._told if draft else None)
@@ -367,7 +367,7 @@ class Attempt:
         left, deadline, delay, written = math.inf, 0.0, _FIRST_LOOK_S, now()
         self.awaits_client = True
         while (progress := self._caller.progress()).unacknowledged and not progress.closed:
-            self._held_up = now() > written + timing.DELAYED_ACK
+            self._held_up |= now() > written + timing.DELAYED_ACK
             # A slow reader may take as long as it likes, unless a checkpoint can wait for it no longer.
             awaited = self._gate.closed or self._hurried_at < math.inf
             patient = not self._gate.closed and now() < self._hurried_at + timing.TAKING
@@ -378,9 +378,11 @@ class Attempt:
             if not progress.unsent:
                 resolve(self.answered)
             elif now() - self._permitted_at < timing.FRESH_PERMISSION:
-                self._caller.resume(self._lease_s)
+                self._caller.resume(self._lease_ends)
                 if self._caller.progress().unsent < progress.unsent:
                     delay = _FIRST_LOOK_S
+                elif progress.unsent == progress.unacknowledged:  # It has no room, so it is not reading.
+                    self._held_up = True
             else:
                 deadline += await self._renew_permission()
                 continue
