@@ -50,5 +50,24 @@ Running the old release at 40,000 rollouts again, as a baseline, gave the same v
 try took 3.2 s to reach the model, and its client retried after 3.0 s. Its reply was held and delivered, while that retry stayed open until a second retry replaced it.
 
 The lost case was given up after only 30 ms, at a reopening, which fits the first way or the third. So we take this kind as the explanation. All three are closed: a worker keeps a rollout's
-order, counts choose the earlier try, and a try gets `overtaken` while a higher one is open. What remains is a first try that is held up
-on *another* worker until its retry has been answered. Nothing tells that from a second sample, so its row is in the checkpoint, and its count keeps it out of samples.
+order, counts choose the earlier try, and a try gets `overtaken` while a higher one is open. A try that is held up
+on *another* worker until its retry has been answered is the next section's.
+
+## A try that comes after its retry's answer
+
+It looks like a second sample. But a sample's client is there to retry and a late try's is not, so turning both away costs a retry and no row.
+
+The same traffic went through one shard's rules, 40,000 samples for each cell. Clients have two retries. Each try has a 1% chance of one of six faults: it is lost, is late,
+fails in the engine, times out with its socket open, is delivered and not read, or is cancelled and begun again from 0. A cell has unseen rows / shared replies / clients with no reply.
+
+| Rule | One sample | Eight at once | Eight in a row | 100 in a row |
+| --- | --- | --- | --- | --- |
+| Turn it away only while the retry is open | 41 / 0 / 1 | 161 / 241 / 0 | 68 / 129 / 0 | 66 / 105 / 0 |
+| Turn away every lower count | 1 / 0 / 1 | 99 / 234 / 0 | 1 / 132 / 0 | 26 / 133 / 33 |
+| **Only counts that were not seen, for eight more calls** | 1 / 0 / 1 | 99 / 234 / 0 | 1 / 132 / 0 | 23 / 102 / 2 |
+| The same, without remembering who was turned away | 1 / 0 / 1 | 99 / 242 / 0 | 1 / 408 / 0 | 14 / 3,938 / 10 |
+| The same, and never replay a delivered reply | 74 / 0 / 1 | 110 / 0 / 0 | 71 / 0 / 0 | 87 / 0 / 2 |
+
+The chosen rule adds no request for one sample, and 2 to 3% for samples in a row. With faults in 10% of tries, one sample has 53 unseen rows where it had 653, and as many clients with
+no reply. Eight in a row then have 180 where they had 755, but 172 clients run out of retries where 23 did. The unseen rows of eight at once remain because
+[a retry is taken for another client's](bugs/retry-is-taken-for-another-clients.md).

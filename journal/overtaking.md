@@ -17,7 +17,7 @@ The first runs' ledgers are gone, so the last column is by the clients' records 
 | Key, or count 1 | Delivered, with a child | **A new row in checkpoints, which no agent saw** | 503 `overtaken` | `not replayed` |
 | No key, count 0 | Any | A second sample | The same | `sent after it was called off` |
 
-The last row still puts an unseen row in checkpoints. It is in no sample once its twin is quoted or acked, and it makes the next link
+The last row is [turned away too](keyless-retries.md#a-try-that-comes-after-its-retrys-answer) if it states its count. Otherwise it puts an unseen row in checkpoints. It is in no sample once its twin is quoted or acked, and it makes the next link
 `ambiguous` only if both replies are equal. If it is an episode's last turn and nobody acks, the later delivery is trained on, which may be the unseen one.
 It needs a socket that outlives its client, as behind a proxy that hides disconnects. A key prevents it.
 

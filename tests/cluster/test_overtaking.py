@@ -97,13 +97,25 @@ def test_a_stale_request_adds_no_row_once_its_client_has_gone_on(scene, first, a
 
 
 @pytest.mark.parametrize("count", [0, 1])
-def test_a_stale_request_with_no_key_is_in_no_sample_even_as_the_last_turn(scene, count):
+@pytest.mark.parametrize("restored", [False, True])
+def test_a_stale_request_with_no_key_adds_no_row_once_its_retry_is_answered(scene, count, restored):
     agent, (first, again) = scene.agent(), tries(count)
-    stale, call = agent.send(first, slow=True), agent.delivered(again).id
-    stale.finish()
-    agent.wait_for_fates("delivered", "delivered")
-    agent.tell("finish").ok()
-    assert trained(agent) == {call}
+    if restored:
+        owed_call(scene, agent)
+    stale = agent.send(first, slow=True)
+    call = agent.take(agent.delivered(again))
+    assert stale.finish().answer().error == (503, "overtaken")
+    assert list(scene.checkpoint().take().kinds()) == [call]
+    assert agent.link(agent.turn()) == ("verified", call)
+
+
+def test_an_sdk_that_is_taken_for_a_stale_request_still_gets_a_reply_of_its_own(scene):
+    agent, (first, again) = scene.agent(), tries(0)
+    calls = {agent.delivered(headers).id for headers in (first, first, again)}
+    url = f"{scene.cluster.next_worker()}/r/{agent.rollout}/v1"
+    with openai.OpenAI(base_url=url, api_key=scene.cluster.token) as client:
+        raw = client.chat.completions.with_raw_response.create(**agent.fields, messages=agent.messages)
+    assert (raw.retries_taken, raw.parse().id in calls) == (1, False)
 
 
 def test_a_restored_client_counts_afresh(scene):
@@ -151,11 +163,11 @@ def test_a_retry_with_no_key_replaces_its_own_try_only_if_the_counts_show_which(
 
 
 @pytest.mark.parametrize("equal_replies", [False, True])
-def test_a_stale_first_try_with_no_key_is_a_second_sample(scene, equal_replies):
+def test_a_stale_first_try_with_no_key_and_no_count_is_a_second_sample(scene, equal_replies):
     """Nothing tells it from one. Its row is in checkpoints, and in no sample once the other is quoted."""
-    agent, (first, again) = scene.agent(), tries(0)
+    agent, (_, again) = scene.agent(), tries(0)
     fixed = {"stub": {"text": "Done."}} if equal_replies else {}
-    stale, retry = agent.send(first, slow=True, **fixed), agent.delivered(again, **fixed)
+    stale, retry = agent.send(slow=True, **fixed), agent.delivered(again, **fixed)
     unseen = stale.finish().answer().id
     agent.wait_for_fate(unseen, "delivered")
     assert list(agent.rows()) == [retry.id, unseen]
@@ -166,3 +178,11 @@ def test_a_stale_first_try_with_no_key_is_a_second_sample(scene, equal_replies):
         assert agent.link(child) == ("unresolved", "ambiguous")
     else:
         assert (agent.link(child), trained(agent)) == (("verified", retry.id), {retry.id, child})
+
+
+@pytest.mark.xfail(strict=True, reason="A second sample from a client that does not count sends the same.")
+def test_a_stale_request_with_no_key_and_no_count_adds_no_row(scene):
+    agent = scene.agent()
+    stale, call = agent.send(slow=True), agent.delivered().id
+    stale.finish().answer()
+    assert list(scene.checkpoint().take().kinds()) == [call]

@@ -316,7 +316,7 @@ def test_a_late_ack_dates_from_the_send_that_it_proves(run):
 
 def test_a_higher_retry_count_outranks_a_later_delivery(run):
     run.call("retry", "q", retry=1)
-    run.call("stale", "q", retry=0)
+    run.call("stale", "q")
     for _ in range(3):
         assert run.left_out() == {"stale": "superseded"}
         run.round_trip()
@@ -333,7 +333,7 @@ def test_a_reply_that_is_first_quoted_in_the_pause_keeps_its_retry_count(run):
 def test_a_replay_raises_the_count_only_for_later_checkpoints(run):
     run.call("twin", "q", retry=1)
     run.call("x", "q", retry=1)
-    run.call("first", "q", retry=0)
+    run.call("first", "q")
     before = run.seal()
     assert isinstance(run.call("again", "q", retry=3), commands.Replay)
     assert [set(run.left_out(scope)) for scope in (before, None)] == [{"twin", "first"}, {"twin", "x"}]

@@ -7,6 +7,7 @@ import pytest
 from rollbook.core import commands, limits
 from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Stamp
 from rollbook.core.commands import ABANDONED, DISPLACED, Done
+from rollbook.core.request import Receipt
 from rollbook.core.shard.rollout import record_of
 from tests.core.test_races import Shard
 
@@ -129,13 +130,15 @@ def test_endless_replays_and_refusals_leave_a_bounded_record_and_an_open_replay_
     shard.send("x", Stamp(1), CUT, "other")
     shard.arrive("slow", "other")
     shard.send("y", Stamp(1), TAKEN)
+    shard.send("z", Stamp(1), TAKEN, "third")
     sizes = []
     for n in range(300, 400):
         assert isinstance(shard.arrive(f"replay-{n}", retry=n), commands.Replay)
         shard.record(f"replay-{n}", Stamp(1))
         shard.settle(f"replay-{n}", TAKEN)
         shard.settle(f"refused-{n}", UNSENT)
-        shard.ask(commands.Declare("r", 1, ack="y", request_id=f"ack-{n}"))
+        assert shard.arrive(f"late-{n}", retry=0).code == "overtaken"
+        shard.ask(commands.Declare("r", 1, ack="z", request_id=f"ack-{n}"))
         sizes.append(len(record_of(shard.book.rollouts["r"])))
     assert sizes[-1] == sizes[20]
     assert shard.record("slow", Stamp(1)) == Done()
@@ -161,3 +164,77 @@ def test_a_retry_takes_an_open_try_before_one_that_was_abandoned_before_that_beg
     assert open_calls(shard) == {"retry"}
     shard.arrive("another client's", retry=1)
     assert open_calls(shard) == {"retry", "another client's"}
+
+
+def answered(shard, attempt, retry, outcome=TAKEN):
+    answer = shard.arrive(attempt, retry=retry)
+    assert shard.record(attempt, Stamp(1), attempt) == Done()
+    shard.settle(attempt, outcome)
+    return answer
+
+
+@pytest.mark.parametrize(("late", "retry"), [(0, 1), (0, 2), (1, 2)])
+@pytest.mark.parametrize("outcome", [None, TAKEN, CUT, UNKNOWN, UNSENT])
+def test_a_late_try_makes_no_call_whatever_has_become_of_its_retry(shard, late, retry, outcome):
+    shard.arrive("retry", retry=retry)
+    shard.record("retry", Stamp(1))
+    if outcome:
+        shard.settle("retry", outcome)
+    for _ in range(2):
+        assert shard.arrive("late", retry=late).code == "overtaken"
+    assert list(shard.fates()) == ["retry"]
+
+
+@pytest.mark.parametrize(("seen", "late"), [(0, 1), (1, 0)])
+def test_a_late_try_makes_no_call_though_another_try_of_its_client_was_seen(shard, seen, late):
+    shard.arrive("seen", retry=seen)
+    answered(shard, "retry", 2)
+    assert shard.arrive("late", retry=late).code == "overtaken"
+
+
+def test_a_late_try_makes_no_call_though_its_retry_was_replayed_another_reply(shard):
+    answered(shard, "sample", 0)
+    assert isinstance(answered(shard, "retry", 1), commands.Replay)
+    assert shard.arrive("late", retry=0).code == "overtaken"
+
+
+def test_a_new_sample_costs_no_retry_if_every_earlier_try_was_seen(shard):
+    for count in 0, 1:
+        answered(shard, f"failed {count}", count, UNSENT)
+    answered(shard, "retry", 2)
+    assert isinstance(shard.arrive("sample", retry=0), commands.Generate)
+
+
+def test_samples_that_are_taken_for_a_late_try_get_replies_of_their_own_and_soon_stop_paying(shard):
+    for id in "abc":
+        answered(shard, id, 0)
+    answered(shard, "blip", 1)
+    refusals = 0
+    for n in range(3 * limits.LATE_TRY_SAMPLES):
+        turned_away = isinstance(shard.arrive(f"{n}/0", retry=0), commands.Refused)
+        shard.arrive(f"{n}/0", retry=0)  # Its worker asks twice.
+        assert isinstance(answered(shard, f"{n}/{turned_away:d}", int(turned_away)), commands.Generate)
+        refusals += turned_away
+    assert refusals == limits.LATE_TRY_SAMPLES
+    assert isinstance(shard.arrive("a real retry", retry=1), commands.Replay)
+
+
+@pytest.mark.parametrize("word", [{"ack": "first"}, {"receipts": (Receipt(1, "first"),)}])
+def test_a_retry_is_not_replayed_a_reply_that_its_client_is_known_to_have(shard, word):
+    answered(shard, "first", 0)
+    shard.ask(commands.Declare("r", 1, **word))
+    assert isinstance(shard.arrive("another client's", retry=1), commands.Generate)
+
+
+@pytest.mark.xfail(strict=True, reason="A client that gave up just as its reply came sends the same.")
+def test_a_retry_whose_first_try_was_lost_is_not_replayed_another_clients_reply(shard):
+    answered(shard, "one client's", 0)
+    assert isinstance(shard.arrive("another's retry", retry=1), commands.Generate)
+
+
+@pytest.mark.xfail(strict=True, reason="If the other client had given up, the requests would be the same.")
+def test_a_retry_ends_its_own_try_and_not_a_later_one_of_another_client(shard):
+    shard.arrive("given up", retry=0)
+    shard.arrive("another client's", retry=0)
+    shard.arrive("retry", retry=1)
+    assert open_calls(shard) == {"another client's", "retry"}

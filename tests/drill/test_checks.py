@@ -539,35 +539,32 @@ def test_an_error_elsewhere_counts_in_exactly_one_round(real_run, ended_s, error
     assert [sum(Recovery.of(history, each).errors_elsewhere.values()) for each in strikes] == errors
 
 
+@pytest.mark.parametrize("count", [0, 1])
 @pytest.mark.parametrize("retry", [Run.after_the_pause, Run.replayed])
-def test_an_unmarked_first_try_that_came_after_its_retry_may_be_served(real_run, retry):
+def test_a_keyless_try_must_not_be_served_after_its_retry_was_answered(real_run, retry, count):
     run = Run(records.load(real_run))
-    run.add_stale_try(retry(run), at_the_model_s=20)
-    assert not {"sent after it was called off", "not replayed"} & run.violations()
+    run.add_stale_try(retry(run), at_the_model_s=20, retry=count)
+    assert "sent after it was called off" in run.violations()
+    assert ("not replayed" in run.violations()) == (retry is Run.replayed)
 
 
-@pytest.mark.parametrize(
-    ("keyed", "has_child", "at_the_model_s", "wrong"),
-    [
-        (False, False, 60, False),
-        (True, False, 60, True),
-        (False, True, 60, True),
-        (False, False, 0.001, True),
-    ],
-)
-def test_a_keyless_retry_may_be_served_between_a_later_ones_answer_and_its_child(
-    real_run, keyed, has_child, at_the_model_s, wrong
-):
+@pytest.mark.parametrize("witnessed", [False, True])
+def test_a_call_that_was_ready_just_in_time_is_missing_if_its_worker_held_a_later_one(real_run, witnessed):
     run = Run(records.load(real_run))
-    retry = run.after_the_pause()
-    run.add_stale_try(retry, at_the_model_s=at_the_model_s, retry=1, keyed=keyed)
-    for child in (each for each in run.record.attempts if each.parent == retry.call):
-        child.parent = None
-    if has_child:
-        child = replace(retry, request="next", parent=retry.call, call="child", retry=0)
-        run.record.attempts.append(child)
-        run.listing("audit", retry.timeline).rows.insert(-1, replace(run.row(retry), id="child"))
-    assert ("sent after it was called off" in run.violations()) == wrong
+    dropped = run.leave_out(sent_s=1.6, finished_s=0.5)
+    later = run.attempt(
+        lambda each: (
+            each is not dropped
+            and each.timeline == 1
+            and each.call in run.rows
+            and run.rows[each.call].kind == "held"
+        )
+    )
+    later.stub, later.generated = dropped.stub, dropped.generated + 0.3
+    dropped.worker = "alone"
+    later.worker = "alone" if witnessed else "another"
+    run.record.faults.clear()
+    assert ("missing" in run.violations()) == witnessed
 
 
 @pytest.mark.parametrize(
@@ -634,3 +631,15 @@ def test_only_a_worker_that_is_joining_a_later_timeline_may_ask_for_a_retry(
     if restarted:
         run.record.faults.append(Fault("killed", failed.sent - 1, failed.sent - 1, killed=[failed.worker]))
     assert ("wrongly turned away" in run.violations()) == wrong
+
+
+@pytest.mark.parametrize("outside_faults", [False, True])
+def test_a_worker_that_has_answered_since_it_started_may_not_ask_for_a_retry(real_run, outside_faults):
+    run = Run(records.load(real_run))
+    served = run.attempt(lambda each: each.timeline == 2)
+    failed = run.turn_away("503 timeline_ended", status=503)
+    failed.timeline, failed.worker = 2, served.worker
+    failed.sent = failed.ended = served.arrived + 0.01
+    run.record.faults = [Fault("killed", served.sent - 1, served.sent - 1, killed=[served.worker])]
+    run.record.start.outside_faults = outside_faults
+    assert "wrongly turned away" in run.violations()

@@ -227,13 +227,13 @@ def test_parallel_retries_with_equal_counts_each_get_a_reply(story, second, viol
     assert story.violations() == violations
 
 
-@pytest.mark.parametrize(("late_s", "violations"), [(0.5, {"sent after it was called off"}), (5, set())])
-def test_a_first_try_is_served_after_its_retry_only_once_that_was_sent(story, late_s, violations):
+@pytest.mark.parametrize("late_s", [0.5, 5])
+def test_a_first_try_is_never_served_after_its_retry(story, late_s):
     first = story.ask("q", "a", left="retry", status=200, call="first", reply="first")
     retry = story.call("retry", "a", request="q", retry=1)
     first.gave_up, first.arrived = retry.sent, retry.sent + late_s + first.latency_s
     story.rows["first"] = replace(story.rows["retry"], id="first")
-    assert story.violations() == violations
+    assert story.violations() == {"sent after it was called off"}
 
 
 @pytest.mark.parametrize(

@@ -16,7 +16,7 @@ from rollbook.drill.scale.session import judge
 from tests.support.cluster import ROLLBOOK
 
 SMALL = "--rollouts 60 --first-kb 1 --last-kb 4 --latency 0.2 --think 0.2 --processes 1"
-SHORT = "--checkpoints 2 --hold 1 --warm 2 --play 2 --audit 8 --routing base-url --save-to archive"
+SHORT = "--checkpoints 2 --hold 1 --warm 2 --play 5 --audit 8 --routing base-url --save-to archive"
 
 
 @pytest.fixture(scope="module")

@@ -91,7 +91,7 @@ class Evidence:
             earlier = [c for c in equal if not key and count and (c.count < count or c.any_count)]
         if any(call.fate != "delivered" for call in earlier):
             return maybe | {None} | {call.id for call in earlier if call.fate == "delivered"}
-        sure = {call.id for call in earlier if call.id not in children and not call.quoted}
+        sure = {call.id for call in earlier if call.id not in children and not call.proven}
         maybe |= {call.id for call in earlier if children.get(call.id) != "delivered"}
         return maybe | (sure or {None})
 

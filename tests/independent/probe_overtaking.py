@@ -55,9 +55,11 @@ def slow_uploads(b):
         b.equal(b.step(r, "commit"), (200, "committed"), "commit")
         call, text = retry.done().reply
         b.equal(ids(b, r).get(call), "held", f"{what}: the retry's row")
-        # Only a key shows that it is the same client's. With none it is a second sample, which loses.
-        spare, keyless = late.pop()().done().reply, "Idempotency-Key" not in first
-        b.equal(spare == (call, text), not keyless, f"{what}, once the retry is delivered")
+        spare = late.pop()()
+        if "Idempotency-Key" in first:
+            b.equal(spare.done().reply, (call, text), f"{what}, once the retry is delivered")
+        else:
+            b.equal(verdict(spare), OVERTAKEN, f"{what}, once the retry is delivered")
         b.equal(trained(b, r), [call], f"{what}: the samples")
         child, _ = b.say(r, [*turns, text, "on"], dialect=dialect)
         b.equal(verdict(late.pop()()), OVERTAKEN, f"{what}, once it has a child, after a replay")
@@ -65,18 +67,18 @@ def slow_uploads(b):
         b.equal(verdict(late.pop()()), OVERTAKEN, f"{what}, an epoch later")
         b.equal(
             (b.fates(r), len(b.model.seen(r))),
-            (["delivered"] * (2 + keyless), 1 + keyless),
+            (["delivered"] * 2, 1),
             f"{what}: rows and generations",
         )
         b.equal(b.row(r, child)["parent"]["id"], call, f"{what}: the link")
 
 
-@probe("overtaking: an unmarked first try that comes late is a second sample")
+@probe("overtaking: a first try that comes late is a second sample only if it states no count")
 def second_sample(b):
     for options in ("", "twin"):
         r = b.fresh()
         turns = [f"{r} hold {options}"]
-        early, late = (slow_upload(b, r, turns, marks(0)) for _ in range(2))
+        early, counted, late = (slow_upload(b, r, turns, each) for each in (marks(0), marks(0), {}))
         retry = b.generating(r, r, options, headers=marks(1))
         b.equal(verdict(early()), OVERTAKEN, "count 0, while the retry generates")
         uncounted = b.generating(r, r, options)
@@ -85,6 +87,7 @@ def second_sample(b):
         b.release(r)
         call, text = retry.done().reply
         b.settled(r, call)
+        b.equal(verdict(counted()), OVERTAKEN, "count 0, once the retry is delivered")
         spare, _ = late().done().reply
         b.equal(trained(b, r), [call], "the higher count is trained on")
         b.equal({call, spare} <= ids(b, b.checkpoint()).keys() and call != spare, True, "two rows")
@@ -162,7 +165,8 @@ def keyless(b):
     b.equal(tries[1].done().status, 200, "the last retry")
 
     turns, call = b.in_doubt(r := b.fresh(), headers=marks(5))
-    b.equal(b.say(r, turns, marks(1))[0], call, "a call in doubt matches at any count")
+    b.equal(verdict(b.send(r, turns, marks(1))), OVERTAKEN, "a late try does not settle a doubt")
+    b.equal(b.say(r, turns, marks(5))[0], call, "a call in doubt matches at its own count")
 
 
 @probe("overtaking: best-of-8 gets 8 replies, whichever tries fail, if none has been answered yet")

@@ -80,8 +80,11 @@ class Story:
         return f"k{next(self.numbers)}" if self.style == "keys" else None
 
     def send(self, request, parent, count, key):
-        count *= self.style != "bare"
-        headers = {} if self.style == "bare" else {"x-stainless-retry-count": count}
+        # A try that counts lower than an equal one may be turned away, so the client starts again unmarked.
+        behind = any(c.request == request and c.count > count for c in self.evidence.calls.values())
+        bare = self.style == "bare" or (behind and not key)
+        count *= not bare
+        headers = {} if bare else {"x-stainless-retry-count": count}
         headers |= {"Idempotency-Key": key} if key else {}
         dialect, tag = self.random.choice(list(PATHS)), request[-1].split()[0]
         body = request_body(dialect, request, stream=self.random.random() < 0.3)
@@ -219,11 +222,16 @@ class Story:
         return self.read(*self.random.choice(replies))
 
     def overtaken(self):
-        """The first try is so slow that its retry is answered first. Nobody reads its reply."""
+        """The first try is so slow that its retry is answered first. Only its count keeps it out."""
         self.decide()
         request, parent, *_ = self.own()
         reply = self.take(self.start(request, parent, 1, None))
-        self.take(self.start(request, parent, 0, None))
+        if self.random.random() < 0.5:
+            self.take(self.start(request, parent, 0, None))
+        else:
+            headers = {"x-stainless-retry-count": 0}
+            late = self.cluster.call(self.name, request_body("chat", request), "chat", headers).done()
+            self.expect("503 overtaken", late.code, late.code == "overtaken")
         self.read(*reply)
 
     def side_call(self):

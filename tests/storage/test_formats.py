@@ -211,6 +211,13 @@ def test_quotes_and_what_a_restore_keeps():
     assert msgpack.decode(bytes.fromhex("970390909091a16181a162c391a163"), type=Hold) == hold
 
 
+def test_late_tries():
+    fact = facts.Overtaken(rollout="r", attempt="t", request=b"q", retry=1)
+    assert msgpack.decode(bytes.fromhex("9525a172a174c4017101"), type=facts.Fact) == fact
+    branch = Branch({"a": structs.replace(CALL, unseen_tries=2)}, begun_in=6, turned_away=((b"q", 1),))
+    assert from_record(bytes.fromhex(STORED["late_tries"])) == Rollout("r", 1, {2: branch})
+
+
 def test_an_index(tmp_path):
     with sqlite3.connect(tmp_path / "i") as connection:
         connection.executescript("\n".join(STORED["index"]))

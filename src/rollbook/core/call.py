@@ -230,6 +230,8 @@ class Call(Struct, array_like=True, gc=False):
     """In the restored checkpoint, if the restore weakened that call. It stands until this one is replayed."""
     outdated: bool = False
     """It was abandoned, and a new equal call has come since that may be the same client's."""
+    unseen_tries: int = 0
+    """Its client's tries that count less than this may still be on their way."""
 
     def note(self, sighting: Sighting) -> None:
         self.trail = (*self.trail[:_TRAIL_ENDS], *(*self.trail[_TRAIL_ENDS:], sighting)[-_TRAIL_ENDS:])

@@ -72,6 +72,9 @@ class Arrived(RolloutFact, frozen=True, tag=5):
     retry: int = 0
     quote: Quote | None = None
     outdates: tuple[str, ...] = ()
+    came_back: bool = False
+    """It is taken for the retry of a try that was `Overtaken`."""
+    unseen_tries: int = 0
 
 
 class Claimed(RolloutFact, frozen=True, tag=6):
@@ -331,6 +334,14 @@ class Displaced(RolloutFact, frozen=True, tag=32):
     attempt: str
 
 
+class Overtaken(RolloutFact, frozen=True, tag=37):
+    """The attempt has no key, and was turned away as a late try. It may be a sample whose client retries."""
+
+    attempt: str
+    request: bytes
+    retry: int
+
+
 class Excluded(RolloutFact, frozen=True, tag=33):
     """Checkpoint `epoch` has no snapshot of the rollout, so restoring it cancels the rollout."""
 
@@ -475,7 +486,7 @@ RollFact = Held | Joined | Lapsed | RolloutCut | Doubted | Dismissed
 Fact = (
     (Elected | Aligned | Restored | Sealed | Imported | Stowed | Expected | Frozen)
     | (Arrived | Claimed | Recorded | Permitted | Moved | Acked | Withdrawn | Ended | Obeyed | Deleted)
-    | (Began | Unconfirmed | LeftBehind | Used | Counted | Displaced | Excluded)
+    | (Began | Unconfirmed | LeftBehind | Used | Counted | Displaced | Overtaken | Excluded)
     | (Interrupted | Orphaned | Adopted)
     | (Buried | Exhumed | Reburied)
     | (Attached | Detached)

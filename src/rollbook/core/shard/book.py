@@ -340,6 +340,7 @@ class Book(Lookup):
             case facts.Claimed():
                 call = self.unsettled[fact.call] = branch.calls[fact.call]
                 call.claim = Claim(fact.attempt, fact.holder, retry=fact.retry)
+                call.unseen_tries = max(call.unseen_tries, fact.retry)  # The reply may be another client's.
                 call.key = call.key if fact.key is None else fact.key or None
                 call.note(Sighting(None, "replay", fact.holder.worker, self.summary.open_epoch))
                 branch.note_attempt(fact.attempt, call.id)
@@ -369,6 +370,8 @@ class Book(Lookup):
                 branch.note_attempt(fact.attempt, None)
             case facts.Displaced():
                 branch.note_attempt(fact.attempt, DISPLACED)
+            case facts.Overtaken():
+                branch.note_overtaken(fact)
             case facts.Began():
                 branch.begun_in = fact.epoch
                 self._note_ending(rollout, branch)
@@ -440,6 +443,7 @@ class Book(Lookup):
             steps=fact.steps,
             arrived_in=fact.epoch,
             quote=fact.quote,
+            unseen_tries=fact.unseen_tries,
         )
         if branch.index:
             branch.index.arrived(branch.calls[fact.call])
@@ -455,6 +459,8 @@ class Book(Lookup):
             branch.calls[fact.replaces].retried = True
         for id in fact.outdates:
             branch.calls[id].outdated = True
+        if fact.came_back:
+            branch.note_came_back(fact.request, fact.retry)
 
     def _move(self, call: Call, fact: facts.Moved) -> None:
         if fact.event is not TAKEN:

@@ -8,7 +8,8 @@ from collections.abc import Iterable
 from enum import Enum, auto
 from typing import NamedTuple
 
-from rollbook.core.call import CUT_OFF, DROPPED, IN_DOUBT, OPEN, OWED, RESTORED, Call
+from rollbook.core import limits
+from rollbook.core.call import CUT_OFF, DELIVERED, DROPPED, IN_DOUBT, OPEN, OWED, RESTORED, Call
 from rollbook.core.lineage import Link
 from rollbook.core.request import CallRequest
 
@@ -28,11 +29,12 @@ class Repeat(NamedTuple):
 
 
 def find_repeat(
-    request: CallRequest, parent: Link, equal: Iterable[Call], *, was_open: bool
+    request: CallRequest, parent: Link, equal: Iterable[Call], *, was_open: bool, expected: bool
 ) -> Repeat | None:
     """For `REPLACE` and `REPLAY`, the caller first ends any claim that the earlier call has.
 
     `was_open` says that this very request was waiting for its reply when the restored checkpoint was taken.
+    `expected` says that it may be the retry of a try that was overtaken, and so has had no reply.
     """
     # An open call is only ever replaced, and its replacement gets a link of its own.
     calls = [
@@ -45,7 +47,7 @@ def find_repeat(
         return Repeat(Action.OVERTAKEN if _overtaken(request, earlier) else _action(earlier), earlier)
     if was_open and request.key:
         return None
-    if not request.key and (later := next((call for call in calls if _overtaken(request, call)), None)):
+    if not request.key and (later := _later_try(request, calls)):
         return Repeat(Action.OVERTAKEN, later)
     if request.key:  # Only a restore can make a client lose its key. Otherwise another key is another sample.
         calls = [call for call in calls if not call.key or call.cause == RESTORED]
@@ -54,13 +56,26 @@ def find_repeat(
     if calls and _need(needed := max(calls, key=_need)):
         return Repeat(Action.REPLAY, needed)
     count = 0 if request.key else request.retry or 0
-    # One with a child has reached its client, which is not retrying it.
-    if lower := [call for call in calls if call.count < count and not call.has_child]:
+    if lower := [call for call in calls if call.count < count and not _is_anothers(call, expected)]:
         earlier = _try_before(lower, count)
         return Repeat(_action(earlier), earlier)
     # A restored client's counts have nothing to do with those before the restore.
     restored = (call for call in calls if call.cause == RESTORED and not (call.claim or call.has_child))
     return next((Repeat(Action.REPLAY, call) for call in restored if count), None)
+
+
+def _is_anothers(call: Call, expected: bool) -> bool:
+    """A client that is known to have its reply is not retrying it."""
+    return bool(call.has_child or call.read_in or call.acked_in) or (expected and call.state is DELIVERED)
+
+
+def _later_try(request: CallRequest, calls: list[Call]) -> Call | None:
+    """The call of a retry that may have overtaken this request, which has no key."""
+    if request.retry is None:
+        return None
+    recent = (call for call in calls[: limits.LATE_TRY_SAMPLES] if not call.key)
+    ahead = next((call for call in recent if request.retry < call.unseen_tries), None)
+    return ahead or next((call for call in calls if _overtaken(request, call)), None)
 
 
 def _try_before(lower: list[Call], count: int) -> Call:
@@ -73,6 +88,14 @@ def _try_before(lower: list[Call], count: int) -> Call:
         return lower[0]
     unsent = [call for call in lower if call.state is OPEN and not call.sending and not call.key]
     return ([call for call in abandoned if not call.outdated] or unsent or abandoned)[0]
+
+
+def unseen_tries(request: CallRequest, repeat: Repeat | None, *, expected: bool) -> int:
+    """For a new call. A retry had a try with each lower count, and one that has yet to come may be late."""
+    count = request.retry or 0
+    if not repeat:
+        return count - expected
+    return repeat.earlier.unseen_tries if repeat.earlier.count == count - 1 else count
 
 
 def lacks(request: CallRequest, unconfirmed: Call) -> bool:

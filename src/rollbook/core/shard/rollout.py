@@ -36,6 +36,8 @@ from rollbook.core.shard.call_index import SCANNED_CALLS, CallIndex
 
 DISPLACED = ""
 """Stands for the call of an attempt that lost its claim to a try that may not be its client's next."""
+OVERTAKEN = " "
+"""Likewise for one that was turned away as a late try."""
 
 
 @dataclass(slots=True)
@@ -55,6 +57,8 @@ class Branch:
     """The epoch of its first request, whatever became of that."""
     unanswered: Unanswered = field(default_factory=dict)
     """In the checkpoint that it was restored from. To repeat one of these is not to go another way."""
+    turned_away: tuple[tuple[bytes, int], ...] = ()
+    """The request and the retry count of each overtaken try with no key, until its retry comes."""
     index: CallIndex | None = field(default=None, compare=False, repr=False)
 
     def indexed(self) -> CallIndex | None:
@@ -95,6 +99,20 @@ class Branch:
             over = (each for each in self.other_attempts if each != attempt and not self.claimed_by(each))
             if oldest := next(over, None):
                 del self.other_attempts[oldest]
+
+    def note_overtaken(self, fact: facts.Overtaken) -> None:
+        self.note_attempt(fact.attempt, OVERTAKEN)
+        self.note_came_back(fact.request, fact.retry)
+        self.turned_away = (*self.turned_away, (fact.request, fact.retry))[-limits.REMEMBERED_REQUESTS :]
+
+    def awaits_retry(self, request: CallRequest) -> bool:
+        """Whether a try that was turned away would come back as this request."""
+        return not request.key and (request.fingerprint.request, (request.retry or 0) - 1) in self.turned_away
+
+    def note_came_back(self, request: bytes, retry: int) -> None:
+        if (earlier := (request, retry - 1)) in self.turned_away:
+            at = self.turned_away.index(earlier)
+            self.turned_away = self.turned_away[:at] + self.turned_away[at + 1 :]
 
     def note_adoption(self, fact: facts.Interrupted | facts.Orphaned | facts.Adopted) -> None:
         def change(id: str, **parts: object) -> None:
@@ -212,6 +230,7 @@ class Branch:
                 cause=RESTORED,
                 claim=None,
                 retry=0,
+                unseen_tries=0,
                 adoption=None,
                 has_child=call.id in parents,
                 acked_in=call.acked_in if call.acked_in <= epoch else 0,
@@ -328,6 +347,7 @@ class Rollout:
                 b.deleted_in,
                 b.begun_in,
                 b.unanswered,
+                b.turned_away,
             )
             for t, b in self.branches.items()
         ]
@@ -344,6 +364,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
     deleted_in: int
     begun_in: int = 0
     unanswered: Unanswered = {}
+    turned_away: tuple[tuple[bytes, int], ...] = ()
 
     def unpacked(self) -> Branch:
         calls = {call.id: call for call in self.calls}
@@ -351,9 +372,8 @@ class _PackedBranch(Struct, array_like=True, gc=False):
         begun_in = self.begun_in or min(
             (call.arrived_in or call.stamp.epoch for call in self.calls), default=0
         )
-        return Branch(
-            calls, self.other_attempts, self.ended, self.place, self.deleted_in, begun_in, self.unanswered
-        )
+        rest = self.deleted_in, begun_in, self.unanswered, self.turned_away
+        return Branch(calls, self.other_attempts, self.ended, self.place, *rest)
 
 
 class Packed(Struct, array_like=True, gc=False):

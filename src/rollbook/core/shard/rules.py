@@ -46,8 +46,8 @@ from rollbook.core.shard import (
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.divergence import explainable
 from rollbook.core.shard.entry import Entry
-from rollbook.core.shard.repeats import Action, Repeat, find_repeat, lacks, outdated_by
-from rollbook.core.shard.rollout import DISPLACED, Branch
+from rollbook.core.shard.repeats import Action, Repeat, find_repeat, lacks, outdated_by, unseen_tries
+from rollbook.core.shard.rollout import DISPLACED, OVERTAKEN, Branch
 from rollbook.core.tally import Tally
 
 # Worth retrying, because a loop around the SDK starts counting afresh and its client may well be waiting.
@@ -145,7 +145,8 @@ class Decision(Entry):
         if request.receipts:
             receipts.note(self, request.rollout, request.receipts, epoch, self._prove, parent.id)
         was_open = branch.was_open(request.fingerprint.request, request.key)
-        repeat = find_repeat(request, parent, equal, was_open=was_open)
+        expected = branch.awaits_retry(request)
+        repeat = find_repeat(request, parent, equal, was_open=was_open, expected=expected)
         if index and (refusal := _over_limit(branch, index.open_calls, repeat)):
             return refusal
         if refusal := self._too_large(request.rollout, index.step_bytes if index else 0, repeat):
@@ -155,6 +156,8 @@ class Decision(Entry):
             if action is Action.WAIT:
                 return commands.Wait()
             if action is Action.OVERTAKEN:
+                if not request.key:
+                    self.add(facts.Overtaken(request.rollout, attempt, request.fingerprint.request, retry))
                 return _OVERTAKEN
             evicted = bool(earlier.claim) and adoption.was_interrupted(self.book, earlier, command)
             self._evict(
@@ -203,6 +206,8 @@ class Decision(Entry):
                 retry=retry,
                 quote=quote,
                 outdates=outdated_by(request, equal) if equal and not replaces else (),
+                came_back=expected and not replaces,
+                unseen_tries=unseen_tries(request, repeat, expected=expected),
             )
         )
         branch = self.book.branch(request.rollout)  # A new rollout has only now got one.
@@ -224,8 +229,8 @@ class Decision(Entry):
 
     def _unclaimed(self, rollout: str, attempt: str) -> Refused:
         """The answer to an attempt that has lost its claim."""
-        displaced = self.book.branch(rollout).other_attempts.get(attempt) == DISPLACED
-        return commands.DISPLACED if displaced else ABANDONED
+        became = self.book.branch(rollout).other_attempts.get(attempt)
+        return _OVERTAKEN if became == OVERTAKEN else commands.DISPLACED if became == DISPLACED else ABANDONED
 
     def _next_step(self, rollout: str, attempt: str) -> Answer:
         call = self._claimed(rollout, attempt)

@@ -12,7 +12,7 @@ from rollbook.drill.checks.verdict import Verdict
 from rollbook.drill.record import DISPLACED, Attempt, Pause, Restore
 
 _GONE = ("call_abandoned", "rollout_ended", "timeline_ended", "discarded_history")
-_RESTART_S = 30.0
+_QUICKEST_RESTART_S, _RESTART_S = 0.1, 30.0
 
 
 def check(history: History) -> Verdict:
@@ -60,14 +60,23 @@ def _check_not_turned_away(history: History, attempt: Attempt, verdict: Verdict)
 
 
 def _may_be_joining(history: History, attempt: Attempt) -> bool:
-    """A worker that has just started cannot tell whether what waited for it is from before a restore."""
-    record = history.record
-    return attempt.timeline > 1 and (
-        record.start.outside_faults
-        or any(
-            attempt.worker in fault.killed and fault.began < attempt.ended < fault.ended + _RESTART_S
-            for fault in record.faults
-        )
+    """A worker that has just started cannot tell whether what waited for it is from before a restore.
+
+    One that has answered a call since then has no such excuse.
+    """
+    if attempt.timeline == 1:
+        return False
+    replies = [
+        each for each in history.attempts[attempt.timeline] if each.worker == attempt.worker and each.call
+    ]
+    earlier = [each for each in replies if each.arrived < attempt.sent]
+    if history.record.start.outside_faults:
+        return all(each.arrived < attempt.sent - _QUICKEST_RESTART_S for each in earlier)
+    return any(
+        attempt.worker in fault.killed
+        and fault.began < attempt.ended < fault.ended + _RESTART_S
+        and all(each.sent < fault.ended for each in earlier)
+        for fault in history.record.faults
     )
 
 
@@ -145,9 +154,7 @@ def _check_replays(history: History, restore: Restore, verdict: Verdict) -> None
     replayed = 0
     for request, calls in committed.items():
         tries = history.tries.get((restore.timeline, request), ())
-        # A late try that has no key may be taken for a second sample, or for a retry of one.
-        unclear = any(not each.keyed and not each.retry for each in tries)
-        answers = [each for each in tries if each.call and not (unclear and history.was_overtaken(each))]
+        answers = [each for each in tries if each.call]
         held = {call for call in calls if base[call].kind == "held"}
         if answers and answers[0].role == "parallel":
             # Which of them gets which is free, but none is generated anew while a held reply is owed.

@@ -200,13 +200,20 @@ class _Cut:
     def _check_finished_in_time(self, attempt: Attempt, made: float, held: list[Attempt]) -> None:
         """The stub finished it before the reopening, so it is held unless its worker had yet to notice."""
         slack_s = self._history.return_slack_s(self._pause.began, self._pause.ended)
-        if made + slack_s > self._released:
+        if made + slack_s > self._released and not self._held_a_later_one(attempt, made, held):
             self._verdict.count(_ON_THE_EDGE)
         elif self._may_not_have_heard(attempt, made + slack_s, held):
             self._verdict.count(_NEAR_A_FAULT)
         else:
             why = f"lacks a call that the model finished {self._released - made:.2f} s before the reopening"
             self._violate("missing", attempt, why)
+
+    def _held_a_later_one(self, attempt: Attempt, made: float, held: list[Attempt]) -> bool:
+        """Then its stub and its worker were both running after it had finished, however short the pause."""
+        if self._history.slack_s(attempt.sent, self._released) is None:
+            return False
+        same_way = (each for each in held if (each.worker, each.stub) == (attempt.worker, attempt.stub))
+        return any((self._history.generated(each) or 0) > made + _QUICKEST_RETURN_S for each in same_way)
 
     def _may_not_have_heard(self, attempt: Attempt, due: float, held: list[Attempt]) -> bool:
         """Whether a fault may have kept the stub's answer from this worker until the reopening."""
@@ -314,43 +321,8 @@ def _check_called_off(history: History, verdict: Verdict) -> None:
             each.sent > attempt.sent and each.arrived < attempt.arrived for each in _sharers(history, attempt)
         ):
             verdict.count("late tries replayed what their retry had got")
-        elif attempt.left == "retry" and not _marked(attempt) and _came_too_late_to_tell(history, attempt):
-            verdict.count("unmarked first tries that came after their retry")
-        elif attempt.left == "retry" and _came_after_the_last_answer(history, attempt):
-            verdict.count("keyless retries that came after a later one was answered")
         elif _beside_its_retry(history, attempt) or _long_after(history, attempt, slack_s):
             verdict.violate("sent after it was called off", history.describe(attempt))
-
-
-def _came_too_late_to_tell(history: History, attempt: Attempt) -> bool:
-    """A first try with no key is a second sample, unless its retry is open and unsent when it arrives."""
-    at_the_model = (history.generated(attempt) or attempt.arrived) - attempt.latency_s
-    return history.was_overtaken(attempt) and not _retry_was_generating(history, attempt, at_the_model)
-
-
-def _came_after_the_last_answer(history: History, attempt: Attempt) -> bool:
-    """With no key, that is a new call too, until a call has gone on from the later try's reply."""
-    if attempt.keyed or not attempt.retry or not history.was_overtaken(attempt):
-        return False
-    at_the_model = (history.generated(attempt) or attempt.arrived) - attempt.latency_s
-    later = [each for each in history.tries[attempt.timeline, attempt.request] if each.retry > attempt.retry]
-    if not later or not all(each.taken and each.arrived < at_the_model for each in later):
-        return False
-    places, answers = history.places(attempt.timeline), {each.call for each in later}
-    children = [each.call for each in history.of_rollout[attempt.rollout] if each.parent in answers]
-    return all(places.get(child, math.inf) > places[attempt.call] for child in children)
-
-
-def _retry_was_generating(history: History, attempt: Attempt, at: float) -> bool:
-    tries, places = history.tries[attempt.timeline, attempt.request], history.places(attempt.timeline)
-    return any(
-        later.retry > attempt.retry
-        and at < later.sent + later.latency_s
-        and places.get(later.call, math.inf) < places[attempt.call]
-        and later.call not in history.base(attempt.timeline)
-        for later in tries[1:2]
-        if tries[0] is attempt
-    )
 
 
 def _check_parallel(history: History, verdict: Verdict) -> None:
@@ -373,26 +345,20 @@ def _sharers(history: History, attempt: Attempt) -> list[Attempt]:
     return history.receipts[attempt.timeline][attempt.call or ""] if attempt.left == "retry" else []
 
 
-def _marked(attempt: Attempt) -> bool:
-    return attempt.keyed or attempt.retry > 0
-
-
 def _uploaded(attempt: Attempt) -> float:
     return math.inf if attempt.upload_s is None else attempt.sent + attempt.upload_s
 
 
 def _beside_its_retry(history: History, attempt: Attempt) -> bool:
     """It and its retry each got a call of their own. Whichever came first, there should be one."""
-    if attempt.keyed and attempt.left == "retry" and history.was_overtaken(attempt):
+    if attempt.left == "retry" and history.was_overtaken(attempt):
         return True
     tries = history.tries[attempt.timeline, attempt.request]
     if attempt.left != "retry" or len(tries) != 2 or tries[0] is not attempt:
         return False
     retry, base = tries[1], history.base(attempt.timeline)
     fresh = attempt.call not in base and retry.call not in (None, attempt.call)
-    # An unmarked one cannot be told from a second sample, unless it is known to have come first.
-    ordered = _marked(attempt) or {attempt.call, retry.call} <= history.places(attempt.timeline).keys()
-    return fresh and ordered and retry.retry > attempt.retry and retry.role == attempt.role
+    return fresh and retry.retry > attempt.retry and retry.role == attempt.role
 
 
 def _cancel_s(history: History, attempt: Attempt) -> float:
@@ -415,8 +381,6 @@ def _long_after(history: History, attempt: Attempt, slack_s: float) -> bool:
     if not all(each.call or (each.gave_up or each.ended) - each.sent > slack_s / 4 for each in tries):
         return False
     later = [each for each in tries if each.sent > attempt.sent]
-    if not _marked(attempt) and any(_uploaded(each) < _uploaded(attempt) for each in later):
-        return False
     # A retry that came and went before this one was whole could do nothing about it.
     word = [_uploaded(each) for each in later if each.call or _uploaded(each) >= _uploaded(attempt)]
     return attempt.arrived > min(word, default=math.inf) + slack_s

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator
 
+from rollbook.core import limits
 from rollbook.core.commands import Row
 from rollbook.sim.history import NEVER, Exchange, Listing
 from rollbook.sim.oracle.evidence import Evidence, Moment, Violation
@@ -154,6 +155,7 @@ def check_evictions(evidence: Evidence) -> None:
         for other in rivals:
             _check_not_replaced(evidence, exchange, other, rivals)
             _check_not_overtaken(exchange, other)
+        _check_not_late(evidence, exchange, rivals)
         _check_own_reply(evidence, exchange)
         for word in evidence.words[exchange.timeline, exchange.prompt.rollout]:
             covered = word.kind in ("cancel", "finish") or exchange.admitted_at < word.asked_at
@@ -205,6 +207,16 @@ def _check_not_overtaken(late: Exchange, retry: Exchange) -> None:
     open_meanwhile = retry.admitted_at < late.arrived_at and late.admitted_at < retry.ready_at
     if open_meanwhile and retry.written_at < NEVER and not late.replay and not retry.replay:
         raise Violation("abandoned", f"{late} was answered, though {retry} had overtaken it.")
+
+
+def _check_not_late(evidence: Evidence, late: Exchange, equals: list[Exchange]) -> None:
+    """Nor once that has been answered, if no other try can have passed for this one."""
+    if (count := late.retry) is None or late.prompt.key or len(equals) > limits.LATE_TRY_SAMPLES:
+        return
+    if all(each.prompt == late.prompt and (each.retry or 0) > count for each in equals):
+        for retry in equals:
+            if retry.written_at < late.arrived_at and not evidence.unsure(retry, NEVER):
+                raise Violation("abandoned", f"{late} was answered after its retry, {retry}.")
 
 
 def _check_own_reply(evidence: Evidence, replay: Exchange) -> None:

@@ -76,11 +76,13 @@ def _equals(world: World, exchange: Exchange) -> list[Exchange]:
 
 
 def _was_overtaken(world: World, exchange: Exchange) -> bool:
-    """A higher count was still waiting. Or its reply has been quoted, and this is no keyless first try."""
+    """A higher count was still waiting. Or neither has a key, or else its reply has been quoted."""
     if (count := exchange.retry) is None:
         return False
     history, key = world.history, exchange.prompt.key
     retries = [each for each in _equals(world, exchange) if (each.retry or 0) > count]
+    if not key and any(not each.prompt.key for each in retries):
+        return True
     # A disaster may lose a permission to send, and the ledger then takes the retry to be waiting.
     since = -NEVER if world.shape.weather == "disaster" else exchange.arrived_at
     if any(each.written_at >= since and (not key or each.prompt.key in (None, key)) for each in retries):
