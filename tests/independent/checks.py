@@ -383,7 +383,7 @@ def errors(h):
     for a in h.attempts:
         if a["status"] == 410:
             given_up = h.was_ended(h.requests[a["tag"]]["rollout"], a["timeline"], a["at"])
-            fine = given_up and a["code"] == "rollout_ended"
+            fine = given_up and a["code"] in ("rollout_ended", "call_abandoned")
             yield fine, ("no ending explains it", a, h.rivals(a))
         elif a["status"] not in (None, 200):
             yield a["status"] == 503 and a["retry_after"], a

@@ -420,7 +420,9 @@ def engines(h):
 @check("errors: an agent gets a reply, a 503, or a 410 with a cause; and the cluster recovers")
 def errors(h):
     for a in (a for a in h.attempts if a["status"] not in (None, 200)):
-        ended = a["code"] == "rollout_ended" and h.rollout(a) in h.cancelled(a["timeline"])
+        ended = a["code"] in ("rollout_ended", "call_abandoned") and h.rollout(a) in h.cancelled(
+            a["timeline"]
+        )
         yield a["status"] == 503 or ended, a
         if a["code"] in ("call_replaced", "overtaken"):
             yield len(h.tries[a["timeline"], a["tag"]]) > 1, ("by no other try", a)
