@@ -8,7 +8,7 @@ replay. Two replies that it never saw were trained on with its reward.
 **Cause.** Any quote of an owed call counted as proof, though that reply left only after the snapshots.
 
 **Fix.** Such a quote gets 410 `discarded_history` until the reply has been sent in this timeline. A call that had been sent before it was held is
-exempt, since a snapshot may have it. An old agent that has had no reply since the checkpoint, or that comes after the replay, still sends what its
+exempt, since a snapshot may have it, even if the trainer gave that send up. An old agent that has had no reply since the checkpoint, or that comes after the replay, still sends what its
 copy would. Only a URL that names the timeline stops it.
 
 **Cost.** One field on a call. An agent whose snapshot was taken after the reopening, which the manual rules out, now gets the 410 too.

@@ -8,9 +8,13 @@ the first.
 **Cause.** Discarded matches were dropped whenever one present call matched.
 
 **Fix.** A quote that was ambiguous before the restore stays so, in chat and in token ids, until this timeline has sent the surviving reply. A 410 is
-impossible, since the restored agent sends the same bytes. The oracle now excuses only a link to an equal reply that was sent in a timeline without
-the true parent. That one has to be verified, or a deterministic model would get no link for any turn that is done again.
+impossible, since the restored agent sends the same bytes.
+
+**Still open, with no fix possible.** If the restored agent does a turn again and gets the same reply, an old agent's quote of the discarded one is verified
+to the new call. The two agents send the same bytes, so only a URL that names the timeline stops the old one. Answering `ambiguous` to both would leave
+a deterministic model with no link for any turn that is done again. The oracle counts this as `equal_parent`.
 
 **Cost.** A restored agent's first link is `ambiguous` too if its parent got a twin after the checkpoint. The drill's check of links now allows that.
 
-**Test.** `tests/core/test_quotes.py`, `test_a_restore_does_not_decide_between_equal_replies`.
+**Test.** `tests/core/test_quotes.py`, `test_a_restore_does_not_decide_between_equal_replies`. `tests/sim/test_known_bugs.py`,
+`test_a_link_names_the_one_of_two_equal_calls_that_its_agent_had`, has the two runs that look the same.

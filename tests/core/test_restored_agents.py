@@ -137,12 +137,21 @@ def test_an_agent_that_outlived_the_restore_cannot_go_on_from_an_owed_reply(run)
 
 
 @pytest.mark.parametrize(
-    "sent", ["before it was held", "since, with no outcome", "since, and cut off", "since, and given up"]
+    "sent",
+    [
+        "before it was held",
+        "before, and given up",
+        "since, with no outcome",
+        "since, and cut off",
+        "since, and given up",
+    ],
 )
 def test_a_restored_agent_that_may_have_an_owed_reply_can(run, sent):
-    if sent == "before it was held":
+    if sent.startswith("before"):
         run.call("x", "q", outcome=UNKNOWN)
-    run.call("replay" if sent == "before it was held" else "x", "q", held=True)
+        if sent.endswith("given up"):
+            run.declare(abandon=True)
+    run.call("replay" if sent.startswith("before") else "x", "q", held=True)
     run.round_trip()
     if sent.startswith("since, and"):
         run.call("again", "q", outcome=CUT)

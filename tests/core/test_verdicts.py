@@ -57,6 +57,46 @@ def test_a_side_call_stays_if_the_agent_read_a_later_reply(run):
         assert run.left_out() == {"unread": "left_behind"}
 
 
+@pytest.mark.parametrize("first", ["the quote", "the new side call"])
+@pytest.mark.parametrize("replayed", [False, True])
+def test_a_side_call_stays_if_the_restored_agent_turns_out_to_have_a_later_reply(run, first, replayed):
+    run.call("a")
+    run.call("title")
+    run.call("b", after="a")
+    run.call("unread")
+    run.round_trip()
+    if replayed:
+        run.call("again", "b", after="a")
+    steps = [lambda: run.call("c", after="b"), lambda: run.call("summary")]
+    for step in steps if first == "the quote" else reversed(steps):
+        step()
+    for _ in range(2):
+        assert set(run.left_out()) == ({"title", "unread"} if replayed else {"unread"})
+        run.round_trip()
+
+
+def test_but_not_if_it_was_left_behind_before_that_reply_was_made(run):
+    run.call("unread")
+    run.round_trip()
+    run.call("rerun")
+    run.round_trip()
+    run.call("next", after="rerun")
+    assert run.left_out() == {"unread": "left_behind"}
+
+
+@pytest.mark.parametrize(
+    "agent",
+    ["lacks it", pytest.param("read it", marks=pytest.mark.xfail(strict=True, reason="Both send the same."))],
+)
+def test_a_side_call_that_nothing_follows_is_trained_on_just_if_the_restored_agent_has_it(run, agent):
+    run.call("a")
+    run.call("side")
+    run.call("b", after="a", held=True)
+    run.round_trip()
+    run.call("another side call, or the same with a new time in its prompt")
+    assert ("side" in run.left_out()) == (agent == "lacks it")
+
+
 def roll(run, in_the_hold, *, ok=True):
     """Returns the checkpoint, and leaves a rollout whose hold failed to be cut in a second one."""
 
@@ -110,6 +150,21 @@ def test_so_does_a_repeat_of_an_unconfirmed_call(run):
     run.round_trip()
     during = roll(run, lambda: run.arrive("late", "q"))
     assert (run.unconfirmed(during), run.unconfirmed(run.seal())) == (["x"], [])
+
+
+@pytest.mark.parametrize("proof", ["quote", "ack"])
+@pytest.mark.parametrize("during", ["pause", "hold"])
+def test_but_the_proof_that_makes_a_call_a_row_also_keeps_it_from_being_left_behind(run, proof, during):
+    def prove(epoch=None):
+        run.arrive("late", after="x", epoch=epoch) if proof == "quote" else run.declare(epoch, ack="x")
+
+    run.call("x", outcome=UNKNOWN)
+    run.round_trip()
+    run.call("side")
+    if during == "pause":
+        prove(run.epoch + 1)
+    scope = roll(run, prove) if during == "hold" else run.seal()
+    assert proofs(run, scope) == {"x": "socket", "side": "socket"}
 
 
 @pytest.mark.parametrize("waited", [True, False])

@@ -9,9 +9,11 @@ from rollbook.core import epochs, facts
 from rollbook.core.call import (
     ASKED_AGAIN,
     CUT,
+    CUT_OFF,
     DELIVERED,
     IN_DOUBT,
     OWED,
+    PROVEN,
     TAKEN,
     TAKEN_SLOWLY,
     UNKNOWN,
@@ -330,7 +332,7 @@ class Book(Lookup):
                 assert call.claim
                 shard.ticks += 1
                 call.claim.stamp, call.claim.permitted = fact.stamp, shard.ticks
-                call.resent |= epochs.is_set(call.unconfirmed, None)
+                call.resent |= call.state is CUT_OFF or epochs.is_set(call.unconfirmed, None)
             case facts.Moved():
                 self._move(branch.calls[fact.call], fact)
                 if branch.index and fact.event.ends_claim:
@@ -473,6 +475,10 @@ class Book(Lookup):
             ensure(fact.stamp.epoch >= self.summary.open_epoch, "A delivery would change a sealed checkpoint")
             ensure(call.stored, "A delivered call has no row")
             self.present.count(call, fact.stamp)
+            if fact.event is PROVEN:  # What makes it a row of that checkpoint counts there, even in a hold.
+                call.left_behind = epochs.switched(call.left_behind, fact.stamp.epoch, on=False)
+                if hold := self._hold(call.rollout):
+                    hold.behind.pop(call.id, None)
             # A client can have a reply, ask again and get the next one before its kernel acknowledges the
             # first. So a delivery dates from its permission, unless the reply was seen to be held up.
             self.summary.ticks += 1

@@ -18,6 +18,7 @@ from rollbook.core import facts
 from rollbook.core.call import CUT, DELIVERED, NO_ROOM, TAKEN, UNKNOWN, Call, Event
 from rollbook.core.epochs import count_in, is_set
 from rollbook.core.lineage import answers_same_turns, ends_in_assistant_turn, last_assistant_step
+from rollbook.core.shard.book import Book
 from rollbook.core.shard.entry import Entry
 from rollbook.core.shard.rollout import Branch
 
@@ -59,7 +60,31 @@ def note_known(entry: Entry, call: Call, epoch: int) -> None:
 def note_use(entry: Entry, call: Call, epoch: int, *, replayed: bool = False) -> None:
     """The agent quoted this reply or took a replay of it, so it has not left it or its ancestors behind."""
     if call.inherited:
-        entry.add(facts.Used(call.rollout, call.id, _unsealed(entry, epoch), replayed))
+        epoch = _unsealed(entry, epoch)
+        for side in _side_calls_before(entry.book, call):
+            entry.add(facts.Used(call.rollout, side.id, epoch, replayed=False))
+        entry.add(facts.Used(call.rollout, call.id, epoch, replayed))
+
+
+def _side_calls_before(book: Book, quoted: Call) -> list[Call]:
+    """If the restored agent has this reply from its snapshot, its process ran after those were delivered.
+
+    The restore has spared them already if the checkpoint proved that reply.
+    """
+    assert book.present.base
+    restored_in = book.present.base.first_epoch
+    sent_again = any(sighting.epoch >= restored_in for sighting in quoted.trail)
+    if quoted.ever_proven or quoted.state is not DELIVERED or sent_again:
+        return []
+    calls = book.branch(quoted.rollout).calls.values()
+    repeated = {quoted.request, *(call.request for call in calls if call.arrived_in >= restored_in)}
+    return [
+        call
+        for call in calls
+        if call.inherited and call.state is DELIVERED and call.delivery < quoted.delivery
+        if call.quoted_history == "root" and not (call.ever_proven or call.went_on)
+        if call.request not in repeated and not is_set(call.left_behind, restored_in - 1)
+    ]
 
 
 def note_new_call(entry: Entry, branch: Branch, new: Call, steps: bytes, equal: Sequence[Call]) -> None:

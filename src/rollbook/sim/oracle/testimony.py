@@ -190,6 +190,7 @@ class Testimony:
             or call in replays
             or self.request(call) in unserved
         ]
+        may += self._side_calls_before_a_quoted_reply()
         # A checkpoint waits for a send that is under way. A reading of the live run does not.
         began_at, live = self._moment.began_at, self._moment.live
         taken = {
@@ -202,6 +203,22 @@ class Testimony:
         taken = (taken - doubted) | {self._parents.get(call) or "" for call in doubted}
         quoted = {self._parents[call] for call in self._parents if call not in self._restored}
         return self._with_lost_ancestors(may), self.with_ancestors(self._must_quote | taken | quoted)
+
+    def _side_calls_before_a_quoted_reply(self) -> list[str]:
+        """A restored agent that has a reply from its snapshot ran after the earlier ones were delivered."""
+        if not (base := self.base):
+            return []
+        had = [call for call in base._parents if self._calls[call].mark.chain in self._may_quote]
+        return [
+            call
+            for call in base._parents
+            if not (self._calls[call].exchange.prompt.quote or base.proven(call).must)
+            and not base.left_behind(call).must
+            and any(
+                self.request(each) != self.request(call) and not base.surely_before(each, call)
+                for each in had
+            )
+        ]
 
     def _is_repeated_after_a_replay(self, call: str) -> bool:
         equal = [each for each in self.exchanges if each.prompt.digest == self.request(call)]
@@ -216,7 +233,7 @@ class Testimony:
         )
 
     def left_behind(self, call: str) -> Bounds:
-        if not self.base or call not in self._restored:
+        if not self.base or call not in self.base._parents:  # Only proof delivers an unconfirmed call.
             return Bounds(False, False)
         before, vouched, proven = self.base.left_behind(call), self.vouched_for(call), self.proven(call)
         requests, own = set(map(self.request, self.ancestry(call))), self._calls[call].exchange.prompt
@@ -264,7 +281,7 @@ class Testimony:
     def _has_parent_of(self, exchange: Exchange, call: str) -> bool:
         if not exchange.prompt.quote:
             return not self._calls[call].exchange.prompt.quote
-        parent = self._parents.get(call, self._calls[call].exchange.prompt.parent)  # It may be unconfirmed.
+        parent = self._parents.get(call, self._calls[call].exchange.prompt.parent)  # It may be owed.
         return self._is_plain_quote(exchange) and (exchange.prompt.parent or "") == parent
 
 
