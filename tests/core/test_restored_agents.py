@@ -126,6 +126,15 @@ def test_an_older_snapshot_that_repeats_its_keys_is_replayed_as_far_as_it_goes(r
     assert run.left_out() == dict.fromkeys("cd", "left_behind")
 
 
+def test_a_reply_that_was_replayed_is_not_left_behind_by_a_later_repeat_of_an_ancestor(run):
+    run.call("a", "q")
+    run.call("b", after="a")
+    run.round_trip()
+    run.call("replay", "b", after="a")
+    run.call("another sample", "q")
+    assert run.left_out() == {"another sample": "superseded"}
+
+
 def test_an_agent_that_outlived_the_restore_cannot_go_on_from_an_owed_reply(run):
     run.call("held", "q", held=True)
     run.round_trip()

@@ -19,9 +19,9 @@ class KnownBug(AssertionError):
 KNOWN = pytest.mark.xfail(raises=KnownBug, strict=True, reason="The other run looks the same to the ledger.")
 
 
-def play(script, check):
+def play(script, check, **shape):
     for seed in range(1, 4):
-        failure = perform(script, seed, pause_limit_s=28, clock_skew=0)
+        failure = perform(script, seed, pause_limit_s=28, clock_skew=0, **shape)
         if failure and failure.check == check:
             raise KnownBug(failure.message)
         assert failure is None
@@ -91,3 +91,40 @@ async def a_turn_is_done_again_with_the_same_reply(agent, stage):
 @pytest.mark.parametrize("agent", ["restored", pytest.param("old", marks=KNOWN)])
 def test_a_link_names_the_one_of_two_equal_calls_that_its_agent_had(agent):
     play(partial(a_turn_is_done_again_with_the_same_reply, agent), "equal_parent")
+
+
+async def one_of_two_open_tries_is_abandoned_and_a_retry_comes(clients, stage):
+    """One client gave up the first and lost the second in a snapshot. Or the second is another's."""
+    prompt = stage.fleet.first_prompt()
+
+    async def ask(count):
+        sent = stage.fleet.send(
+            prompt, 1, stage.workers[count], marked=bool(count), pinned=False, count=count
+        )
+        sent.generate_s = 5
+        await asyncio.sleep(0.3)
+        return sent
+
+    first = await ask(0)
+    if clients == 1:
+        first.exchange.dropped_at = stage.world.now
+        await asyncio.sleep(0.01)
+    second = await ask(0)
+    first.leave("close")
+    prepared = await stage.requests.prepare("c", 0, 28, "refuse")
+    await asyncio.sleep(0.3)
+    if clients == 1:
+        second.exchange.dropped_at = stage.world.now
+        await asyncio.sleep(0.01)
+    retry = await ask(1)
+    if clients == 1:
+        second.leave("reset")  # Only now does its worker find out.
+    await stage.requests.commit("c", prepared.epoch)
+    await asyncio.gather(second.over, retry.over)
+    assert retry.exchange.read and second.exchange.read == (clients == 2)
+
+
+@pytest.mark.parametrize("clients", [2, pytest.param(1, marks=KNOWN)])
+def test_a_retry_takes_the_place_of_its_own_clients_try(clients):
+    script = partial(one_of_two_open_tries_is_abandoned_and_a_retry_comes, clients)
+    play(script, "anothers_retry", weather="calm")

@@ -157,6 +157,7 @@ class Connection:
             exchange.final = error.status == 410
             self._after(self._world.latency(), self._end, error.code)
         finally:
+            exchange.served_until = self._world.now
             self._stop_waiting()
             self._check_hold()
 

@@ -71,6 +71,8 @@ class Exchange:
     """When the worker stopped watching that socket."""
     silent_at: float = NEVER
     """When a keep-alive probe would first show that the client has vanished."""
+    served_until: float = NEVER
+    """When its worker stopped serving it."""
     error: str | None = None
     final: bool = False
     """Its error was one that no client retries."""

@@ -129,14 +129,15 @@ def note_replay(entry: Entry, branch: Branch, replayed: Call, equal: Sequence[Ca
 
 
 def _leave_behind(entry: Entry, branch: Branch, calls: list[Call], epoch: int, by: str | None = None) -> None:
-    """These and their descendants, as far as they are inherited."""
+    """These and their descendants, as far as they are inherited. A descendant that was replayed stays."""
     passed = {call.id: call for call in calls}
     if any(call.has_child for call in calls):
         for call in branch.calls.values():
             if call.parent.id in passed:
                 passed[call.id] = call
-    epoch = _unsealed(entry, epoch)
-    if ids := [id for id, call in passed.items() if call.inherited and not is_set(call.left_behind, epoch)]:
+    epoch, repeated = _unsealed(entry, epoch), {call.id for call in calls}
+    lacked = (call for call in passed.values() if call.id in repeated or not call.replayed_in)
+    if ids := [call.id for call in lacked if call.inherited and not is_set(call.left_behind, epoch)]:
         entry.add(facts.LeftBehind(calls[0].rollout, ids, epoch, by))
 
 

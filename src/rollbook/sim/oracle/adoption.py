@@ -6,6 +6,8 @@ from rollbook.sim.oracle.evidence import Evidence, Violation
 _WINDOW_S = 10.0
 _SLACK_S = 2.0
 """For a worker to hear of a reopening or a release, when nothing is at fault."""
+_SETTLE_S = 0.1
+"""Likewise, for a shard to hear of a call's outcome."""
 
 
 def check_adoptions(evidence: Evidence) -> None:
@@ -57,7 +59,21 @@ def _check_not_wasted(evidence: Evidence, dropped: Exchange) -> None:
     in_time = dropped.dropped_at < retry.sent_at and retry.arrived_at < dropped.dropped_at + _WINDOW_S / 2
     alone = all(each.sent_at > retry.admitted_at for each in rest)
     if marked and alone and in_time and retry.generated and retry.basis == dropped.basis:
-        raise Violation("adoption", f"{retry} was generated afresh, though a snapshot had dropped {dropped}.")
+        message = f"{retry} was generated afresh, though a snapshot had dropped {dropped}."
+        if not _looks_like_anothers_retry(evidence, retry, dropped):
+            raise Violation("adoption", message)
+        evidence.known_bugs.append(Violation("anothers_retry", message))
+
+
+def _looks_like_anothers_retry(evidence: Evidence, retry: Exchange, dropped: Exchange) -> bool:
+    """Two tries with one count were open together, and only the other is known to have been given up."""
+    unnoticed = not retry.prompt.key and retry.arrived_at < dropped.served_until + _SETTLE_S
+    return unnoticed and any(
+        dropped.arrived_at < each.served_until + _SETTLE_S
+        and each.served_until < retry.admitted_at
+        and (each.written_at, each.retry or 0) == (NEVER, dropped.retry or 0)
+        for each in _equals(evidence, dropped)
+    )
 
 
 def _check_not_kept(evidence: Evidence, orphan: Exchange) -> None:

@@ -136,7 +136,7 @@ def _check_owed(evidence: Evidence, timeline: int, row: Row) -> None:
 
 
 def _spent_keys(evidence: Evidence, timeline: int, owed: Row) -> set[bytes]:
-    """Each names an equal call that has a child in the checkpoint, so a retry with it is a new call."""
+    """Each names an equal call that was open or has a child in the checkpoint, so a retry with it is new."""
     calls, rows = evidence.history.calls, evidence.inherited(timeline) or {}
     parents = {row.parent.id for row in rows.values() if row.rollout == owed.rollout}
     digest = calls[owed.id].exchange.prompt.digest
@@ -145,7 +145,9 @@ def _spent_keys(evidence: Evidence, timeline: int, owed: Row) -> set[bytes]:
         return {key for each in evidence.sends[call] if each.timeline < timeline and (key := each.prompt.key)}
 
     equal = (call for call in rows if call in parents and calls[call].exchange.prompt.digest == digest)
-    return {key for call in equal for key in keys(call)} - keys(owed.id)
+    waiting = (each.prompt for each in evidence.maybe_unanswered(timeline, owed.rollout))
+    own_calls = {prompt.key for prompt in waiting if prompt.key and prompt.digest == digest}
+    return own_calls.union(*map(keys, equal)) - keys(owed.id)
 
 
 def check_evictions(evidence: Evidence) -> None:
