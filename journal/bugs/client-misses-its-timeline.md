@@ -14,4 +14,5 @@ new trainer's, and still acts.
 **Cost** While the cluster is down, a `base_url` or `key` may wait 3 s again, once a second has passed.
 
 **Test** `tests/client/test_client.py`, `test_a_client_that_missed_its_timeline_learns_whether_a_restore_came_since` and
-`test_a_client_that_missed_the_clusters_name_asks_again`.
+`test_a_client_that_missed_the_clusters_name_asks_again`. What is left is
+`test_an_old_trainers_request_that_names_no_timeline_ends_no_restored_rollout` in `tests/cluster/test_stale_requests.py`, which is expected to fail.

@@ -6,7 +6,8 @@ import time
 import pytest
 import zstandard
 
-from rollbook import RequestRejected, Rollbook, TimelineEnded
+from rollbook import AsyncRollbook, CheckpointRefused, RequestRejected, Rollbook, TimelineEnded, Unavailable
+from tests.support.cluster import running_cluster
 from tests.support.http import bearer, fetch
 
 
@@ -142,6 +143,92 @@ def test_a_request_with_an_id_does_not_join_an_attempt_that_had_none(scene, verb
     path = f"{scene.checkpoint().path}/{verb}"
     scene.cluster.post(path).ok()
     assert scene.cluster.post(path, request_id="another trainer").json["reason"] == "busy"
+
+
+@pytest.mark.parametrize("batch", [False, True])
+@pytest.mark.parametrize("existed", [False, True])
+def test_a_late_copy_of_a_deletion_spares_the_next_use_of_the_name(scene, batch, existed):
+    checkpoint = scene.checkpoint()
+
+    def delete(request_id, **options):
+        body = {"request_id": f"{checkpoint.name} {request_id}", **options}
+        if batch:
+            return scene.cluster.post("/v1/checkpoints/delete", names=[checkpoint.name], **body)
+        return scene.cluster.request("DELETE", checkpoint.path, body)
+
+    if existed:
+        checkpoint.take()
+    for _ in range(2):
+        delete("first").ok()
+    checkpoint.take()
+    assert b"request_spent" in delete("first").body
+    assert checkpoint.show()["state"] == "committed"
+    delete("second", dry_run=True).ok()
+    delete("second").ok()
+    assert scene.cluster.get(checkpoint.path).status == 404
+
+
+@pytest.fixture
+def four_hosts(upstream, tmp_path):
+    with running_cluster(tmp_path / "run", hosts=4, workers=1, upstreams=[upstream.url]) as cluster:
+        yield cluster
+
+
+def test_a_late_copy_of_a_host_change_undoes_no_later_one(four_hosts):
+    cluster = four_hosts
+
+    def state_after(verb, request_id):
+        hosts = cluster.post(f"/v1/hosts/h3/{verb}", request_id=request_id).ok()["hosts"]
+        return next(host["state"] for host in hosts if host["name"] == "h3")
+
+    assert state_after("add", "needless") == "active"
+    assert state_after("drain", "first") != "active"
+    assert state_after("add", "needless") != "active"
+    assert state_after("add", "second") == "active"
+    assert state_after("drain", "first") == "active"
+
+
+@pytest.mark.parametrize("block", ["checkpoint", "rolling"])
+@pytest.mark.parametrize("lost", [1, 2])
+def test_a_beginning_whose_answer_was_lost_does_not_block_the_next(scene, monkeypatch, block, lost):
+    book, step = Rollbook.from_dir(scene.cluster.dir), AsyncRollbook._step
+    first, second, losses = scene.checkpoint(), scene.checkpoint(), list(range(lost))
+
+    async def lossy(self, name, action, body):
+        answer = await step(self, name, action, body)
+        if losses:
+            raise Unavailable(f"Answer {losses.pop()} was lost.")
+        return answer
+
+    monkeypatch.setattr(AsyncRollbook, "_step", lossy)
+    with pytest.raises(Unavailable), getattr(book, block)(first.name):
+        pytest.fail("The block ran")
+    assert (first.show()["state"] == "aborted") == (lost == 1)
+    with book.checkpoint(second.name):
+        pass
+    assert (first.show()["state"], second.show()["state"]) == ("aborted", "committed")
+
+
+def test_a_client_does_not_abort_anothers_attempt_of_a_name_that_it_failed_to_begin(scene, monkeypatch):
+    book, first = Rollbook.from_dir(scene.cluster.dir), scene.checkpoint()
+
+    async def lost(*_):
+        raise Unavailable("The request was lost.")
+
+    with monkeypatch.context() as patch, pytest.raises(Unavailable):
+        patch.setattr(AsyncRollbook, "_step", lost)
+        book.prepare(first.name)
+    first.prepare().ok()
+    with pytest.raises(CheckpointRefused, match="busy"):
+        book.prepare(scene.checkpoint().name)
+    first.commit().ok()
+
+
+@pytest.mark.xfail(strict=True, reason="The new trainer may send the very same request.")
+def test_an_old_trainers_request_that_names_no_timeline_ends_no_restored_rollout(scene):
+    (agent := scene.agent()).turn()
+    scene.checkpoint().take().restore().ok()
+    assert scene.cluster.post(f"/v1/rollouts/{agent.rollout}/finish").status == 410
 
 
 def test_a_guard_in_the_query_is_not_ignored(scene):

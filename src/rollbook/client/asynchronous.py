@@ -5,7 +5,7 @@ import itertools
 import os
 import uuid
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Iterator, Mapping
-from contextlib import aclosing, asynccontextmanager, contextmanager
+from contextlib import aclosing, asynccontextmanager, contextmanager, suppress
 from copy import copy
 from functools import cached_property
 from typing import Any, Literal
@@ -152,6 +152,24 @@ class AsyncRollbook(ClientBase):
         return [hold for answer in answers for hold in answer]
 
     async def _begin(self, name: str, action: str, body: dict[str, Any]) -> Checkpoint:
+        try:
+            return await self._ask_to_begin(name, action, body)
+        except CheckpointRefused as refusal:
+            if refusal.reason != "busy" or not await self._abort_unanswered():
+                raise
+        return await self._ask_to_begin(name, action, body)
+
+    async def _abort_unanswered(self) -> bool:
+        """Whether an attempt was open that this client began and never heard of. Nobody else would end it."""
+        for name in [key for key in self._unanswered if not key.startswith("/")]:
+            with suppress(CheckpointRefused, RequestRejected):
+                if (state := (await self.get_checkpoint(name)).state) in ("preparing", "prepared", "rolling"):
+                    own = await self._ask_to_begin(name, "open" if state == "rolling" else "prepare", {})
+                    await self.abort(name, epoch=own.epoch)
+                    return True
+        return False
+
+    async def _ask_to_begin(self, name: str, action: str, body: dict[str, Any]) -> Checkpoint:
         body = await self._own(body)
         self._unanswered_commits.pop(name, None)
         with self._request_id(name) as request_id:
@@ -422,7 +440,7 @@ class AsyncRollbook(ClientBase):
             if error.code != "unknown_checkpoint":
                 raise
             attempt = {}  # It may be a load that was cut short.
-        options = await self._own(attempt | {"force": force or None})
+        options = await self._own(attempt | {"force": force or None, "request_id": uuid.uuid4().hex})
         await self._transport.request("DELETE", _checkpoint(name) + query(**options))
 
     async def delete_checkpoints(
@@ -443,7 +461,7 @@ class AsyncRollbook(ClientBase):
             options | {"names": batch, "epochs": {name: epochs[name] for name in batch if name in epochs}}
             for batch in batches
         ]
-        return await self._delete("checkpoints", bodies)
+        return await self._delete("checkpoints", [body | {"request_id": uuid.uuid4().hex} for body in bodies])
 
     async def keep_last(
         self, count: int, *, prefix: str = "", force: bool = False, dry_run: bool = False
@@ -517,6 +535,7 @@ class AsyncRollbook(ClientBase):
         return await self._change_host(name, "remove", {})
 
     async def _change_host(self, name: str, verb: str, body: dict[str, Any]) -> Hosts:
+        body = body | {"request_id": uuid.uuid4().hex}
         _, answer = await self._transport.request(
             "POST", f"/v1/hosts/{_segment(name, 'host name')}/{verb}", await self._own(body)
         )

@@ -42,6 +42,11 @@ class Attempt:
             grace_s = cancellation.GRACE_S + self._options.get("drain_s", 0)
             await despite_cancellation(partial(self._take_back, error), grace_s)
             raise
+        except Unavailable as error:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(cancellation.GRACE_S):
+                    await self._take_back(error)
+            raise
         self._open = True
         return self
 

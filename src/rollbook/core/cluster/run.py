@@ -250,6 +250,8 @@ class Run(Struct, frozen=True):
     stamps: dict[int, int] = {}
     """A random number for each stretch of versions, by its first serial, since serials recur once the store
     has been put back. Only a process that starts later can go on from there, so each begins a stretch."""
+    obeyed: tuple[bytes, ...] = ()
+    """Digests of the latest deletions and host changes that had a `request_id`."""
 
     @property
     def stamp(self) -> int:

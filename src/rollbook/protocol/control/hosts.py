@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 from rollbook.core.cluster import balance, hosts
+from rollbook.core.cluster.obeyed import obeying, was_obeyed
 from rollbook.core.cluster.run import Change, Run, Site
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
@@ -31,24 +32,36 @@ async def register(process: Process, site: Site, seats: tuple[str, ...]) -> None
         await asyncio.sleep(timing.PING)
 
 
-async def add(view: View, host: str, site: Site | None, ports: int, timeline: int | None = None) -> None:
-    await _change(view, lambda run: hosts.add(run, host, site, ports), timeline)
+async def add(
+    view: View,
+    host: str,
+    site: Site | None,
+    ports: int,
+    timeline: int | None = None,
+    request: str | None = None,
+) -> None:
+    await _change(view, lambda run: hosts.add(run, host, site, ports), timeline, request)
 
 
-async def drain(view: View, host: str, timeline: int | None = None) -> None:
-    await _change(view, lambda run: hosts.drain(run, host), timeline)
+async def drain(view: View, host: str, timeline: int | None = None, request: str | None = None) -> None:
+    await _change(view, lambda run: hosts.drain(run, host), timeline, request)
 
 
-async def remove(view: View, host: str, timeline: int | None = None) -> None:
-    await _change(view, lambda run: hosts.remove(run, view.placements, host), timeline)
+async def remove(view: View, host: str, timeline: int | None = None, request: str | None = None) -> None:
+    await _change(view, lambda run: hosts.remove(run, view.placements, host), timeline, request)
 
 
-async def _change(view: View, decide: Callable[[Run], Change | None], timeline: int | None) -> None:
+async def _change(
+    view: View, decide: Callable[[Run], Change | None], timeline: int | None, request: str | None
+) -> None:
     await view.refresh()
     # A shard with no record yet has its place from the list of hosts.
     if not view.placements or not all(placement.serial for placement in view.placements):
         raise ApiError(503, "ledger_unavailable", "The ledger is being created. Try again.")
-    await view.update(lambda run, _: decide(run), timeline=timeline)
+    await view.update(
+        lambda run, _: None if was_obeyed(run, request) else obeying(run, request, decide(run)),
+        timeline=timeline,
+    )
 
 
 def describe(view: View) -> dict[str, Any]:

@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from rollbook.core import commands
 from rollbook.core.cluster import retention
+from rollbook.core.cluster.obeyed import obeying, was_obeyed
 from rollbook.core.cluster.retention import Outcome, Target
 from rollbook.core.cluster.run import Change, Checkpoint, Run
 from rollbook.core.errors import ApiError
@@ -27,9 +28,16 @@ WhyUnsaved = Callable[[Run, Checkpoint], Awaitable[str]]
 
 class CheckpointDeleter:
     def __init__(
-        self, view: View, *, dry_run: bool, why_unsaved: WhyUnsaved | None = None, timeline: int | None = None
+        self,
+        view: View,
+        *,
+        dry_run: bool,
+        why_unsaved: WhyUnsaved | None = None,
+        timeline: int | None = None,
+        request: str | None = None,
     ) -> None:
-        """`timeline` is the one that the request names."""
+        """`timeline` is the one that the request names, and `request` is the same for its copies."""
+        self._request = request
         self._view = view
         self._timeline = timeline
         self._why_unsaved = why_unsaved
@@ -51,6 +59,9 @@ class CheckpointDeleter:
             changed = self._why_unsaved and stored and stored.state == "committed" and stored != sought
             why = f"Checkpoint {target.name} has only just been recorded. Ask again." if changed else unsaved
             found = retention.judge(run, stored, target, why)
+            if found.state != "absent" and was_obeyed(run, self._request):
+                spent = f"A request with this `request_id` has been answered, so {target.name} stays."
+                found = Outcome(target.name, "kept", "request_spent", spent)
             if not (tried and found.state == "absent"):  # That may be our own change, whose answer was lost.
                 outcome = found
             if found.state != "deleted" or self._dry_run:
@@ -62,6 +73,11 @@ class CheckpointDeleter:
         if tried and outcome.state == "deleted":
             logger.info("Deleted checkpoint %s.", target.name)
         return outcome
+
+    async def conclude(self) -> None:
+        """Before the answer. Until then a repeat must be able to finish the work."""
+        if self._request and not self._dry_run:
+            await self._view.update(lambda run, _: obeying(run, self._request), timeline=self._timeline)
 
     async def keep_last(self, count: int, prefix: str) -> list[Outcome]:
         """The outcome for each older one."""

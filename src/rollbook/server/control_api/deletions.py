@@ -16,6 +16,7 @@ async def checkpoint(request: Request) -> dict[str, Any]:
     body = await request.body_or_query(forms.DeleteCheckpoint)
     deleter = await _checkpoint_deleter(request, body)
     outcome = _unless_kept(await deleter.delete(Target(request.checkpoint, body.epoch)))
+    await deleter.conclude()
     return {"name": outcome.name, "state": outcome.state, "dry_run": body.dry_run}
 
 
@@ -27,6 +28,7 @@ async def checkpoints(request: Request) -> dict[str, Any]:
     else:
         names = _distinct("checkpoint", body.names or [])
         outcomes = [await deleter.delete(Target(name, body.epochs.get(name))) for name in names]
+    await deleter.conclude()
     return {"results": outcomes, "dry_run": body.dry_run}
 
 
@@ -49,7 +51,11 @@ async def _checkpoint_deleter(
     location = request.config.archive
     why_unsaved = partial(autosave.why_unsaved, location) if location and not body.force else None
     return CheckpointDeleter(
-        request.view, why_unsaved=why_unsaved, dry_run=body.dry_run, timeline=body.timeline
+        request.view,
+        why_unsaved=why_unsaved,
+        dry_run=body.dry_run,
+        timeline=body.timeline,
+        request=request.identity(body),
     )
 
 

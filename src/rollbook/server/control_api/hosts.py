@@ -21,19 +21,21 @@ async def add(request: Request) -> dict[str, Any]:
     member = request.host in (await request.view.read()).run.hosts
     as_it_is = member and body.address is None and body.port is None
     site = None if as_it_is else _site(config, request.host, body)
-    await hosts.add(request.view, request.host, site, config.ports_per_host, body.timeline)
+    await hosts.add(
+        request.view, request.host, site, config.ports_per_host, body.timeline, request.identity(body)
+    )
     return _answer(request)
 
 
 async def drain(request: Request) -> dict[str, Any]:
     body = await request.body(forms.Body)
-    await hosts.drain(request.view, request.host, body.timeline)
+    await hosts.drain(request.view, request.host, body.timeline, request.identity(body))
     return _answer(request)
 
 
 async def remove(request: Request) -> dict[str, Any]:
     body = await request.body(forms.Body)
-    await hosts.remove(request.view, request.host, body.timeline)
+    await hosts.remove(request.view, request.host, body.timeline, request.identity(body))
     return _answer(request)
 
 

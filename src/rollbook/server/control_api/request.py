@@ -46,6 +46,10 @@ class Request:
     async def _body(self, kind: type[forms.B]) -> forms.B:
         return forms.parse(await intake.read(self.http, limits.CONTROL_BODY_BYTES), kind)
 
+    def identity(self, body: forms.Body) -> str | None:
+        """Equal for the copies of one request, if it has a `request_id`."""
+        return body.request_id and f"{self.http.path} {body.request_id}"
+
     def named_timeline(self, in_body: int | None) -> int | None:
         """The query of a request with a body may have `timeline`. Any other guard there would go unread."""
         if others := sorted(self.http.query.keys() - {"timeline"}):
