@@ -17,4 +17,4 @@ harnesses that rewrite theirs. A timeline in the URL, or another token, stops th
 
 **Test.** `tests/archives/test_deleting.py`, `test_deleted_ids_and_discarded_histories_are_turned_away_by_every_successor`.
 What is left is `test_an_old_agent_that_is_past_the_checkpoint_is_turned_away_by_a_new_cluster`, which is expected to fail. Such an agent's
-reply can be trained on. `rollbook drill run new-cluster` failed in two runs of two, each time in a rollout that had such an agent.
+replies are [left out at the ending](old-agent-is-trained-on-beside-its-copy.md).

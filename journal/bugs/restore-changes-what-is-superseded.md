@@ -12,4 +12,5 @@ process had read.
 
 **Cost.** One field on a call. A restore judges a rollout that has equal requests and a held call or a receipt.
 
-**Test.** `tests/core/test_verdicts.py`, the two tests that begin `test_a_reply_stays_superseded`.
+**Test.** `tests/core/test_verdicts.py`, the two tests that begin `test_a_reply_stays_superseded`, and on real processes
+`tests/cluster/test_evidence.py`, `test_a_restore_trains_on_no_reply_that_a_held_one_superseded`.

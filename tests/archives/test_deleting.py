@@ -12,6 +12,7 @@ from rollbook.core.cluster import retention
 from rollbook.core.cluster.run import Checkpoint, Run
 from rollbook.core.errors import ApiError
 from tests.archives.support import listing, load, loaded, moved, save
+from tests.cluster.test_evidence import samples
 from tests.support.waiting import until
 
 UPKEEP_S = 2
@@ -83,9 +84,23 @@ def test_deleted_ids_and_discarded_histories_are_turned_away_by_every_successor(
         moved(agent, scene).turn()
 
 
-@pytest.mark.xfail(
-    strict=True, reason="A new cluster cannot know the replies that came after the checkpoint."
-)
+@pytest.mark.parametrize("old_first", [False, True])
+def test_an_old_agent_that_is_past_the_checkpoint_is_not_trained_on(new_scene, tmp_path, old_first):
+    old, new = new_scene(), new_scene()
+    first = (agent := old.agent(stub={"vary": True})).turn()
+    save(checkpoint := old.checkpoint().take(), tmp_path / "archive").ok()
+    restored = moved(agent, new)
+    agent.turn()
+    loaded(new, checkpoint, tmp_path / "archive").restore().ok()
+    survivor, own = moved(agent, new), [] if old_first else [restored.turn()]
+    stale = [survivor.turn(), survivor.turn()]
+    own += [restored.turn(), restored.turn()]
+    restored.tell("finish", last_call=own[-1]).ok()
+    trained, left_out = samples(restored)
+    assert (set(trained), left_out) == ({first, *own}, dict.fromkeys(stale, "left_behind"))
+
+
+@pytest.mark.xfail(strict=True, reason="A restored harness that adds a turn of its own sends the very same.")
 def test_an_old_agent_that_is_past_the_checkpoint_is_turned_away_by_a_new_cluster(new_scene, tmp_path):
     old, new = new_scene(), new_scene()
     (agent := old.agent()).turn()

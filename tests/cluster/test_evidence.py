@@ -208,3 +208,24 @@ def test_best_of_eight_with_the_sdk_gets_eight_replies_when_every_first_try_fail
             finally:
                 agent.let_generate()
         assert len(failed) == len({reply.result().id for reply in replies}) == 8
+
+
+def test_a_restore_trains_on_no_reply_that_a_held_one_superseded(scene):
+    agent, checkpoint = scene.agent(), scene.checkpoint()
+    unread = agent.delivered().id
+    [again] = checkpoint.hold(agent)
+    checkpoint.commit().ok()
+    held = again.answer().id
+
+    def trained(path):
+        *lines, end = map(json.loads, scene.cluster.get(path).body.splitlines())
+        assert end["end"]
+        own = (each for each in lines if each["rollout"] == agent.rollout)
+        return [span["call"] for sample in own for span in sample["spans"] if span["trained"]]
+
+    assert trained(f"{checkpoint.path}/samples") == [held]
+    checkpoint.restore().ok()
+    assert trained("/v1/samples") == []
+    assert samples(agent) == ({}, {unread: "superseded", held: "owed"})
+    agent.tell("finish").ok()
+    assert samples(agent) == ({}, {unread: "superseded", held: "abandoned"})

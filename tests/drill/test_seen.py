@@ -1,7 +1,9 @@
 """Promise 6 on records written by hand. Each story has one right answer, and every other must be caught."""
 
 import pytest
+from msgspec.structs import replace
 
+from rollbook.drill.record import Link
 from tests.drill.story import Story
 
 CASES = []
@@ -223,3 +225,38 @@ def test_a_reply_that_only_a_proxy_took_is_not_judged_by_its_replay_after_a_rest
     story.call("b", "a")
     story.samples("a:quoted b:socket")
     assert not story.violations()
+
+
+@pytest.mark.parametrize(
+    ("count", "replayed", "wrong"), [(0, False, False), (1, False, True), (0, True, True)]
+)
+def test_an_owed_reply_supersedes_only_one_that_it_beat_and_that_was_not_replayed(count, replayed, wrong):
+    story = Story()
+    story.call("a")
+    story.call("b", "a", request="q", retry=count)
+    story.call("held", "a", request="q")
+    story.checkpoint()
+    story.record.listings[-1].rows[-1].kind = "held"
+    story.restore("a")
+    story.rows["held"] = replace(story.rows["held"], fate="owed")
+    if replayed:
+        story.call("b", "a", request="q")
+    story.samples("a:quoted", b="superseded")
+    assert (NO_REASON in story.violations()) == wrong
+
+
+@pytest.mark.parametrize("trained", [False, True])
+def test_a_lost_clusters_agent_is_left_behind_once_the_restored_one_has_ended(trained):
+    story = Story()
+    story.call("a")
+    story.checkpoint()
+    story.call("lost", "a")
+    story.restore("a")
+    story.record.restores[-1].new_cluster = True
+    story.call("stale", "lost", role="stale")
+    story.rows["stale"].parent = Link("unresolved", reason="no_match")
+    story.call("b", "a")
+    story.tell("finish", "b")
+    left_out = {} if trained else {"stale": "left_behind"}
+    story.samples("a:quoted b:acked" + trained * " stale:socket", state="finished", **left_out)
+    assert story.violations() == ({AGAINST} if trained else set())

@@ -39,6 +39,7 @@ from rollbook.core.shard import (
     queries,
     receipts,
     rolling,
+    survivors,
     tracing,
     transfer,
     upkeep,
@@ -326,6 +327,8 @@ class Decision(Entry):
                 self._give_up(call, cause, epoch if command.ending else book.summary.open_epoch)
         if command.ending and not branch.ended:
             self.add(facts.Ended(rollout, command.ending, epoch, command.metadata, command.ack is not None))
+            if command.ack is not None:
+                survivors.leave_behind(self, branch.calls[command.ack], epoch)
         if command.request_id is not None:
             self.add(facts.Obeyed(rollout, command.request_id))
         return self._declared(rollout)

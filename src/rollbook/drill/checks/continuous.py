@@ -117,7 +117,7 @@ def _check_first_continuations(
         link = rows[attempt.call or ""].parent
         if link.link == "verified" and link.id == attempt.parent:
             verdict.count("first continuations linked")
-        elif link.link == "unresolved" and not history.is_plain(attempt):
+        elif link.reason == "ambiguous" and not history.is_plain(attempt):
             verdict.count("first continuations of equal replies")
         else:
             verdict.violate("broken link", f"{link}, not {attempt.parent}: {history.describe(attempt)}")

@@ -50,6 +50,16 @@ class Moment:
             if attempt.timeline in until and attempt.sent < until[attempt.timeline].possibly
         ]
 
+    def surely_taken(self, rollout: str) -> list[Attempt]:
+        """Those whose reply the cluster must have seen acknowledged."""
+        until = self._until(rollout)
+        taken = (each for each in self.attempts(rollout) if each.taken and not each.reset)
+        return [
+            each
+            for each in taken
+            if each.arrived < until[each.timeline].surely and not self.history.was_struck(each)
+        ]
+
     def words(self, rollout: str, *, surely: bool) -> Iterator[Word]:
         for word in self.history.words.get(rollout, ()):
             if not (until := self._until(rollout).get(word.timeline)):

@@ -139,7 +139,7 @@ class _Rollout:
         # Of two equal calls, either the other is proven, or one outranks the other.
         if any(self._trained[other] for other in self._equals(call)):
             return "superseded"
-        if self._surely_left_behind(call):
+        if self._surely_left_behind(call) or self._surely_anothers(self._made[call]):
             return "left_behind"
         proven = self._maybe_proven.intersection(self._delivered)
         if self._moment.ended(self._name, surely=True) and all(self._after(call, each) for each in proven):
@@ -166,14 +166,20 @@ class _Rollout:
         )
 
     def _has_a_held_equal(self, call: str) -> bool:
-        """A restore made that one owed, and changes no verdict."""
-        history = self._history
-        made = history.first_receipt.get(call)
+        """A restore made that one owed, and changes no verdict until this one is replayed."""
+        history, moment = self._history, self._moment
+        if not (made := history.first_receipt.get(call)):
+            return False
+        tries = [each for each in history.of_rollout[self._name] if each.request == made.request]
+        if all(each.retry < made.retry for each in tries if each.call != call):
+            return False
+        replays = (each.timeline for each in moment.surely_taken(self._name) if each.call == call)
+        since = max(replays, default=0)
+        bases = [history.base(timeline) for timeline in moment.timelines if timeline > since]
         return any(
-            (row := history.base(timeline).get(other.call or "")) and row.kind == "held" and row.id != call
-            for timeline in self._moment.timelines
-            for other in history.of_rollout[self._name]
-            if made and other.request == made.request
+            call in base and each.call != call and each.call in base and base[each.call].kind == "held"
+            for base in bases
+            for each in tries
         )
 
     def _may_be_unproven(self, call: str) -> bool:
@@ -186,6 +192,8 @@ class _Rollout:
     def _may_be_left_behind(self, call: str) -> bool:
         if not (made := self._made.get(call)):
             return len(self._moment.timelines) > 1
+        if made.role == "stale":
+            return self._moment.ended(self._name, surely=False)
         line = {self._made[each].request for each in self._history.ancestry(call) if each in self._made}
         elsewhere = [
             attempt.timeline
@@ -212,14 +220,32 @@ class _Rollout:
                     return True
         return False
 
+    def _surely_anothers(self, made: Attempt) -> bool:
+        """A lost cluster's agent made it, and the restored one went on from the checkpoint to the end."""
+        history, base = self._history, self._history.base(made.timeline)
+        words = self._moment.words(self._name, surely=True)
+        ends = (
+            word for word in words if word.verb in ("cancel", "finish") and word.timeline == made.timeline
+        )
+        if made.role != "stale" or not (last := next((word.call for word in ends), None)):
+            return False
+        parents = {row.id: row.parent.id for row in self._rows}
+        line = list(history.ancestry(last))
+        fork = next((call for call in history.ancestry(made.parent) if call in base), None)
+        made_here = [
+            a for a in self._attempts if a.call and a.sent < made.ended and a.timeline == made.timeline
+        ]
+        alone = fork in self._made and not self._equals(fork) and made_here == [made]
+        return alone and line[-1] in base and all(parents.get(call) for call in line if call not in base)
+
     def _may_have_been_open(self, new: Attempt) -> bool:
         """Its request was first made before the restore, so to repeat it is not to go another way."""
         for timeline in self._moment.timelines:
             origin = self._history.origins.get(timeline) if timeline <= new.timeline else None
             tries = self._history.tries.get((origin.timeline, new.request), []) if origin else []
-            if origin and any(
-                a.sent < origin.ended and a.call not in self._history.base(timeline) for a in tries
-            ):
+            tries = [each for each in tries if origin and each.sent < origin.ended]
+            waiting = tries if new.role == "parallel" else tries[-1:]
+            if any(each.call not in self._history.base(timeline) for each in waiting):
                 return True
         return False
 

@@ -1,0 +1,80 @@
+"""An agent that outlived a restore calls beside its restored copy, and sends what that copy might."""
+
+import pytest
+
+from tests.core.test_evidence import run
+from tests.core.test_quotes import chat
+from tests.habits.parrot import assistant, user
+
+__all__ = ["run"]
+
+TASK = [user("Fix it.")]
+USES_TOOL = {
+    "role": "assistant",
+    "tool_calls": [{"id": "t", "type": "function", "function": {"name": "ls", "arguments": "{}"}}],
+}
+
+
+def result(text):
+    return [*TASK, USES_TOOL, {"role": "tool", "tool_call_id": "t", "content": text}]
+
+
+def two_turns(run, name, messages):
+    chat(run, f"{name} 1", messages)
+    chat(run, f"{name} 2", [*messages, assistant(f"{name} 1"), user("Go on.")])
+
+
+@pytest.mark.parametrize("restored_again", [False, True])
+@pytest.mark.parametrize("order", [["old", "new"], ["new", "old"]])
+def test_a_line_with_other_results_than_the_rewarded_one_is_left_behind(run, order, restored_again):
+    chat(run, "first", TASK, USES_TOOL)
+    run.round_trip()
+    for name in order:
+        two_turns(run, name, result(name))
+    if restored_again and run.travel != "archive":
+        run.round_trip()
+    live = run.seal()
+    run.declare(ending="finished", ack="new 2")
+    assert run.left_out(live) == {}
+    for _ in range(2):
+        assert run.left_out() == {"old 1": "left_behind", "old 2": "left_behind"}
+        run.round_trip()
+
+
+@pytest.mark.parametrize("kind", ["side call", "acked", "before the restore", "later"])
+def test_one_agents_own_forks_stay(run, kind):
+    if kind == "later":
+        run.round_trip()
+    chat(run, "first", TASK, USES_TOOL)
+    if kind in ("side call", "acked"):
+        run.round_trip()
+    two_turns(run, "fork", [*result("a"), user("Sum up.")] if kind == "side call" else result("b"))
+    two_turns(run, "main", result("a"))
+    if kind == "before the restore":
+        run.round_trip()
+    elif kind == "acked":
+        run.declare(ack="fork 2")
+    run.declare(ending="finished", ack="main 2")
+    assert run.left_out() == {}
+
+
+@pytest.mark.parametrize("habit", ["edits", "adds a turn"])
+def test_a_harness_that_writes_replies_of_its_own_loses_none_of_its_line(run, habit):
+    chat(run, "first", TASK)
+    run.round_trip()
+    messages = [*TASK, assistant("first"), user("Go on.")]
+    if habit == "edits":
+        chat(run, "second", messages)
+    two_turns(run, "own", [*messages, assistant("Its own words."), user("Go on.")])
+    run.declare(ending="finished", ack="own 2")
+    assert run.left_out() == {}
+
+
+@pytest.mark.xfail(strict=True, reason="A restored agent that makes a side call sends the very same.")
+def test_an_old_agent_whose_observations_are_user_turns_is_not_trained_on(run):
+    chat(run, "first", TASK)
+    run.round_trip()
+    for name in "old", "new":
+        chat(run, name, [*TASK, assistant("first"), user(f"Output of the {name} sandbox.")])
+    run.declare(ending="finished", ack="new")
+    assert run.left_out() == {"old": "left_behind"}
