@@ -15,6 +15,8 @@ from rollbook.core.call import (
     DENIED,
     DISCARDED,
     IN_DOUBT,
+    NO_ROOM,
+    OPEN,
     OWED,
     PROVEN,
     TAKEN,
@@ -452,7 +454,7 @@ class Decision(Entry):
         state, stamp = next_state(call.state, event), call.stamp
         if call.state is not DELIVERED:
             # The stamp is that of the latest send that may have reached the client.
-            if call.sending and event not in (UNSENT, DENIED):
+            if call.sending and event not in (UNSENT, DENIED) and (cause != NO_ROOM or call.state is OPEN):
                 stamp = call.sending
             if state is DELIVERED and stamp.epoch < self.book.summary.open_epoch:
                 stamp = Stamp(
