@@ -61,5 +61,5 @@ These are single runs with three hosts in network namespaces, on 32 cores with a
 ## What is left
 
 - A knock's packet is at most 9,000 bytes, so a path that drops only larger ones is not noticed.
-- Only peer ports are tried. A host whose agents' port or way to the model servers is blocked does not stand aside.
+- Only peer ports are tried. A blocked way to the model servers [shows in `/healthz`](bugs/healthy-with-no-way-to-the-model.md), and a blocked agents' port does not.
 - An etcd that rollbook does not run is not frozen, and the simulator's control store has no members, so only the tests in namespaces cover etcd.

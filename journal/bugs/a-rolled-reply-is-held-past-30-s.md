@@ -1,16 +1,16 @@
-# A reply is held for over 30 s in a roll (not reproduced)
+# A crowd of replies is held for over 30 s in a roll
 
-**Found by** a drill of 4,000 rollouts on a machine that could not carry them ([the run](../rolling-client.md)).
+**Found by** a drill of 4,000 rollouts on a machine that could not carry them ([the run](../rolling-client.md)), and shown again by a model.
 
-**How it showed.** 26 replies were held for over 30 s, counted from when the hold was sent. Counted from its answer, the longest was 28.8 s. It was suspected
-that a wait for a leader and a wait for a hold add up.
+**How it showed.** With 2,000 holds lapsing together on one worker, and the whole cluster on one busy core, the last answer took 31.7 s, and 1,860 were a 503.
 
-**Cause.** None was found. The lapse at 28 s and the 503 at 29.5 s are both counted from when the reply was ready, on the worker's own clock. In the simulator,
-a held rollout's shard answered nobody for 2, 5, 8 or 11 s from that moment, and the reply went at 28.1 s each time. With 13 s it got its 503 by then. A worker
-that gets no CPU runs those timers late, and the starved run was not repeated.
+**Cause.** Each reply ended its own hold after 28 s, which left 1.5 s for all of them. A wait for a leader and a wait for a hold were suspected of adding up, and do not.
 
-**Fix.** None.
+**Fix.** Beyond 300 held replies on a worker, holds lapse 5 ms sooner for each. In three such runs every client then got its reply, the last after 22.7 to 23.1 s.
+A worker that gets no CPU at all still runs its timers late.
 
-**Cost.** None.
+**Cost.** With 2,000 replies held on one worker, a snapshot has 19.5 s and not 28.
 
-**Test.** `tests/sim/test_rolling.py`, `a_reply_waits_for_a_leader_and_then_for_a_hold`. It passed from the start.
+**What failed.** At first the allowance shrank as the crowd thinned, so the last reply still took up to 30.8 s.
+
+**Test.** `tests/front/test_hold.py`. `tests/sim/test_rolling.py`, `a_reply_waits_for_a_leader_and_then_for_a_hold`, passed from the start.

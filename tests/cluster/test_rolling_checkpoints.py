@@ -1,6 +1,7 @@
 """What a rolling checkpoint holds, and how its requests answer."""
 
 import json
+import time
 
 import pytest
 
@@ -204,3 +205,14 @@ def test_a_restore_and_an_archive_have_the_weights_and_the_feed_of_its_opening(o
     assert snapshot.fates() == {firsts[0]: "delivered", owed: "owed"}
     assert snapshot.turn(headers=RETRY) == owed
     assert newcomer.rows() == {}
+
+
+def test_a_restart_of_every_host_does_not_give_it_its_time_again(own_scene):
+    cluster = own_scene.cluster
+    Roll(own_scene, limit_s=600)
+    opened = time.time()
+    cluster.stop()
+    cluster.start()
+    left_s = 600 - (time.time() - opened)
+    for worker in cluster.workers:
+        assert 300 < cluster.get("/v1/status", at=worker).ok()["roll"]["ends_in_s"] < left_s + 0.01

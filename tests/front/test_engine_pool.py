@@ -107,6 +107,24 @@ async def test_a_clients_last_retry_goes_to_another_server(start_engine):
             assert (len(home.seen), len(other.seen)) == counts
 
 
+async def test_a_server_that_dies_and_returns_is_not_blamed_on_the_way_to_it(start_engine, monkeypatch):
+    monkeypatch.setattr(engine_pool, "CUT_OFF_S", 0)
+    engine = await start_engine()
+    async with Upstreams([engine.url]) as upstreams:
+        pool, answers = upstreams.pool, [False, False, True]
+        (member,) = pool.listed.values()
+
+        async def ping():
+            return answers.pop(0)
+
+        monkeypatch.setattr(member.probe, "ping", ping)
+        for state in "ok", "unreachable", "ok":
+            pool.obey([Health(engine.url, state)])
+            assert pool.check_the_way() is None
+            await member.pinging
+        assert (pool.check_the_way(), answers) == (None, [])
+
+
 def member_at(port):
     return Member(f"http://127.0.0.1:{port}/v1", Engine())
 

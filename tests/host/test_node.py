@@ -10,8 +10,8 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from rollbook.adapters.fuse import BEAT_S, STILL_S
 from rollbook.host.process import MAX_DELAY_S, STEADY_S, Backoff
-from rollbook.host.pulse import BEAT_S, STILL_S
 from tests.host.support import ROLLBOOK, group_members, is_listening, make_config, running_in, until
 
 
@@ -63,6 +63,24 @@ def test_a_frozen_worker_is_replaced_and_its_clients_find_out(node, port):
                 pass
     until(lambda: child_of(node, "--index 1") not in (None, frozen))
     assert child_of(node, "--index 0") == bystander
+
+
+def test_a_wholly_frozen_hosts_clients_find_out_and_it_comes_back(node, port):
+    frozen = [node.pid, *(child_of(node, words) for words in ("server.keeper", "--index 0", "--index 1"))]
+    with socket.create_connection(("127.0.0.1", port + 1), timeout=3 * STILL_S) as client:
+        client.sendall(b"GET /healthz HTTP/1.1\r\nHost: h\r\n\r\n")
+        assert client.recv(2**16)
+        time.sleep(4 * BEAT_S)
+        try:
+            for pid in frozen:
+                os.kill(pid, signal.SIGSTOP)
+            with suppress(ConnectionError):
+                while client.recv(2**16):
+                    pass
+        finally:
+            for pid in frozen[::-1]:
+                os.kill(pid, signal.SIGCONT)
+    until(lambda: child_of(node, "--index 1") not in (None, *frozen))
 
 
 def test_a_host_is_private_roomy_and_frank_about_one_copy(node, tmp_path):

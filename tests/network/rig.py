@@ -20,7 +20,7 @@ from rollbook import tls
 from rollbook.config import load
 from rollbook.drill.processes import running
 from tests.support.cluster import ROLLBOOK, health
-from tests.support.http import TRUSTED, bearer, fetch
+from tests.support.http import TRUSTED, Exchange, bearer, fetch
 from tests.support.waiting import until
 
 _CLONE_NEWNET, _PR_SET_PDEATHSIG = 0x40000000, 1
@@ -95,6 +95,10 @@ def set_rule(hook, rule, inside=()):
         inside,
         f"table ip cut {{\nchain c {{\ntype filter hook {hook} priority 0\n{rule}\n}}\n}}\n",
     )
+
+
+def clear_rules(inside=()):
+    _shell("nft delete table ip cut", inside)
 
 
 def _die_with_us():
@@ -209,15 +213,17 @@ class Rig:
         pid = next(each.pid for each in running() if any(word.startswith(data) for word in each.command))
         return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].startswith("T")
 
-    @contextmanager
     def fault(self, name, host):
-        hook, rule, _, _ = FAULTS[name]
+        return self.rule(*FAULTS[name][:2], host)
+
+    @contextmanager
+    def rule(self, hook, rule, host):
         keeper, worker = (self.config.peer_endpoint(f"{host.name}/{role}")[1] for role in ("k", "w0"))
         set_rule(hook, rule.format(keeper=keeper, worker=worker), host.inside)
         try:
             yield
         finally:
-            _shell("nft delete table ip cut", host.inside)
+            clear_rules(host.inside)
 
     def status(self, host):
         return fetch("GET", f"{host.worker}/v1/status", None, self._key).ok()
@@ -227,9 +233,17 @@ class Rig:
         return fetch(method, f"{host.worker}/v1/engines", body, self._key)
 
     def call(self, host):
+        return self.send(host).answer()
+
+    def send(self, host):
         """The first call of a new rollout, with a row of several packets."""
         body = {"model": "m", "messages": [{"role": "user", "content": os.urandom(2000).hex()}]}
-        return fetch("POST", f"{host.worker}/r/r{next(self._numbers)}/v1/chat/completions", body, self._key)
+        return Exchange(
+            "POST", f"{host.worker}/r/r{next(self._numbers)}/v1/chat/completions", body, self._key
+        )
+
+    def pause(self, host):
+        fetch("POST", f"{host.worker}/v1/checkpoints/c{next(self._numbers)}/prepare", None, self._key).ok()
 
     def checkpoint(self, host):
         """Whether one try commits."""

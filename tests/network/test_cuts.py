@@ -1,8 +1,13 @@
 """Real processes behind real firewall rules. `measure.py` times them, and the simulator has the limit."""
 
+import subprocess
+import sys
+import time
+
 import pytest
 
-from tests.network.rig import FAULTS, running_rig
+from tests.network.rig import BRIDGE, FAULTS, PORT, running_rig
+from tests.support.cluster import health
 from tests.support.http import fetch
 from tests.support.waiting import until
 
@@ -51,3 +56,30 @@ def test_a_worker_that_is_cut_off_does_not_list_the_engines_from_before_a_change
         listed = rig.engines(victim)
     until(lambda: rig.engines(healthy, before).status == 200, "the change to be undone")
     assert listed.status == 503 or listed.ok()["upstreams"] == changed
+
+
+@pytest.mark.parametrize("index", [0, 1], ids=["the watcher", "another"])
+def test_a_worker_that_cannot_reach_the_model_servers_says_so_until_it_can(rig, index):
+    rig.wait_until_whole()
+    victim, healthy = rig.hosts[index], rig.hosts[2]
+
+    def problem():
+        rig.call(healthy).ok()
+        return fetch("GET", f"{victim.worker}/healthz").json.get("problem", "")
+
+    with rig.rule("output", f"ip daddr {BRIDGE} tcp dport 8000 drop", victim):
+        until(lambda: "cannot reach the model servers" in problem(), "/healthz")
+        assert health(healthy.worker)
+    until(lambda: health(victim.worker), "the host to return")
+    rig.call(victim).ok()
+
+
+@pytest.mark.xfail(strict=True, reason="It looks like a host that no agent calls.")
+def test_a_host_whose_port_is_closed_to_agents_tells_its_own_prober(rig):
+    rig.wait_until_whole()
+    victim = rig.hosts[0]
+    probe = f"import urllib.request as web; web.urlopen('{victim.worker}/healthz', timeout=30)"
+    with rig.rule("input", f"ip saddr {BRIDGE} tcp dport {PORT} drop", victim):
+        time.sleep(10)  # Twice as long as a host takes to notice other cuts.
+        asked = subprocess.run([*victim.inside, sys.executable, "-c", probe], capture_output=True, timeout=60)
+    assert b"503" in asked.stderr

@@ -8,6 +8,7 @@ import pytest
 
 from rollbook import RequestRejected
 from tests.network.fleet import running_fleet
+from tests.network.rig import running_rig
 from tests.support.tools import missing
 from tests.support.waiting import until
 
@@ -81,3 +82,27 @@ def test_agents_with_the_client_outlive_a_host_that_loses_power_and_leave_no_dou
         assert {call.id for call in fleet.book.checkpoint_calls("after")} == got
         spans = [span for sample in fleet.book.all_samples() for span in sample.spans]
         assert {span.call for span in spans if span.proof != "socket"} == got
+
+
+def test_unmodified_agents_behind_the_name_outlive_a_host_that_is_frozen(tmp_path):
+    with running_fleet(tmp_path) as fleet:
+        fleet.start(3, sdk="openai", failover=False)
+        fleet.wait_for_calls_begun_after(0)
+        host = host_of_the_agents(fleet)
+        fleet.book = fleet.client_at(next(each for each in fleet.rig.hosts if each is not host))
+        host.freeze()
+        fleet.wait_for_calls_begun_after(time.time())
+        assert_the_ledger_has_what_the_agents_got(fleet)
+
+
+@pytest.mark.xfail(strict=True, reason="Nothing of a host that has no power can tell its clients so.")
+def test_an_unmodified_client_hears_within_30_s_that_its_host_has_lost_power(tmp_path):
+    with running_rig(tmp_path) as rig:
+        lost, other, _ = rig.hosts
+        rig.pause(other)
+        waiting = rig.send(lost)
+        until(lambda: any(worker["queued"] for worker in rig.status(other)["workers"]), "a call at the gate")
+        lost.lose_power()
+        heard = waiting.has_bytes(30)
+        waiting.close()
+    assert heard

@@ -6,7 +6,7 @@ import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, closing, contextmanager, suppress
-from http.client import HTTPConnection
+from http.client import HTTPConnection, HTTPException
 from urllib.parse import urlsplit
 
 import pytest
@@ -135,6 +135,34 @@ def test_with_no_word_the_proxy_takes_the_reply_and_a_late_retry_gets_that_one(s
     checkpoint.commit().ok()
     assert checkpoint.kinds() == {agent.ask(RETRY, at=proxy).id: "held"}
     assert agent.generated == 1
+
+
+ONLY_THE_PROXY = pytest.mark.xfail(
+    strict=True, reason="The proxy acknowledges for a client that has nothing."
+)
+
+
+def taken_by_the_proxy(scene, proxy):
+    """A client has read none of a reply that is far too long for its kernel."""
+    agent = scene.agent()
+    exchange, call = agent.being_sent(at=proxy)
+    until(lambda: agent.fates()[call] != "open", "its outcome")
+    return exchange, call
+
+
+@pytest.mark.parametrize("reads", [True, pytest.param(False, marks=ONLY_THE_PROXY)], ids=["reads", "leaves"])
+def test_a_slow_client_is_in_a_checkpoint_only_if_it_takes_its_reply(scene, proxy, reads):
+    exchange, call = taken_by_the_proxy(scene, proxy)
+    exchange.answer().ok() if reads else exchange.reset()
+    assert (call in scene.checkpoint().take().kinds()) == reads
+
+
+@ONLY_THE_PROXY
+def test_the_end_of_a_reply_does_not_reach_a_slow_client_in_a_pause(scene, proxy):
+    exchange, _ = taken_by_the_proxy(scene, proxy)
+    scene.checkpoint().prepare().ok()
+    with pytest.raises((ConnectionError, HTTPException)):
+        exchange.answer()
 
 
 @pytest.fixture

@@ -90,6 +90,10 @@ class Exchange:
             self.close()
             raise
 
+    @property
+    def port(self):
+        return self._socket.getsockname()[1]
+
     def finish(self):
         self._socket.sendall(self._last_byte)
         return self
@@ -98,6 +102,9 @@ class Exchange:
         poll = select.poll()
         poll.register(self._socket, select.POLLIN)
         return bool(poll.poll(wait_s * 1000))
+
+    def read_what_has_come(self):
+        return self._socket.recv(2**16)
 
     def answer(self):
         try:

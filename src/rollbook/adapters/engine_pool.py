@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import random
 from collections.abc import Sequence
 from contextlib import AbstractContextManager
 from contextvars import ContextVar
@@ -38,6 +39,10 @@ REMOVED_CHECK_S = 15.0
 """A removed server that still has generations is examined when it has finished none for this long."""
 QUESTION_S = 30.0
 """For a question that needs no generation. One that does may wait in a queue, or through an update."""
+HEARD_S = 5.0
+"""A worker that is asked for its health pings a server, if it has heard from none for this long."""
+CUT_OFF_S = 8.0
+"""A server that others still find well this long after a worker's ping failed has not merely died."""
 _GENERATING = (b"/chat/completions", b"/completions")
 _FORGET_S = 120.0
 """A call may have questions for a server after its generation there, so a removed one is kept for a while."""
@@ -102,6 +107,8 @@ class Member:
         self.probe = EngineProbe(self.server, token_in=bool(settings.tokenizer))
         self.ailing = False
         self.avoid_until = self.heard = self.replied = self.waited = -math.inf
+        self.well_at = self._missed = self._cut_off_at = -math.inf
+        """When the cluster last found it well, a ping from here first failed, and one failed even so."""
         self.longest_s = 0.0
         self.tries: set[_Try] = set()
         self.pinging: asyncio.Task[None] | None = None
@@ -128,8 +135,21 @@ class Member:
             self.pinging = asyncio.create_task(self._ping())
 
     async def _ping(self) -> None:
+        well_at = self.well_at
         if await self.probe.ping() is True:
             self.heard = now()
+        elif not self.missing:
+            self._missed = now()
+        elif well_at > self._missed + CUT_OFF_S:
+            self._cut_off_at = now()
+
+    @property
+    def missing(self) -> bool:
+        return self._missed > self.heard
+
+    @property
+    def cut_off(self) -> bool:
+        return self._cut_off_at > self.heard
 
     async def drain(self) -> None:
         """Waits for its generations, or gives them up if it stops working. No lookout watches it now."""
@@ -288,6 +308,19 @@ class Pool:
     def _has_other(self, member: Member) -> bool:
         return any(other is not member and not other.shunned for other in self.listed.values())
 
+    def check_the_way(self) -> str | None:
+        """Why this worker should get no calls, if it should not. Its pings count from the next time."""
+        members = self.listed.values()
+        if any(member.heard > now() - HEARD_S for member in members):
+            return None
+        missing = [member for member in members if member.missing]
+        well = [member for member in members if member.well_at > now() - HEARD_S]
+        for member in {*missing, *well} if missing else random.sample(well, min(1, len(well))):
+            member.ping_unless_heard(now())
+        if any(member.cut_off for member in missing) and all(member.missing for member in well):
+            return "It cannot reach the model servers, though other workers can."
+        return None
+
     def probes(self) -> dict[str, Probe]:
         return {member.url: member.probe for member in self.listed.values()}
 
@@ -296,8 +329,10 @@ class Pool:
 
     def obey(self, verdicts: list[Health]) -> None:
         ailing = {health.url: health for health in verdicts if health.state in AILING}
+        well = {health.url for health in verdicts if health.state in ("ok", "paused")}
         for member in self.listed.values():
             member.ailing = member.url in ailing
+            member.well_at = now() if member.url in well else member.well_at
         for member in self.listed.values():
             if member.ailing and self._has_other(member):
                 for this in member.tries:

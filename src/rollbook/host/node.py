@@ -13,15 +13,14 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 from rollbook import logs
+from rollbook.adapters.fuse import STILL_S
 from rollbook.adapters.keeper_port import SharedPort
 from rollbook.config import Config, ConfigError, load
 from rollbook.core.cluster.placement import Share, usual_keepers
 from rollbook.host import machine
 from rollbook.host.doors import require_closed
 from rollbook.host.process import child, keep_running, run_until_signalled, send
-from rollbook.host.pulse import STILL_S, Pulse
 from rollbook.protocol import timing
-from rollbook.protocol.waiting import beside
 
 log = logging.getLogger(__name__)
 
@@ -122,13 +121,12 @@ async def _supervise(
                 return await _ended(name, process)
 
     async def worker(name: str, index: int) -> int:
-        with Pulse() as pulse:
-            words = command("rollbook.server.worker", pulse=pulse.descriptor, index=index)
-            grace_s, shared = longest_drain_s(config), [lock, pulse.descriptor]
-            async with child(words, grace_s=grace_s, stop_with=signal.SIGUSR1, pass_fds=shared) as process:
-                workers[name] = process
-                with beside(_kill_if_frozen(name, process, pulse)):
-                    return await _ended(name, process)
+        words, grace_s = command("rollbook.server.worker", index=index), longest_drain_s(config)
+        async with child(words, grace_s=grace_s, stop_with=signal.SIGUSR1, pass_fds=[lock]) as process:
+            workers[name] = process
+            if (code := await _ended(name, process)) == -signal.SIGKILL:
+                log.warning("%s may have run out of memory, or stood still for %d s", name, STILL_S)
+            return code
 
     tiers = [
         [keep_running(f"{kind} {i}", partial(run, f"{kind} {i}", i)) for i in range(count)]
@@ -142,13 +140,6 @@ async def _supervise(
 
         tiers.insert(0, [keep_running("etcd", Member(config, host, etcd, lock).run)])
     await _run_tiers(tiers)
-
-
-async def _kill_if_frozen(name: str, process: asyncio.subprocess.Process, pulse: Pulse) -> None:
-    """Its clients would otherwise wait for their own timeouts, since its kernel still answers them."""
-    await pulse.stopped()
-    log.error("%s has stood still for %d s; killing it, so that its clients retry", name, STILL_S)
-    send(process, signal.SIGKILL)
 
 
 async def _ended(name: str, process: asyncio.subprocess.Process) -> int:

@@ -10,6 +10,7 @@ from aiohttp import web
 from rollbook import tls
 from rollbook.adapters.client_socket import listen
 from rollbook.adapters.control import control_copy_ready
+from rollbook.adapters.fuse import put_off_death
 from rollbook.adapters.rpc import serve_peers
 from rollbook.adapters.token_in import TokenIn
 from rollbook.adapters.upstream import Upstreams
@@ -31,7 +32,6 @@ from rollbook.server.control_api import routes as control_api
 from rollbook.server.launch import command_line, launch, open_process, run_until_stopped
 from rollbook.server.port import open_port
 
-_PULSE_BYTES = 256
 _SDK_RETRY_S = 3.0
 """Longer than an SDK waits after a 503."""
 
@@ -47,8 +47,7 @@ def _upstreams(config: Config, worker: Worker) -> Upstreams:
     )
 
 
-async def serve(config: Config, host: str, index: int, pulse: int) -> None:
-    """`pulse` is the pipe by which the node sees that the event loop runs."""
+async def serve(config: Config, host: str, index: int) -> None:
     async with (
         open_process(config, worker_name(host, index)) as process,
         _upstreams(config, worker := Worker(process)) as upstreams,
@@ -58,7 +57,7 @@ async def serve(config: Config, host: str, index: int, pulse: int) -> None:
 
         async def health(http: web.Request) -> web.Response:
             await standing.check()
-            problem = await health_problem(worker)
+            problem = await health_problem(worker) or upstreams.pool.check_the_way()
             if not problem and not control_copy_ready(config, host):
                 problem = "This host's etcd member is catching up."
             body = {"worker": process.name, "pid": os.getpid()}
@@ -113,12 +112,12 @@ async def serve(config: Config, host: str, index: int, pulse: int) -> None:
                 config, process.name, process.crew, worker.handle, lambda: process.view.run.sites.values()
             ),
         ):
-            asyncio.get_running_loop().add_reader(pulse, os.read, pulse, _PULSE_BYTES)
+            process.crew.spawn(put_off_death())  # Only now, since fetching a tokenizer may take any time.
             await run_until_stopped(process, worker.run(), worker.stop, partial(worker.drain, config.drain_s))
 
 
 if __name__ == "__main__":
-    given = command_line("pulse", "index")
+    given = command_line("index")
     config, host, index = load(given.config), given.host, given.index
     sys.setswitchinterval(0.0002)  # The event loop waits this long for a busy thread, after each system call.
-    launch(worker_name(host, index), config, serve(config, host, index, given.pulse))
+    launch(worker_name(host, index), config, serve(config, host, index))

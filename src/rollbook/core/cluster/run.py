@@ -171,6 +171,10 @@ class Rolling(Struct, frozen=True):
 
     checkpoint: Checkpoint
     limit_s: float
+    opened_at: float | None = None
+    """Seconds since 1970, by the opening worker's clock."""
+    serial: int = 0
+    """The run's at the opening. The incarnations up to this one have timed it from then."""
 
 
 class Origin(Struct, frozen=True):
@@ -375,7 +379,7 @@ def begin(run: Run, stored: Checkpoint | None, pause: Pause | Rolling) -> Change
         return _end_epoch(run, attempt)
     if isinstance(pause, Rolling):
         attempt = replace(attempt, weight_version=run.weight_version)
-        return Change(replace(run, rolling=replace(pause, checkpoint=attempt)))
+        return Change(replace(run, rolling=replace(pause, checkpoint=attempt, serial=run.serial)))
     return Change(replace(run, pause=replace(pause, checkpoint=attempt)))
 
 

@@ -60,7 +60,7 @@ class Roller:
         asked = Checkpoint(
             name, "rolling", run.epoch, run.timeline, request_id=request_id, rolling=True, id=id
         )
-        roll = Rolling(asked, limit_s)
+        roll = Rolling(asked, limit_s, self._process.unix_time())
         reading = await self._view.update(
             lambda run, stored: barrier.begin(run, stored, roll), name, reading, timeline=self._timeline
         )

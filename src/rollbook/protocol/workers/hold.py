@@ -1,7 +1,7 @@
 """A reply's wait while a rolling checkpoint holds its rollout. Only the shard knows which are held."""
 
 import asyncio
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sized
 from contextlib import contextmanager
 
 from rollbook.core import commands
@@ -13,6 +13,8 @@ from rollbook.protocol.workers.ledger import Ledger
 
 _LOOK_GAP_S = 0.2
 _TIMER_ERROR_S = 0.002
+_EACH_S = 0.005
+"""What it may take a starved host to let go of one reply. All of a crowd must be gone in time."""
 
 
 class Hold:
@@ -23,7 +25,8 @@ class Hold:
         self._attempt = attempt
         self._woken = False
         self._wakes = Signal()
-        self._lapses_at = self._next_look = 0.0
+        self._lapses_at = self._next_look = self._sooner_s = 0.0
+        self._crowd: Sized = ()
 
     def wake(self) -> None:
         self._woken = True
@@ -50,7 +53,7 @@ class Hold:
     @contextmanager
     def keeping(self, gate: Gate, ready_at: float, give_up: Callable[[ApiError], None]) -> Iterator[None]:
         """Goes around the whole wait, which may last through several holds."""
-        self._lapses_at = ready_at + timing.HOLD_LAPSE
+        self._lapses_at, self._crowd = ready_at + timing.HOLD_LAPSE, gate.withheld
         message = "The ledger did not let this reply go within 30 s. Try again."
         error = ApiError(503, "ledger_unavailable", message)
         timer = asyncio.get_running_loop().call_at(ready_at + timing.HELD_REPLY, give_up, error)
@@ -64,10 +67,16 @@ class Hold:
     async def lifted(self) -> None:
         """Returns once it is worth asking for permission again. A wake-up may be lost, so it also asks."""
         while not await self._wakes.until(lambda: self._woken, min(timing.HOLD_POLL, self._left_s)):
+            self._allow_for_crowd()
             if not await self.is_on(lapse=self._left_s < _TIMER_ERROR_S):
                 break
         self._woken = False
 
+    def _allow_for_crowd(self) -> None:
+        """It is not taken back as the crowd thins, since those that have gone are still being sent."""
+        lacking_s = _EACH_S * len(self._crowd) - (timing.HELD_REPLY - timing.HOLD_LAPSE)
+        self._sooner_s = max(self._sooner_s, min(lacking_s, timing.HOLD_LAPSE / 2))
+
     @property
     def _left_s(self) -> float:
-        return self._lapses_at - now()
+        return self._lapses_at - self._sooner_s - now()

@@ -47,8 +47,8 @@ class Session:
         """Ended calls whose link was unresolved, by its reason and detail."""
         self.expired = 0
         """The last epoch whose checkpoint's timer fired here."""
-        self._roll = 0
-        """The epoch of the latest rolling checkpoint that it has heard of."""
+        self._roll = self._dated = 0
+        """The epoch of the latest rolling checkpoint that it has heard of, and timed by the date."""
         self._pulse = Pulse(now())
         self._last_unresolved: dict[tuple[str, str], str] = {}
         self._last_rollouts: deque[str] = deque(maxlen=_ROLLOUTS_SHOWN)
@@ -81,9 +81,18 @@ class Session:
             self._start_timer(run.epoch, run.pause.limit_s)
         self.gate.rolling = run.rolling is not None
         self.orphans.observe()
-        if run.rolling and not self.fenced and self._roll < run.epoch:
+        if run.rolling and not self.fenced:
+            self._time_roll(run.rolling)
+
+    def _time_roll(self, roll: barrier.Rolling) -> None:
+        """Hosts' dates may differ, so they count only once no worker is left that saw the roll open."""
+        run = self.view.run
+        if self._roll < run.epoch:
             self._roll = run.epoch
-            self._start_timer(run.epoch, run.rolling.limit_s)
+            self._start_timer(run.epoch, roll.limit_s)
+        if roll.opened_at and self._dated < run.epoch and min(run.roster.values()) > roll.serial:
+            self._dated, left_s = run.epoch, roll.opened_at + roll.limit_s - self._process.unix_time()
+            self._start_timer(run.epoch, max(0, min(left_s, self.expires_in_s or 0)))
 
     @property
     def expires_in_s(self) -> float | None:
