@@ -55,6 +55,7 @@ class Session:
         self._closed_at = self._opened_at = now()
         self._count = 0
         self._timer: asyncio.TimerHandle | None = None
+        self._expires_at = 0.0
         self.observe()
 
     @property
@@ -92,12 +93,12 @@ class Session:
             self._start_timer(run.epoch, roll.limit_s)
         if roll.opened_at and self._dated < run.epoch and min(run.roster.values()) > roll.serial:
             self._dated, left_s = run.epoch, roll.opened_at + roll.limit_s - self._process.unix_time()
-            self._start_timer(run.epoch, max(0, min(left_s, self.expires_in_s or 0)))
+            self._start_timer(run.epoch, max(0, min(left_s, self._expires_at - now())))
 
     @property
     def expires_in_s(self) -> float | None:
         """When this worker will refuse the checkpoint that is under way."""
-        return max(0.0, self._timer.when() - now()) if self._timer else None
+        return max(0.0, self._expires_at - now()) if self._timer else None
 
     def stop_all(self, error: ApiError) -> None:
         for attempt in self.attempts.values():
@@ -199,6 +200,7 @@ class Session:
     def _start_timer(self, epoch: int, seconds: float) -> None:
         if self._timer:
             self._timer.cancel()
+        self._expires_at = now() + seconds
         self._timer = asyncio.get_running_loop().call_later(seconds, self._expire, epoch)
 
     def _expire(self, epoch: int) -> None:
