@@ -9,6 +9,13 @@ from rollbook.drill.checks import History
 from rollbook.drill.record import Attempt, Strike
 
 
+def _looks_late(history: History, attempt: Attempt) -> bool:
+    """A sample is turned away after an equal request's retry, whose earlier try went to the lost worker."""
+    tries = history.tries[attempt.timeline, attempt.request]
+    outcounted = any(each.retry > attempt.retry and each.sent < attempt.ended for each in tries)
+    return attempt.error == "503 overtaken" and outcounted
+
+
 @dataclass
 class Recovery:
     phase: str
@@ -36,7 +43,8 @@ class Recovery:
             )
             return max(waits, default=None) if strike.quiet_s else None
 
-        errors = Counter(a.error for a in spared if a.error and not a.left and a.role != "stale")
+        failed = (each for each in spared if not each.left and each.role != "stale")
+        errors = Counter(a.error for a in failed if a.error and not _looks_late(history, a))
         doubts = [each for each in history.record.doubts if strike.at < each.seen < strike.until]
         return cls(
             strike.phase,

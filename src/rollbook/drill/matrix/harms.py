@@ -6,6 +6,7 @@ import os
 import signal
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 
@@ -64,7 +65,8 @@ def freeze(pid: int, what: str, victims: Sequence[str] = ()) -> Blow:
 
     async def wake(trainer: Trainer) -> None:
         trainer.say(f"Waking {what}")
-        os.kill(pid, signal.SIGCONT)
+        with suppress(ProcessLookupError):  # A worker that stands still for long is killed.
+            os.kill(pid, signal.SIGCONT)
         trainer.writer.write(Fault(f"{what} was frozen", began, time.time(), frozen=list(victims)))
 
     return Blow(strike, wake, victims, wakes=True)
