@@ -3,7 +3,7 @@
 import pytest
 
 from rollbook.core import commands, facts
-from rollbook.core.call import TAKEN, UNKNOWN, Stamp
+from rollbook.core.call import CUT, NO_ROOM, TAKEN, UNKNOWN, Stamp
 from rollbook.core.cluster import run as barrier
 from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest
@@ -165,6 +165,13 @@ def test_but_the_proof_that_makes_a_call_a_row_also_keeps_it_from_being_left_beh
         prove(run.epoch + 1)
     scope = roll(run, prove) if during == "hold" else run.seal()
     assert proofs(run, scope) == {"x": "socket", "side": "socket"}
+
+
+def test_a_replay_that_never_left_does_not_make_a_quoted_reply_held(run):
+    run.call("x", "q", outcome=UNKNOWN)
+    run.call("replay", "q", held=True, outcome=CUT, cause=NO_ROOM)
+    run.arrive("next", after="x", epoch=2)
+    assert run.checkpoint() == {"x": "delivered"}
 
 
 @pytest.mark.parametrize("waited", [True, False])

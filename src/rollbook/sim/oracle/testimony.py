@@ -80,7 +80,21 @@ class Testimony:
 
     def _is_plain_quote(self, exchange: Exchange) -> bool:
         quote = exchange.prompt.quote
-        return bool(quote and not exchange.replay and self._equal_replies[quote.chain] == 1)
+        plain = quote and not exchange.replay and self._equal_replies[quote.chain] == 1
+        return bool(plain) and not self._has_a_discarded_twin(exchange.prompt.parent)
+
+    def _has_a_discarded_twin(self, call: str | None) -> bool:
+        """Its quote was ambiguous before the restore, and an old agent may send it."""
+        if not (made := self._calls.get(call or "")):
+            return False
+        return any(
+            each.call != call
+            and each.ready_at < NEVER
+            and self._calls[each.call].mark.chain == made.mark.chain
+            for timeline in range(made.exchange.timeline, self._moment.timeline)
+            for each in self._evidence.by_rollout[timeline, self._rollout]
+            if each.call
+        )
 
     def quoted(self, call: str) -> Bounds:
         chain = self._calls[call].mark.chain
