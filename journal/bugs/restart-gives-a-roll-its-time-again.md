@@ -1,6 +1,6 @@
 # A roll's limit starts afresh when the workers restart
 
-**Found by** a model testing rolls from outside.
+**Found by** a model testing checkpoints from outside.
 
 **How it showed.** After every host was restarted, an open roll had its whole `limit_s` again, so a dead trainer's roll could keep other checkpoints `busy` for longer than it had asked.
 

@@ -28,10 +28,11 @@ def lease(seconds=60):
     return time.monotonic() + seconds
 
 
-async def with_both_ends(scenario):
+async def with_both_ends(scenario, packet_size=0):
     with listen("127.0.0.1", 0) as listener, socket.socket() as client:
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2**16)
         client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**16)
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, packet_size)
         client.connect(listener.getsockname())
         client.setblocking(False)
         loop = asyncio.get_running_loop()
@@ -352,3 +353,35 @@ async def test_a_client_that_reads_and_resets_a_busy_connection_has_acknowledged
     client.close()
     assert (await settled(reply)).unacknowledged == 0
     reply.release(reset=False)
+
+
+@pytest.mark.parametrize("size", [1000, 2000, 4000])
+def test_so_has_one_that_reads_each_piece_as_it_comes(monkeypatch, size):
+    """The kernel's own timer may come between two pieces, so one of five is allowed to miss."""
+    missing = []
+
+    async def scenario(client, transport):
+        got = bytearray()
+
+        def clock():
+            got.extend(drained(client))
+            return time.monotonic()
+
+        monkeypatch.setattr(client_socket, "time", SimpleNamespace(monotonic=clock))
+        for turn in range(40):
+            got.clear()
+            client.send(b"request")
+            reply = ClientSocket(transport)
+            assert reply.write(bytes(size), lease())
+            await take(client, size - len(got))
+            if turn < 39:
+                reply.release(reset=False)
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        client.close()
+        monkeypatch.undo()
+        missing.append((await settled(reply)).unacknowledged)
+        reply.release(reset=False)
+
+    for _ in range(5):
+        asyncio.run(with_both_ends(scenario, packet_size=1460))
+    assert missing.count(0) >= 4

@@ -3,7 +3,8 @@
 import pytest
 
 from tests.cluster.test_evidence import samples
-from tests.support.waiting import PATIENCE_S, until
+from tests.support.scene import RETRY
+from tests.support.waiting import PATIENCE_S
 
 ALIKE = pytest.mark.xfail(strict=True, reason="It sends what an agent that has the reply would.")
 either_agent = pytest.mark.parametrize(
@@ -92,11 +93,21 @@ def test_a_proven_reply_after_which_a_restored_agent_goes_back_a_turn(scene, rea
 
 @either_agent
 def test_the_reply_to_a_last_retry_when_a_first_try_follows(scene, reads):
-    """For one that is its slow first try. The other gave up on its retry, and has begun again."""
-    agent = scene.agent()
-    call, _ = sent(agent, reads, {"x-stainless-retry-count": "2"})
-    first = agent.send({"x-stainless-retry-count": "0"})
-    assert first.has_bytes(PATIENCE_S)
-    until(lambda: "open" not in agent.fates().values(), "its outcome")
+    """One gave up on its retry and began again. The other's first try is slow, and a second client left."""
+    agent, first = scene.agent(), {"x-stainless-retry-count": "0"}
+    agent.generating(first).close()
+    agent.wait_for_fates("abandoned")
+    agent.let_generate()
+    call, _ = sent(agent, reads, RETRY)
+    sent(agent, not reads, first)
     agent.tell("finish").ok()
     assert is_trained(agent, call) == reads
+
+
+def test_an_agent_that_begins_again_after_tries_that_never_came_is_trained_on_what_it_read(scene):
+    agent = scene.agent()
+    sent(agent, False, RETRY)
+    assert agent.ask({"x-stainless-retry-count": "0"}).error == (503, "overtaken")
+    call = agent.delivered(RETRY).id
+    agent.tell("finish").ok()
+    assert list(samples(agent)[0]) == [call]

@@ -127,14 +127,16 @@ def _give_up_after(sock: socket.SocketType, milliseconds: int) -> None:
 
 
 def _ends_of_pieces(size: int, room: int, info: _TcpInfo) -> Iterable[int]:
-    """A reply's last three bytes go in segments of their own, and its very last always does.
+    """A reply's last few bytes go in segments of their own, and its very last always does.
 
     A Linux client delays its acknowledgement by 40 ms, in which a reset or our crash would hide that it
     took the reply. But it acknowledges as soon as it has read two small segments. The third is for when
-    the first of them happens to be acknowledged along with the rest.
+    the first of them happens to be acknowledged along with the rest. A rest of two packets is acknowledged
+    by itself, and a quick reader would then leave a third alone.
     """
     if size <= min(room, (info.spare_packets - _SMALL_SEGMENTS) * info.packet_size):
-        return range(max(1, size - _SMALL_SEGMENTS), size + 1)
+        small = _SMALL_SEGMENTS - (size // info.packet_size == 1)
+        return range(max(1, size - small), size + 1)
     return [min(room, max(1, size - 1))]
 
 
