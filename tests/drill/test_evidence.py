@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from rollbook.drill.record import Link
 from tests.drill.story import ROLLOUT, Story
 
 
@@ -256,3 +257,18 @@ def test_a_slow_cancel_is_excused_only_as_far_as_calls_were_slow(
     late.sent = late.gave_up = late.sent - 9
     late.arrived = late.gave_up + after_s
     assert story.violations() == ({"sent after it was called off"} if wrong else set())
+
+
+@pytest.mark.parametrize("arrived", [False, True])
+@pytest.mark.parametrize(("asked", "wrong"), [("q", False), ("another", True)])
+def test_an_unconfirmed_call_makes_a_link_ambiguous_only_if_it_is_a_twin(story, arrived, asked, wrong):
+    story.call("b", "a", request="q")
+    if arrived:
+        story.call("x", "a", request=asked, reply="b", reset=True, fate="abandoned")
+    else:
+        story.ask(asked, "a", left="silent")
+    story.checkpoint(unconfirmed=["x"])
+    story.restore("b")
+    story.call("c", "b")
+    story.rows["c"].parent = Link("unresolved", reason="ambiguous")
+    assert ("broken link" in story.violations()) == wrong

@@ -156,6 +156,8 @@ class History:
         if not parent:
             return False
         twins = self._twins[parent.request, parent.reply] - {parent.call}
+        if self._has_an_unconfirmed_twin(parent, twins, attempt.timeline):
+            return False
         # Until this timeline sends it, an agent that outlived the restore may have had an earlier one's twin.
         sent_here = parent.call in self.receipts[attempt.timeline]
         timelines = [attempt.timeline] if sent_here else range(parent.timeline, attempt.timeline + 1)
@@ -165,6 +167,18 @@ class History:
 
         shared = (each for each in timelines if each == attempt.timeline or has(each, parent.call))
         return not any(has(timeline, twin) for timeline in shared for twin in twins)
+
+    def _has_an_unconfirmed_twin(self, made: Attempt, twins: set[str], timeline: int) -> bool:
+        """The restored agent may have that one. If no socket got it, only its request can tell."""
+        unconfirmed = self.unconfirmed(self.origins.get(timeline))
+        if not twins.isdisjoint(unconfirmed):
+            return True
+        tries = (each for each in self.of_rollout[made.rollout] if each.request == made.request)
+        lost = not made.draw and any(each.timeline < timeline and not each.call for each in tries)
+        return lost and any(
+            rollout == made.rollout and call not in self.first_receipt
+            for call, rollout in unconfirmed.items()
+        )
 
     def may_be_replay(self, attempt: Attempt) -> bool:
         """Whether its reply may have been generated for an earlier request, and so have taken no time."""
