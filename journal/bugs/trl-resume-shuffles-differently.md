@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/trainers/test_real_trainers.py`, `test_trl_on_two_ranks_repeats_a_step_of_a_later_shuffled_epoch_exactly`.
+**Test.** `tests/trainers/test_real_trainers.py`, `test_trl_resumes_inside_a_batch_with_its_shuffle_and_no_rollout_of_unknown_old_logprobs`.

@@ -8,6 +8,7 @@
 
 **Fix.** A checkpoint inside a batch has that batch's old logprobs, by rollout, and a resume puts them back.
 
-**Cost.** 4 bytes for each token of the batch. A checkpoint from an earlier release lacks them, and resumes as it did.
+**Cost.** 4 bytes for each token of the batch. A checkpoint from an earlier release lacks them, so that batch's rollouts are made again, as TRL itself would.
 
-**Test.** `tests/trainers/test_real_trainers.py`, `test_trl_on_two_ranks_repeats_a_step_of_a_later_shuffled_epoch_exactly`.
+**Test.** `tests/trainers/test_real_trainers.py`, `test_trl_on_two_ranks_repeats_a_step_of_a_later_shuffled_epoch_exactly` and
+`test_trl_resumes_inside_a_batch_with_its_shuffle_and_no_rollout_of_unknown_old_logprobs`.

@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**What failed.** At first the ages were put back after the prompts had gone to the workers. A worker that had read a tag by then wrote the new age back.
+
 **Test.** `tests/trainers/test_real_trainers.py`, `test_verl_goes_on_with_rollouts_that_span_its_steps`.

@@ -128,6 +128,25 @@ def test_trl_on_two_ranks_is_killed_in_a_save_between_the_steps_of_one_batch(new
     assert max(distance(each, "scores", "alone") for each in samples) < 1e-3
 
 
+def test_trl_resumes_inside_a_batch_with_its_shuffle_and_no_rollout_of_unknown_old_logprobs(new_job, model):
+    job = new_job("trl", 8)
+    command = trl(job, model, {"per_device_train_batch_size": 4, "steps_per_generation": 4})
+
+    job.start(*command, HANG_IN_STEP="3")
+    job.wait_for(lambda: job.notes(0, "hung"))
+    job.kill()
+    job.start(*command, HANG_IN_STEP="4")
+    job.wait_for(lambda: job.notes(1, "hung"))
+    job.kill()
+    job.check(resumed_from=2, prompts=8, under_way={})  # Only the first run's agents drew random numbers.
+
+    (job.checkpoints / "checkpoint-3" / "rollbook-trl.msgpack").unlink()  # As an earlier release left it.
+    job.start(*command)
+    job.wait()
+    trained, fresh = ({each["rollout"] for each in job.notes(2, name)} for name in ("trained", "agents"))
+    assert len(trained) == 4 and trained <= fresh
+
+
 def test_trl_on_two_ranks_repeats_a_step_of_a_later_shuffled_epoch_exactly(new_job, model):
     job = new_job("trl", 18)  # An epoch is nine passes, so its fifth step is a short one.
     settings = {"per_device_train_batch_size": 2, "steps_per_generation": 3, "gradient_accumulation_steps": 2}
@@ -225,6 +244,7 @@ def test_verl_goes_on_with_rollouts_that_span_its_steps(new_job, model):
         assert {min(told), max(told)} == {min(job.versions(rollout)), max(job.versions(rollout))}
         assert rollout not in under_way or max(told) >= 2
     assert job.notes(1, "ages") == [{"step1-1": 1, "step2-1": 2}]  # verl drops stale prompts by these.
+    assert job.notes(1, "dispatched")[:1] == job.notes(1, "ages")
 
 
 def test_verl_keeps_a_prompt_that_ends_after_its_queue_was_saved(new_job, model):
@@ -238,6 +258,16 @@ def test_verl_keeps_a_prompt_that_ends_after_its_queue_was_saved(new_job, model)
     graded = {each["rollout"] for each in job.notes(0, "grading")}
     assert len(graded) == GROUP
     assert graded <= finished
+
+
+def test_verl_stops_if_its_reward_function_raises(new_job, model):
+    job = new_job("verl", 8)
+    rewards = f"reward.custom_reward_function.path={PROGRAMS / 'watched_agent.py'}"
+    settings = "trainer.v1.trainer_mode=colocate_async", "trainer.total_training_steps=2"
+
+    job.start(*verl(job, model, rewards, *settings), TRAINER_REWARDS="1", UNGRADABLE="0")
+    job.wait(status=1)  # verl by itself would drop that prompt, and take the next.
+    assert "The grader is gone." in job.log()
 
 
 def test_verl_runs_the_agent_on_every_row_and_rewards_each_rollout_for_its_last_answer(new_job, model):

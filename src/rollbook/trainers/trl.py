@@ -171,6 +171,9 @@ class RollbookGRPOTrainer(GRPOTrainer):
                 self._runner.set_weights(step)
                 if self._buffered_inputs is not None:  # Or those are the restored tasks.
                     self._release()
+                elif self._step % self._every and not self._resumed.position:
+                    # An earlier release saved no old logprobs, so those would pass for on-policy.
+                    self._runner.release(lambda _: True)
             self._engines_step = step
         rows = gather_object(self._rows)
         (results,) = broadcast_object_list([self._runner and self._run(self._runner, rows)])

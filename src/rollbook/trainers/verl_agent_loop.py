@@ -32,7 +32,13 @@ class Worker(_VerlsWorker):
 
     async def _run_agent_loop(self, *arguments: Any, **row: Any) -> Any:
         """A dataset may name one of verl's own loops, which would run in the agent's place."""
-        return await super()._run_agent_loop(*arguments, **row | {"agent_name": NAME})
+        try:
+            return await super()._run_agent_loop(*arguments, **row | {"agent_name": NAME})
+        except Exception:  # The agent's, or the reward function's.
+            # verl would just drop the prompt. It stays running, in checkpoints too, until the job stops.
+            await _runner().report.remote(traceback.format_exc())
+            await asyncio.Event().wait()
+            raise
 
     async def _compute_score(self, outputs: list[AgentLoopOutput], kwargs: dict[str, Any]) -> None:
         """verl scores the last for all. Beside a longer one it is padded, and then cut in the wrong place."""
@@ -41,15 +47,6 @@ class Worker(_VerlsWorker):
 
 class AgentLoop(AgentLoopBase):
     async def run(self, sampling_params: dict[str, Any], **row: Any) -> list[AgentLoopOutput]:
-        try:
-            return await self._roll_out(sampling_params, row)
-        except Exception:
-            # verl would just drop the prompt. It stays running, in checkpoints too, until the job stops.
-            await _runner().report.remote(traceback.format_exc())
-            await asyncio.Event().wait()
-            raise
-
-    async def _roll_out(self, sampling_params: dict[str, Any], row: dict[str, Any]) -> list[AgentLoopOutput]:
         began = time.monotonic()
         key = f"{row['uid']}_{row['session_id']}"
         task = {name: value for name, value in row.items() if name not in VERLS_OWN}

@@ -80,11 +80,20 @@ class _WithRunner(PPOTrainer):
     def _reissue_inflight_prompts(self, partition_id: str = "train") -> Any:
         """verl counts their age anew, which is right only for those that start again."""
         ages = {key: tag["global_steps"] for key, tag in _waiting().items() if key in self._restored}
-        count = super()._reissue_inflight_prompts(partition_id)
-        if ages:
-            tags = [{"global_steps": step} for step in ages.values()]
-            transfer_queue.kv_batch_put(keys=list(ages), partition_id=partition_id, tags=tags)
-        return count
+        dispatch = self.agent_loop_manager.generate_sequences
+
+        def with_ages(batch: Any) -> Any:
+            """First, since a worker reads a prompt's tag and writes it back whole."""
+            if ages:
+                tags = [{"global_steps": step} for step in ages.values()]
+                transfer_queue.kv_batch_put(keys=list(ages), partition_id=partition_id, tags=tags)
+            return dispatch(batch)
+
+        self.agent_loop_manager.generate_sequences = with_ages
+        try:
+            return super()._reissue_inflight_prompts(partition_id)
+        finally:
+            del self.agent_loop_manager.generate_sequences
 
     def _save_checkpoint(self) -> None:
         # First, so that it has every prompt that is still running when verl saves its queue.

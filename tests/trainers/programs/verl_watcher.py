@@ -6,12 +6,14 @@ from pathlib import Path
 
 import transfer_queue
 from verl.trainer.ppo.checkpoint_callback import CheckpointCallback
+from verl.trainer.ppo.v1.agent_loop_tq import AgentLoopManagerTQ
 from verl.trainer.ppo.v1.trainer_base import PPOTrainer
 from watched_agent import GRADED, note
 
 FIELDS = ["input_ids", "response_mask", "rollout_log_probs", "old_log_probs", "rm_scores", "advantages"]
 FIELDS += ["extra_fields"]
 update_actor, warm_up = PPOTrainer._update_actor, PPOTrainer._add_async_warmup_batches
+dispatch = AgentLoopManagerTQ.generate_sequences
 
 
 def noted_update(trainer, batch, metrics):
@@ -41,6 +43,12 @@ def prompts():
     return {key: tag for key, tag in tags.items() if tag.get("is_prompt")}
 
 
+def noted_dispatch(manager, batch):
+    """A worker writes each tag back whole, so by now it must be right."""
+    note("dispatched", **{key: tag["global_steps"] for key, tag in prompts().items()})
+    return dispatch(manager, batch)
+
+
 def noted_warm_up(trainer, batches):
     """It comes just after a resumed job has issued its unfinished prompts again."""
     note("ages", **{key: tag["global_steps"] for key, tag in prompts().items()})
@@ -50,6 +58,7 @@ def noted_warm_up(trainer, batches):
 class Watcher(CheckpointCallback):
     def __init__(self, config):
         PPOTrainer._update_actor, PPOTrainer._add_async_warmup_batches = noted_update, noted_warm_up
+        AgentLoopManagerTQ.generate_sequences = noted_dispatch
 
     def on_save(self, global_step, **_):
         if GRADED and global_step == 1:  # The first prompt ends between the save and the end of the step.

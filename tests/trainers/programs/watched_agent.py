@@ -27,7 +27,9 @@ async def file_named(name):
         await asyncio.sleep(0.1)
 
 
-def compute_score(solution_str, **_):
+def compute_score(solution_str, ground_truth=None, **_):
+    if ground_truth == os.environ.get("UNGRADABLE", "none"):
+        raise OSError("The grader is gone.")
     note("scored", text=solution_str)
     return float(1 + sum(map(ord, solution_str)) % 16)
 
