@@ -37,7 +37,7 @@ Its default drops earlier reasoning at each new user turn, as the templates do. 
 | Tokenise each new message alone | Loses the separator after the end token, and the wrapping that several tool results share |
 | **Render a stand-in history whose reply is a marker, and keep what follows its end token** | 1.1 to 1.3 ms for a 3,500-character turn on the same history (measured). The tests compare it with a full render |
 
-A template that numbers its turns would be joined with the wrong numbers. None that we tried does.
+A template that numbers its turns is found by a probe at the start, and gets the whole history before the marker.
 
 ## The cache
 

@@ -12,5 +12,8 @@ Each rollout has one place in the thread's queue.
 
 **Cost.** Long text that fits is tokenised twice. A prompt that fits still takes its turn in one piece, which is up to 8 s if the context has room for 8 MiB.
 
+**Still open.** Other rollouts wait for that turn. A second thread needs a second tokenizer, which would cost every worker its memory, or else be loaded with the
+event loop stopped. `test_a_long_prompt_that_fits_holds_up_no_other_rollout` is expected to fail.
+
 **Test.** `tests/engines/test_chat_defaults.py`, `test_text_that_cannot_fit_is_refused_before_it_is_tokenised_whole` and
 `test_one_rollouts_calls_do_not_all_go_before_anothers_at_the_tokenizer`.

@@ -8,9 +8,13 @@
 not passed. And it declines a turn that ended in a thought.
 
 **Fix.** The ids are passed. A reply that is declined is joined as if it had been cut before its last token, and what the library adds after the end of that
-turn follows the real reply.
+turn follows the real reply. Other turns that it declines, such as a user's text after results for `gemma4`, are cut from a render of a stand-in history.
 
-**Cost.** None. A turn that the template itself would move, such as a later system message for `deepseek-v3`, still has the history rendered afresh.
+**Cost.** None.
+
+**Still open.** A later system message, which `deepseek-v3` moves to the front, has the history rendered afresh. No prompt can both have it there and extend the
+parent's tokens.
 
 **Test.** `tests/engines/test_formats.py`, `test_a_family_that_sorts_results_joins_those_of_parallel_calls` and
-`test_a_turn_that_ended_inside_a_thought_is_still_extended`.
+`test_a_turn_that_ended_inside_a_thought_is_still_extended` and `test_a_family_joins_a_users_text_after_results`.
+`test_a_turn_that_the_template_moves_to_the_front_keeps_the_parents_tokens` is expected to fail.

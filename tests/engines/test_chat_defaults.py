@@ -41,7 +41,7 @@ class Served:
     def __init__(self, tokenizer, folder):
         self.tokenizer, self.folder, self.sent = tokenizer, folder, []
         self.owner, self.template, self.defaults, self.info = "vllm", TEMPLATE, {}, None
-        self.renders, self.status, self.says = True, 200, "Yes."
+        self.renders, self.status, self.says, self.listing = True, 200, "Yes.", 200
         tokenizer.save_pretrained(folder)
         self.config = folder / "generation_config.json"
         self.config.write_text(json.dumps(CONFIG))
@@ -56,6 +56,8 @@ class Served:
         body = await http.json() if http.method == "POST" else None
         if self.status != 200:
             return error(self.status, "No.")()
+        if http.path == "/v1/models" and self.listing != 200:
+            return error(self.listing, "No.")()
         if http.path == "/v1/models":
             return web.json_response(
                 {"data": [{"id": "m", "owned_by": self.owner, "max_model_len": CONTEXT}]}
@@ -258,6 +260,24 @@ async def test_a_long_text_that_fits_is_served(server, monkeypatch):
     assert server.sent[0]["prompt"] == server.prompt({"messages": messages})
 
 
+async def test_a_servers_template_that_numbers_its_turns_gets_the_right_numbers(server):
+    server.template = TEMPLATE.replace(
+        "{{ m.content }}", "{{ loop.index if m.role == 'user' }}{{ m.content }}"
+    )
+    *_, last = await server.talk(3)
+    assert "3Sure?" in last and "5Sure?" in last
+
+
+@pytest.mark.parametrize("status", [404, 500])
+async def test_a_long_text_is_served_behind_a_gateway_that_lists_no_models(server, status):
+    server.listing = status
+    server.config.write_text("{}")
+    chat = request([user(" characteristically" * 40_000)], max_tokens=9)
+    async with server.running() as (url, settings), TokenIn([url], settings, lambda: None, None) as engine:
+        await engine.generate("r", chat.for_engine, "c")
+    assert len(server.sent) == 1
+
+
 async def test_one_rollouts_calls_do_not_all_go_before_anothers_at_the_tokenizer(server):
     order, go = [], threading.Event()
     async with server.running() as (url, settings), TokenIn([url], settings, lambda: None, None) as engine:
@@ -269,3 +289,19 @@ async def test_one_rollouts_calls_do_not_all_go_before_anothers_at_the_tokenizer
         go.set()
         await asyncio.wait_for(asyncio.gather(*calls), 60)
     assert order.index("other") == 1
+
+
+@pytest.mark.xfail(strict=True, reason="One thread tokenises for all rollouts, a whole prompt at a time")
+async def test_a_long_prompt_that_fits_holds_up_no_other_rollout(server):
+    began, go = threading.Event(), threading.Event()
+    async with server.running() as (url, settings), TokenIn([url], settings, lambda: None, None) as engine:
+        encode = engine._format.encode_as_text
+        engine._format.encode_as_text = lambda text: began.set() or (go.wait(20) and encode(text))
+        long = request([user("A line. " * 30_000 + "<|im_end|>")]).for_engine
+        slow = asyncio.create_task(engine.generate("long", long, "c"))
+        try:
+            assert await asyncio.to_thread(began.wait, 20)
+            await asyncio.wait_for(engine.generate("other", request([user("Hi")]).for_engine, "c"), 2)
+        finally:
+            go.set()
+            await slow

@@ -40,10 +40,11 @@ HERMES = (
 def variant(tmp_path_factory):
     """SmolLM2's vocabulary with Qwen's tags added, and another template."""
 
-    def make(template, renderer=None, *markers):
+    def make(template, renderer=None, *markers, tags=()):
         tokenizer, folder = AutoTokenizer.from_pretrained(SMOL), tmp_path_factory.mktemp("tokenizer")
-        tags = ("think", "tool_call", "tool_response")
-        tokenizer.add_tokens([f"<{slash}{tag}>" for tag in tags for slash in ("", "/")])
+        tokenizer.add_tokens(list(tags), special_tokens=True)
+        names = ("think", "tool_call", "tool_response")
+        tokenizer.add_tokens([f"<{slash}{tag}>" for tag in names for slash in ("", "/")])
         tokenizer.add_tokens([f"<|{marker}|>" for marker in markers], special_tokens=True)
         tokenizer.chat_template, tokenizer.unk_token = template, None  # Qwen has no unknown token.
         tokenizer.save_pretrained(folder)
@@ -129,6 +130,54 @@ def test_a_turn_that_ended_inside_a_thought_is_still_extended(formats):
     assert joined == prompt + reply + tokenizer.encode(
         "\n<|im_start|>user\nSo?<|im_end|>\n<|im_start|>assistant\n"
     )
+
+
+GEMMA = "turn", "channel", "tool", "tool_call", "tool_response", "image"
+
+
+@pytest.mark.parametrize("said", [None, "Let me see."])
+def test_a_family_joins_a_users_text_after_results(variant, said):
+    tags = [form.format(name) for name in GEMMA for form in ("<|{}>", "<{}|>")]
+    format, tokenizer = variant(None, "gemma4", "think", "image", '"', tags=[*tags, "<bos>", "<eos>"])
+    prompt = format.render(talk(user("Hi"), tools=TOOLS))
+    reply = tokenizer.encode(f"{said or ''}<|tool_call>call:run{{}}<tool_call|><|tool_response>")
+    new = result("a", "It ran."), user("Now stop.")
+    joined = format.extend(
+        prompt, reply, talk(user("Hi"), assistant(said, call("a", "run")), *new, tools=TOOLS)
+    )
+    whole = format.render(talk(user("Hi"), assistant(None, call("a", "run")), *new, tools=TOOLS))
+    assert joined == prompt + reply + whole[whole.index(reply[-1]) + 1 :]
+
+
+@pytest.fixture(scope="module")
+def deepseek(variant):
+    """Its join of a later system message, which its template moves to the front."""
+    names = "User", "Assistant", "begin▁of▁sentence", "end▁of▁sentence", "tool▁sep"
+    parts = [f"tool▁{n}▁{end}" for n in ("calls", "call", "outputs", "output") for end in ("begin", "end")]
+    format, tokenizer = variant(None, "deepseek-v3", tags=[f"<\uff5c{n}\uff5c>" for n in (*names, *parts)])
+    prompt, reply = format.render(talk(user("Hi"))), tokenizer.encode("Yes.") + format.stop_ids[:1]
+    return format, format.extend(prompt, reply, talk(user("Hi"), assistant("Yes."), SYSTEM, user("So?")))
+
+
+def test_a_turn_that_the_template_moves_to_the_front_is_not_left_out(deepseek):
+    format, joined = deepseek
+    assert joined is None or SYSTEM["content"] in format.decode(joined)
+
+
+@pytest.mark.xfail(strict=True, reason="No prompt both extends the parent's and has that turn at the front")
+def test_a_turn_that_the_template_moves_to_the_front_keeps_the_parents_tokens(deepseek):
+    assert deepseek[1] is not None
+
+
+@pytest.mark.parametrize("role", ["user", "tool"])
+def test_a_template_that_numbers_its_turns_is_joined_with_the_right_numbers(variant, role):
+    numbered = "{% if m.role == 'ROLE' %}[{{ loop.index }}] {% endif %}".replace("ROLE", role)
+    turn = "<|im_start|>{{ m.role }}\n" + numbered + "{{ m.content }}<|im_end|>\n"
+    format, tokenizer = variant("{% for m in messages %}" + turn + "{% endfor %}<|im_start|>assistant\n\n")
+    before = user("Hi"), assistant("Yes."), user("Sure?")
+    following = talk(*before, assistant("Sure."), {"role": role, "content": "Good."})
+    joined = format.extend(format.render(talk(*before)), tokenizer.encode("Sure.<|im_end|>"), following)
+    assert joined == format.render(following) and "[5] Good." in format.decode(joined)
 
 
 def test_a_family_that_sorts_results_joins_those_of_parallel_calls(variant):

@@ -107,6 +107,17 @@ def test_a_control_token_that_a_file_spells_stays_text(scene, tokenizer):
     assert prompt.count(tokenizer.eos_token_id) == 1 + len(asked)  # The template adds a system turn.
 
 
+@pytest.mark.xfail(strict=True, reason="A chat endpoint tokenises its template and the messages as one text")
+def test_a_control_token_that_a_file_spells_stays_text_in_chat_mode_too(tmp_path, tokenizer):
+    with running_scene(tmp_path, "vllm", vocabulary=Real(SMOL)) as scene:
+        agent, ends = scene.agent(), []
+        for text in "EOS", 'EOS = "<|im_end|>"':
+            agent.messages = [{"role": "user", "content": text}]
+            call = agent.turn()
+            ends.append(agent.rows("?include=tokens")[call]["prompt_token_ids"].count(tokenizer.eos_token_id))
+    assert ends[0] == ends[1]
+
+
 def test_forks_and_a_restored_rollout_go_on_from_the_right_tokens(scene):
     agent = scene.agent()
     root = agent.turn()
@@ -146,6 +157,22 @@ def test_another_dialect_streamed_is_one_sample_too(scene):
                 reply = {"role": "assistant", "content": stream.get_final_message().content}
             agent.messages += [reply, {"role": "user", "content": "Go on."}]
     assert [len(sample.calls) for sample in samples(agent)] == [3]
+
+
+def test_a_system_message_that_has_expired_leaves_the_prompt(scene, tokenizer):
+    agent, hurry = scene.agent(), {"role": "system", "content": "Hurry.", "clear_at": "next_user_message"}
+    messages, url = [*agent.messages, hurry], f"{scene.cluster.next_worker()}/r/{agent.rollout}"
+    with anthropic.Anthropic(base_url=url, api_key=scene.cluster.token) as client:
+        for _ in range(3):
+            reply = client.messages.create(model="stub", max_tokens=999, messages=messages)
+            messages += [{"role": "assistant", "content": reply.content}, {"role": "user", "content": "On."}]
+    agent.wait_for_fates(*["delivered"] * 3)
+    assert ["Hurry." in tokenizer.decode(row["prompt_token_ids"]) for row in rows_of(agent)] == [
+        True,
+        False,
+        False,
+    ]
+    assert [len(sample.calls) for sample in samples(agent)] == [1, 2]
 
 
 def test_an_aborted_reply_goes_on_and_the_rollout_is_still_one_sample(scene):

@@ -149,7 +149,7 @@ class ChatDefaults:
         return max(1, room)  # The engine's own error tells of a full context.
 
     async def context(self, rollout: str, model: Any) -> int | None:
-        with suppress(Rejected):  # A gateway may list no models.
+        with suppress(ApiError):  # A gateway may list no models.
             if card := await self._card(rollout, model):
                 return int(card["max_model_len"])
         return None

@@ -149,7 +149,8 @@ class TokenIn(Upstreams):
             and await self._defaults.joins_otherwise(rollout, conversation, switches)
         ):
             await off_loop(lambda: self._controls.mask(conversation, whole=False))
-            rendered = await self._defaults.render(rollout, conversation.stand_in())
+            # Its template may number the turns.
+            rendered = await self._defaults.render(rollout, conversation.stand_in(whole=True))
         if made := await off_loop(self._joined, conversation, parent, switches or {}, rendered):
             return made
         if parent:

@@ -105,7 +105,10 @@ class HttpCaller:
             if isinstance(self._chat, TokenRequest):
                 generation = await self._upstreams.complete(self._rollout, self._chat.for_engine)
             else:
-                generation = await self._upstreams.generate(self._rollout, self._chat.for_engine, call, basis)
+                extended = basis if self._chat.may_extend else None
+                generation = await self._upstreams.generate(
+                    self._rollout, self._chat.for_engine, call, extended
+                )
         self._lap(meters.GENERATION)
         if self._adopting:
             generation = generation._replace(restarts=generation.restarts + 1)

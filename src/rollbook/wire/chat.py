@@ -37,6 +37,9 @@ _SAME_AS_ABSENT: Json = {
 class ChatRequest:
     """Keeps bytes and hashes, not the parsed body: thousands of these wait on the engine at once."""
 
+    may_extend = True
+    """The model may see all that its parent's prompt had."""
+
     def __init__(
         self,
         body: Json,

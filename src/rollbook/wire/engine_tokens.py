@@ -141,13 +141,21 @@ class Conversation:
     def new_roles(self) -> set[str]:
         return {message["role"] for message in self._messages[self._quoted :]}
 
-    def stand_in(self) -> "Conversation":
-        """The turns after the last reply, behind the shortest history whose reply is `MARKER`."""
-        quoted, *new = self._messages[self._quoted - 1 :]
-        first = self._messages[:1] if self._messages[0]["role"] in ("system", "developer") else []
+    def stand_in(self, *, whole: bool = False) -> "Conversation":
+        """The turns after the last reply, behind a reply of `MARKER` and a short history, or the `whole`."""
+        *before, quoted = self._messages[: self._quoted]
+        if not whole:
+            before = [
+                *(each for each in self._messages[:1] if each["role"] in ("system", "developer")),
+                ASKED,
+            ]
         other = copy(self)
-        other._messages = [*first, ASKED, marked_reply(quoted.get("tool_calls") or []), *new]
-        other._quoted = len(first) + 2
+        other._messages = [
+            *before,
+            marked_reply(quoted.get("tool_calls") or []),
+            *self._messages[self._quoted :],
+        ]
+        other._quoted = len(before) + 1
         return other
 
     def stopping(self, stop_ids: list[int]) -> dict[str, Any]:

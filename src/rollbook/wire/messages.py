@@ -38,7 +38,9 @@ class Messages(Dialect):
 
     def request(self, body: Json, earlier: Sequence[bytes] = (), place: Place | None = None) -> ChatRequest:
         chat = as_chat(body, expiry := Expiry())
-        return ChatRequest(chat, place, shown=expiry.shown(chat["messages"]))
+        request = ChatRequest(chat, place, shown=expiry.shown(chat["messages"]))
+        request.may_extend = not expiry.hides_what_was_shown
+        return request
 
     def reply(self, completion: bytes) -> bytes:
         return dumps(_message(reply_of(loads(completion))))

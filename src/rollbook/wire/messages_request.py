@@ -63,6 +63,10 @@ class Expiry:
     def __init__(self) -> None:
         self.coming: list[Json] = []
         self.past: list[Json] = []
+        self.answered = False
+        """The model has replied with some of those that are `coming` before it."""
+        self.hides_what_was_shown = False
+        """The last reply's prompt had one that is now `past`."""
 
     def shown(self, messages: list[Json]) -> list[Json] | None:
         """None if that is all of them."""
@@ -122,6 +126,7 @@ def _add(conversation: Conversation, expiry: Expiry, message: Json) -> None:
     role, content = string(message, "role"), blocks(message, "content")
     if role == "assistant":
         conversation.write("")
+        expiry.answered, expiry.hides_what_was_shown = bool(expiry.coming), False
         for block in content:
             _add_generated(conversation, block)
         return
@@ -142,7 +147,7 @@ def _add(conversation: Conversation, expiry: Expiry, message: Json) -> None:
             expiry.coming.append(conversation.messages[-1])
     if expiry.coming and role == "user":
         expiry.past += expiry.coming
-        expiry.coming = []
+        expiry.coming, expiry.hides_what_was_shown = [], expiry.answered
 
 
 def _add_generated(conversation: Conversation, block: Json) -> None:

@@ -11,8 +11,8 @@ from renderers.base import MODEL_RENDERER_MAP
 from renderers.tokenizer import FastTokenizer, load_tokenizer
 
 from rollbook.adapters.rendering.encoding import Encoder, spellings
-from rollbook.adapters.rendering.text import closed_by, json_call
-from rollbook.wire.engine_tokens import Conversation, Parsed, ToolCall
+from rollbook.adapters.rendering.text import after_stand_in, closed_by, json_call
+from rollbook.wire.engine_tokens import MARKER, Conversation, Parsed, ToolCall
 
 _THOUGHT_ENDS = re.compile(r"\s*(?:<think>\s*)?</think>(\n*)")
 
@@ -87,7 +87,20 @@ class Family:
             closer = next((at for at in range(len(cut), len(ids)) if ids[at] in self.stop_ids), None)
             if closer and ids[: len(cut)] == cut:
                 return prompt + closed_by(reply, ids[closer:])
-        return None
+        turns = self._rendered_turns(conversation)
+        return prompt + closed_by(reply, turns) if turns and turns[:1] == reply[-1:] else None
+
+    def _rendered_turns(self, conversation: Conversation) -> list[int] | None:
+        """The new turns as in a full render, unless that puts any of their text before the reply's end."""
+        messages = conversation.stand_in().everything()
+        start = len(messages) - len(conversation.since_reply()) + 1
+        if messages[start - 1].get("tool_calls"):
+            messages[start - 1]["content"] = ""  # A template may write it after the results.
+        blanked = messages[:start] + [each | {"content": MARKER[::-1]} for each in messages[start:]]
+        render = partial(self._renderer(conversation).render_ids, tools=conversation.tools)
+        ids, other = (list(render(each, add_generation_prompt=True)) for each in (messages, blanked))
+        turns = after_stand_in(self, ids)
+        return turns if turns and other[: len(ids) - len(turns)] == ids[: -len(turns)] else None
 
     def parse(self, prompt: list[int], reply: list[int], conversation: Conversation) -> Parsed:
         read = partial(

@@ -27,6 +27,11 @@ from rollbook.wire.engine_tokens import (
 _CALL = re.compile(r"<tool_call>(.*?)(?:</tool_call>|\Z)", re.DOTALL)
 _THINKING, _CALLING = ("<think>", "</think>"), ("<tool_call>", "</tool_call>")
 _OPENER_TOKENS = 8
+_PROBED = {"id": "abcdefghi", "type": "function", "function": {"name": "probed", "arguments": {}}}
+_NEW_TURNS: list[list[Message]] = [
+    [marked_reply([]), ASKED],
+    [for_template(marked_reply([_PROBED])), {"role": "tool", "tool_call_id": _PROBED["id"], "content": "?"}],
+]
 
 
 class Template:
@@ -48,12 +53,20 @@ class Template:
             for may_call in (False, True)
         }
         self._reads_calls = self._probe_calls()
+        self._counts_turns = any(map(self._depends_on_place, _NEW_TURNS))
+
+    def _depends_on_place(self, new: list[Message]) -> bool:
+        """Whether it writes these turns otherwise further into a history, as by numbering them."""
+        try:
+            early, late = (self._text([ASKED, *new * times]).rpartition(MARKER)[2] for times in (1, 3))
+        except (ValueError, TypeError):  # It may know no tools.
+            return False
+        return early != late
 
     def _probe_calls(self) -> bool:
         """False if the template writes tool calls in a way that `parse` cannot read."""
-        call = {"id": "abcdefghi", "type": "function", "function": {"name": "probed", "arguments": {}}}
         try:
-            text = self._text([ASKED, for_template(marked_reply([call]))])
+            text = self._text([ASKED, for_template(marked_reply([_PROBED]))])
         except ValueError:
             return False
         return "probed" not in text or any(each.name == "probed" for each in _split_calls(text)[1])
@@ -89,7 +102,8 @@ class Template:
         return self.encode(self._text(conversation.everything(), conversation))
 
     def extend(self, prompt: list[int], reply: list[int], conversation: Conversation) -> list[int] | None:
-        _, marker, after = self._text(conversation.stand_in().everything(), conversation).rpartition(MARKER)
+        messages = conversation.stand_in(whole=self._counts_turns).everything()
+        _, marker, after = self._text(messages, conversation).rpartition(MARKER)
         if not marker or self._closer not in after:
             return None
         return prompt + closed_by(reply, self.encode(after[after.index(self._closer) :]))

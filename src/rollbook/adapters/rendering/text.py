@@ -39,8 +39,8 @@ def closed_by(reply: list[int], turns: list[int]) -> list[int]:
 def after_stand_in(format: Format, ids: list[int]) -> list[int] | None:
     """Of a rendered `Conversation.stand_in`, the tokens from the one that ends its reply on."""
     ends = [at for at, token in enumerate(ids) if token in format.stop_ids]
-    marked = [end for start, end in pairwise([0, *ends]) if MARKER in format.decode(ids[start:end])]
-    return ids[marked[-1] :] if marked else None
+    turns = reversed(list(pairwise([0, *ends])))
+    return next((ids[end:] for start, end in turns if MARKER in format.decode(ids[start:end])), None)
 
 
 def json_call(text: str) -> ToolCall | None:
