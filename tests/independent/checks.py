@@ -2,6 +2,7 @@
 
 import functools
 import json
+import math
 from collections import Counter, defaultdict
 from itertools import pairwise
 
@@ -525,26 +526,40 @@ def seen(h):
                 yield fine, (t["number"], brief(row), h.by_tag[h.tag(row)])
 
 
-def labels_allowed(weights, asked, made, answered):
-    """For a generation that was asked for no earlier than `asked`, and read no later than `answered`.
+LAG_S = 5
+"""The longest that a worker which no fault has struck takes to reach the model, or to read its answer."""
 
-    It has none if the version changed while the model had it, and else the one in force when it went there.
+
+def labels_allowed(h, asked, made, answered):
+    """Each `version` and `since` for a generation that was sent after `asked`, and read before `answered`.
+
+    It has the version in force when it went to the model, as `since` if that changed while the model had it.
     """
-    changes = [(0, 0, None), *weights, (float("inf"), float("inf"), None)]
+    if not any(f["began"] < answered and f.get("mended", math.inf) > asked for f in h.faults):
+        asked, answered = max(asked, made["start"] - LAG_S), min(answered, made["end"] + LAG_S)
+    changes, allowed = [(0, 0, None), *h.weights, (math.inf, math.inf, None)], []
     news = [after for now, after in pairwise(changes) if now[2] != after[2]]
-    if any(made["start"] < began and done < made["end"] for began, done, _ in news):
-        return [None]
-    allowed = [now[2] for now, after in pairwise(changes) if now[0] < made["start"] and after[1] > asked]
-    return allowed + [None] * any(asked < done and began < answered for began, done, _ in news)
+    changed = any(made["start"] < began and done < made["end"] for began, done, _ in news)
+    for (began, _, version), after in pairwise(changes):
+        if began < made["start"] and after[1] > asked:
+            allowed += [(version, None)] * (not changed)
+            allowed += [(None, version)] * any(began < next_began < answered for next_began, _, _ in news)
+    return allowed
 
 
-@check("weights: a row has the version in force while the model had it, and none if that changed")
+def label_at(row, token):
+    ranges = (each for each in row["weight_versions"] if each["start"] <= token < each["end"])
+    return next(((each["version"], each.get("since")) for each in ranges), (None, None))
+
+
+@check("weights: a row has the version in force while the model had it, and only a bound if that changed")
 def weights(h):
     for row, request in links(h) if h.weights else ():
         made, tries = h.generation(row), h.by_tag[request["tag"]]
-        answered = max(made["end"] + 1, *(a["ended"] for a in tries))
-        allowed = labels_allowed(h.weights, min(a["began"] for a in tries), made, answered)
-        yield row.get("weight_version") in allowed, (allowed, brief(row))
+        asked, answered = min(a["began"] for a in tries), max(made["end"] + 1, *(a["ended"] for a in tries))
+        asked = next((c["c0"] for c in h.pauses if c["p1"] < asked < c["c0"]), asked)  # It was queued.
+        allowed, label = labels_allowed(h, asked, made, answered), label_at(row, 0)
+        yield label in allowed and row.get("weight_version") == label[0], (allowed, label, brief(row))
 
 
 def judge(record):

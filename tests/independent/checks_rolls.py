@@ -7,7 +7,7 @@ import functools
 from collections import Counter, defaultdict
 from itertools import groupby, pairwise
 
-from tests.independent.checks import archives, brief, labels_allowed
+from tests.independent.checks import archives, brief, label_at, labels_allowed
 from tests.independent.engine import END, STOP, ids_of
 
 CHECKS = {"archives: a fresh cluster has the saved roll's rows, tokens, rollouts and samples": archives}
@@ -398,9 +398,8 @@ def went_on(h):
         for piece, answered in zip(
             parts, [*(later["start"] for later in parts[1:]), a["ended"]], strict=True
         ):
-            allowed = labels_allowed(h.weights, since, piece, answered)
-            told = [r["version"] for r in row["weight_versions"] if r["start"] <= piece["before"] < r["end"]]
-            yield (told or [None])[0] in allowed, (allowed, row["weight_versions"], piece)
+            allowed = labels_allowed(h, since, piece, answered)
+            yield label_at(row, piece["before"]) in allowed, (allowed, row["weight_versions"], piece)
             since = piece["end"]
 
 
