@@ -1,7 +1,7 @@
 # Weight versions, updates and routed experts
 
 **Decision:** the engine's word wins. Otherwise a request to the engine gets the trainer's version if that stayed the same
-from its sending to its answer, and no version if it did not. No setting names the engine.
+from its sending to its answer, and no version if it did not. It then keeps the first as a bound, `since`. No setting names the engine.
 
 ## No engine setting
 

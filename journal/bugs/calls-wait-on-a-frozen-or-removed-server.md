@@ -11,6 +11,6 @@ did not look at the list, and the pool forgot the server meanwhile.
 **Fix.** Every question goes through the pool, which gives it a limit and takes it back from a hung server. The reply's tokens are kept. The wait for a pause
 ends when its server is removed.
 
-**Cost.** A question that takes over 30 s is asked again, and after four the call gets a 503.
+**Cost.** A question that takes over 30 s is asked again, until those waits add up to `update_patience_s`.
 
 **Test.** `tests/engines/test_waits.py`.

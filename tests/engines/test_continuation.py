@@ -126,7 +126,8 @@ class Reciter:
             reply = answer_of(tokens=forced, finish_reason="stop" if forced == [END] else "length")
             return web.json_response(reply)
         if isinstance(body.get("tool_choice"), dict):
-            return web.json_response(answer_of(assistant(None, call(self.ids.format("greet"), "greet"))))
+            said = assistant(None, call(self.ids.format("greet"), "greet"))
+            return web.json_response(answer_of(said if self.forces else assistant("Hm")))
         if bias := body.get("logit_bias"):
             [token] = map(int, bias) if self.forces else [self.tokens[0]]
             reply = answer_of(tokens=[token] * (1 if token == END else 2))
@@ -291,6 +292,14 @@ async def test_an_id_that_names_its_function_is_kept(written, restarts):
     assert (served["id"], made.restarts) == ("functions.sh:3", restarts)
 
 
+async def test_a_model_that_only_thinks_when_it_is_asked_for_a_call_goes_on():
+    engine = Reciter("vllm", "<call>sh{}</call>")
+    engine.aborts, engine.forces = [1], False
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", {"tools": TOOLS})
+    assert (made.token_ids, made.restarts) == (engine.tokens, 0)
+
+
 @pytest.mark.parametrize(
     "penalty, fields, restarts", [(1.05, {}, 1), (1, {}, 0), (1.05, {"repetition_penalty": 1}, 0)]
 )
@@ -330,6 +339,16 @@ async def test_each_piece_has_the_trainers_version_of_its_time(name):
         upstreams.tally.count = lambda outcome: versions.append(str(engine.version))  # After each abort.
         made = await ask(upstreams, "chat", {})
     assert made.spans == (Span(None, 0, 2), Span("2", 2, 9), Span("3", 9, len(engine.tokens)))
+
+
+@either_engine
+async def test_a_piece_whose_abort_is_read_after_the_version_was_set_says_how_old_it_can_be(name):
+    engine = Reciter(name, "Plain text, and some more of it.")
+    engine.aborts = [2, 2, 9]
+    async with asking(engine.serve()) as upstreams:
+        upstreams._weight_version = lambda: str(engine.version)  # It changes before each abort is answered.
+        made = await ask(upstreams, "chat", {})
+    assert made.spans == (Span(None, 0, 2, "0"), Span(None, 2, 9, "2"), Span("3", 9, len(engine.tokens)))
 
 
 async def test_a_reply_with_no_limit_still_ends_with_the_context():
@@ -377,6 +396,19 @@ async def test_what_cannot_go_on_starts_again_and_is_counted(name, fields, parse
     )
     assert (made.restarts, counted) == (outcome != "continued", {outcome: 1})
     assert engine.generated == len(engine.tokens) + 3 * made.restarts
+
+
+@pytest.mark.xfail(strict=True, reason="No engine can take such a reply up part way")
+@pytest.mark.parametrize(
+    "fields",
+    [{"response_format": {"type": "json_object"}}, {"presence_penalty": 1.5}, {"messages": IMAGE}],
+    ids=["grammar", "penalty", "image"],
+)
+async def test_no_aborted_reply_is_drawn_again(fields):
+    engine = Reciter("vllm", "Plain text.")
+    engine.aborts = [3]
+    async with asking(engine.serve()) as upstreams:
+        assert (await ask(upstreams, "chat", fields)).restarts == 0
 
 
 async def test_a_pinned_limit_counts_the_whole_reply_to_token_ids():

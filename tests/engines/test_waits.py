@@ -5,23 +5,25 @@ from contextlib import ExitStack, asynccontextmanager
 
 import pytest
 
-from rollbook.adapters import engine_pool
+from rollbook.adapters import engine_pauses, engine_pool
 from rollbook.adapters.upstream import Upstreams
 from rollbook.config import Engine
 from rollbook.core.errors import ApiError
-from rollbook.core.worker.engines import Health
+from rollbook.core.worker.engines import Health, Sighting
 from rollbook.wire.engine_extras import Span
 from tests.engines.test_continuation import Reciter, ask
+from tests.sim.test_lookout import Cluster, in_virtual_time
 
 
 @asynccontextmanager
-async def two_servers():
+async def two_servers(**settings):
     """Rollout `r` goes to the first, which aborts its reply once."""
     engines = [Reciter("vllm", "Plain text."), Reciter("vllm", "Plain text.")]
     with ExitStack() as stack:
         for engine in engines:
             engine.url = stack.enter_context(engine.serve()) + "/v1"
-        async with Upstreams([each.url for each in engines], Engine()) as upstreams, asyncio.timeout(20):
+        urls = [each.url for each in engines]
+        async with Upstreams(urls, Engine(**settings)) as upstreams, asyncio.timeout(20):
             first, second = sorted(engines, key=lambda each: upstreams.pool.ranking("r").index(each.url))
             first.aborts = [2]
             try:
@@ -69,7 +71,45 @@ async def test_a_question_is_taken_back_from_a_server_that_has_hung():
 
 async def test_questions_that_no_server_answers_end_in_a_503(monkeypatch):
     monkeypatch.setattr(engine_pool, "QUESTION_S", 0.05)
-    async with two_servers() as (upstreams, first, second):
+    async with two_servers(update_patience_s=0.3) as (upstreams, first, second):
         first.silent_on = second.silent_on = "/v1/models"
         with pytest.raises(ApiError, match=r"unanswered|timed out"):
             await upstreams.models("r")
+
+
+async def test_questions_are_put_again_for_as_long_as_an_update_may_last(monkeypatch):
+    monkeypatch.setattr(engine_pool, "QUESTION_S", 0.05)
+    monkeypatch.setattr("rollbook.adapters.upstream._BACK_OFF_S", 0)
+    async with two_servers() as (upstreams, first, second):
+        first.silent_on = second.silent_on = "/detokenize"
+        call = asyncio.create_task(ask(upstreams, "ids", {}))
+        waiting = asyncio.create_task(asked(second, "/detokenize", 4))
+        await asyncio.wait([call, waiting], return_when="FIRST_COMPLETED")
+        first.silent_on = second.silent_on = None
+        waiting.cancel()
+        assert (await call).token_ids == first.tokens
+
+
+async def test_the_rest_leaves_a_server_that_stays_paused_for_one_that_is_not(monkeypatch):
+    monkeypatch.setattr(engine_pauses, "STEADY_S", 0.05)
+    async with two_servers() as (upstreams, first, second):
+        first.paused = True
+        made = await ask(upstreams, "ids", {})
+        assert (made.token_ids, second.generated) == (first.tokens, len(first.tokens) - 2)
+
+
+async def test_a_pause_that_never_ends_uses_up_the_patience(monkeypatch):
+    monkeypatch.setattr("rollbook.adapters.upstream._BACK_OFF_S", 0)
+    async with two_servers(update_patience_s=0.3) as (upstreams, first, second):
+        for engine in first, second:
+            engine.paused, engine.aborts = True, [0] * 1000
+        with pytest.raises(ApiError, match=r"in [23] tries"):
+            await ask(upstreams, "ids", {})
+
+
+@pytest.mark.xfail(strict=True, reason="A call on a hung rank is as silent as a long generation")
+@in_virtual_time
+async def test_calls_leave_a_server_whose_other_ranks_go_on_replying():
+    cluster = Cluster()
+    cluster.servers[0].sighting = lambda: Sighting("s0", 0.01, 0.0, 0.0)
+    assert await cluster.after(1000, "stuck") == ["moved", "ok"]

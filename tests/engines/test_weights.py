@@ -3,6 +3,7 @@
 import pytest
 
 from rollbook.stub import routed_experts
+from tests.cluster.test_rolling_checkpoints import Roll
 from tests.engines.support import ENGINES, experts, running_scene, samples, send_and_abort, start_generating
 from tests.support.waiting import until
 
@@ -84,6 +85,9 @@ def test_a_carried_call_claims_no_version_and_a_queued_one_gets_the_new(scene):
     assert checkpoint.commit().ok()["weight_version"] == "during"
     carried.let_generate()
     assert (version_of(carried, first.answer()), version_of(queued, second.answer())) == (None, "during")
+    carried.wait_for_fates("delivered")
+    [[weights]] = [row["weight_versions"] for row in carried.rows("?include=tokens").values()]
+    assert (weights["version"], weights["since"]) == (None, "before")
 
 
 def test_a_call_claims_no_version_if_that_changed_and_changed_back(scene):
@@ -105,6 +109,25 @@ def test_a_restore_brings_the_checkpoints_version_back(scene):
     checkpoint.restore().ok()
     assert current(scene) == scene.cluster.status()["weight_version"] == "saved"
     assert version_of(agent, agent.delivered()) == agent.rows()[before]["weight_version"] == "saved"
+
+
+@pytest.mark.xfail(strict=True, reason="A row does not say that its version was set during a roll")
+def test_weights_that_a_restored_roll_lacks_lose_their_label(tmp_path):
+    with running_scene(tmp_path, "vllm") as scene:
+        agent = scene.agent()
+        publish(scene, "5")
+        agent.turn()
+        roll = Roll(scene)
+        publish(scene, "6")
+        agent.turn()
+        agent.turn()
+        roll.hold(agent)
+        roll.release(agent)
+        roll.commit().ok()
+        roll.restore().ok()
+        publish(scene, "6")  # The trainer has done that step again, and got other weights.
+        versions = [span["weight_version"] for sample in samples(agent) for span in sample.spans]
+    assert versions[0] == "5" and "6" not in versions
 
 
 def test_an_update_costs_no_token_and_those_after_it_have_the_new_version(scene):

@@ -8,15 +8,16 @@ from rollbook.trainers.sequences import sequences
 
 
 @pytest.mark.parametrize(
-    "first, ranges, unlabelled",
+    "first, ranges, versions, unlabelled",
     [
-        ("1", [Weights("1", 1, 2), Weights("2", 2, 3)], False),
-        ("1", [Weights("1", 1, 2), Weights(None, 2, 3)], True),
-        (None, [], True),
+        ("1", [Weights("1", 1, 2), Weights("2", 2, 3)], ["1", "2"], False),
+        ("1", [Weights("1", 1, 2), Weights(None, 2, 3)], ["1"], True),
+        (None, [Weights(None, 1, 2, "1"), Weights("2", 2, 3)], ["1", "2"], False),
+        (None, [], [], True),
     ],
 )
-def test_a_sequence_says_if_some_tokens_have_no_version(first, ranges, unlabelled):
+def test_a_sequence_has_the_oldest_versions_that_its_tokens_can_have(first, ranges, versions, unlabelled):
     arrays = dict.fromkeys(("token_ids", "loss_mask", "logprobs"), np.arange(3))
     sample = SimpleNamespace(spans=[Span("c", 1, 3, True, first)], weight_versions=ranges, **arrays)
     [sequence] = sequences(SimpleNamespace(samples=[sample]))
-    assert sequence.unlabelled is unlabelled
+    assert (sequence.versions, sequence.unlabelled) == (versions, unlabelled)

@@ -35,13 +35,15 @@ class CallIds:
         """`calls` with the ids written in `tokens`, if the model needs those. Raises `CannotContinue`."""
         if self._meaningful.get(server) is False:
             return calls
-        written = _WRITTEN.findall(await questions.text_of(server, tokens, model, False) or "")[-len(calls) :]
+        text = await questions.text_of(server, tokens, model, False)
+        written = _WRITTEN.findall(text or "")[-len(calls) :]
         if [name for _, name in written] == [call.name for call in calls]:
             return [call._replace(id=id) for call, (id, _) in zip(calls, written, strict=True)]
         if server not in self._meaningful:
             body = {"model": model, "messages": questions.GREETING, "max_tokens": 256, **_FORCED, **ASK_FOR}
             if made := await questions.generated(server, body):
                 self.learn(server, made)
-        if self._meaningful.get(server) is not False:
+        # A model that thinks may make no call so soon. One whose ids matter would have written them.
+        if self._meaningful.get(server, text is None):
             raise CannotContinue("no_parser")
         return calls

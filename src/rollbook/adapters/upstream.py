@@ -24,7 +24,7 @@ from rollbook.protocol.workers.scheduler import Scheduler
 from rollbook.wire.engine import Generation, Interrupted, asking_for_experts, read_generation
 from rollbook.wire.partial import CannotContinue
 from rollbook.wire.pins import Pins, noting
-from rollbook.wire.setbacks import Aborted, Dropped, Setback, failure, is_refusal
+from rollbook.wire.setbacks import Aborted, Dropped, Setback, Unanswered, failure, is_refusal
 
 T = TypeVar("T")
 
@@ -71,7 +71,7 @@ class Upstreams:
         self.tally = Tally()
         self._endings = HiddenEndings()
         self._habits = Habits()
-        self._pauses = Pauses()
+        self._pauses = Pauses(self.pool)
         self._pins = Pins(settings.model, settings.sampling.given())
         self._template = TemplateLimits()
 
@@ -167,11 +167,11 @@ class Upstreams:
             body = asking_for_experts(body, experts_from)
         path, server = b"/chat/completions" if chat else b"/completions", self.pool.informant(url)
         self.note_weights()
-        updates = self._updates
+        version, updates = self._version, self._updates
         answer = await _checked(self.pool.generate(url, path, body))
         self.note_weights()
         # A server may hold a request through an update or go on with it, so either weights may have made it.
-        version = self._version if self._updates == updates else None
+        lasted = self._updates == updates
         await self.scheduler.for_reply(len(answer))
         try:
             made = read_generation(answer, chat=chat, experts_from=experts_from)
@@ -179,10 +179,10 @@ class Upstreams:
                 await self._endings.reveal(server, body, made)
         except Interrupted as interrupted:
             self._habits.learn(server, body, interrupted.made)
-            interrupted.made = interrupted.made.labelled(version)
+            interrupted.made = interrupted.made.labelled(version, lasted=lasted)
             raise
         self._habits.learn(server, body, made)
-        return made.labelled(version)
+        return made.labelled(version, lasted=lasted)
 
     async def models(self, rollout: str) -> bytes:
         return await self._ask(
@@ -193,15 +193,15 @@ class Upstreams:
         tries: Counter[str] = Counter()
         failures = unreached = 0
         waited = 0.0  # Time spent generating is left out, or an abort would end any long generation.
+        patience_s, ready = self._settings.update_patience_s, None
         while True:
-            url = self.pool.choose(rollout, tries)
-            member = self.pool.members[url]
-            if tries[url]:
+            url = ready or self.pool.choose(rollout, tries)
+            if tries[url] and not ready:
                 delay = min(_BACK_OFF_S * tries[url], _LONGEST_BACK_OFF_S) * random.uniform(0.75, 1.25)
                 await asyncio.sleep(delay)
                 waited += delay
             tries[url] += 1
-            began = now()
+            began, ready, may_be_paused = now(), None, False
             try:
                 return await once(url)
             except Unreached as error:
@@ -212,13 +212,15 @@ class Upstreams:
                 failures += not setback.passing
                 if isinstance(setback, Interrupted):  # A long reply may last through any number of updates.
                     waited = max(0.0, waited - (now() - began))
-                if isinstance(setback, Aborted) and not setback.named_version:
-                    # Another server may be about to pause, and would hold the rest through the update.
-                    tries[url] -= await self._pauses.wait_out(member, self._settings.update_patience_s)
-            impatient = waited >= self._settings.update_patience_s
-            if failures > _RETRIES or unreached >= len(self.pool.members) + _RETRIES or impatient:
+                elif isinstance(setback, Unanswered):
+                    waited += now() - began
+                may_be_paused = isinstance(setback, Aborted) and not setback.named_version
+            if failures > _RETRIES or unreached >= len(self.pool.members) + _RETRIES or waited >= patience_s:
                 what = f"No model server gave a reply in {sum(tries.values())} tries."
                 raise ApiError(503, "upstream_unavailable", f"{what} The last, {_public(url)}, {problem}.")
+            if may_be_paused:
+                ready, in_vain_s = await self._pauses.wait_out(url, patience_s - waited)
+                waited += in_vain_s
 
 
 async def _checked(exchange: Awaitable[Answer]) -> bytes:

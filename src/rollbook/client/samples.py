@@ -37,12 +37,14 @@ class Span(Struct):
     """How many generations were begun and lost before this one. None if an earlier release recorded it."""
 
 
-class Weights(Struct):
+class Weights(Struct, omit_defaults=True):
     """These weights generated `token_ids[start:end]`."""
 
     version: str | None
     start: int
     end: int
+    since: str | None = None
+    """If the version changed while the engine had the request, and so is None: the one before."""
 
 
 class Split(Struct, omit_defaults=True):

@@ -17,9 +17,9 @@ class Sequence:
     calls: int
     truncated: bool
     versions: list[str]
-    """Of the weights that generated its trained tokens."""
+    """Of the weights that generated its trained tokens, or else the oldest that can have."""
     unlabelled: bool = False
-    """Some of those tokens have no version, so they may be as old as the rollout."""
+    """Some of those tokens have neither, so they may be as old as the rollout."""
 
 
 def nothing(token: int) -> Sequence:
@@ -47,6 +47,8 @@ def sequences(result: Result) -> list[Sequence]:
             continue
         start, ids = trained[0].start, sample.token_ids
         ranges = [each for each in sample.weight_versions if each.end > start]
+        versions = [version for each in ranges if (version := each.version or each.since)]
+        labelled = sum(each.end - each.start for each in ranges if each.version or each.since)
         found.append(
             Sequence(
                 prompt_ids=ids[:start].tolist(),
@@ -55,9 +57,8 @@ def sequences(result: Result) -> list[Sequence]:
                 logprobs=sample.logprobs[start:].tolist(),
                 calls=len(sample.spans),
                 truncated=trained[-1].finish_reason == "length",
-                versions=[each.version for each in ranges if each.version is not None],
-                unlabelled=any(span.weight_version is None for span in trained)
-                or any(each.version is None for each in ranges),
+                versions=versions,
+                unlabelled=labelled < sum(span.end - span.start for span in trained),
             )
         )
     return found

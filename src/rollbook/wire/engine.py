@@ -69,13 +69,14 @@ class Generation(NamedTuple):
         """That of the first token, which is the stalest."""
         return self.spans[0].version if self.spans else None
 
-    def labelled(self, version: str | None) -> "Generation":
-        """With the trainer's `version` wherever the engine named none."""
+    def labelled(self, version: str | None, *, lasted: bool = True) -> "Generation":
+        """With the trainer's `version` wherever the engine named none: as a bound, unless it `lasted`."""
         if not version and all(span.version for span in self.spans):
             return self
+        exact, since = (version, None) if lasted else (None, version)
         spans = self.spans or (Span(None, 0, len(self.token_ids)),)
-        spans = tuple(Span(span.version or version, span.start, span.end) for span in spans)
-        return self._replace(spans=spans if any(span.version for span in spans) else ())
+        spans = tuple(span if span.version else Span(exact, span.start, span.end, since) for span in spans)
+        return self._replace(spans=spans if any(span.version or span.since for span in spans) else ())
 
 
 class Interrupted(Aborted):

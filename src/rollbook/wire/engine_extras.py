@@ -12,7 +12,7 @@ import msgspec
 import pybase64
 from msgspec import Struct
 
-_UNLABELLED = "default"
+UNLABELLED = "default"
 """What vLLM and SGLang report until someone gives their weights a version."""
 _DTYPES = {b"|u1": ("uint8", 1), b"<u2": ("uint16", 2), b"<i2": ("int16", 2), b"<i4": ("int32", 4)}
 _NPY = re.compile(
@@ -22,12 +22,14 @@ _NPY = re.compile(
 )
 
 
-class Span(Struct, frozen=True, gc=False):
+class Span(Struct, frozen=True, gc=False, omit_defaults=True):
     """The reply's tokens from `start` up to `end` were sampled by these weights."""
 
     version: str | None
     start: int
     end: int
+    since: str | None = None
+    """With no `version`: these weights or ones that were set later."""
 
 
 class _Spans(Struct, gc=False):
@@ -58,7 +60,7 @@ def take_spans(completion: dict[str, Any], choice: dict[str, Any], tokens: int) 
         listed, last = metadata.pop("weight_versions", listed), metadata.pop("weight_version", None)
         metadata.pop("prefill_weight_versions", None)
     if not listed:
-        if last in (None, _UNLABELLED):
+        if last in (None, UNLABELLED):
             return ()
         listed = [{"version": str(last), "start": 0, "end": tokens}]
     try:
@@ -66,7 +68,7 @@ def take_spans(completion: dict[str, Any], choice: dict[str, Any], tokens: int) 
         msgspec.msgpack.encode(spans)  # JSON has numbers and strings that a row cannot hold.
     except (msgspec.ValidationError, UnicodeError, OverflowError) as error:
         raise ValueError(f"its weight versions are malformed ({error})") from None
-    return tuple(Span(None, s.start, s.end) if s.version == _UNLABELLED else s for s in spans)
+    return tuple(Span(None if s.version == UNLABELLED else s.version, s.start, s.end) for s in spans)
 
 
 def take_experts(

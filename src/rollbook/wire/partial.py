@@ -7,6 +7,8 @@ input, so whatever it counts or matches in its output has to be made up for here
 import re
 from typing import Any
 
+from msgspec.structs import replace
+
 from rollbook.wire import rows
 from rollbook.wire.engine import Generation, matched_stop
 from rollbook.wire.engine_extras import Experts, Span
@@ -97,10 +99,10 @@ class Partial:
         self.choice, start = piece.completion["choices"][0], len(self.token_ids)
         for span in piece.spans or (Span(None, 0, len(piece.token_ids)),):
             begins, ends = start + span.start, start + span.end
-            if self._spans and self._spans[-1].version == span.version:
+            if self._spans and (self._spans[-1].version, self._spans[-1].since) == (span.version, span.since):
                 begins = self._spans.pop().start
             if begins < ends:
-                self._spans.append(Span(span.version, begins, ends))
+                self._spans.append(Span(span.version, begins, ends, span.since))
         self.token_ids += piece.token_ids
         self._logprobs += piece.logprobs
         self._list(loads(dumps(self.choice.get("logprobs") or {})))
@@ -173,7 +175,7 @@ class Partial:
             self.experts = self.experts.rows(0, self.experts.shape[0] - len(self.token_ids) + count)
         for listed in *self._listed.values(), self.token_ids, self._logprobs:
             del listed[count:]
-        self._spans = [Span(s.version, s.start, min(s.end, count)) for s in self._spans if s.start < count]
+        self._spans = [replace(s, end=min(s.end, count)) for s in self._spans if s.start < count]
         self.text = text
         self.choice = self.choice | {"finish_reason": "length" if stop is None else "stop"}
         self.choice["matched_stop" if self.sglang else "stop_reason"] = stop
@@ -201,5 +203,5 @@ class Partial:
             asked = usage.get("prompt_tokens") or first.prompt.count(b",")
             counts = {"prompt_tokens": asked, "completion_tokens": count, "total_tokens": asked + count}
             completion["usage"] = counts | {"prompt_tokens_details": usage.get("prompt_tokens_details")}
-        spans = tuple(self._spans) if any(span.version for span in self._spans) else ()
+        spans = tuple(self._spans) if any(span.version or span.since for span in self._spans) else ()
         return Generation(completion, first.prompt, self.token_ids, self._logprobs, spans, self.experts)

@@ -69,9 +69,12 @@ class Hung(Setback):
 
 
 class Unanswered(Setback):
-    """A question was taken back, or ran out of time. Whoever asked it still has what was generated."""
+    """A question was taken back, or ran out of time. Whoever asked it still has what was generated.
 
-    outcome, loses_tokens = "hung", False
+    A server may answer nothing while it loads weights.
+    """
+
+    outcome, passing, loses_tokens = "hung", True, False
 
     def __init__(self) -> None:
         super().__init__("left a question unanswered")

@@ -12,6 +12,7 @@ from rollbook.wire import rows, token_lineage
 from rollbook.wire.bounds import check_shape, check_text
 from rollbook.wire.chat import settings_spelling
 from rollbook.wire.engine import ASK_FOR, NOT_THE_CLIENTS, Generation, with_prompt
+from rollbook.wire.engine_extras import UNLABELLED
 from rollbook.wire.fields import Json, flag, invalid, read_body, unsupported
 from rollbook.wire.jsontext import dumps, dumps_for_tokenizer, loads
 from rollbook.wire.origins import OWN_KEYS
@@ -113,7 +114,7 @@ class TokenRequest:
             choice["token_ids"] = generation.token_ids
         if spans := generation.spans:
             reply["metadata"] = {
-                "weight_version": spans[-1].version,
+                "weight_version": spans[-1].version or UNLABELLED,
                 "weight_versions": msgspec.to_builtins(spans),
             }
         return reply
