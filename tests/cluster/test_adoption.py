@@ -219,3 +219,24 @@ async def test_an_sdk_with_its_default_retries_gets_through_two_snapshots(scene,
         call, *_ = await asking
     assert len(requests) == before + 1
     agent.wait_for_fate(call, "delivered")
+
+
+@pytest.mark.xfail(strict=True, reason="Each dropped connection costs a retry, and no answer gives one back")
+async def test_an_sdk_with_its_default_retries_gets_through_three_snapshots(scene):
+    agent, off_loop, stalled = scene.agent(), asyncio.to_thread, scene.upstream.stalled
+    async with (
+        running_sandbox(scene.cluster.next_worker) as sandbox,
+        sdk_for(DIALECTS[0], f"{sandbox.url}/r/{agent.rollout}", scene.cluster.token) as sdk,
+    ):
+        stalled.add(None)
+        try:
+            asking = asyncio.create_task(sdk.ask(agent.messages, False))
+            for drops in range(3):
+                await off_loop(partial(agent.wait_for_fates, "open", *["abandoned"] * drops))
+                checkpoint = scene.checkpoint()
+                (await off_loop(checkpoint.prepare)).ok()
+                sandbox.drop_connections()
+                (await off_loop(checkpoint.commit)).ok()
+        finally:
+            stalled.discard(None)
+        await asking

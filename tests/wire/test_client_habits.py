@@ -86,3 +86,9 @@ def test_a_thread_is_refused_in_the_way_that_makes_the_sdks_do_without(thread):
 def test_a_request_for_compaction_is_not_answered_as_a_turn():
     with pytest.raises(ApiError, match="`compaction` is not supported"):
         understood(Messages, {"messages": [user("Hi")], "compaction": {"type": "summarize"}})
+
+
+@pytest.mark.xfail(strict=True, reason="The edited call may as well be another reply of the model's")
+def test_a_command_from_which_claude_code_has_removed_cd_is_still_linked():
+    written, echoed = (f'{{"command": "{command}"}}' for command in ("cd /repo && ls", "ls"))
+    assert verifies(assistant(None, call("c", "run", written)), assistant(None, call("c", "run", echoed)))

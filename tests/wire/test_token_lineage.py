@@ -1,5 +1,7 @@
 """The parent of a prompt of token ids, where a cluster would take too long to get there."""
 
+import pytest
+
 from rollbook.core import limits
 from rollbook.core.call import DELIVERED, Call, Stamp
 from rollbook.core.commands import Replies
@@ -51,3 +53,10 @@ def test_a_rollout_with_too_many_calls_gets_no_link(monkeypatch):
     exchanges = [([1], [2]), ([1], [3]), ([1], [4])]
     assert fingerprint([1, 2, 5], rollout_of(*exchanges[:2])).follows == "call-0"
     assert fingerprint([1, 2, 5], rollout_of(*exchanges)).unresolved.reason == "ambiguous"
+
+
+@pytest.mark.xfail(strict=True, reason="Each prompt is compared with every reply, so their number is bounded")
+def test_a_rollout_with_too_many_calls_still_links_to_its_last(monkeypatch):
+    monkeypatch.setattr(limits, "TOKEN_PARENTS", 2)
+    exchanges = [([1], [2]), ([1, 2, 3], [4]), ([1, 2, 3, 4, 5], [6])]
+    assert fingerprint([1, 2, 3, 4, 5, 6, 7], rollout_of(*exchanges)).follows == "call-2"
