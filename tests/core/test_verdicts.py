@@ -109,9 +109,9 @@ def roll(run, in_the_hold, *, ok=True):
 
     run.ask(commands.ListDoubts())
     note(facts.RollOpened(run.epoch))
-    held = run.ask(commands.Hold(run.epoch, ["r"]))
+    run.ask(commands.Hold(run.epoch, ["r"]))
     in_the_hold()
-    release(held, ok)
+    release(run.ask(commands.Hold(run.epoch, ["r"])), ok)
     if not ok:
         release(run.ask(commands.Hold(run.epoch, ["r"])), True)
     scope = run.seal()
@@ -165,6 +165,23 @@ def test_but_the_proof_that_makes_a_call_a_row_also_keeps_it_from_being_left_beh
         prove(run.epoch + 1)
     scope = roll(run, prove) if during == "hold" else run.seal()
     assert proofs(run, scope) == {"x": "socket", "side": "socket"}
+
+
+@pytest.mark.parametrize("quoted_first", [False, True])
+def test_a_replay_that_the_hold_waited_for_counts_in_its_checkpoint(run, quoted_first):
+    def settle():
+        if quoted_first:
+            run.arrive("next", after="b")
+        run.settle("replay", TAKEN)
+
+    run.call("a", "q")
+    run.call("b", after="a")
+    run.round_trip()
+    run.call("again", "q")
+    run.arrive("replay", "b", after="a")
+    run.record("replay", Stamp(run.epoch))
+    assert run.left_out()["b"] == "left_behind"
+    assert "b" not in run.left_out(roll(run, settle))
 
 
 def test_a_replay_that_never_left_does_not_make_a_quoted_reply_held(run):

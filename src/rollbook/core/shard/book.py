@@ -430,6 +430,15 @@ class Book(Lookup):
             hold.behind.setdefault(call.id, was)
         call.left_behind = epochs.switched(call.left_behind, epoch, on=on)
 
+    def _count_before_hold(self, used: Call) -> None:
+        """A cut does not postpone that this call and its ancestors are no longer left behind."""
+        hold = self._hold(used.rollout)
+        call: Call | None = used
+        while call and hold and hold.behind:
+            if not epochs.is_set(call.left_behind, None):
+                hold.behind.pop(call.id, None)
+            call = self.branch(used.rollout).calls.get(call.parent.id or "")
+
     def _arrive(self, branch: Branch, fact: facts.Arrived) -> None:
         self.summary.arrivals += 1
         branch.begun_in = branch.begun_in or fact.epoch  # Before format 3, no fact said so.
@@ -475,10 +484,9 @@ class Book(Lookup):
             ensure(fact.stamp.epoch >= self.summary.open_epoch, "A delivery would change a sealed checkpoint")
             ensure(call.stored, "A delivered call has no row")
             self.present.count(call, fact.stamp)
-            if fact.event is PROVEN:  # What makes it a row of that checkpoint counts there, even in a hold.
+            if fact.event is PROVEN:  # What makes it a row of that checkpoint counts there.
                 call.left_behind = epochs.switched(call.left_behind, fact.stamp.epoch, on=False)
-                if hold := self._hold(call.rollout):
-                    hold.behind.pop(call.id, None)
+                self._count_before_hold(call)
             # A client can have a reply, ask again and get the next one before its kernel acknowledges the
             # first. So a delivery dates from its permission, unless the reply was seen to be held up.
             self.summary.ticks += 1
@@ -500,6 +508,7 @@ class Book(Lookup):
             call.resent = True  # An `abandon` may clear `unconfirmed`, and a quote must still deliver it.
         if fact.event is TAKEN:
             call.restored_leaf = False
+            self._count_before_hold(call)  # A hold is answered only once its rollout's sends have ended.
         if call.sending and fact.cause == WORKER_LOST:
             self.summary.lost_sends += 1
         if fact.event.ends_claim and call.claim:

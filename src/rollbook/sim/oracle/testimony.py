@@ -288,6 +288,8 @@ class Testimony:
         base = self.base
         if not exchange.replay or exchange.call in line or exchange.call not in base._parents:
             return False
+        if exchange.prompt[1:3] in self._unanswered:
+            return False
         rows = self._evidence.inherited(self._moment.timeline) or {}
         twins = (each for each in line if self.request(each) == exchange.prompt.digest)
         return not rows[exchange.call].held and any(base.proven(each).must for each in twins)
