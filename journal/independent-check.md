@@ -487,3 +487,19 @@ Both of those parts kept those promises. Again 15 of 17 passed, and again both f
 | --- | --- |
 | `GET /v1/engines` listed the servers from before a change that had been answered | The worker's host was cut off, and a change does not wait for it. The request now reads the control store, and gets a 503 if it cannot |
 | A call got 503 `disk_full` after the status had said that there was room | A keeper told its workers of a disk's level only with its next news, up to 0.25 s later. It now tells them at once. A few milliseconds of that lag remain |
+
+## Taking its excuses away
+
+A model that had written none of these checks put them back as strict as the promises.
+
+| It excused | Now |
+| --- | --- |
+| A 410 in a rollout that ended at any time, and in a roll any `call_abandoned` beside another try | The ending must have begun before the answer, in that timeline or in what it inherited. No retry excuses a 410 |
+| A refusal within 0.1 s of a draining worker's exit | A drain may refuse nothing. The probe's 21 prepares, from 0 to 0.5 s after a signal, all commit |
+| A pruned history, and an unread replay | Neither. The agents that send token ids also change their first prompt again after a restore |
+
+The stories still excuse [what nothing tells](bugs/unread-reply-that-nothing-tells.md).
+
+Several probes, the stories' model and two checks had not followed changes to the rules, since only the whole check runs them. Each now wants the new answer exactly,
+with three exceptions. A client that vanishes just before a commit is either unconfirmed or never sent its reply. A keyed request after a lost replay may get that reply or a new one.
+And a restored agent whose keyed try was unanswered need not be replayed the reply to an unmarked one.

@@ -127,7 +127,9 @@ def calm(h):
     for began, ended in h.calm:
         for a in h.attempts:
             if began < a["began"] and a["ended"] < ended and a["conduct"] == "stay" and not a.get("stopped"):
-                yield a["id"] or (a["status"] == 410 and h.requests[a["tag"]]["rollout"] in cancelled), a
+                ended_by_us = a["status"] == 410 and h.requests[a["tag"]]["rollout"] in cancelled
+                # The check of errors demands a higher count from its own agent for that.
+                yield a["id"] or ended_by_us or a.get("code") == "overtaken", a
         for c in h.checkpoints:
             if began < c["p0"] < ended:
                 yield (

@@ -27,6 +27,7 @@ class Call:
     used: bool = False
     replayed: bool = False
     went_on: bool = False
+    was_behind: bool = False  # In the restored checkpoint.
     repeated: bool = False
     passed_over: bool = False
 
@@ -65,6 +66,9 @@ class Evidence:
     def arrive(self, request, parent, count, key):
         """The calls that this request may be replayed, with None if it may be a new call."""
         self.begun = True
+        for call in self.calls.values():
+            if call.id == parent or (call.text,) == request[-2:-1]:
+                self.spare_side_calls_before(call)
         if quoted := self.calls.get(parent):
             self.deliver(quoted)
             quoted.quoted = quoted.used = True
@@ -94,6 +98,15 @@ class Evidence:
         sure = {call.id for call in earlier if call.id not in children and not call.proven}
         maybe |= {call.id for call in earlier if children.get(call.id) != "delivered"}
         return maybe | (sure or {None})
+
+    def spare_side_calls_before(self, quoted):
+        """A restored agent that has this reply from its snapshot was running after those were delivered."""
+        if quoted.restored and quoted.fate == "delivered" and not (quoted.proven or quoted.replayed):
+            asked = {quoted.request, *(call.request for call in self.calls.values() if not call.restored)}
+            for call in self.having("delivered"):
+                side_call = call.restored and call.parent == ROOT and call.order < quoted.order
+                judged = call.proven or call.went_on or call.was_behind or call.request in asked
+                call.used |= side_call and not judged
 
     def signs(self, request, key):
         """The restored calls at or under one that a new call repeats, and those that it passes over."""
@@ -218,6 +231,6 @@ class Evidence:
             side_call = call.parent == ROOT and call.fate == "delivered" and call.order < last_read
             call.went_on, call.replayed, call.diverged = side_call or (call.text,) in quotes, False, False
             call.fate = "owed" if call.id in held else call.fate
-            call.count, call.any_count = 0, call.fate == "delivered"
+            call.count, call.any_count, call.was_behind = 0, call.fate == "delivered", call.repeated
             call.restored, call.replayable = True, call.fate == "delivered" and call.id not in parents
         return back

@@ -45,7 +45,7 @@ def samples(b):
     b.equal([each["rollout"] for each in covered], names, "the rollouts covered")
     b.equal(
         [each["state"] for each in covered[39:45]],
-        ["finished", "live", "cancelled", "live", "cancelled", "live"],
+        ["finished", "live", "cancelled", "deleted", "cancelled", "live"],
         "their states",
     )
     b.equal(covered[0]["metadata"], {"number": 94}, "metadata")

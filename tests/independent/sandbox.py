@@ -76,6 +76,7 @@ class Sandbox(threading.Thread):
         marks = {"key": {"Idempotency-Key": request["tag"]}, "count": {"x-stainless-retry-count": self.tries}}
         headers = marks.get(self.marks, {}) if marked else {}
         note = {"tag": request["tag"], "url": url, "timeline": self.timeline, "marked": bool(headers)}
+        note["keyed"] = "Idempotency-Key" in headers
         if self.sends_receipts:
             headers["Rollbook-Receipts"] = ",".join(self.receipts) or "none"
         path, body = body_of(request, self.random.random() < 0.3)
