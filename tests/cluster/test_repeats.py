@@ -6,10 +6,11 @@ from tests.support.scene import RETRY
 from tests.support.waiting import until
 
 KEY = {"Idempotency-Key": "turn-1"}
+FIRST_TRY = {"x-stainless-retry-count": "0"}
 # The headers of the earlier request, and of the repeat.
 MARKED = [pytest.param({}, RETRY, id="retry count"), pytest.param(KEY, KEY, id="same key")]
 UNMARKED = [
-    pytest.param({}, {"x-stainless-retry-count": "0"}, id="unmarked"),
+    pytest.param({}, FIRST_TRY, id="unmarked"),
     pytest.param(KEY, {"Idempotency-Key": "turn-2", **RETRY}, id="other key"),
 ]
 marked = pytest.mark.parametrize(("first", "again"), MARKED)
@@ -17,13 +18,20 @@ unmarked = pytest.mark.parametrize(("first", "again"), UNMARKED)
 either = pytest.mark.parametrize(("first", "again"), MARKED + UNMARKED[:1])
 
 
-@marked
-def test_a_retry_replaces_an_open_call(scene, first, again):
+@pytest.mark.parametrize(
+    ("first", "again", "error"),
+    [
+        pytest.param({}, RETRY, (503, "call_replaced"), id="retry count"),
+        pytest.param(KEY, KEY, (503, "call_replaced"), id="same key"),
+        pytest.param(KEY | FIRST_TRY, KEY | RETRY, (410, "call_abandoned"), id="same key and a higher count"),
+    ],
+)
+def test_a_retry_replaces_an_open_call(scene, first, again, error):
     agent = scene.agent()
     earlier = agent.generating(first)
     [earlier_id] = agent.rows()
     retry = agent.generating(again)
-    assert earlier.answer().status == (410 if "Idempotency-Key" in again else 503)
+    assert earlier.answer().error == error
     until(lambda: scene.upstream.cancelled[agent.rollout], "the first generation to stop")
     agent.let_generate()
     call = retry.answer().id
@@ -92,13 +100,13 @@ def test_an_unmarked_repeat_of_a_delivered_call_is_new(scene, first, again):
 
 
 @either
-def test_a_repeat_of_a_call_with_a_child_is_new(scene, first, again):
+def test_a_repeat_of_a_call_with_a_child_is_new_unless_it_has_that_key(scene, first, again):
     agent = scene.agent()
     twin = agent.snapshot()
     earlier = agent.take(agent.delivered(first))
     agent.turn()
-    assert twin.delivered(again).id != earlier
-    assert agent.generated == 3
+    replayed = twin.delivered(again).id == earlier
+    assert (replayed, agent.generated) == ((True, 2) if again == KEY else (False, 3))
 
 
 @either
