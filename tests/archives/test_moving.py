@@ -190,6 +190,22 @@ def test_a_load_that_does_not_fit_is_refused_before_it_takes_any_room(new_scene,
     loaded(new, checkpoint, location)
 
 
+def test_a_load_does_not_ask_again_for_the_room_of_its_live_rollouts(new_scene, tmp_path):
+    old, new, location = new_scene(), new_scene(options=["--disk-quota", 40]), tmp_path / "archive"
+    random = Random(0)
+    for agent in old.agents(20):
+        agent.messages[0]["content"] = b64encode(random.randbytes(300_000)).decode()
+        agent.turn()
+    for agent in old.agents(40):
+        agent.tell("finish", last_call=agent.turn()).ok()
+    checkpoint = old.checkpoint().take()
+    size = save(checkpoint, location).ok()["bytes"]
+    (new.cluster.hosts[0].dir / "ledger" / "ballast").write_bytes(bytes(35 * 2**20 - 14 * size // 10))
+    new.cluster.post(f"{checkpoint.path}/load", **{"from": str(location), "whole": False}).ok()
+    arrived = Checkpoint(new, checkpoint.name)
+    until(lambda: not arrived.show()["loading"], arrived.show)
+
+
 def test_a_host_that_is_dead_stops_neither_a_save_nor_a_load(new_scene, tmp_path):
     old, new = new_scene(hosts=3), new_scene(hosts=3)
     new.rollouts = old.rollouts

@@ -7,7 +7,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from rollbook.archive.archivist import Archivist
-from rollbook.archive.files import Archive
+from rollbook.archive.files import Archive, manifest_file
 from rollbook.archive.turns import others_are_saving
 from rollbook.core.cluster import retention
 from rollbook.core.cluster.metadata import slim
@@ -23,6 +23,7 @@ logger = logging.getLogger(__name__)
 
 _RETRY_S = 5
 _STAND_BY_S = 10
+_LOOK_S = 3
 _ACTING_HOSTS = 3
 _HOPELESS = ("name_taken", "checkpoint_lost", "calls_lost")
 
@@ -113,24 +114,42 @@ async def _turn_to(view: View, location: str) -> None:
     await view.update(turn)
 
 
-async def why_unsaved(location: str, run: Run, checkpoint: Checkpoint) -> str:
-    """It looks in the archive, which may have been lost since the run's record was written."""
-    archive, what = Archive(location), f"Checkpoint {checkpoint.name}"
-    if checkpoint.rest:  # It has not all left the archive that it came from.
-        return ""
-    try:
+class Custody:
+    """For one request, which may ask about many checkpoints. It waits for a failing archive only once."""
+
+    def __init__(self, location: str) -> None:
+        self._location = location
+        self._outage = ""
+
+    async def why_unsaved(self, run: Run, checkpoint: Checkpoint) -> str:
+        """It looks in the archive, which may have been lost since the run's record was written."""
+        if checkpoint.rest:  # It has not all left the archive that it came from.
+            return ""
+        why = self._outage
+        if not why:
+            try:
+                return await self._look(run, checkpoint)
+            except TimeoutError:
+                why = self._outage = f"It has not answered in {_LOOK_S} s."
+            except ApiError as error:
+                why = error.message
+                self._outage = why if error.code == "archive_unavailable" else ""
+        return f"Checkpoint {checkpoint.name} cannot be found whole in the cluster's archive. {why}"
+
+    async def _look(self, run: Run, checkpoint: Checkpoint) -> str:
+        archive, what = Archive(self._location), f"Checkpoint {checkpoint.name}"
+        async with asyncio.timeout(_LOOK_S):  # Unlike the rest, it takes no longer in a large archive.
+            await archive.store.size(manifest_file(checkpoint.name))
         if (manifest := await archive.find(checkpoint.name)) and manifest.describes(checkpoint, run.cluster):
             await archive.require_files(manifest)
             return ""
-        if retention.awaits_saving(run, checkpoint, location):
+        if retention.awaits_saving(run, checkpoint, self._location):
             return f"{what} is not in the cluster's archive yet. Ask again once it is."
         if checkpoint.name in run.unsaved:
             return f"{what} could not be saved to the cluster's archive: a log says why."
         if any(_date(each.checkpoint) > _date(checkpoint) for each in await archive.manifests()):
             return ""  # A prune has dropped it for a newer one.
-    except ApiError as error:
-        return f"{what} cannot be found whole in the cluster's archive. {error.message}"
-    return f"{what} is no longer in the cluster's archive, nor is a newer one. Save it again."
+        return f"{what} is no longer in the cluster's archive, nor is a newer one. Save it again."
 
 
 def _date(checkpoint: Checkpoint) -> tuple[float, int]:

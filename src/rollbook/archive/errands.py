@@ -15,7 +15,7 @@ from rollbook.core.cluster.placement import host_of
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Errand, Ran, Reply
-from rollbook.protocol.waiting import ask, every
+from rollbook.protocol.waiting import ask, every, now
 from rollbook.protocol.workers.worker import Worker
 
 logger = logging.getLogger(__name__)
@@ -97,7 +97,7 @@ class Errands:
 
         async def employ(worker: str) -> bool:
             while waiting and not refusals:
-                job = waiting.popleft()
+                job, began = waiting.popleft(), now()
                 reply = await self._send(worker, job)
                 if isinstance(reply, Ran):
                     done.append(msgpack.decode(reply.result, type=Moved))
@@ -110,6 +110,9 @@ class Errands:
                     ) not in self._blind:
                         logger.warning("%s Other hosts take its share.", reply.message)
                         self._blind.add(host_of(worker))
+                elif now() - began >= _PART_S:
+                    logger.warning("Worker %s has not done its part. Other hosts take its share.", worker)
+                    self._blind.add(host_of(worker))
                 return False
             return True
 

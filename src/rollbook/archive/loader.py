@@ -77,7 +77,8 @@ class Loader:
 
     async def _require_room(self, archive: Archive, manifest: Manifest, begun: Checkpoint | None) -> None:
         cuts = await self._cuts(commands.CountLoaded(begun.scope)) if begun else ()
-        await fitting.require_room(self._worker.process, archive, manifest, files.total(cuts).rows)
+        rows_in, live_first = files.total(cuts).rows, bool(begun and begun.rest)
+        await fitting.require_room(self._worker.process, archive, manifest, rows_in, live_first=live_first)
 
     async def _is_sound(self, checkpoint: Checkpoint) -> bool:
         """Whether the ledger has all that the record says."""

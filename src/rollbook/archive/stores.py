@@ -7,6 +7,7 @@ import re
 import time
 import uuid
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import lru_cache
 from pathlib import Path
@@ -24,8 +25,10 @@ from rollbook.durable import make_directory, sync_directory
 T = TypeVar("T")
 
 RETRY_S = 20
-"""How long one request to a bucket is tried again."""
+"""How long one request to a bucket is tried again, and how long a directory has to show that it works."""
 _FIRST_BACKOFF_S, _LONGEST_BACKOFF_S = 0.1, 2
+_THREADS = ThreadPoolExecutor(32, "archive")
+"""A directory's own, since a mount that hangs keeps them for good."""
 _FAILURES = exceptions.BaseError, OSError, ValueError
 _ABSENT = FileNotFoundError, exceptions.NotFoundError
 
@@ -87,7 +90,7 @@ class Directory:
 
     async def _do(self, name: str, work: Callable[[Path], T]) -> T:
         try:
-            return await asyncio.to_thread(work, self._root / name)
+            return await asyncio.get_running_loop().run_in_executor(_THREADS, work, self._root / name)
         except OSError as error:
             raise unusable(self._root / name, error.strerror) from error
 
@@ -111,7 +114,14 @@ class Directory:
         return await self._do(name, read)
 
     async def size(self, name: str) -> int:
-        return await self._do(name, lambda path: found.st_size if (found := paths.status(path)) else 0)
+        """Every job begins with this, so a mount that hangs shows here."""
+        try:
+            async with asyncio.timeout(RETRY_S):
+                return await self._do(
+                    name, lambda path: found.st_size if (found := paths.status(path)) else 0
+                )
+        except TimeoutError:
+            raise unusable(self._root / name, f"it has not answered in {RETRY_S} s") from None
 
     async def write(self, name: str, data: bytes, *, replace: bool = True) -> bool:
         def write(path: Path) -> bool:

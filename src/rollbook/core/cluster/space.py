@@ -103,8 +103,13 @@ def stays_out(run: Run, placement: Placement, learner: str) -> bool:
     return learner in full and len(placement.voters) > 1 and full.isdisjoint(placement.voters)
 
 
+def written_to(run: Run, placement: Placement) -> list[str]:
+    """The hosts whose room bounds what the shard may take on. A learner is fed only while it has room."""
+    return [host for host in placement.voters if host != standing_aside(run, placement)]
+
+
 def require_space(run: Run, placement: Placement) -> None:
     """Only voters count, or a host that died while it was full would stop calls for good."""
-    for host in placement.voters:
-        if run.crowded.get(host) == "full" and host != standing_aside(run, placement):
+    for host in written_to(run, placement):
+        if run.crowded.get(host) == "full":
             raise ApiError(503, "disk_full", advice(host, "full"))

@@ -1,6 +1,5 @@
 """Deleting checkpoints and rollouts, one at a time or in batches."""
 
-from functools import partial
 from typing import Any
 
 from rollbook.archive import autosave
@@ -49,7 +48,7 @@ async def _checkpoint_deleter(
 ) -> CheckpointDeleter:
     await request.worker.enrolled()  # Until then, the control store may be an old one.
     location = request.config.archive
-    why_unsaved = partial(autosave.why_unsaved, location) if location and not body.force else None
+    why_unsaved = autosave.Custody(location).why_unsaved if location and not body.force else None
     return CheckpointDeleter(
         request.view,
         why_unsaved=why_unsaved,
