@@ -50,7 +50,7 @@ A seed belongs to one commit. To see a bug, check out the commit named and run
 - **Cost.** The log has no times, so a new leader takes every lost send to be recent. Putting a wall-clock time in the
   log would save that wait, but would make silence rest on clocks agreeing, not only on their rates. Only argued.
 
-## Not fixed: a torn write beside a bad disk stalls a shard
+## A torn write beside a bad disk stalls a shard
 
 - **Seed** 230 at `4fda379`, where it passes and is counted as `stall.bad_disk_and_torn_write`. One sweep counted 17
   in 12,000 seeds.
@@ -59,8 +59,7 @@ A seed belongs to one commit. To see a bug, check out the commit named and run
 - **Cause.** A lagging copy writes frames whose `confirmed` is past the start of that same write. If the write reaches
   the disk with a gap in it, those frames vouch for the gap, and that is exactly what damage looks like. A copy that has
   never finished a write looks emptied in the same way.
-- **Why it stays.** Telling the two apart needs each copy to record how much of its own file was synced, outside the
-  log that all copies share byte for byte. Stalling is safe, and `rollbook recover` exists for it.
+- **Fix.** [In part](bugs/torn-write-passes-for-a-second-bad-disk.md).
 
 ## Found by the first long sweep
 

@@ -45,7 +45,7 @@ Throughput decided nothing, since all four carry the load. The old disk did, alo
 
 - "If all three copies answer, take the best" is safe for one bad disk, but with two empty disks it would quietly
   adopt a lagging copy. Empty and damaged copies now do not count toward that rule, and the control store keeps a
-  floor under each log. Two *old* disks beside a lagging third still cannot be detected above that floor.
+  floor under each log. Two *old* disks beside a lagging third needed [a note of each copy's progress](bugs/two-old-disks-lose-calls-in-silence.md).
 - "A sound frame after a bad one means damage" is wrong after a power cut, which can persist the pages of one write
   out of order. Each frame therefore says how much of the log was confirmed when it was made, and only that counts.
 - A follower first became current on reaching the end named in any append. A delayed append from before its restart

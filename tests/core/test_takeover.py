@@ -2,7 +2,7 @@ import itertools
 
 import pytest
 
-from rollbook.core.cluster.placement import Placement
+from rollbook.core.cluster.placement import Placement, Reached
 from rollbook.core.shard.takeover import Stalled, Standing, choose_log, common_prefix
 
 THREE = Placement(("a", "b", "c"), term=2, floor=1)
@@ -50,6 +50,24 @@ def test_one_current_copy_of_two_voters_will_do():
 def test_two_lost_copies_stall(second):
     with pytest.raises(Stalled, match="a, b are empty or damaged"):
         choose_log(THREE, {"a": copy(0, current=False), "b": second, "c": copy(20, current=True)})
+
+
+def test_copies_that_lack_what_they_were_noted_to_have_are_old():
+    standings = {"a": copy(10, current=False), "b": copy(10, current=False), "c": copy(20, current=True)}
+    assert choose_log(THREE, standings, Reached({"a": 20, "b": 10, "c": 20})) == "c"
+    with pytest.raises(Stalled, match="a, b are empty or damaged, or old"):
+        choose_log(THREE, standings, Reached({"a": 20, "b": 20, "c": 20}))
+
+
+@pytest.mark.parametrize(("beyond", "had"), [((1, 31), 10), ((2, 25), 10), ((1, 30), 11), (None, 10)])
+def test_a_gap_is_damage_unless_it_is_in_what_was_not_noted_and_another_copy_has_as_much(beyond, had):
+    torn = copy(10, current=False, floor=20)
+    standings = {"a": copy(0, current=False), "b": torn, "c": copy(30, current=False)}
+    torn.beyond = 1, 30
+    assert choose_log(THREE, standings, Reached({"b": 10})) == "c"
+    torn.beyond = beyond
+    with pytest.raises(Stalled, match="a, b are empty or damaged"):
+        choose_log(THREE, standings, Reached({"b": had}))
 
 
 def test_three_old_disks_stall_below_the_recorded_floor():

@@ -181,4 +181,5 @@ async def a_reply_is_stuck_for_a_moment_while_an_equal_one_goes_by(stage):
 def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
     for seed in range(1, 6):
         assert perform(function, seed, pause_limit_s=28, clock_skew=0) is None, f"seed {seed}"
-    assert symptom in perform(function, 1, undone, pause_limit_s=28, clock_skew=0).message
+    failures = (perform(function, seed, undone, pause_limit_s=28, clock_skew=0) for seed in range(1, 6))
+    assert any(failure and symptom in failure.message for failure in failures)

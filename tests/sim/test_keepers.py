@@ -60,15 +60,15 @@ def test_followers_leave_little_in_the_kernels_cache_and_the_leader_all():
     assert perform(script, 1) is None
 
 
-async def put_back_an_old_store(stage):
-    """A checkpoint is lost with it. Every process is left dead. Returns the store, and its old record."""
+async def put_back_an_old_store(stage, dead=None):
+    """A checkpoint is lost with it. Every process, or those named, is left dead. Returns it and its run."""
     cluster, store = stage.cluster, stage.cluster.store
     await stage.call(stage.workers[0])
     await asyncio.sleep(1)
     items, old = dict(store._items), store.run
     await stage.requests.commit("c", (await stage.requests.prepare("c", 0, 28, "refuse")).epoch)
     await asyncio.sleep(1)
-    for name in cluster.processes:
+    for name in dead or cluster.processes:
         cluster.kill(name)
     await asyncio.sleep(1)
     store._items, store.run = items, old
@@ -84,6 +84,21 @@ def test_a_keeper_with_an_empty_disk_writes_nothing_to_an_old_control_store():
             cluster.start(name)
         await asyncio.sleep(20)
         assert store.run == old
+
+    assert perform(script, 1) is None
+
+
+def test_keepers_that_ran_on_while_the_control_store_went_back_do_not_vouch_for_it():
+    async def script(stage):
+        cluster = stage.cluster
+        store, old = await put_back_an_old_store(stage, cluster.on("h2"))
+        cluster.drives["h2"].files.clear()
+        for name in cluster.on("h2"):
+            cluster.start(name)
+        await asyncio.sleep(20)
+        assert store.run == old
+        stage.world.scheduler.stopped = True
+        await asyncio.sleep(1)
 
     assert perform(script, 1) is None
 

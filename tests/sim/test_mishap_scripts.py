@@ -7,25 +7,28 @@ import pytest
 
 from rollbook.core import commands
 from rollbook.core.call import UNSENT
-from rollbook.core.cluster.placement import keeper_name
+from rollbook.core.cluster.placement import keeper_name, shard_of
+from rollbook.core.cluster.run import set_weights
 from rollbook.core.errors import ApiError
 from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest
-from rollbook.core.shard import decoded, frames, graves, late, lookup
+from rollbook.core.shard import decoded, frames, graves, late, lookup, rolling
 from rollbook.core.shard.rules import Decision
 from rollbook.protocol import timing
 from rollbook.protocol.control.status import health_problem
 from rollbook.protocol.keepers import janitor, mishaps
+from rollbook.protocol.keepers.election import Candidate
 from rollbook.protocol.keepers.keeper import Keeper
 from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.keepers.log import Log
-from rollbook.sim.books import check_books
+from rollbook.sim.books import check_books, copies
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform
 from tests.sim.test_scripts import SEEDS
 from tests.sim.test_storage_scripts import checkpoint, followers, log_on, some_calls
 
 script = Scripts()
+POISON = next(name for number in range(99) if not shard_of(name := f"poison{number}", 2))
 
 
 async def ask(stage, command):
@@ -141,6 +144,7 @@ async def metadata_that_no_copy_has_is_said_to_be_lost(stage):
         restore_disks(stage)
 
 
+_FOLD_UNCONTAINED = Plant(Log._fold, "except mishaps.CONTAINED", "except ()")
 _UNCONTAINED = Plant(Leader._attempt, "except mishaps.CONTAINED", "except ()")
 
 
@@ -169,7 +173,7 @@ async def upkeep_passes_over_a_rollout_that_trips_a_bug(stage):
 
 
 @script(_UNCONTAINED, "OverflowError")
-@script(Plant(Leader._attempt, "if decision.facts:", "if False:"), "KeyError")
+@script(Plant(Leader._attempt, "if decision.facts:", "if False:", _FOLD_UNCONTAINED), "KeyError")
 @script(Plant(Leader._failed, "and error.half_made", "and False"), "cost a term")
 async def a_command_that_trips_a_bug_halfway_fails_alone(stage):
     mishaps.CONTAINED = (Exception,)  # `play` puts it back.
@@ -184,6 +188,62 @@ async def a_command_that_trips_a_bug_halfway_fails_alone(stage):
     assert stage.cluster.store.placements[0].term <= term + 6, "Each try cost a term."
     await asyncio.sleep(1)
     check_books(stage.world, stage.cluster)
+
+
+@script(_FOLD_UNCONTAINED, "OverflowError", shards=2)
+async def an_entry_that_cannot_be_folded_stops_only_its_shard(stage):
+    def broken(log, found):
+        for frame in found:
+            if log._shard == 0 and b"poison" in bytes(frame.packed_facts):
+                raise OverflowError
+            apply(log, [frame])
+
+    mishaps.CONTAINED, apply = (Exception,), Log._apply  # `play` puts it back.
+    await some_calls(stage, 2)
+    await ask(stage, commands.Declare(POISON, 1, ending="finished"))
+    await asyncio.sleep(0.3)
+    late = stage.cluster.store.placements[0].voters[-1]
+    with patch.object(Log, "_apply", broken):
+        stage.faults.power_cut("")
+        await asyncio.sleep(5)
+        assert stage.cluster.replica(late, 0).stalled
+        await other_shard_answers(stage)
+    thaw = stage.faults.freeze(keeper_name(late))
+    stage.faults.crash(*map(keeper_name, stage.cluster.store.placements[0].voters[:2]))()
+    await asyncio.sleep(1)
+    thaw()
+    with patch.object(Log, "_apply", broken):
+        await stage.until(lambda: stage.cluster.replica(late, 0).log.mishaps.any())
+        await other_shard_answers(stage)
+    await stage.health()
+    await some_calls(stage, 2)
+    await asyncio.sleep(1)
+    check_books(stage.world, stage.cluster)
+
+
+async def other_shard_answers(stage):
+    await asyncio.sleep(3)
+    worker = stage.workers[0]
+    await stage.start(worker, stage.program(worker).session.ledger.ask(1, commands.ListDoubts(), 0))
+
+
+@script(_UNCONTAINED, "OverflowError", shards=2)
+@script(Plant(Candidate.run, "if replica.log.mishaps.recent(LEADING)", "if False"), "flaps", shards=2)
+async def a_shard_that_cannot_follow_the_run_stops_alone(stage):
+    def broken(decision, run):
+        if any(log.book is decision.book for _, shard, log in copies(stage.cluster) if shard == 0):
+            raise OverflowError
+
+    mishaps.CONTAINED = (Exception,)  # `play` puts it back.
+    await some_calls(stage, 2)
+    term, view = stage.cluster.store.placements[0].term, stage.program(stage.workers[0]).process.view
+    with patch.object(rolling, "leave_old_roll", broken):
+        await stage.start(stage.workers[0], view.update(lambda run, _: set_weights(run, "v", None)))
+        await asyncio.sleep(10)
+        await other_shard_answers(stage)
+        assert stage.cluster.store.placements[0].term <= term + 6, "It flaps."
+    await stage.health()
+    await some_calls(stage, 2)
 
 
 @script.each()

@@ -3,6 +3,7 @@
 import asyncio
 from functools import partial
 from itertools import count, product
+from unittest.mock import patch
 
 import pytest
 
@@ -20,8 +21,9 @@ from rollbook.protocol.routes import Routes
 from rollbook.protocol.workers import ledger
 from rollbook.protocol.workers.session import Session
 from rollbook.protocol.workers.worker import Worker
+from rollbook.sim import faults
 from rollbook.sim.history import NEVER
-from rollbook.sim.network import Firewall
+from rollbook.sim.network import Bottleneck, Firewall
 from rollbook.sim.plants import Plant
 from tests.sim.stage import perform
 
@@ -162,7 +164,9 @@ async def cut_from_some(fault, far, stage):
     healthy = stage.workers[1:]
     cluster.pick_worker = partial(world.random.choice, healthy)
     await asyncio.sleep(1)
-    heal, began = getattr(stage.faults, fault)("h0/k"), world.now
+    # Every row must be too large, or a worker might first meet the fault long after it began.
+    with patch.object(faults, "Bottleneck", lambda links, _: Bottleneck(links, 150)):
+        heal, began = getattr(stage.faults, fault)("h0/k"), world.now
     callers = [world.spawn(keep_calling(stage, worker, began + 2 * LASTS_S)) for worker in healthy]
     while not all(caller.done() for caller in callers):
         asked = world.now
@@ -220,9 +224,10 @@ async def a_request_takes_a_detour_before_it_is_checked(stage):
 
 
 def test_a_failure_on_the_first_guess_leaves_the_checked_detour():
-    run = partial(perform, a_request_takes_a_detour_before_it_is_checked, 1, hosts=5, **SHAPE)
-    assert run() is None
-    assert "dropped" in str(run(Plant(Routes._check, "since := now()", "since := route.since")))
+    run = partial(perform, a_request_takes_a_detour_before_it_is_checked, hosts=5, **SHAPE)
+    assert not any(map(run, range(1, 6)))
+    undone = Plant(Routes._check, "since := now()", "since := route.since")
+    assert any("dropped" in str(run(seed, undone)) for seed in range(1, 6))
 
 
 async def a_host_is_isolated_in_a_pause(stage):

@@ -345,9 +345,7 @@ async def pause_for_a_second(stage):
     assert (await stage.requests.commit("next", prepared.epoch)).state == "committed"
 
 
-@script(
-    Plant(Log.append_copy, "self._cached +=", "self.send_lost_at = -1e9; self._cached +="), "was sent while"
-)
+@script(Plant(Log._keep, "self._cached +=", "self.send_lost_at = -1e9; self._cached +="), "was sent while")
 async def a_new_leader_waits_out_a_send_that_the_last_one_lost(stage):
     fence = await freeze_with_a_permission(stage, stage.workers[2])
     await fence()

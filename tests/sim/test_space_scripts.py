@@ -11,7 +11,8 @@ from rollbook.core.cluster.space import Marks, Room
 from rollbook.core.commands import Declare, Delete
 from rollbook.protocol import timing
 from rollbook.protocol.control import hosts
-from rollbook.protocol.keepers import janitor, membership, quorum
+from rollbook.protocol.control.status import health_problem
+from rollbook.protocol.keepers import janitor, log, membership, quorum, reading
 from rollbook.protocol.keepers.budget import Filling, Workroom
 from rollbook.protocol.keepers.keeper import Keeper
 from rollbook.protocol.keepers.quorum import Quorum
@@ -24,6 +25,8 @@ from tests.sim.test_scripts import SEEDS
 
 script = Scripts()
 SIZE, RECORD = 2_000_000, 5000
+SLOW_REBUILD = {"rebuild_after_s": 1, "move_bytes_per_s": 50_000}
+NARROW = {"small_buffers": True, "latency_s": 0.01}
 
 
 class SmallDisk:
@@ -62,6 +65,10 @@ def small_disks(stage, free):
 
 def logs(stage, host):
     return [replica.log for replica in stage.program(keeper_name(host)).replicas.values()]
+
+
+def waste(copy):
+    return copy.end - copy.first - copy.book.summary.live_bytes
 
 
 def placements(stage):
@@ -126,7 +133,8 @@ async def compaction_takes_turns_on_a_small_disk_and_waits_on_a_smaller(stage):
             await relocate(*args)
 
         with patch.object(janitor.Janitor, "_relocate", together):
-            await stage.until(lambda: all(disk.free > 500_000 for disk in disks.values()))
+            await stage.until(lambda: max(map(waste, logs(stage, "h0"))) <= janitor.SEGMENT_BYTES)
+            await stage.until(lambda: "full" not in stage.cluster.store.run.crowded.values())
         assert not await hindrances(stage)
         await stage.until(lambda: not any(each.compacting for each in placements(stage)))
 
@@ -195,6 +203,22 @@ async def a_full_disk_stands_aside_until_it_has_room(stage):
         await stage.health()
 
 
+@script(Plant(Replica._follow, "request.starved and", "False and"), "never ended")
+async def a_full_disk_that_stands_aside_gains_by_deletions(stage):
+    janitor.SEGMENT_BYTES = 100_000  # `play` puts it back.
+    with ExitStack() as stack:
+        with patch.object(janitor.Janitor, "_compact", lambda _: asyncio.sleep(0)):
+            full, names = stage.leader, await store(stage, 300_000)
+            await asyncio.sleep(3)
+            await store(stage, 50_000)
+            stack.enter_context(small_disks(stage, {full: 150_000}))
+            await stage.until(lambda: placements(stage)[0].learner == full)
+            await delete(stage, names)
+            await stage.call(stage.workers[0])
+        await stage.health()
+        assert full in placements(stage)[0].voters
+
+
 @contextmanager
 def slow_disk(stage, host, bytes_per_s):
     write = OpenFile.write
@@ -203,7 +227,9 @@ def slow_disk(stage, host, bytes_per_s):
         await asyncio.sleep(len(data) / bytes_per_s if file._drive.host == host else 0)
         await write(file, start, data, segment=segment)
 
-    with patch.object(OpenFile, "write", slowly), patch.object(quorum, "LAG_BYTES", 20_000):
+    # A leader gives way at a share of its longest backlog, which small buffers shorten.
+    scaled = patch.multiple(quorum, LAG_BYTES=20_000, MAX_UNSYNCED_BYTES=log.MAX_UNSYNCED_BYTES)
+    with patch.object(OpenFile, "write", slowly), scaled:
         yield
 
 
@@ -260,6 +286,42 @@ async def a_host_that_was_frozen_is_not_ready_until_it_has_caught_up(stage):
             assert await stage.start(name, problem()), "It looks ready."
             await asyncio.sleep(0.2)
         await stage.health()
+
+
+@script(Plant(Keeper._copy, "state.ready |= replica.newcomer", "pass"), "not ready", hosts=4, **SLOW_REBUILD)
+async def a_host_that_is_given_a_lost_copy_stays_healthy(stage):
+    await store(stage, 100_000)
+    [spare] = set(stage.cluster.hosts) - set(placements(stage)[0].voters)
+    worker = next(each for each in stage.workers if each.startswith(spare))
+    stage.faults.host_off(placements(stage)[0].voters[-1])
+    await stage.until(lambda: placements(stage)[0].learner == spare)
+    while placements(stage)[0].learner:
+        problem = await stage.start(worker, health_problem(stage.program(worker)))
+        assert not problem, problem
+        await asyncio.sleep(0.05)
+
+
+@script(Plant(Quorum._stream, "2 * (end - read_at)", "0"), "never caught up", **NARROW)
+async def a_new_copy_catches_up_under_any_traffic_that_the_others_keep_up_with(stage):
+    async def call():
+        while True:
+            await stage.send(stage.workers[0]).over
+
+    janitor.SEGMENT_BYTES = 10 * SIZE  # `play` puts it back.
+    await store(stage, 20_000)
+    host = placements(stage)[0].voters[-1]
+    restart = stage.faults.crash(keeper_name(host))
+    stage.faults.vandal.empty(host)
+    with patch.object(log, "SENT_BYTES", 4 * reading.CHUNK_BYTES), patch.object(log, "LONGEST_TAIL_BYTES", 0):
+        callers = [stage.world.spawn(call()) for _ in range(12)]
+        await stage.until(lambda: placements(stage)[0].learner)
+        restart()
+        deadline = stage.world.now + 15
+        await stage.until(lambda: not placements(stage)[0].learner or stage.world.now > deadline)
+        assert not placements(stage)[0].learner, "It never caught up."
+        for each in callers:
+            each.cancel()
+        await asyncio.sleep(2)
 
 
 @script.each()

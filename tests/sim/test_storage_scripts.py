@@ -20,6 +20,7 @@ from rollbook.protocol.keepers.election import Candidate
 from rollbook.protocol.keepers.janitor import Janitor
 from rollbook.protocol.keepers.keeper import Keeper
 from rollbook.protocol.keepers.log import Log
+from rollbook.protocol.keepers.progress import note_progress
 from rollbook.protocol.keepers.quorum import Quorum
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.messages import Append, Follow
@@ -360,7 +361,12 @@ async def recovery_has_only_half_a_copy(stage):
 
 
 @script(
-    Plant(Replica.standing, "log.floor if log.whole", "log.floor if True"),
+    Plant(
+        Replica.standing,
+        "log.floor if log.whole",
+        "log.floor if True",
+        Plant(note_progress, "if reached != noted", "if False"),
+    ),
     "did not stall",
     small_buffers=True,
 )

@@ -78,7 +78,7 @@ class CopyState(Message):
     hindrances: list[str] = field(default_factory=list)
     """What its leader lacks room for. That is no fault of this copy."""
     ready: bool = False
-    """Its problem, if any, is damage, which fails only the requests that need those bytes."""
+    """Its problem, if any, is damage that fails only some requests, or that it is new and being filled."""
 
 
 class Gauge(Message):
@@ -264,6 +264,8 @@ class Follow(Message):
     terms: Terms
     first: int
     """A copy that agrees only on less than this cannot be caught up, and starts afresh."""
+    starved: bool = False
+    """So does one that has what the leader has dropped, if it lacks the room to get as far as that drop."""
 
 
 class Append(Message):

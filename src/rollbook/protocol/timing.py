@@ -33,6 +33,8 @@ HEDGE_ROUNDS = 3
 """Or this many of the quicker follower's syncs, if that is longer. Or busy hosts would always ask both."""
 PEER = 2.0
 DROP_VOTER = 5.0
+REACHED = 1.0
+"""How often a leader notes how far its copies have come. A disk that loses less does not show."""
 SCRUB = 0.25
 """How often a keeper reads back one chunk of its logs, to find damage while the other copies are sound."""
 SPACE = 0.5

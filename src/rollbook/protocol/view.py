@@ -11,7 +11,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from rollbook.core.cluster.metadata import slim
-from rollbook.core.cluster.placement import Placement, first_placement
+from rollbook.core.cluster.placement import Placement, Reached, first_placement
 from rollbook.core.cluster.run import (
     Change,
     Checkpoint,
@@ -24,7 +24,7 @@ from rollbook.core.cluster.run import (
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
 from rollbook.protocol.checkpoint_list import CHANGES_KEY, Changes, CheckpointList, decoded, key_of
-from rollbook.protocol.ports import ControlStore, ControlUnavailable, Snapshot
+from rollbook.protocol.ports import ControlDamaged, ControlStore, ControlUnavailable, Snapshot
 from rollbook.protocol.trouble import Trouble
 from rollbook.protocol.waiting import Signal, now
 
@@ -58,6 +58,10 @@ class Reading(NamedTuple):
 
 def _shard_key(shard: int) -> str:
     return f"live/shard/{shard}"
+
+
+def _reached_key(shard: int) -> str:
+    return f"reached/{shard}/"
 
 
 class View:
@@ -173,7 +177,10 @@ class View:
         new, key = replace(new, serial=old.serial + 1), _shard_key(shard)
         guarded = range(len(self.placements)) if alone else [shard]
         expect = {_shard_key(each): self._versions.get(each, 0) for each in guarded}
-        version = await self._store.swap(expect, {key: msgpack.encode(new)})
+        put: dict[str, bytes | None] = {key: msgpack.encode(new)}
+        if not new.floor:  # Nothing is known to be confirmed, as after an accepted loss.
+            put[_reached_key(shard)] = None
+        version = await self._store.swap(expect, put)
         if version is None:
             await self.refresh()
             return None
@@ -181,6 +188,17 @@ class View:
             self.placements[shard], self._versions[shard] = new, version
             self._announce()
         return new
+
+    async def reached(self, shard: int) -> Reached:
+        key = _reached_key(shard)
+        with suppress(ControlDamaged):  # The next leader writes it afresh.
+            return decoded(self._store, await self._store.read(key), key, Reached) or Reached()
+        return Reached()
+
+    async def note_reached(self, shard: int, reached: Reached) -> bool:
+        """Only while the shard's record is as this view has it, so a deposed leader notes nothing."""
+        expect = {_shard_key(shard): self._versions.get(shard, 0)}
+        return await self._store.swap(expect, {_reached_key(shard): msgpack.encode(reached)}) is not None
 
     async def read(self, name: str | None = None, *, timeline: int | None = None) -> Reading:
         return await self.update(lambda run, stored: None, name, timeline=timeline)

@@ -39,7 +39,7 @@ from rollbook.core.worker.gate import Gate
 from rollbook.protocol.control.coordinator import Coordinator
 from rollbook.protocol.control.rolling import Roller
 from rollbook.protocol.control.shards import Shards
-from rollbook.protocol.keepers import membership
+from rollbook.protocol.keepers import membership, progress
 from rollbook.protocol.keepers.janitor import Janitor
 from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.keepers.log import Log
@@ -90,7 +90,12 @@ PLANTS = {
         membership._all_have,
         "max(leader.confirmed, leader.opening)",
         "0",
-        Plant(membership._step, "max(old.floor, leader.confirmed)", "max(old.floor, leader.opening)"),
+        Plant(
+            membership._step,
+            "max(old.floor, leader.confirmed)",
+            "max(old.floor, leader.opening)",
+            Plant(progress.note_progress, "if reached != noted", "if False"),
+        ),
     ),
     # --- Moving copies ---
     # A moved copy replaces the old one before it has caught up.
@@ -396,7 +401,9 @@ PLANTS = {
 
 @contextmanager
 def planted(bug: Plant) -> Iterator[None]:
-    edits = [plant for plant in (bug, bug.backstop) if plant]
+    edits = [bug]
+    while backstop := edits[-1].backstop:
+        edits.append(backstop)
     sound = [plant.function.__code__ for plant in edits]
     try:
         for plant in edits:

@@ -95,6 +95,14 @@ class Placement(Struct, frozen=True):
         return self.home if self.home and self.home in self.needed else self.leader or self.voters[0]
 
 
+class Reached(Struct, frozen=True):
+    """How far a shard's copies had lately come. It has a key of its own, which nobody watches."""
+
+    copies: dict[str, int] = {}
+    """For each host, the most of the confirmed log that its disk is known to have had."""
+    format: Literal[1] = 1
+
+
 def first_placement(run: Run, shard: int) -> Placement:
     """Where a shard starts. The hosts cannot change until every shard has a record of its own.
 

@@ -9,15 +9,21 @@ forgotten anything, and a keeper that has restarted cannot know that its disk is
 
 B and C must not carry on without entry 3. So B counts only once a leader has caught it up, and until then
 the shard waits for A. When all three answer, one bad disk among them is harmless.
+
+Two are not, so they must show. An old disk looks like a slow one, but for the control store's note of how far
+that copy had come.
 """
 
 from collections.abc import Mapping
 
-from rollbook.core.cluster.placement import Placement
+from rollbook.core.cluster.placement import Placement, Reached
 from rollbook.core.commands import Message
 
 Terms = list[tuple[int, int]]
 """Each term in a log, and the position of its first entry."""
+
+
+UNNOTED = Reached()
 
 
 class Standing(Message):
@@ -41,6 +47,10 @@ class Standing(Message):
     willing: bool = True
     """False while the keeper is cut off, so that nobody waits for it to take the lead."""
     padding: bytes = b""
+    aligned: tuple[int, int] = 0, 0
+    """The serial and the stamp of the latest version of the run's record that its log has followed."""
+    beyond: tuple[int, int] | None = None
+    """If its file has sound frames beyond a gap, the most that its `rank` would be without the gap."""
 
     @property
     def rank(self) -> tuple[int, int]:
@@ -51,17 +61,22 @@ class Stalled(Exception):
     """No log at hand is sure to hold every confirmed entry."""
 
 
-def choose_log(placement: Placement, standings: Mapping[str, Standing]) -> str:
+def choose_log(placement: Placement, standings: Mapping[str, Standing], reached: Reached = UNNOTED) -> str:
     """The voter whose log holds every confirmed entry. `standings` are from voters."""
     needed = max(1, len(placement.voters) - 1)
-    if sum(standing.current for standing in standings.values()) < needed:
+    # Even one that says it is current, as on a virtual machine that was put back with its memory.
+    old = {host for host, s in standings.items() if s.end < reached.copies.get(host, 0)}
+    if sum(s.current and host not in old for host, s in standings.items()) < needed:
         if absent := [host for host in placement.voters if host not in standings]:
             raise Stalled(f"waiting for {', '.join(absent)}, which may hold confirmed entries")
-        lost = [host for host, s in standings.items() if not s.end or s.floor > s.end]
+        # A power cut can leave a gap in a write. That hides nothing if another copy has as much.
+        most = max(s.rank for s in standings.values())
+        covered = {host for host, s in standings.items() if s.beyond and s.beyond <= most}
+        lost = old | {host for host, s in standings.items() if not s.end or s.floor > s.end} - covered
         if placement.floor and len(standings) - len(lost) < needed:
-            raise Stalled(f"the copies on {', '.join(sorted(lost))} are empty or damaged")
+            raise Stalled(f"the copies on {', '.join(sorted(lost))} are empty or damaged, or old")
     best = max(standings, key=lambda host: standings[host].rank)
-    floor = max(placement.floor, *(standing.floor for standing in standings.values()))
+    floor = max(placement.floor, *reached.copies.values(), *(s.floor for s in standings.values()))
     if placement.floor and standings[best].end < floor:
         raise Stalled(f"every copy ends before position {floor}, which was confirmed")
     return best

@@ -24,13 +24,13 @@ async def find_stall(process: Process, shard: int) -> Stall | None:
     """None if the shard has a leader, or can get one by itself."""
     await process.view.refresh()
     placement = process.view.placements[shard]
-    hosts = placement.members
+    hosts, reached = placement.members, await process.view.reached(shard)
     replies = await every(ask(process.network, keeper_name(h), Survey(shard), timing.PEER) for h in hosts)
     standings = {host: s for host, s in zip(hosts, replies, strict=True) if isinstance(s, Standing)}
     if any(standing.led for standing in standings.values()):
         return None
     try:
-        choose_log(placement, {host: s for host, s in standings.items() if host in placement.voters})
+        choose_log(placement, {host: s for host, s in standings.items() if host in placement.voters}, reached)
     except Stalled as why:
         best = max(standings, key=lambda host: (standings[host].whole, standings[host].rank), default=None)
         # One that is still reading its log may have it all. So may any other, if the best copy has nothing.

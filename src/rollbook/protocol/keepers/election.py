@@ -14,12 +14,14 @@ import logging
 from msgspec.structs import replace
 
 from rollbook.core.cluster import space
-from rollbook.core.cluster.placement import Placement, keeper_name
-from rollbook.core.shard.takeover import Stalled, Standing, choose_log
+from rollbook.core.cluster.placement import Placement, Reached, keeper_name
+from rollbook.core.shard.takeover import UNNOTED, Stalled, Standing, choose_log
 from rollbook.protocol import timing
 from rollbook.protocol.keepers.janitor import Janitor
 from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.keepers.membership import tend_copies
+from rollbook.protocol.keepers.mishaps import LEADING
+from rollbook.protocol.keepers.progress import note_progress
 from rollbook.protocol.keepers.reading import CHUNK_BYTES
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.messages import Fetch, Fetched, Survey
@@ -42,6 +44,8 @@ class Candidate:
         self._process = process
         self._replica = replica
         self._rebuild_after_s = rebuild_after_s
+        self._reached = -1, UNNOTED
+        """The placement's serial, and what was read under it. A stall then needs no more reads."""
 
     @property
     def _home(self) -> str:
@@ -56,6 +60,9 @@ class Candidate:
             )
             placement = process.view.placements[replica.shard]
             if replica.leading or replica.log.backlogged or process.host not in placement.voters:
+                continue
+            if replica.log.mishaps.recent(LEADING):
+                replica.stalled = "a bug has stopped it, and this host's log says why"
                 continue
             if process.reach.problem:
                 replica.following_since = None
@@ -86,25 +93,36 @@ class Candidate:
         led = self._replica.patience > 0 or any(each.led for each in standings.values())
         if led and not self._due_home():
             return False
-        best = standings[choose_log(placement, standings)]
+        best = standings[choose_log(placement, standings, self._known(placement))]
         if self._process.reach.problem:
             return False
         near = [
             host for host, each in standings.items() if each.willing and best.end - each.end <= CHUNK_BYTES
         ]
         favoured = self._home == self._process.host or self._home not in near
-        return (favoured and self._process.host in near) or self._replica.silence > timing.YIELD_TO_BETTER
+        if not (favoured and self._process.host in near) and self._replica.silence <= timing.YIELD_TO_BETTER:
+            return False
+        if placement.floor:
+            self._reached = placement.serial, await self._process.view.reached(self._replica.shard)
+        if not led:  # Otherwise the copies have gone on since they answered.
+            choose_log(placement, standings, self._known(placement))
+        return True
+
+    def _known(self, placement: Placement) -> Reached:
+        serial, reached = self._reached
+        return reached if serial == placement.serial else UNNOTED
 
     async def _take_over(self, old: Placement) -> None:
         replica, process = self._replica, self._process
+        reached = self._known(old)
         won = await process.view.place(
             replica.shard, old, replace(old, term=old.term + 1, leader=process.host)
         )
         if not won or replica.term != won.term:
             return
         replica.taking_over = True
-        standings = await self._survey(won, won.term)
-        source = choose_log(won, standings)
+        standings = await self._survey(won, won.term, reached)
+        source = choose_log(won, standings, reached)
         if not await replica.agree(won.term, standings[source].terms, standings[source].first):
             return
         while replica.log.end < standings[source].end and source != process.host:
@@ -113,7 +131,9 @@ class Candidate:
             reply = await ask(process.network, keeper_name(source), fetch, timing.LEDGER_PATIENCE)
             if replica.term != won.term or not isinstance(reply, Fetched):
                 return
-            replica.log.append_copy(reply.first or start, reply.data, first=reply.first is not None)
+            if not replica.copy(reply.first or start, reply.data, first=reply.first is not None):
+                replica.log.mishaps.note(LEADING)
+                return
             if replica.log.backlogged:
                 await replica.log.drain()
         if replica.log.floor > replica.log.end and source == process.host:  # `rollbook recover` chose it.
@@ -127,9 +147,12 @@ class Candidate:
                 process, replica.shard, won.term, replica.log, lambda: process.crew.spawn(replica.refold())
             )
             process.crew.spawn(tend_copies(process, replica.leader, self._rebuild_after_s))
+            process.crew.spawn(note_progress(process, replica.leader, reached))
             Janitor(process, replica.leader, replica.log).start()
 
-    async def _survey(self, placement: Placement, term: int) -> dict[str, Standing]:
+    async def _survey(
+        self, placement: Placement, term: int, reached: Reached = UNNOTED
+    ) -> dict[str, Standing]:
         """The voters' standings. When fencing, it returns as soon as they are enough to choose from."""
         process = self._process
         own = await self._replica.standing()
@@ -152,13 +175,13 @@ class Candidate:
             process.crew.spawn(query(host))
         # A copy that is longer than the chosen one has to fold its book afresh, so hear them all if we can.
         if not await progress.until(lambda: not pending, timing.HEARTBEAT / 2):
-            await progress.until(lambda: not pending or (term and _suffice(placement, standings)))
+            await progress.until(lambda: not pending or (term and _suffice(placement, standings, reached)))
         return dict(standings)
 
 
-def _suffice(placement: Placement, standings: dict[str, Standing]) -> bool:
+def _suffice(placement: Placement, standings: dict[str, Standing], reached: Reached) -> bool:
     try:
-        choose_log(placement, standings)
+        choose_log(placement, standings, reached)
     except Stalled:
         return False
     return True

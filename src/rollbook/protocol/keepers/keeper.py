@@ -201,6 +201,7 @@ class Keeper:
             wanted = host in placements[shard].members
             if wanted and shard not in self.replicas:
                 self._adopt(shard, await self._open(shard))
+                self.replicas[shard].newcomer = self.booted
             elif not wanted and shard in self.replicas and await self._is_replaced(self.replicas[shard]):
                 await self._silence(replica := self.replicas.pop(shard))
                 await replica.log.truncate(0)  # So that a read under way is not taken for damage.
@@ -225,6 +226,7 @@ class Keeper:
     def _observe(self) -> None:
         for shard, replica in self.replicas.items():
             replica.fence(self._process.view.placements[shard].term)
+            replica.newcomer &= self._process.host not in self._process.view.placements[shard].voters
             if replica.leader:
                 replica.leader.observe()
         if not self._share.keeper:
@@ -312,7 +314,7 @@ class Keeper:
         if shard >= len(placements) or self._process.host not in placements[shard].needed:
             return None
         if not (replica := self.replicas.get(shard)):
-            return CopyState(shard, False, "it is being created", 0, {})
+            return CopyState(shard, False, "it is being created", 0, {}, ready=True)
         book, leading = replica.log.book, bool(replica.leading)
         doubts = in_doubt(book) if leading else {}
         problem, hindrances = replica.unreadiness, replica.leading.hindrances if replica.leading else {}
@@ -321,4 +323,6 @@ class Keeper:
             problem = problem or "it is catching up"
             problem = "its disk is full, so it stands aside" if full else problem
         calls, reasons = book.summary.arrivals, list(hindrances.values())
-        return CopyState(shard, leading, problem or replica.problem, calls, doubts, reasons, not problem)
+        state = CopyState(shard, leading, problem or replica.problem, calls, doubts, reasons, not problem)
+        state.ready |= replica.newcomer
+        return state

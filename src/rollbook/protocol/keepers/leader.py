@@ -91,7 +91,12 @@ class Leader(Quorum):
             return
         self._match_followers()
         decision, run = Decision(self._log.book, self._log.end), self._process.view.run
-        decision.align(run)
+        try:
+            self._attempt(lambda _: decision.align(run), decision)
+        except Mishap:
+            self.depose()
+            self._log.mishaps.note(mishaps.LEADING)
+            return
         if decision.facts:
             self.append(decision)
         # A checkpoint's own changes fence nobody, and its next step would have to wait for their sync.

@@ -28,10 +28,11 @@ from rollbook.core.call import Stored
 from rollbook.core.errors import ensure
 from rollbook.core.shard import frames
 from rollbook.core.shard.book import Book
-from rollbook.core.shard.frames import BadFrame, Frame
+from rollbook.core.shard.frames import BadFrame, Frame, NewerFormat
 from rollbook.core.shard.shelf import Shelf
 from rollbook.core.shard.takeover import Terms
-from rollbook.protocol.keepers.mishaps import Mishaps
+from rollbook.protocol.keepers import mishaps
+from rollbook.protocol.keepers.mishaps import Mishap, Mishaps
 from rollbook.protocol.keepers.reading import Read, confirmed_beyond, read_frames
 from rollbook.protocol.keepers.tail import Tail
 from rollbook.protocol.ports import IndexFile, LogFile, Unreachable
@@ -52,6 +53,7 @@ CACHED_BYTES = 2**22
 are used again cost less than fresh ones."""
 _OPENINGS = (facts.Elected, facts.Snapshot)
 _MARK = b"@"
+_NOWHERE = 2**64
 
 
 class _Mark(NamedTuple):
@@ -111,6 +113,8 @@ class Log:
         self._crew = crew
         self.uncache, self.check_index = file.uncache, index.check
         self.floor = 0
+        self.beyond: tuple[int, int] | None = None
+        """Both are as in `Standing`."""
         self.unsent: Callable[[], list[int]] = list
         """Where each follower's copy ends."""
         self.synced = Signal()
@@ -121,6 +125,8 @@ class Log:
         self.mended = 0
         self._unmendable = Trouble(logger, "Mending a log")
         self._has_junk = False
+        self._unfoldable = _NOWHERE
+        """Where the present load must stop."""
         self._cached = 0
         """The bytes that it has copied since it last had the kernel forget them."""
         self._writing = False
@@ -183,7 +189,7 @@ class Log:
     async def load(self) -> None:
         """Fold the sound frames. Whatever follows them stays in the file until there is better to write."""
         self._forget()
-        segments, size = self._file.segments(), await self._file.size()
+        segments, size = self._file.segments(), min(await self._file.size(), self._unfoldable)
         at = marked = self.indexed = await self._marked(size)
         if not at:
             await self._index.clear()
@@ -196,15 +202,22 @@ class Log:
                 self._fold((await read_frames(self._file.read, at, size))[1])
                 at, self._vouched = self.end, self._confirmed
                 await self._settle()
+        except Mishap:  # The book has a part of that entry. It may be confirmed, so it counts as damage.
+            self._unfoldable = stop = max(at, self.end)
+            await self.load()
+            self.floor, self.beyond, self._has_junk = max(self.floor, stop + 1), None, True
+            self._unfoldable = _NOWHERE
+            return
         except _Foreign:
-            self.floor = at + 1  # What its frames vouch for is not in this log.
+            self.floor, self.beyond = at + 1, None  # What its frames vouch for is not in this log.
         except BadFrame:
-            floor = await confirmed_beyond(self._file, at, size)
+            floor, term = await confirmed_beyond(self._file, at, size)
             # A block that cannot be read is not a torn write, even with nothing beyond it.
             self.floor = max(floor, at + 1) if self._file.unreadable_to > at else floor
+            self.beyond = (term, size) if floor > at >= self._file.unreadable_to else None
         # An index of the format before may have an old page, so it serves only if the log cannot make one.
         if await self._index.inherit(wanted=self.floor > self.end):
-            self.floor = 0
+            self.floor, self.beyond = 0, None
             await self.load()
             return
         if marked and self.book.partial:  # The snapshot is cut short, so an earlier one must do.
@@ -212,7 +225,7 @@ class Log:
             await self.load()
             return
         if not self.whole or self.end < self.indexed:  # The index's snapshot may have gone bad just now.
-            self.floor = max(self.floor, self._confirmed)
+            self.floor, self.beyond = max(self.floor, self._confirmed), None
             await self._index.clear()
             self._forget()
         if self.end and self.first < segments[0]:
@@ -238,6 +251,18 @@ class Log:
         return 0
 
     def _fold(self, found: list[Frame]) -> None:
+        """Raises `Mishap` for a bug, after which the book must be made afresh."""
+        try:
+            self._apply(found)
+        except (BadFrame, NewerFormat, OSError):
+            raise
+        except mishaps.CONTAINED as error:
+            logger.exception(
+                "Shard %d cannot fold byte %d, because of a bug in rollbook.", self._shard, self.end
+            )
+            raise Mishap(repr(error)) from error
+
+    def _apply(self, found: list[Frame]) -> None:
         for frame in found:
             self._require_own(inside := frame.facts)
             if frame.start != self.end:  # It is the first that this copy folds.
@@ -297,7 +322,7 @@ class Log:
     def append_copy(self, start: int, data: bytes, *, first: bool = False) -> None:
         """Add what is new of another copy's frames from `start`. A gap or a bad frame adds nothing.
 
-        With `first`, the other copy starts there, and so may an empty one.
+        With `first`, the other copy starts there, and so may an empty one. Raises `Mishap`.
         """
         if self.end or not first:
             if not start <= self.end < start + len(data):
@@ -308,10 +333,17 @@ class Log:
             self._fold(frames.split(data, start))
         except BadFrame:
             return
-        if empty:
+        except Mishap:
+            self._keep(start, data, empty=empty)
+            raise
+        self._keep(start, data, empty=empty)
+
+    def _keep(self, start: int, data: bytes, *, empty: bool) -> None:
+        if empty and self.end:
             self.durable = start
-        self._tail.add(start, data[: self.end - start])
-        self._cached += self.end - start
+        if self.end > start:
+            self._tail.add(start, data[: self.end - start])
+            self._cached += self.end - start
 
     def flush(self) -> None:
         """Start to make all that has been added durable."""
@@ -375,8 +407,7 @@ class Log:
 
     async def refold(self) -> None:
         """Make the book afresh, on the same terms."""
-        if self.end:
-            await self._cut(self.end, None)
+        await self._cut(self.end, None)
 
     async def _cut(self, end: int, set_aside: str | None) -> None:
         self._truncations += 1
@@ -400,6 +431,13 @@ class Log:
         await self._index.clear()
 
     # Reading
+
+    async def read_at_least(self, start: int, times: float, least: int, most_times: int) -> bytes:
+        """Like `read`, but it goes on to `least` bytes, or to `most_times` the usual size."""
+        pieces = [await self.read(start, times)]
+        while pieces[-1] and (size := sum(map(len, pieces))) < min(least, most_times * SENT_BYTES):
+            pieces.append(await self.read(start + size))
+        return b"".join(pieces)
 
     async def read(self, start: int, times: float = 1) -> bytes:
         """Whole frames from `start`, up to about `times` as many as usual. Raises `Unreadable`."""

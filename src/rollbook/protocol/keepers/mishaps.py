@@ -8,6 +8,8 @@ CONTAINED: tuple[type[Exception], ...] = (Exception,)
 """The simulator empties this, so that a bug ends its run."""
 REST_S = 60.0
 """How long work that failed is left alone."""
+LEADING = "leading"
+"""The name of the work that every leader must do."""
 
 
 class Mishap(Exception):

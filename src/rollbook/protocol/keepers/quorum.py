@@ -10,7 +10,9 @@ heartbeats, and at once whenever the first two copies are slow.
 import asyncio
 import logging
 import math
+from collections import defaultdict
 from dataclasses import dataclass, field
+from functools import partial
 
 from rollbook.core.cluster import space
 from rollbook.core.cluster.placement import Placement, copies_to_confirm, keeper_name
@@ -19,7 +21,7 @@ from rollbook.core.shard.takeover import Standing
 from rollbook.protocol import timing
 from rollbook.protocol.keepers.beat import Beat
 from rollbook.protocol.keepers.budget import Filling
-from rollbook.protocol.keepers.log import MAX_UNSYNCED_BYTES, Log, Unreadable
+from rollbook.protocol.keepers.log import MAX_UNSYNCED_BYTES, Damaged, Log, Unreadable
 from rollbook.protocol.messages import Append, Appended, Declined, Follow, NotLeader, Reply
 from rollbook.protocol.pace import Pacer
 from rollbook.protocol.ports import Unreachable
@@ -50,6 +52,8 @@ class _Follower:
     """How long it has lately taken to answer for entries on its disk."""
     due: Signal = field(default_factory=Signal)
     filling: Filling | None = None
+    relieved: int = 0
+    """Where the log started when this copy was last told to give up its room."""
 
 
 class Quorum:
@@ -64,6 +68,8 @@ class Quorum:
         self.dropping: tuple[str, int] | None = None
         """A voter that may have been dropped from the placement with this serial, so must not count."""
         self._followers: dict[str, _Follower] = {}
+        self._sent: defaultdict[str, int] = defaultdict(partial(int, log.end))
+        """The most of the log that each host can have."""
         self._seen, self._synced = Beat(self._send), Beat(self._sync)
         self._prompt = ""
         self._hedge: asyncio.TimerHandle | None = None
@@ -271,8 +277,9 @@ class Quorum:
     async def _feed(self, host: str, follower: _Follower) -> None:
         """Keep one follower's copy up to date."""
         while self._feeds(host, follower):
-            reply = await self._tell(host, Follow(self.shard, self.term, self._log.terms, self._log.first))
-            if isinstance(reply, Standing):
+            follow = Follow(self.shard, self.term, self._log.terms, self._log.first, self.starved(host))
+            if isinstance(reply := await self._tell(host, follow), Standing):
+                follower.relieved = follow.first if follow.starved else follower.relieved
                 follower.end = follower.durable = 0  # It may have restarted on another disk.
                 await self._stream(host, follower, reply.boot, reply.end)
             else:
@@ -281,18 +288,21 @@ class Quorum:
     async def _stream(self, host: str, follower: _Follower, boot: int, start: int) -> None:
         log = self._log
         goal = follower.goal = log.end
-        times = 1.0
+        times, read_at = 1.0, goal
         pacer = Pacer(self._process.pace.bytes_per_s, goal)
         filling = follower.filling = Filling(self._process, self.shard, host, returning=bool(start))
         while self._feeds(host, follower):
             paced = host == self.placement.learner and len(self.placement.voters) >= self._needed
             fits = not paced or await filling.allows(start or log.first, log.end)
             allowed = fits and (not paced or await pacer.allows(log.end))
-            if not fits and 0 < start < log.first:
+            if start and paced and filling.starved and follower.relieved < log.first:
                 return  # Emptying it gives its host room.
             first, end = log.first, log.end
+            # Or traffic that adds more than a piece in each round trip would outrun a learner for ever.
+            least, read_at = 2 * (end - read_at) if paced else 0, end
+            start = start or first
             try:
-                data = await log.read(start := start or first, times) if allowed else b""
+                data = await log.read_at_least(start, times, least, _MOST_TIMES) if allowed else b""
             except Unreadable as error:
                 self._unreadable.failed(error)
                 await asyncio.sleep(timing.HEARTBEAT)
@@ -304,6 +314,7 @@ class Quorum:
             pacer.sent(len(data) * paced)
             filling.sent(len(data) * paced)
             sync, sent = follower.durable < max(goal, self._synced.pushed), now()
+            self._sent[host] = max(self._sent[host], start + len(data) if data else 0)
             yields = bool(self._process.reach.problem) or self.burdened
             reply = await self._tell(
                 host, Append(self.shard, self.term, boot, goal, start, data, start == first, sync, yields)
@@ -336,6 +347,12 @@ class Quorum:
             return None
         finally:
             del self._deadlines[answer]
+        if isinstance(reply, Standing | Appended) and reply.end > self._sent[host]:
+            self.depose()
+            raise Damaged(
+                f"Host {host} has entries of shard {self.shard} that this leader has no memory of sending. "
+                "This machine may have been put back from a snapshot."
+            )
         # A copy that is being removed fences itself, and its term then says nothing of a new leader.
         stays = host in self.placement.members and (host, self.placement.serial) != self.dropping
         if isinstance(reply, Declined) and reply.term > self.term and stays:

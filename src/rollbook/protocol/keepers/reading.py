@@ -40,15 +40,16 @@ async def next_sound(read: Read, at: int, end: int) -> int:
     return end
 
 
-async def confirmed_beyond(file: LogFile, at: int, size: int) -> int:
-    """The furthest position that any sound frame after `at` says was confirmed."""
-    floor, segments = 0, file.segments()
+async def confirmed_beyond(file: LogFile, at: int, size: int) -> tuple[int, int]:
+    """The furthest position that any sound frame after `at` says was confirmed, and their latest term."""
+    floor, term, segments = 0, 0, file.segments()
     at = max([at, *segments[-3:-2]])
     while at + frames.HEADER_SIZE <= size:
         try:
             _, sound = await read_frames(file.read, at, size)
             # Not just the last one's word: a term's first frames vouch for nothing.
             floor, at = max(floor, *(frame.confirmed for frame in sound)), sound[-1].end
+            term = max(term, sound[-1].term)
         except BadFrame:
             at = await next_sound(file.read, at, next((start for start in segments if start > at), size))
-    return floor
+    return floor, term

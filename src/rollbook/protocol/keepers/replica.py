@@ -9,6 +9,7 @@ from rollbook.core.shard.takeover import Standing, Terms, common_prefix
 from rollbook.protocol import timing
 from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.keepers.log import Log, Unreadable
+from rollbook.protocol.keepers.mishaps import Mishap
 from rollbook.protocol.messages import (
     Append,
     Appended,
@@ -44,6 +45,8 @@ class Replica:
         self.current = term == 0  # Before the first term, there is nothing to have forgotten.
         self.leader: Leader | None = None
         self.taking_over = False
+        self.newcomer = False
+        """It was placed on a running host and is not yet a voter, so that host need not wait for it."""
         self.heard = now()
         """When a leader, or a host that had just won a term, last made itself known."""
         self.following_since: float | None = None
@@ -55,6 +58,8 @@ class Replica:
         """The term whose leader, when last heard, wanted another to lead."""
         self._following = 0
         """The term whose leader's log this one is a prefix of."""
+        self._spoiled = False
+        """Its book has a part of an entry, and is made afresh before it follows or leads again."""
         self._truncating = asyncio.Lock()
         self._syncs: deque[_Sync] = deque()
         self._sync_timer: asyncio.TimerHandle | None = None
@@ -101,7 +106,7 @@ class Replica:
 
     def caught_up(self) -> None:
         # Only after `rollbook recover` can the floor be above the log, and it must not stall takeovers then.
-        self.current, self.stalled, self.log.floor = True, None, 0
+        self.current, self.stalled, self.log.floor, self.log.beyond = True, None, 0, None
 
     def fence(self, term: int) -> None:
         """From now on, confirm nothing for any earlier term."""
@@ -115,13 +120,19 @@ class Replica:
             log = self.log
             floor = log.floor if log.whole else max(log.floor, log.end + 1)
             terms = list(log.terms)
-            return Standing(
+            standing = Standing(
                 self.term, self.boot, terms, log.end, self.current, floor, self.led, log.first, log.whole
             )
+            standing.beyond = log.beyond if log.whole else None
+            standing.aligned = log.book.summary.serial, log.book.summary.stamp
+            return standing
 
-    async def agree(self, term: int, terms: Terms, first: int) -> bool:
+    async def agree(self, term: int, terms: Terms, first: float) -> bool:
         """Keep only what a log with `terms` and `first` can continue. Returns False if `term` is over."""
         async with self._truncating:
+            if self._spoiled:
+                await self.log.refold()
+                self._spoiled = False
             if term == self.term:
                 common = common_prefix(self.log.terms, self.log.end, terms)
                 # Only an accepted loss contradicts what was confirmed, and it may have been a mistake.
@@ -132,6 +143,16 @@ class Replica:
     async def refold(self) -> None:
         async with self._truncating:
             await self.log.refold()
+
+    def copy(self, start: int, data: bytes, *, first: bool) -> bool:
+        """Returns False if an entry tripped a bug. This copy then sits the term out for a while."""
+        try:
+            self.log.append_copy(start, data, first=first)
+        except Mishap:
+            self._following, self._spoiled = 0, True
+            self.log.mishaps.note(f"term {self.term}")
+            return False
+        return True
 
     async def handle(self, request: Replication) -> Reply:
         if isinstance(request, Survey):
@@ -153,7 +174,10 @@ class Replica:
 
     async def _follow(self, request: Follow) -> Reply:
         self.fence(request.term)
-        if not await self.agree(request.term, request.terms, request.first):
+        if self.log.mishaps.recent(f"term {request.term}"):
+            return Declined(self.term)
+        wasteful = request.starved and self.log.book.summary.start < request.first
+        if not await self.agree(request.term, request.terms, math.inf if wasteful else request.first):
             return Declined(self.term)
         self._following, self.heard, self.following_since, self.stalled = request.term, now(), None, None
         return await self.standing()
@@ -165,8 +189,8 @@ class Replica:
         if not self._heeds(request) or self._following != request.term or self._truncating.locked():
             return Declined(self.term)
         self._yielded, self._goal = request.term if request.yields else 0, request.goal
-        if not log.backlogged:
-            log.append_copy(request.start, request.data, first=request.first)
+        if not log.backlogged and not self.copy(request.start, request.data, first=request.first):
+            return Declined(self.term)
         end = log.end if request.sync else 0
         if log.durable >= end:
             return self._appended(request, end)

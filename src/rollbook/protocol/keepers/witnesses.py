@@ -1,7 +1,7 @@
 """Making sure, after a start, that the control store has not been put back from an old copy.
 
-A keeper answers for a copy only once its log has shown nothing against the store. But one with no copies,
-or with old ones, has no way to tell. So it leaves the roster alone until it has heard from others.
+A keeper starts only if its logs show nothing against the store. But one with no copies, or with old ones,
+has no way to tell. So it leaves the roster alone until it has heard how far the others' logs have come.
 """
 
 import asyncio
@@ -39,4 +39,7 @@ async def _vouches(process: Process, shard: int, placement: Placement) -> bool:
     voters = placement.voters
     replies = await every(ask(process.network, keeper_name(h), Survey(shard), timing.SURVEY) for h in voters)
     standings = [reply for reply in replies if isinstance(reply, Standing)]
+    # A keeper that was running when the store went back still answers.
+    if not all(process.view.run.follows(*each.aligned) for each in standings):
+        return False
     return len(standings) == len(voters) or sum(each.current for each in standings) >= max(1, len(voters) - 1)

@@ -1,0 +1,176 @@
+"""Scripts for copies that go back in time, and look sound. Each must fail once its fix is undone."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+
+from rollbook.core.cluster.placement import keeper_name
+from rollbook.core.shard import frames, takeover
+from rollbook.protocol import timing
+from rollbook.protocol.control.recovery import find_stall, recover
+from rollbook.protocol.keepers.progress import note_progress
+from rollbook.protocol.keepers.quorum import Quorum
+from rollbook.protocol.view import View
+from rollbook.sim.plants import Plant
+from tests.sim.stage import Scripts, perform
+from tests.sim.test_scripts import SEEDS, SEEDS_WITHOUT_FIX
+from tests.sim.test_storage_scripts import followers, log_on, some_calls
+
+script = Scripts()
+UNNOTICED = Plant(takeover.choose_log, "old = {host for", "reached = UNNOTED\n    old = {host for")
+NOTED_S = 2.5 * timing.REACHED
+
+
+def backup(stage, host):
+    return {0: stage.cluster.drives[host].files[0].copy()}
+
+
+async def calls_and_a_note(stage):
+    await some_calls(stage, 2)
+    await asyncio.sleep(NOTED_S)
+
+
+async def stall(stage):
+    await asyncio.sleep(3)
+    worker = stage.workers[0]
+    found = await stage.start(worker, find_stall(stage.program(worker).process, 0))
+    assert found, "The shard did not stall."
+    return found
+
+
+async def two_old_disks(stage, lag_s):
+    """The third copy stops `lag_s` before the others, with a call to go. Returns their disks."""
+    await some_calls(stage, 1)
+    await asyncio.sleep(NOTED_S)
+    hosts, slow = [stage.leader, followers(stage)[0]], followers(stage)[1]
+    old = {host: backup(stage, host) for host in hosts}
+    await calls_and_a_note(stage)
+    stage.cluster.kill(keeper_name(slow))
+    await some_calls(stage, 1)
+    await asyncio.sleep(lag_s)
+    for host in hosts:
+        stage.cluster.kill(keeper_name(host))
+    sound = {host: backup(stage, host) for host in hosts}
+    for host in hosts:
+        stage.cluster.drives[host].swap_for(old[host])
+    stage.faults.heal()
+    return sound
+
+
+@script(UNNOTICED, "did not stall")
+async def two_old_disks_stall_beside_a_copy_that_lacks_only_the_last_call(stage):
+    sound = await two_old_disks(stage, 0)
+    assert f"{', '.join(sorted(sound))} are empty or damaged, or old" in (await stall(stage)).why
+    for host, disk in sound.items():
+        stage.cluster.kill(keeper_name(host))
+        stage.cluster.drives[host].swap_for(disk)
+    stage.faults.heal()
+    await stage.health()
+
+
+@script(Plant(View.place, "if not new.floor:", "if False:"), "never ended")
+async def an_accepted_loss_clears_the_note(stage):
+    await two_old_disks(stage, NOTED_S)
+    found, worker = await stall(stage), stage.workers[0]
+    stage.cluster.confirmed.clear()
+    for drive in stage.cluster.drives.values():
+        drive.files[0].confirmed = 0
+    with patch.object(View, "note_reached", side_effect=lambda *_: False):
+        assert await stage.start(worker, recover(stage.program(worker).process, found))
+        await stage.health()
+        stage.faults.power_cut("")
+        await asyncio.sleep(2)
+        await stage.health()
+    stage.world.scheduler.stopped = True  # The lost call is no fault of the ledger's.
+    await asyncio.sleep(1)
+
+
+@script(UNNOTICED, "did not stall")
+@script(Plant(note_progress, "noted.copies.get(host, 0)", "0"), "every copy ends")
+async def a_follower_goes_back_with_its_memory_and_then_its_leader_dies(stage):
+    await calls_and_a_note(stage)
+    leader, (restored, slow) = stage.leader, followers(stage)
+    log, then = log_on(stage, restored), log_on(stage, restored).end
+    with patch.object(log_on(stage, slow), "append_copy", lambda *_, **__: None):
+        await calls_and_a_note(stage)
+        with patch.object(log, "append_copy", lambda *_, **__: None):
+            stage.cluster.drives[restored].destroyed.append(backup(stage, restored)[0])
+            thaw = stage.faults.freeze(keeper_name(leader))
+            with patch.object(timing, "LEADER_SILENCE", 9):
+                await stage.start(keeper_name(restored), log.truncate(then))
+                thaw()
+                await asyncio.sleep(NOTED_S)
+            stage.cluster.kill(keeper_name(leader))
+            await asyncio.sleep(0.2)  # Its last append is still on the way.
+    assert f"waiting for {leader}" in (await stall(stage)).why
+    stage.faults.heal()
+    await stage.health()
+
+
+@script(Plant(Quorum._tell, "reply.end > self._sent[host]", "False"), "other bytes")
+async def a_leader_goes_back_with_its_memory_and_nobody_has_taken_over(stage):
+    await calls_and_a_note(stage)
+    own = log_on(stage, stage.leader)
+    stage.cluster.drives[stage.leader].ever_faulty = True
+    for log in (log_on(stage, host) for host in followers(stage)):
+        while log.end < own.end + 5000:  # What it has forgotten sending.
+            log.append_copy(log.end, frames.encode(log.terms[-1][0], log.end, log.end, []))
+    await asyncio.sleep(1)
+    await some_calls(stage, 3)
+    await stage.health()
+
+
+async def a_bad_disk_and_a_gap(stage, unconfirmed):
+    """The leader's disk is lost in a power cut, which tears a write of a copy that was catching up."""
+    await calls_and_a_note(stage)
+    leader, slow = stage.leader, followers(stage)[1]
+    stage.cluster.kill(keeper_name(slow))
+    await calls_and_a_note(stage)
+    for host in stage.cluster.hosts:
+        stage.cluster.kill(keeper_name(host))
+    torn, file = stage.cluster.drives[slow].files[0], stage.cluster.drives[leader].files[0]
+    written = frames.split(data := bytes(file.data[len(torn.data) :]), len(torn.data))[-1]
+    data += frames.encode(written.term, written.end, written.end, []) if unconfirmed else b""
+    torn.put(len(torn.data), bytes(20) + data[20:])
+    stage.faults.vandal.empty(leader)
+    stage.faults.heal()
+    await stage.health()
+    await some_calls(stage, 1)
+
+
+@script(Plant(takeover.choose_log, " - covered", ""), "never ended")
+async def a_gap_in_a_write_is_not_a_second_bad_disk(stage):
+    await a_bad_disk_and_a_gap(stage, unconfirmed=False)
+
+
+@pytest.mark.xfail(strict=True, reason="It looks like damage in a copy that alone has confirmed entries.")
+def test_a_gap_in_a_write_that_goes_further_than_any_copy_is_not_a_second_bad_disk():
+    assert perform(lambda stage: a_bad_disk_and_a_gap(stage, unconfirmed=True), 1, churns=False) is None
+
+
+@pytest.mark.xfail(strict=True, reason="It looks like a power cut before that call.")
+def test_two_disks_that_lose_only_their_last_moment_stall():
+    async def lose_the_last_call(stage):
+        await calls_and_a_note(stage)
+        old = {host: backup(stage, host) for host in (stage.leader, followers(stage)[0])}
+        stage.cluster.kill(keeper_name(followers(stage)[1]))
+        with patch.object(View, "note_reached", side_effect=lambda *_: False):  # It is not yet due.
+            await some_calls(stage, 1)
+            for host, disk in old.items():
+                stage.cluster.kill(keeper_name(host))
+                stage.cluster.drives[host].swap_for(disk)
+        stage.faults.heal()
+        await stall(stage)
+        stage.world.scheduler.stopped = True
+        await asyncio.sleep(1)
+
+    assert perform(lose_the_last_call, 1, churns=False) is None
+
+
+@script.each()
+def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
+    for seed in SEEDS:
+        assert perform(function, seed, churns=False, **shape) is None, f"seed {seed}"
+    failures = (perform(function, seed, undone, churns=False, **shape) for seed in SEEDS_WITHOUT_FIX)
+    assert any(failure and symptom in failure.message for failure in failures)
