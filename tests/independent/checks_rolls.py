@@ -242,7 +242,11 @@ def replayed(h):
         for cut in h.named[t["from"]]["cuts"].values():
             tag = (cut["disk"]["request"] or {}).get("tag")
             tries = h.tries.get((t["number"], tag), [])
-            if tag in rows and len(tries) == 1 and tries[0]["id"]:
+            # A key that was still unanswered in the checkpoint is due no reply to an unmarked request.
+            before = [a for a in h.attempts if a["tag"] == tag and a["timeline"] < t["number"]]
+            got = {a["id"] for a in before if a.get("keyed")}
+            own = all(a.get("keyed") for a in before) or got & {row["id"] for row in rows.get(tag, ())}
+            if tag in rows and len(tries) == 1 and tries[0]["id"] and (own or None not in got):
                 yield (
                     tries[0]["id"] in {row["id"] for row in rows[tag]},
                     (tries, [brief(r) for r in rows[tag]]),

@@ -89,6 +89,7 @@ class Evidence:
             if own[-1].fate in ("in doubt", "owed", "delivered"):
                 return {own[-1].id}
             earlier = own[-1:]
+            maybe |= {call.id for call in earlier if call.fate == "given up"}  # If it was cut off.
         elif waiting:
             return waiting | maybe
         else:
