@@ -117,3 +117,16 @@ def test_a_roll_and_its_restore_keep_every_promise_and_each_lie_about_them_is_ca
         violation = lie(run := Run(tmp_path))
         found = {kind for verdict in check(History(run.record)) for kind in verdict.violations}
         assert violation in found, lie.__name__
+
+
+def test_a_trainer_that_is_lost_in_a_roll_releases_nothing(tmp_path):
+    async def walk_away(trainer):
+        await trainer.play(1)
+        await trainer.try_roll(expect="refused", limit_s=8, lost_after_s=3)
+        await trainer.play(1)
+
+    settings = Settings(TINY, workers=1, processes=1, hold_s=20, rolling=Rolling(over_s=1, running=1))
+    asyncio.run(runner.run(Scenario("test", walk_away, settings), tmp_path, print))
+    record = records.load(tmp_path)
+    assert any(hold.state == "held" and not hold.released for hold in record.holds)
+    assert [verdict.violations for verdict in check(History(record)) if verdict.violations] == []

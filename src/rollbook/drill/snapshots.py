@@ -73,6 +73,9 @@ class RecordedRoll(Roll):
             while self._held:
                 self._writer.write(self._held.popitem()[1])
 
+    async def _let_go(self, rollouts: list[str]) -> None:
+        """Being cancelled stands for being lost, and a lost trainer releases nothing."""
+
     @property
     def taken(self) -> Taken:
         return Taken(self.snapshots, self.without)
