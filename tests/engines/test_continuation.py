@@ -127,7 +127,8 @@ class Reciter:
             return web.json_response(reply)
         if isinstance(body.get("tool_choice"), dict):
             said = assistant(None, call(self.ids.format("greet"), "greet"))
-            return web.json_response(answer_of(said if self.forces else assistant("Hm")))
+            thinks = not self.forces and body.get("chat_template_kwargs", {}).get("enable_thinking", True)
+            return web.json_response(answer_of(assistant("Hm") if thinks else said))
         if bias := body.get("logit_bias"):
             [token] = map(int, bias) if self.forces else [self.tokens[0]]
             reply = answer_of(tokens=[token] * (1 if token == END else 2))
@@ -292,7 +293,7 @@ async def test_an_id_that_names_its_function_is_kept(written, restarts):
     assert (served["id"], made.restarts) == ("functions.sh:3", restarts)
 
 
-async def test_a_model_that_only_thinks_when_it_is_asked_for_a_call_goes_on():
+async def test_a_model_that_would_think_before_a_forced_call_goes_on():
     engine = Reciter("vllm", "<call>sh{}</call>")
     engine.aborts, engine.forces = [1], False
     async with asking(engine.serve()) as upstreams:

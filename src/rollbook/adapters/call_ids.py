@@ -17,7 +17,11 @@ from rollbook.wire.partial import CannotContinue
 
 _WRITTEN = re.compile(r">\s*((?:functions\.)?([^\s<>]+):\d+)\s*(?=<)")
 _TOOL = {"type": "function", "function": {"name": "greet", "parameters": {"type": "object"}}}
-_FORCED = {"tools": [_TOOL], "tool_choice": {"type": "function", "function": {"name": "greet"}}}
+_FORCED = {
+    "tools": [_TOOL],
+    "tool_choice": {"type": "function", "function": {"name": "greet"}},
+    "chat_template_kwargs": {"enable_thinking": False, "thinking": False},  # Or it may not get to the call.
+}
 
 
 class CallIds:
@@ -35,15 +39,13 @@ class CallIds:
         """`calls` with the ids written in `tokens`, if the model needs those. Raises `CannotContinue`."""
         if self._meaningful.get(server) is False:
             return calls
-        text = await questions.text_of(server, tokens, model, False)
-        written = _WRITTEN.findall(text or "")[-len(calls) :]
+        written = _WRITTEN.findall(await questions.text_of(server, tokens, model, False) or "")[-len(calls) :]
         if [name for _, name in written] == [call.name for call in calls]:
             return [call._replace(id=id) for call, (id, _) in zip(calls, written, strict=True)]
         if server not in self._meaningful:
             body = {"model": model, "messages": questions.GREETING, "max_tokens": 256, **_FORCED, **ASK_FOR}
             if made := await questions.generated(server, body):
                 self.learn(server, made)
-        # A model that thinks may make no call so soon. One whose ids matter would have written them.
-        if self._meaningful.get(server, text is None):
+        if self._meaningful.get(server) is not False:
             raise CannotContinue("no_parser")
         return calls
