@@ -117,13 +117,17 @@ class Evidence:
         repeated = [
             call
             for call in restored
-            if any(a.request == request and (a.proven or not a.replayed) for a in self.line(call))
+            if any(a.request == request and (a.proven or not a.replayed) for a in self.exposed_by(call))
         ]
         unconfirmed = {(call.request, call.key) for call in self.having("unconfirmed")}
         if any(request == each for each, _ in self.unanswered | self.discarded | unconfirmed):
             return repeated, []
         same_reply = (call for call in restored if call.request[-2:-1] == request[-2:-1])
         return repeated, [call for call in same_reply if not (call.proven or call.went_on or call.replayed)]
+
+    def exposed_by(self, call):
+        """The calls whose repeats leave it behind. Once it is replayed, its ancestors' do not."""
+        return [call] if call.replayed else self.line(call)
 
     def diverges(self, request, key):
         flagged = self.used() | {call.id for call in self.calls.values() if call.repeated or call.passed_over}
@@ -148,7 +152,7 @@ class Evidence:
         asked_anew = (call.request, key) not in self.unanswered and name not in self.used()
         if call.restored and call.fate == "delivered" and asked_anew:
             for other in self.calls.values():
-                rivals = (above for above in self.line(other) if above.request == call.request)
+                rivals = (above for above in self.exposed_by(other) if above.request == call.request)
                 other.repeated |= other.restored and any(above.proven for above in rivals)
         call.highest = max(call.highest, count)
         call.replayed, call.replayable, call.count, call.key = True, False, max(call.count, count), key
