@@ -203,3 +203,16 @@ def test_a_reply_is_still_owed_to_a_request_that_an_earlier_release_could_not_li
     run.declare(ack="a")
     run.round_trip()
     assert isinstance(run.call("again", "q", after="a"), commands.Replay)
+
+
+def test_a_checkpoint_keeps_the_key_that_a_call_had_then(run):
+    run.call("x", "q", held=True, key=b"first")
+    run.round_trip()
+    run.call("cut off", "q", outcome=UNKNOWN, key=b"second")
+    scope = run.seal()
+    run.call("after the checkpoint", "q")
+    run.restore(scope)
+    run.call("another sample", "q", key=b"third")
+    assert run.unconfirmed(run.seal()) == ["x"]
+    run.call("its own retry", "q", key=b"second")
+    assert run.unconfirmed(run.seal()) == []

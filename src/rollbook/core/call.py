@@ -232,6 +232,16 @@ class Call(Struct, array_like=True, gc=False):
     """It was abandoned, and a new equal call has come since that may be the same client's."""
     unseen_tries: int = 0
     """Its client's tries that count less than this may still be on their way."""
+    former_keys: tuple[tuple[int, bytes | None], ...] = ()
+    """Each epoch in which a replay changed its key, with the key that earlier checkpoints have."""
+
+    def rekey(self, key: bytes | None, epoch: int) -> None:
+        if key != self.key and all(since < epoch for since, _ in self.former_keys):
+            self.former_keys += ((epoch, self.key),)
+        self.key = key
+
+    def key_in(self, epoch: int) -> bytes | None:
+        return next((key for since, key in self.former_keys if epoch < since), self.key)
 
     def note(self, sighting: Sighting) -> None:
         self.trail = (*self.trail[:_TRAIL_ENDS], *(*self.trail[_TRAIL_ENDS:], sighting)[-_TRAIL_ENDS:])

@@ -57,7 +57,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             id=call.id,
             worker=call.worker,
             request=call.request,
-            key=call.key,
+            key=call.key_in(epoch),
             parent=call.parent,
             stamp=Stamp(unconfirmed[0]) if unconfirmed else call.stamp,
             steps=call.steps,

@@ -343,7 +343,7 @@ class Book(Lookup):
                 call = self.unsettled[fact.call] = branch.calls[fact.call]
                 call.claim = Claim(fact.attempt, fact.holder, retry=fact.retry)
                 call.unseen_tries = max(call.unseen_tries, fact.retry)  # The reply may be another client's.
-                call.key = call.key if fact.key is None else fact.key or None
+                call.rekey(call.key if fact.key is None else fact.key or None, shard.open_epoch)
                 call.note(Sighting(None, "replay", fact.holder.worker, self.summary.open_epoch))
                 branch.note_attempt(fact.attempt, call.id)
                 if branch.index:

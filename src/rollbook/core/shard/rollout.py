@@ -174,14 +174,14 @@ class Branch:
         asked: dict[tuple[bytes, bytes | None], bool] = {}
         earlier = self.unanswered
         for call in self.calls.values():
-            name = call.request, call.key
+            name = call.request, call.key_in(epoch)
             if call.in_checkpoint(epoch) or call.unconfirmed_in(epoch):
                 if earlier and call.cause != RESTORED and call.arrived_in:
                     earlier = {}  # The restored agent has run, and has asked again for what it still wanted.
                 if asked and not asked.get(name, True):
                     del asked[name]
             elif _was_asked_by(call, epoch) and not call.diverged:
-                asked[name] = asked.get(name, False) or (not call.key and self._outlasted(call, epoch))
+                asked[name] = asked.get(name, False) or (not name[1] and self._outlasted(call, epoch))
         asked |= {(request, key): False for request, keys in earlier.items() for key in keys}
         found: Unanswered = {}
         for request, key in asked:
@@ -231,6 +231,8 @@ class Branch:
                 claim=None,
                 retry=0,
                 unseen_tries=0,
+                key=call.key_in(epoch),
+                former_keys=(),
                 adoption=None,
                 has_child=call.id in parents,
                 acked_in=call.acked_in if call.acked_in <= epoch else 0,
