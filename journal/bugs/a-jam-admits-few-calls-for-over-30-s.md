@@ -1,0 +1,12 @@
+# A shard's jam can admit few new calls for over 30 s
+
+**Found by** the simulator's script for a standing jam, which had been changed to measure from 40 s.
+
+**How it showed.** Calls came at three times a shard's pace. Of those from 30 to 40 s, one seed of twelve served 73, where the script asks for over 90.
+The others served 97 to 148. The rest got their 503 before generating, and no reply was lost.
+
+**Cause.** Calls are admitted for several seconds before any row shows the jam, and their backlog takes about 30 s to store.
+
+**Still open.** Shrinking the quota by 0.75 for each row, and not by 0.5, left two of the twelve seeds short. [A floor for the quota](../flow-control.md) did not help either.
+
+**Test.** `tests/sim/test_overload.py`, `test_a_standing_jam_admits_calls_at_its_pace_again_after_30_s`. `test_a_standing_jam` measures from 40 s.
