@@ -10,4 +10,4 @@
 
 **Cost.** One field in each of two facts. Segments that earlier releases wrote have no such name.
 
-**Test.** `tests/storage/test_segments.py`, `test_another_shards_segment_is_damage`.
+**Test.** `tests/storage/test_segments.py`, `test_another_shards_segment_is_damage`. `test_another_shards_segment_of_an_earlier_release_is_damage` is expected to fail.

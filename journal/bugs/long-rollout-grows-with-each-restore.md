@@ -13,3 +13,4 @@ shelved as soon as it has no open call, so that memory and snapshots lose them t
 of timelines whose checkpoints are kept.
 
 **Test.** `tests/core/test_shelved.py`, `test_a_long_rollout_does_not_grow_with_the_restores_that_it_lives_through`. The simulator thins every branch that it can.
+`test_a_long_rollout_does_not_grow_with_the_timelines_whose_checkpoints_are_kept` is expected to fail.

@@ -13,3 +13,4 @@ The status names the damage, and `/healthz` stays 200.
 **Cost.** None. A rollout whose record is lost still cannot be deleted, since the digests need its calls, and its shard's compaction waits at that segment until it is put back.
 
 **Test.** `tests/sim/test_mishap_scripts.py`, `a_record_that_no_copy_has_fails_only_its_own_requests` and `metadata_that_no_copy_has_is_said_to_be_lost`.
+`test_a_rollout_whose_record_no_copy_has_can_be_deleted` is expected to fail.

@@ -9,7 +9,7 @@ erased its data.
 
 **Fix** A keeper notes the latest version of the run's record beside its member's data. If the quorum's record does not follow from it, the member
 keeps its data, stays out and says how to recover. Workers answer 503 meanwhile, since [none joins](old-control-store-is-accepted.md). The cluster
-does not mend this by itself.
+does not mend this by itself. Running the way out that it names showed [another bug](etcd-members-differ-after-a-recovery.md).
 
 **Cost** One small synced write on each etcd host for each change of the run's record, which nothing waits for.
 

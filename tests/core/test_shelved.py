@@ -216,6 +216,20 @@ def test_a_load_does_not_hide_from_a_save_that_a_block_lost_its_rollouts():
     assert story.ask(commands.ListBlocks(after, saved.epoch)).changed == {0: True}
 
 
+@pytest.mark.xfail(strict=True, reason="A timeline that has a checkpoint keeps its own copy of every call.")
+def test_a_long_rollout_does_not_grow_with_the_timelines_whose_checkpoints_are_kept(monkeypatch):
+    monkeypatch.setattr(thinning, "LONG_CALLS", 50)
+    story = Story()
+    for _ in range(100):
+        story.call("r")
+    for _ in range(10):
+        story.restore(story.checkpoint())
+        story.call("r")
+    story.finish("r")
+    story.shelve()
+    assert story.book.card("r").calls < 3 * 110
+
+
 def test_a_long_rollout_does_not_grow_with_the_restores_that_it_lives_through(monkeypatch):
     monkeypatch.setattr(thinning, "LONG_CALLS", 50)
     story = Story()

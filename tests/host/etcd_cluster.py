@@ -69,6 +69,11 @@ class EtcdCluster:
     def signal(self, host, number):
         os.killpg(self._running[host].pid, number)
 
+    def leave_etcd_alone(self):
+        """Freezes what looks after each member, whose questions would add to etcd's log."""
+        for running in self._running.values():
+            running.send_signal(signal.SIGSTOP)
+
     def erase(self, host):
         shutil.rmtree(self.config.host_dir(host))
 

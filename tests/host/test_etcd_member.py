@@ -17,6 +17,7 @@ from rollbook.adapters.etcd_peers import Peer, Peers
 from rollbook.adapters.etcd_seen import keep_note, last_seen
 from rollbook.core.cluster.run import Run, set_weights
 from rollbook.host.etcd_member import Member, has_data
+from rollbook.host.etcd_recovery import recover_etcd
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import beside
@@ -201,6 +202,27 @@ async def test_a_member_keeps_its_data_from_a_quorum_that_has_lost_writes(cluste
     cluster.start("h0")
     await eventually(lambda: "this member stays out" in cluster.log("h0"))
     assert has_data(config, "h0") and "etcd has pid" not in cluster.log("h0")
+
+
+async def test_members_that_join_a_survivor_have_what_it_has(cluster):
+    cluster.leave_etcd_alone()
+    async with open_control(cluster.config) as store:
+        await put_when_up(store, "first", b"x")
+        assert await store.swap({}, {"last": b"x"})
+    await asyncio.sleep(0.5)  # Its database then has the write. Only another would sync the log's word on it.
+    cluster.kill(*HOSTS)
+    for host in HOSTS[1:]:
+        cluster.erase(host)
+    cluster.start("h1")
+    async with aclosing(Peers(cluster.tls)) as peers:
+        async with asyncio.timeout(60):
+            while await peers.state(*cluster.config.etcd_members()["h1"]) is not Peer.BLANK:
+                await asyncio.sleep(0.05)
+    await recover_etcd(cluster.config, "h0", accept_loss=True)
+    cluster.start("h0", "h2")
+    await eventually(lambda: all(control_copy_ready(cluster.config, host) for host in HOSTS))
+    found = [await keys_at(cluster, host) for host in HOSTS]
+    assert "first" in found[0] and found == [found[0]] * 3
 
 
 def test_a_node_whose_workers_would_move_its_members_ports_says_so(cluster, tmp_path):

@@ -144,6 +144,21 @@ async def metadata_that_no_copy_has_is_said_to_be_lost(stage):
         restore_disks(stage)
 
 
+@pytest.mark.xfail(strict=True, reason="The checkpoints' digests need its calls, so compaction waits for it.")
+def test_a_rollout_whose_record_no_copy_has_can_be_deleted():
+    async def delete_it(stage):
+        with patch.object(janitor, "WASTE", 1):
+            _, card = await shelved(stage)
+            await rot(stage, card.record)
+            epoch = stage.cluster.store.run.epoch
+            answer = await ask(stage, commands.Delete(card.rollout, epoch, epoch))
+            assert isinstance(answer, commands.Declared), answer
+        stage.world.scheduler.stopped = True
+        await asyncio.sleep(1)
+
+    assert perform(delete_it, 1, churns=True, small_buffers=True) is None
+
+
 _FOLD_UNCONTAINED = Plant(Log._fold, "except mishaps.CONTAINED", "except ()")
 _UNCONTAINED = Plant(Leader._attempt, "except mishaps.CONTAINED", "except ()")
 

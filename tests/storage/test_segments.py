@@ -219,6 +219,13 @@ async def test_another_shards_segment_is_damage(tmp_path, settled):
         assert (log.end, log.floor) == (0, 1)
 
 
+@pytest.mark.xfail(strict=True, reason="Earlier releases did not name the shard in a segment.")
+async def test_another_shards_segment_of_an_earlier_release_is_damage(tmp_path):
+    shutil.copy(ONE_FILE / "shard-0000.log", tmp_path / "shard-0001.log")
+    await (log := Log(*await Directory(tmp_path).open(1), Crew(), 1)).load()
+    assert not log.end
+
+
 def break_block(monkeypatch, file, at):
     """As on a real disk, it cannot be read, or written in part, until all of it is written."""
     bad, read, write = [range(at, min(at + 4096, file.stat().st_size))], os.pread, os.pwrite

@@ -55,7 +55,10 @@ ELECTION_WAIT_S = 3.0
 """How long the others get to elect a leader, since this member may just have been theirs."""
 CATCH_UP_LIMIT_S = 20.0
 REMINDER_S = 10.0
+SNAPSHOT_NOTED_S = 2.0
+"""A snapshot counts only once etcd's log names it, which takes one more sync."""
 STOP_GRACE_S = 1.0
+_ALONE = "--force-new-cluster"
 
 
 def has_data(config: Config, host: str) -> bool:
@@ -121,6 +124,8 @@ class Member:
                 flags = await self._choose_start(peers)
             version = await asyncio.to_thread(version_of, self._program)
             command = [self._program, *standing_flags(self._config, self._host, self._data, version), *flags]
+            if _ALONE in flags:
+                await self._take_snapshot([word for word in command if word != _ALONE])
             async with child(command, grace_s=STOP_GRACE_S, pass_fds=[self._lock], env=environment()) as etcd:
                 log.info("etcd has pid %d", etcd.pid)
                 if not await self._become_voter(peers, etcd):
@@ -142,6 +147,22 @@ class Member:
                                 )
                                 send(etcd, signal.SIGKILL)
                 return await etcd.wait()
+
+    async def _take_snapshot(self, command: list[str]) -> None:
+        """So that members which join a survivor are given its database, and do not replay its log.
+
+        etcd drops the end of that log when it forgets the others, even if the database has those writes.
+        """
+        folder = self._data / "member" / "snap"
+        if paths.inside(folder, "*.snap"):
+            return
+        command = [*command, "--snapshot-count=1"]
+        async with child(command, grace_s=STOP_GRACE_S, pass_fds=[self._lock], env=environment()) as etcd:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(CATCH_UP_LIMIT_S):
+                    while etcd.returncode is None and not paths.inside(folder, "*.snap"):
+                        await asyncio.sleep(POLL_S)
+            await asyncio.sleep(SNAPSHOT_NOTED_S)
 
     async def _freeze_while_narrow(self, etcd: asyncio.subprocess.Process) -> NoReturn:
         """Keeps etcd frozen while this host's large packets are dropped.
@@ -229,7 +250,7 @@ class Member:
             log.warning("etcd forgets the other members, as `rollbook recover` asked")
             marker.unlink()
             sync_directory(self._data)
-            flags.append("--force-new-cluster")
+            flags.append(_ALONE)
         return flags
 
     def _may_found(self) -> bool:
