@@ -70,6 +70,24 @@ def test_a_harness_that_writes_replies_of_its_own_loses_none_of_its_line(run, ha
     assert run.left_out() == {}
 
 
+@pytest.mark.parametrize("moves", [0, 1, 2])
+@pytest.mark.parametrize("named", [False, True])
+@pytest.mark.parametrize("equal_replies", [False, True])
+def test_a_line_with_a_reply_that_was_lost_with_its_cluster_is_left_behind(run, moves, named, equal_replies):
+    for id in ("first", "twin")[: 1 + equal_replies]:
+        chat(run, id, TASK, "first")
+    run.round_trip()
+    messages = [*TASK, assistant("first"), user("Go on.")]
+    two_turns(run, "old", [*messages, assistant("Lost."), user("Go on.")])
+    two_turns(run, "new", messages)
+    for _ in range(moves):
+        run.round_trip()
+    run.declare(ack="new 2")
+    run.declare(ending="finished", ack="new 2" if named else None)
+    behind = {id for id, reason in run.left_out().items() if reason == "left_behind"}
+    assert behind == ({"old 1", "old 2"} if run.travel == "archive" else set())
+
+
 @pytest.mark.xfail(strict=True, reason="A restored agent that makes a side call sends the very same.")
 def test_an_old_agent_whose_observations_are_user_turns_is_not_trained_on(run):
     chat(run, "first", TASK)

@@ -234,6 +234,8 @@ class Call(Struct, array_like=True, gc=False):
     """Its client's tries that count less than this may still be on their way."""
     former_keys: tuple[tuple[int, bytes | None], ...] = ()
     """Each epoch in which a replay changed its key, with the key that earlier checkpoints have."""
+    stranger: bool = False
+    """It goes on from an archive's history with a reply that its cluster never gave."""
 
     def rekey(self, key: bytes | None, epoch: int) -> None:
         if key != self.key and all(since < epoch for since, _ in self.former_keys):

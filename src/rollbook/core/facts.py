@@ -75,6 +75,7 @@ class Arrived(RolloutFact, frozen=True, tag=5):
     came_back: bool = False
     """It is taken for the retry of a try that was `Overtaken`."""
     unseen_tries: int = 0
+    stranger: bool = False
 
 
 class Claimed(RolloutFact, frozen=True, tag=6):

@@ -48,6 +48,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
     quote: Quote | None = None
     resent: bool = False
     superseded_by: str | None = None
+    stranger: bool = False
 
     @staticmethod
     def of(call: Call, epoch: int) -> "SavedCall":
@@ -75,6 +76,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             tries=counts_as_of(call.tries, epoch),
             read_in=call.read_in if call.read_in <= epoch else 0,
             quote=call.quote,
+            stranger=call.stranger,
             resent=call.resent and call.held_in(epoch),
             superseded_by=call.superseded_in(epoch),
         )
@@ -105,6 +107,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             read_in=self.read_in,
             quote=self.quote,
             resent=self.resent,
+            stranger=self.stranger,
             superseded_by=self.superseded_by,
         )
 

@@ -455,6 +455,7 @@ class Book(Lookup):
             arrived_in=fact.epoch,
             quote=fact.quote,
             unseen_tries=fact.unseen_tries,
+            stranger=fact.stranger,
         )
         if branch.index:
             branch.index.arrived(branch.calls[fact.call])

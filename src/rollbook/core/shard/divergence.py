@@ -21,7 +21,7 @@ def explain(fingerprint: Fingerprint, branch: Branch) -> Link:
 
     Each step hashes all that came before it, so a step that any call has is a prefix that it shares.
     """
-    steps = _split(fingerprint.steps[: fingerprint.quoted_size])
+    steps = split_steps(fingerprint.steps[: fingerprint.quoted_size])
     if not steps or not fingerprint.quote or not explainable(branch):
         return Link("unresolved", reason="no_match")
     others = [call for call in branch.calls.values() if call.request != fingerprint.request]
@@ -29,7 +29,7 @@ def explain(fingerprint: Fingerprint, branch: Branch) -> Link:
     for call in others:
         for chain in call.mark.chains if call.mark else ():
             replies.setdefault(step("assistant", chain), []).append(call)
-    known = {own for call in others for own in _split(call.steps)}.union(replies)
+    known = {own for call in others for own in split_steps(call.steps)}.union(replies)
     turn = next((at for at, own in enumerate(steps) if own not in known), len(steps) - 1)
     if (heads := replies.get(steps[turn - 1])) and turn and not any(call.has_child for call in heads):
         # No call goes on from that reply, so what follows is merely new, up to the next assistant turn.
@@ -65,5 +65,5 @@ def _unusable(quote: Mark, equal: list[Call]) -> str:
     )
 
 
-def _split(steps: bytes) -> list[bytes]:
+def split_steps(steps: bytes) -> list[bytes]:
     return [steps[at : at + STEP_BYTES] for at in range(0, len(steps), STEP_BYTES)]

@@ -209,6 +209,7 @@ class Decision(Entry):
                 retry=retry,
                 quote=quote,
                 outdates=outdated_by(request, equal) if equal and not replaces else (),
+                stranger=survivors.is_stranger(branch, fingerprint, parent, quote),
                 came_back=expected and not replaces,
                 unseen_tries=unseen_tries(request, repeat, expected=expected),
             )
@@ -329,8 +330,7 @@ class Decision(Entry):
                 self._give_up(call, cause, epoch if command.ending else book.summary.open_epoch)
         if command.ending and not branch.ended:
             self.add(facts.Ended(rollout, command.ending, epoch, command.metadata, command.ack is not None))
-            if command.ack is not None:
-                survivors.leave_behind(self, branch.calls[command.ack], epoch)
+            survivors.leave_behind(self, rollout, command.ack, epoch)
         if command.request_id is not None:
             self.add(facts.Obeyed(rollout, command.request_id))
         return self._declared(rollout)

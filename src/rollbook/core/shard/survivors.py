@@ -8,16 +8,33 @@ from collections.abc import Iterator
 
 from rollbook.core import facts
 from rollbook.core.call import Call
-from rollbook.core.lineage import ROLES, STEP_BYTES
+from rollbook.core.lineage import ROLES, Fingerprint, Link, Quote, step
 from rollbook.core.shard.book import Book
+from rollbook.core.shard.divergence import split_steps
 from rollbook.core.shard.entry import Entry
+from rollbook.core.shard.rollout import Branch
 
 
-def leave_behind(entry: Entry, last: Call, epoch: int) -> None:
-    """As the rollout ends with `last`."""
+def is_stranger(branch: Branch, fingerprint: Fingerprint, parent: Link, quote: Quote | None) -> bool:
+    """Whether a new call goes on from an archive's history with a reply that this cluster never gave."""
+    if not (quote and quote.gist and parent.turn) or quote.call:
+        return False
+    if parent.after:
+        return not branch.calls[parent.after].arrived_in
+    steps = set(split_steps(fingerprint.steps))  # Its last known reply may have equals.
+    loaded = (call.mark for call in branch.calls.values() if not call.arrived_in)
+    return any(mark and step("assistant", mark.chain) in steps for mark in loaded)
+
+
+def leave_behind(entry: Entry, rollout: str, named: str | None, epoch: int) -> None:
+    """As the rollout ends. With no call `named` as its last, the latest ack speaks only against strangers."""
     if not (restores := list(_restores(entry.book))):
         return
-    calls = entry.book.branch(last.rollout).calls
+    calls = entry.book.branch(rollout).calls
+    if not (
+        last := calls[named] if named else next((c for c in reversed(calls.values()) if c.acked_in), None)
+    ):
+        return
     line = [last]
     while earlier := calls.get(_source(line[-1])):
         line.append(earlier)
@@ -25,27 +42,25 @@ def leave_behind(entry: Entry, last: Call, epoch: int) -> None:
 
     def has_other_results(call: Call) -> bool:
         """A tool call from before a restore was answered in two ways after it."""
-        if not (rival := results.get(call.parent.id or "")) or not (before := calls.get(_source(call))):
+        if (
+            not named
+            or not (rival := results.get(call.parent.id or ""))
+            or not (before := calls.get(_source(call)))
+        ):
             return False
         steps, since = {_last_result(call), _last_result(rival)}, min(call.arrived_in, rival.arrived_in)
         return len(steps - {b""}) == 2 and any(before.arrived_in < first <= since for first in restores)
 
-    def has_a_lost_reply(call: Call) -> bool:
-        """It goes on from an archive's history with a reply that this cluster never gave."""
-        after = calls.get(call.parent.after or "")
-        unknown = call.quote and call.quote.gist and not call.quote.call
-        return bool(
-            unknown and call.arrived_in and after and not after.arrived_in and not line[-1].arrived_in
-        )
-
     others: dict[str, None] = {}
+    begun = False  # A stranger from before the line's first call may be its own harness's.
     for call in calls.values():
+        begun |= call.id in own
         if call.id not in own and (
-            _source(call) in others or has_other_results(call) or has_a_lost_reply(call)
+            _source(call) in others or (begun and call.stranger) or has_other_results(call)
         ):
             others[call.id] = None
     if others:
-        entry.add(facts.LeftBehind(last.rollout, list(others), epoch))
+        entry.add(facts.LeftBehind(rollout, list(others), epoch))
 
 
 def _source(call: Call) -> str:
@@ -56,8 +71,7 @@ def _source(call: Call) -> str:
 
 def _last_result(call: Call) -> bytes:
     """The step of its last tool result, which also hashes those before it."""
-    steps = (call.steps[at - STEP_BYTES : at] for at in range(len(call.steps), 0, -STEP_BYTES))
-    return next((step for step in steps if ROLES.get(step[:1]) == "tool"), b"")
+    return next((each for each in reversed(split_steps(call.steps)) if ROLES.get(each[:1]) == "tool"), b"")
 
 
 def _restores(book: Book) -> Iterator[int]:
