@@ -272,3 +272,14 @@ def test_an_unconfirmed_call_makes_a_link_ambiguous_only_if_it_is_a_twin(story, 
     story.call("c", "b")
     story.rows["c"].parent = Link("unresolved", reason="ambiguous")
     assert ("broken link" in story.violations()) == wrong
+
+
+@pytest.mark.parametrize(
+    ("role", "ended", "wrong"), [("stale", True, False), ("stale", False, True), ("next", True, True)]
+)
+def test_only_an_ending_disowns_a_reply_that_an_old_agent_read_and_reset(story, role, ended, wrong):
+    story.call("x", "a", role=role, reset=True, fate="abandoned")
+    if ended:
+        story.tell("finish", "a")
+    story.checkpoint()
+    assert ("missing" in story.violations()) == wrong

@@ -96,7 +96,8 @@ def confirmable(moment: Moment) -> set[str]:
 def disowned(moment: Moment, taken: Attempt) -> bool:
     """Whether a fault may have left this side call in doubt, and its rollout then ended with no ack of it."""
     history, rollout = moment.history, taken.rollout
-    if not history.was_struck(taken) or taken.call in moment.claimed(rollout):
+    stale = taken.role == "stale" and taken.reset  # So may its own reset, and no trainer acks for it.
+    if not (history.was_struck(taken) or stale) or taken.call in moment.claimed(rollout):
         return False
     return moment.ended(rollout, surely=False)
 
