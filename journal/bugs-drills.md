@@ -74,7 +74,8 @@ To compare strictness, we dropped each held row of a real record in turn, and ra
 | the overloaded stub | 38 | 15, beside its 29 false reports | 11 |
 | `freeze-worker`, short holds | 221 | 0 | 0 |
 
-A hold no longer than the margin of one second is judged only by the `carried` count.
+That margin of one second hides most of a short hold. So a call is also `missing` if its worker held one that the same stub finished 0.1 s later.
+On `steady --hold 0.7`, that raised the catch from 39 to 96 of 124 dropped rows.
 
 ## Excuses that were too wide
 
