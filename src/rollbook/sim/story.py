@@ -22,7 +22,6 @@ from rollbook.sim.world import World
 _RECOVERY_S = 90.0
 """Room for a pause that a late request began, and for every timeout to run out in turn."""
 _STALL_S = 8.0
-_BUSY_S = 3.0
 
 
 class Story:
@@ -113,14 +112,9 @@ class Story:
         self._world.fail("progress", f"With every fault healed, {self._goal}.")
 
     async def _health(self) -> None:
-        """With small buffers, busy agents fill a link, and leave a copy nothing to catch up with."""
-        world = self._world
-        quiet = world.loop.call_later(_BUSY_S, self._fleet.stop) if world.shape.small_buffers else None
         while problem := self._cluster.problem():
             self._goal = problem
             await asyncio.sleep(0.1)
-        if quiet:
-            quiet.cancel()
 
     async def _balance(self) -> None:
         """Each move is allowed its time at the set pace once, so one that starts over gains nothing."""
