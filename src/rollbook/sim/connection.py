@@ -153,7 +153,7 @@ class Connection:
             request = CallRequest(prompt.rollout, fingerprint, prompt.key, exchange.retry, timeline)
             await worker.serve(replace(request, receipts=exchange.receipts), self)
         except ApiError as error:
-            live.check_error(self._world, exchange, error)
+            live.check_error(self._world, exchange, error, self._cluster.drives.values())
             exchange.final = error.status == 410
             self._after(self._world.latency(), self._end, error.code)
         finally:

@@ -1,6 +1,6 @@
 """Checks that are made at the moment that a client or a trainer sees something."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from hashlib import sha256
 from typing import Any, NamedTuple
 
@@ -54,8 +54,10 @@ def check_replay(world: World, exchange: Exchange, row: bytes) -> None:
         world.fail("replay", f"{exchange} was given the reply to another request.")
 
 
-def check_error(world: World, exchange: Exchange, error: ApiError) -> None:
+def check_error(world: World, exchange: Exchange, error: ApiError, drives: Collection[Drive]) -> None:
     world.counts[f"error.{error.code}"] += 1
+    if error.code == "calls_lost" and world.counts["fault.disaster"] and _is_rotten_everywhere(world, drives):
+        return
     if error.code == "call_abandoned" and not _was_called_off(world, exchange):
         world.fail("error", f"{exchange} got 410, and nobody had called it off.")
     if error.code in _CLIENTS_OWN_DOING or (error.code == "client_silent" and exchange.silent_at < NEVER):
@@ -67,6 +69,16 @@ def check_error(world: World, exchange: Exchange, error: ApiError) -> None:
         explained = _was_replaced(world, exchange)
     if not explained or error.status not in (499, 503):
         world.fail("error", f"{exchange} got {error.status} {error.code}: {error.message}")
+
+
+def _is_rotten_everywhere(world: World, drives: Collection[Drive]) -> bool:
+    """A shard has a damaged byte, and each disk that has that part of its log is damaged too."""
+    for shard in range(world.shape.shards):
+        files = [drive.files[shard] for drive in drives if shard in drive.files]
+        for at in (at for file in files for at in file.flips):
+            if all(file.flips or not file.first <= at < len(file.data) for file in files):
+                return True
+    return False
 
 
 def _equals(world: World, exchange: Exchange) -> list[Exchange]:
