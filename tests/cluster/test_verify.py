@@ -134,7 +134,10 @@ def test_every_copy_of_an_index_is_made_again_in_turn(ledger):
     forgetful = Database(ledger.index(0))  # Its digests stay sound.
     forgetful.write({forgetful.scan(b"n", b"o", 1)[0][0]: None})
     with closing(sqlite3.connect(ledger.index(1))) as database, database:
-        assert database.execute("UPDATE items_3 SET value = zeroblob(9) WHERE key >= x'72'").rowcount
+        key, card = database.execute("SELECT key, value FROM items_3 WHERE key >= x'72'").fetchone()
+        database.execute(
+            "UPDATE items_3 SET value = ? WHERE key = ?", [card[:-1] + bytes([card[-1] ^ 1]), key]
+        )
     ledger.index(2).unlink()
     assert brief(ledger.findings(0)) == [(f"h{n}", "index", "repaired") for n in range(3)]
     ledger.assert_sound()
