@@ -123,6 +123,23 @@ def test_a_call_stays_through_a_long_generation_and_leaves_once_its_worker_is_si
     assert client.chat.completions.create(**ASK).id == other.url and tries(other)[1][0] != key
 
 
+def test_a_call_stays_with_a_draining_worker_that_refuses_new_connections(workers, pool):
+    with socket.create_server(("127.0.0.1", 0)) as port, ExitStack() as stack:
+        client = sdk(f"http://127.0.0.1:{port.getsockname()[1]}", [workers[0].url], timeout=PATIENCE_S)
+        reply = pool.submit(client.chat.completions.create, **ASK)
+        port.settimeout(PATIENCE_S)
+        while (
+            not (call := stack.enter_context(port.accept()[0])).recv(2**16).startswith(b"POST /r/r/v1/chat")
+        ):
+            call.close()
+        port.close()
+        until(lambda: workers[0].probes >= 3 or reply.done(), "several rounds of probes")
+        body = b'{"id": "drained", "choices": []}'
+        call.sendall(b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n")
+        call.sendall(b"Content-Length: %d\r\n\r\n%b" % (len(body), body))
+        assert reply.result(PATIENCE_S).id == "drained" and not workers[0].calls
+
+
 def test_it_stays_while_no_worker_answers_since_its_own_network_may_be_stopped(workers, pool, monkeypatch):
     own, other = workers
     own.generating = True

@@ -45,6 +45,8 @@ class Worker:
     failed: float = -math.inf
     refused: float = -math.inf
     """When it last said that another should be tried."""
+    shut: float = -math.inf
+    """When its machine last refused a probe's connection."""
     probe: asyncio.Task[bool] | None = field(default=None, repr=False)
 
     def trouble(self, moment: float) -> float:

@@ -1,6 +1,7 @@
 """Which worker a rollout's request goes to, and noticing that one has gone silent."""
 
 import asyncio
+import errno
 import math
 import time
 from collections.abc import Mapping, Sequence
@@ -100,7 +101,10 @@ class Route:
             if worker.probe:  # Another request's may have begun earlier, and then proves nothing.
                 await asyncio.wait([worker.probe])
             if worker.heard < since and not await self._answers(worker) and worker.heard < since:
-                return
+                if worker.shut < since:
+                    return
+                # A draining worker refuses connections. Had it died, its machine would have reset ours.
+                await asyncio.sleep(PROBE_EVERY_S)
 
     async def _everyone(self) -> list[Worker]:
         origins = dict.fromkeys([self.origin, *self.spares, *self.network.siblings.get(self.origin, ())])
@@ -133,10 +137,13 @@ class Route:
         """All of a process's requests share it."""
 
         async def probe() -> bool:
-            with suppress(*FAILURES):
+            try:
                 async with asyncio.timeout(PROBE_S):
                     if (await self._ask(worker, "POST", "receipts")).status != WRONG_KEY:
                         return True
+            except FAILURES as error:
+                if isinstance(error, OSError) and error.errno == errno.ECONNREFUSED:
+                    worker.shut = time.monotonic()
             worker.failed = time.monotonic()
             return False
 
