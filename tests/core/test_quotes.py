@@ -86,6 +86,11 @@ def test_so_it_is_if_the_model_says_the_same_every_time(run, harness):
     assert play(run, HARNESSES[harness], "aaaaaa") == {"unread": "left_behind"}
 
 
+@pytest.mark.parametrize("replies", ["abcdee", "abaa", "aabcaa"])
+def test_so_it_is_if_it_repeats_the_reply_before_it_in_a_sliding_window(run, replies):
+    assert play(run, HARNESSES["keeps two turns"], replies) == {"unread": "left_behind"}
+
+
 @pytest.mark.parametrize("prefill", [None, "Thought:"])
 @pytest.mark.parametrize("harness", list(HARNESSES)[:-1])
 def test_so_it_is_if_only_the_restored_agent_changes_its_history(run, harness, prefill):
@@ -178,15 +183,21 @@ def test_ids_that_go_on_from_an_edited_reply_are_not_verified_to_the_call_before
     assert tokens(run, "next", [*SECOND, *kept, 53, 8, 54], [9]).id == "rerun"
 
 
+@pytest.mark.parametrize("replies", ["differ", "end alike", "end in a repeat"])
 @pytest.mark.parametrize("keeps_the_start", [True, False])
-def test_ids_from_which_results_were_pruned_go_on_from_the_last_reply_that_they_have(run, keeps_the_start):
+def test_ids_from_which_results_were_pruned_go_on_from_the_last_reply_that_they_have(
+    run, keeps_the_start, replies
+):
     turns = []
 
     def turn(id, number):
         """Only the last result but one is still there."""
         past = [token for result, reply in turns[:-1] for token in (0, *reply)]
         past += [token for result, reply in turns[-1:] for token in (result, *reply)]
-        start, reply = FIRST if keeps_the_start else [number, *FIRST], [*range(number, number + 20), 2]
+        start = FIRST if keeps_the_start else [number, *FIRST]
+        first = min(number, 5000) if replies == "end in a repeat" else number
+        reply = [*range(first, first + 20), *(range(0 if replies == "differ" else 30)), 2]
+        reply = [9] * 20 + [2] if id == "rerun" else reply
         return tokens(run, id, [*start, *past, number if turns else 0], reply), (
             number if turns else 0,
             reply,

@@ -42,14 +42,15 @@ def answers_same_turns(steps: bytes, prefilled: bytes) -> bool:
 class Gist:
     """The parts of a *gist*, which knows a reply again in a history that was pruned or otherwise changed.
 
-    It is three digests end to end: of the earlier assistant turns, of the reply's tool-call ids, and of the
-    reply alone. Replies recur, so a gist never makes a link.
+    It is four digests end to end: of the earlier assistant turns, of the reply's tool-call ids, of the reply
+    alone, and of the earlier turns back to the last that differs from it, which a sliding window still has.
+    Replies recur, so a gist never makes a link.
     """
 
     BYTES = 8
-    EARLIER, IDS, REPLY = slice(0, 8), slice(8, 16), slice(16, 24)
-    WITH_STOP = slice(24, 32)
-    """A fourth, in a call's mark that has `with_stop`."""
+    EARLIER, IDS, REPLY, RECENT = slice(0, 8), slice(8, 16), slice(16, 24), slice(24, 32)
+    WITH_STOP = slice(32, 40)
+    """A fifth, in a call's mark that has `with_stop`."""
 
 
 class Quote(Struct, frozen=True, array_like=True, gc=False):
@@ -82,6 +83,8 @@ class Mark(Struct, frozen=True, array_like=True, gc=False):
     """For a call of messages, the `chain` that it would have as one of token ids, with a `size`."""
     last_ids: bytes = b""
     """For a call of token ids, the text of its reply's last few, by which a pruned prompt shows it."""
+    all_ids: bytes = b""
+    """A short digest of the text of them all, since replies may end alike."""
 
     @property
     def replies(self) -> list[bytes]:

@@ -246,8 +246,9 @@ class History:
         return digest
 
     def _note_reply(self, content: bytes, ids: bytes) -> None:
-        earlier = self._gist[Gist.EARLIER] + self._gist[Gist.REPLY]
-        self._gist = _short(earlier) + _short(ids) + _short(content)
+        reply, previous = _short(content), self._gist[Gist.REPLY]
+        recent = self._gist[Gist.RECENT] + previous if reply == previous else previous
+        self._gist = _short(self._gist[Gist.EARLIER] + previous) + _short(ids) + reply + _short(recent)
 
 
 def _joined(pieces: list[Turn]) -> Turn:

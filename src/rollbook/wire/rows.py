@@ -293,6 +293,12 @@ def token_counts(basis: bytes) -> tuple[int, int]:
     return asked.tokens, whole.tokens
 
 
+def reply_size(basis: bytes) -> int:
+    """The length of the text of a call's reply tokens."""
+    asked, whole = _open_basis(basis).prefixes[-2:]
+    return whole.size - asked.size
+
+
 def extents_in(prompt: bytes, bases: list[bytes]) -> list[tuple[int, int]]:
     """For each of these calls, where its own prompt ends in the text `prompt`, and where its reply does.
 

@@ -5,15 +5,14 @@ rollout's replies from the shard, and tries each against the prompt. A client ha
 request that extends it, so the list cannot lack the true parent.
 """
 
-from collections.abc import Iterable
-from itertools import islice, takewhile
+from hashlib import sha256
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from rollbook.core import limits
 from rollbook.core.commands import Replies, SentReply
-from rollbook.core.lineage import Fingerprint, Link, Mark, Quote
+from rollbook.core.lineage import Fingerprint, Gist, Link, Mark, Quote
 from rollbook.core.shard import graves
 from rollbook.wire import rows
 from rollbook.wire.engine import Generation
@@ -36,7 +35,12 @@ class _Match(NamedTuple):
 def mark(generation: Generation) -> Mark:
     ids = generation.token_ids
     last_ids = b"," + rows.ids_text(ids[-_LAST_IDS:]) if len(ids) >= _LEAST_IDS else b""
-    return Mark(rows.tokens_digest(generation), b"", b"", _size(generation), last_ids=last_ids)
+    chain, all_ids = rows.tokens_digest(generation), _short(rows.ids_text(ids))
+    return Mark(chain, b"", b"", _size(generation), last_ids=last_ids, all_ids=all_ids)
+
+
+def _short(text: bytes) -> bytes:
+    return sha256(text).digest()[: Gist.BYTES]
 
 
 def with_tokens(own: Mark, generation: Generation, basis: bytes) -> Mark:
@@ -76,9 +80,8 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
         if longest or not call.discarded
     ]
     source = max(reversed(edited), key=lambda match: (match.start, not match.call.discarded), default=None)
-    since = takewhile(lambda call: not longest or call is not longest.call, reversed(known.calls))
     compared = source.start if source else longest.end if longest else 0
-    if later := _last_in(prompt, compared, since) or (source and source.call):
+    if later := _last_in(prompt, compared, known.calls, longest and longest.call) or (source and source.call):
         return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=Quote(later.id))
     if not longest:
         again = any(c.root and start == len(prompt) for c, (start, _) in zip(known.calls, found, strict=True))
@@ -90,16 +93,36 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
     return Fingerprint(request, longest.call.mark, follows=longest.call.id, discarded=tuple(discarded))
 
 
-def _last_in(prompt: bytes, start: int, latest_first: Iterable[SentReply]) -> SentReply | None:
+def _last_in(prompt: bytes, start: int, calls: list[SentReply], after: SentReply | None) -> SentReply | None:
     """The reply that comes last in the rest of the prompt. What lay before it has been pruned or changed."""
-    sought = islice(
-        (call for call in latest_first if call.mark.last_ids and not call.discarded), _SOUGHT_REPLIES
-    )
-    found = None
-    for call in sought:
-        if (at := prompt.rfind(call.mark.last_ids, max(start - 1, 0))) >= 0:
-            found, start = call, at + len(call.mark.last_ids)
-    return found
+    kept = [call for call in calls if call is after or (call.mark.last_ids and not call.discarded)]
+    first = next((at + 1 for at, call in enumerate(kept) if call is after), 0)
+    places = range(max(first, len(kept) - _SOUGHT_REPLIES), len(kept))
+    end = 0
+    for at in reversed(places):
+        end = _end_of(kept[at], prompt, max(start, end), len(prompt)) or end
+    alike = [at for at in places if prompt.endswith(kept[at].mark.last_ids, 0, end)]
+    return kept[max(alike, key=lambda at: (_run_of(kept[: at + 1], prompt, end), at))] if alike else None
+
+
+def _end_of(call: SentReply, prompt: bytes, start: int, stop: int) -> int:
+    """Where its last ids last end in that part of the prompt, or 0."""
+    at = prompt.rfind(call.mark.last_ids, max(start - 1, 0), stop)
+    return at + len(call.mark.last_ids) if at >= 0 else 0
+
+
+def _run_of(calls: list[SentReply], prompt: bytes, end: int) -> int:
+    """How many of these replies the prompt has whole, going back from `end` to the first that differs."""
+    run = 0
+    for call in calls[: -_SOUGHT_REPLIES - 1 : -1]:
+        stop = _end_of(call, prompt, 0, end)
+        end = stop - rows.reply_size(call.basis)
+        if end < 0 or _short(prompt[end:stop]) != call.mark.all_ids:
+            break
+        run += 1
+        if call.mark.all_ids != calls[-1].mark.all_ids:
+            break
+    return run
 
 
 def _too_short_to_quote(prompt: bytes, calls: list[SentReply]) -> bool:

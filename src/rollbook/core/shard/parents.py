@@ -14,6 +14,7 @@ from rollbook.core.shard.book import Book
 from rollbook.core.shard.divergence import explain
 from rollbook.core.shard.rollout import Branch
 
+_TELLING = Gist.IDS, Gist.EARLIER, Gist.RECENT
 _NOT_YET_REPLAYED = Refused(
     410,
     DISCARDED_HISTORY.code,
@@ -53,7 +54,7 @@ def quote_of(branch: Branch, fingerprint: Fingerprint) -> Quote | None:
 def _source(branch: Branch, fingerprint: Fingerprint, quote: Quote) -> Quote | None:
     """With the call that gave the reply, unless several did so after the very same replies."""
     likeness = {
-        call.id: tuple(call.mark.gist[part] == quote.gist[part] for part in (Gist.IDS, Gist.EARLIER))
+        call.id: tuple(call.mark.gist[part] == quote.gist[part] for part in _TELLING)
         for call in branch.replying(quote.gist[Gist.REPLY])
         if call.mark
         and call.maybe_received
