@@ -168,6 +168,14 @@ def test_counting_tokens_waits_for_the_end_of_a_pause(scene):
     assert counting.answer().ok()["input_tokens"] and not answered
 
 
+def test_an_ended_rollout_cannot_count_tokens(scene):
+    [agent] = speakers(scene, DIALECTS[2], False, 1)
+    agent.tell("cancel").ok()
+    url = f"{scene.cluster.next_worker()}/r/{agent.rollout}/v1/messages/count_tokens"
+    body = {"model": "stub", **agent.dialect.body(agent.messages, TOOLS)}
+    assert fetch("POST", url, body, bearer(scene.cluster.token)).status == 410
+
+
 def test_counting_tokens_leaves_no_row_and_agrees_with_the_call(scene):
     [agent] = speakers(scene, DIALECTS[2], False, 1)
     url = f"{scene.cluster.next_worker()}/r/{agent.rollout}/v1/messages/count_tokens?beta=true"

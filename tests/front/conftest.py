@@ -11,6 +11,7 @@ from aiohttp import web
 
 from rollbook.adapters.client_socket import listen
 from rollbook.adapters.upstream import Upstreams
+from rollbook.core.commands import Replies
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
 from rollbook.protocol.waiting import now
@@ -80,6 +81,9 @@ class Worker:
         if self.late_error:
             raise self.late_error
         await asyncio.create_task(self.send(caller))
+
+    async def replies(self, rollout):
+        return Replies([])
 
     async def wait_out_pause(self):
         pass

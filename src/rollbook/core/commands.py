@@ -64,6 +64,10 @@ LOADING = Refused(503, "still_loading", "The checkpoint's ended rollouts are sti
 # A call's life
 
 
+def rollout_ended(ending: Ending) -> Refused:
+    return Refused(410, "rollout_ended", f"This rollout was {ending}.")
+
+
 class Arrive(Message):
     """Answered by `Generate`, `Replay` or `Wait`. If it makes a call, `attempt` is the call's id."""
 

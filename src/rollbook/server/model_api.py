@@ -75,6 +75,12 @@ class Worker(Protocol):
     async def replies(self, rollout: str) -> Replies: ...
 
 
+def _parent_in(sent: Replies, quote: Mark | None) -> SentReply | None:
+    """The call whose tokens a request with this quote would extend."""
+    matches = best_matches(quote, [call for call in sent.calls if not call.discarded]) if quote else []
+    return matches[0] if len(matches) == 1 else None
+
+
 class _Finished(web.StreamResponse):
     """Tells aiohttp that this request needs no more bytes, and whether to wait for another."""
 
@@ -235,7 +241,8 @@ def add_routes(
             async with parsing:
                 _, chat = _parse(Counting, text, [], None, {})
             assert chat
-            parent = await parent_of(rollout, chat.fingerprint.quote) if upstreams.extends_parents else None
+            sent = await worker.replies(rollout)  # It is refused if the rollout has ended.
+            parent = _parent_in(sent, chat.fingerprint.quote) if upstreams.extends_parents else None
             await worker.wait_out_pause()
             generation = await upstreams.generate(
                 rollout,
@@ -244,12 +251,6 @@ def add_routes(
                 parent=parent.id if parent else "",
             )
         return web.json_response({"input_tokens": generation.prompt.count(b",")})
-
-    async def parent_of(rollout: str, quote: Mark | None) -> SentReply | None:
-        """The call whose tokens a request with this quote would extend."""
-        sent = (await worker.replies(rollout)).calls if quote else []
-        matches = best_matches(quote, [call for call in sent if not call.discarded]) if quote else []
-        return matches[0] if len(matches) == 1 else None
 
     async def models(http: web.Request, rollout: str, timeline: int | None) -> web.StreamResponse:
         with room.seat(rollout):

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from rollbook.core.call import Stored
-from rollbook.core.facts import Card
+from rollbook.core.facts import Card, Ending
 from rollbook.core.shard.rollout import Rollout
 
 LONG_BYTES = 2**16
@@ -31,7 +31,7 @@ class Decoded:
     def __init__(self) -> None:
         self._kept: dict[str, Kept] = {}
         """The one that was used last comes last."""
-        self._endings: dict[tuple[Stored, int], str] = {}
+        self._endings: dict[tuple[Stored, int], Ending] = {}
         """By record and timeline. They outlast the rollouts, so any number can turn their late calls away."""
 
     def keep(self, card: Card, record: bytes, rollout: Rollout) -> None:
@@ -45,13 +45,13 @@ class Decoded:
         kept.idle, self._kept[card.rollout] = 0, self._kept.pop(card.rollout)
         return kept
 
-    def note_ending(self, card: Card, timeline: int, ending: str) -> None:
+    def note_ending(self, card: Card, timeline: int, ending: Ending) -> None:
         if is_long(card.record):
             self._endings[card.record, timeline] = ending
             if len(self._endings) > MOST_ENDINGS:
                 del self._endings[next(iter(self._endings))]
 
-    def ending(self, card: Card, timeline: int) -> str | None:
+    def ending(self, card: Card, timeline: int) -> Ending | None:
         return self._endings.get((card.record, timeline))
 
     def trim(self) -> None:

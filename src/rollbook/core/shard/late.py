@@ -32,6 +32,4 @@ def _of(book: Lookup, command: Command) -> Answer | None:
         return None
     if isinstance(command, commands.Settle):
         return commands.Done()
-    if isinstance(command, commands.ListReplies):
-        return commands.Replies([])
-    return commands.Refused(410, "rollout_ended", f"This rollout was {ending}.")
+    return commands.rollout_ended(ending)

@@ -94,7 +94,7 @@ class Lookup:
         self.decoded.keep(card, record, rollout)
         return rollout
 
-    def long_ago_ended(self, id: str) -> str | None:
+    def long_ago_ended(self, id: str) -> facts.Ending | None:
         """How it ended, if it is long, on the shelf, and has been read since. This reads nothing."""
         if not (card := self.card(id)):
             return None

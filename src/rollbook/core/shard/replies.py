@@ -1,12 +1,14 @@
 """The replies that a rollout's client may have, for a worker to look for in a prompt of token ids."""
 
 from rollbook.core import limits
-from rollbook.core.commands import Replies, SentReply
+from rollbook.core.commands import Refused, Replies, SentReply, rollout_ended
 from rollbook.core.shard.lookup import Lookup
 
 
-def sent(book: Lookup, rollout: str) -> Replies:
-    known, calls = book.find(rollout), book.branch(rollout).calls
+def sent(book: Lookup, rollout: str) -> Replies | Refused:
+    known, calls = book.find(rollout), (branch := book.branch(rollout)).calls
+    if branch.ended:
+        return rollout_ended(branch.ended.ending)
     if len(calls) > limits.TOKEN_PARENTS:
         return Replies([], too_many=True)
     discarded = {call.id: call for call in book.discarded(rollout)}
