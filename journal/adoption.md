@@ -35,7 +35,7 @@ and a 503 with a long `Retry-After` costs the same retry. So an unmodified SDK g
 the third. No tokens are lost even then, if something asks again. Two other things did use up retries, and no longer do.
 
 - **A stream's headers.** No SDK retries after those, and a keep-alive event sent them after 30 s. The Python SDKs state their read
-  timeout, so theirs now wait until 15 s before it. Node's stay at 30 s, since we could not tell how long those clients would wait.
+  timeout, so theirs now wait until 15 s before it. So do Node's where they state it, within the 300 s of `fetch`.
   An interim 102 response would keep both waiting, but we did not trust proxies with it, and did not try it.
 - **Our own HTTP client** gave up 30 s after a request's first failure, so at its second snapshot. A try that lasted longer than that now starts it afresh.
 

@@ -10,7 +10,7 @@ the engine gave it.
 
 **Fix.** Only new results are sorted. A basis now says whether its call ended at a stop string, and the row of a child then notes how long the quoted text was.
 
-**Cost.** A basis has an optional last field, within its version. A stop string that was put back after a call of an earlier release is still missing, since
-nothing stored says so.
+**Cost.** A basis has version 3, with an optional last field. One of an earlier version may have ended at a stop string, so its child always notes the length.
+A stop string that was put back in a request which an earlier release recorded is still missing, since nothing stored says so.
 
 **Test.** `tests/wire/test_stored_history.py`.

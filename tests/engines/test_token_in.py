@@ -164,7 +164,9 @@ def test_a_system_message_that_has_expired_leaves_the_prompt(scene, tokenizer):
     messages, url = [*agent.messages, hurry], f"{scene.cluster.next_worker()}/r/{agent.rollout}"
     with anthropic.Anthropic(base_url=url, api_key=scene.cluster.token) as client:
         for _ in range(3):
+            counted = client.messages.count_tokens(model="stub", messages=messages).input_tokens
             reply = client.messages.create(model="stub", max_tokens=999, messages=messages)
+            assert counted == reply.usage.input_tokens + (reply.usage.cache_read_input_tokens or 0)
             messages += [{"role": "assistant", "content": reply.content}, {"role": "user", "content": "On."}]
     agent.wait_for_fates(*["delivered"] * 3)
     assert ["Hurry." in tokenizer.decode(row["prompt_token_ids"]) for row in rows_of(agent)] == [

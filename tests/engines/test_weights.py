@@ -88,6 +88,7 @@ def test_a_carried_call_claims_no_version_and_a_queued_one_gets_the_new(scene):
     carried.wait_for_fates("delivered")
     [[weights]] = [row["weight_versions"] for row in carried.rows("?include=tokens").values()]
     assert (weights["version"], weights["since"]) == (None, "before")
+    assert [each["since"] for sample in samples(carried) for each in sample.weight_versions] == ["before"]
 
 
 def test_a_call_claims_no_version_if_that_changed_and_changed_back(scene):

@@ -10,6 +10,7 @@ from rollbook.adapters.upstream import Rejected
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
 from rollbook.protocol.ports import Presence
+from rollbook.server.caller import HttpCaller
 from tests.front.test_client_socket import deafen, until
 from tests.support.dialects import Responses, events_in, every_dialect
 from tests.support.sdks import ERRORS, sdk_for
@@ -38,9 +39,10 @@ async def kept_alive(front):
 class Client:
     """Reads nothing unless told to."""
 
-    def __init__(self, front, dialect, *, stream=True):
+    def __init__(self, front, dialect, *, stream=True, headers=None):
         body = json.dumps({"model": "m", "stream": stream, **dialect.body([user("Hi")])})
         head = f"POST /r/a/v1/{dialect.path} HTTP/1.1\r\nHost: h\r\nx-api-key: {front.token}\r\n"
+        head += "".join(f"{name}: {value}\r\n" for name, value in (headers or {}).items())
         self.sock = socket.create_connection(("127.0.0.1", front.port))
         self.sock.sendall(f"{head}Content-Length: {len(body)}\r\n\r\n{body}".encode())
         self.sock.setblocking(False)
@@ -163,6 +165,32 @@ async def test_an_sdk_gets_no_headers_while_it_can_wait_and_so_still_retries(fro
         with pytest.raises(ERRORS) as raised:
             await asking
     assert raised.value.status_code == 503
+
+
+@pytest.mark.parametrize(
+    "agent, timeout, first_s",
+    [
+        ("Anthropic/JS 1", 600, 285),
+        ("OpenAI/JS 7", 100, 85),
+        ("OpenAI/JS 7", "", 0),
+        ("claude-cli/2", 600, 0),
+    ],
+)
+async def test_a_node_sdk_that_states_its_timeout_gets_no_headers_while_it_can_retry(
+    front, monkeypatch, agent, timeout, first_s
+):
+    firsts = []
+    monkeypatch.setattr(HttpCaller, "keep_alive", lambda _, first_s, every_s: firsts.append(first_s))
+    with Client(front, Responses, headers={"user-agent": agent, "x-stainless-timeout": timeout}).sock:
+        await until(lambda: firsts)
+    assert firsts[0] == pytest.approx(first_s, abs=30)
+
+
+@pytest.mark.xfail(strict=True, reason="Only a stream can be kept alive without fixing its status")
+async def test_a_call_that_is_not_streamed_is_kept_alive_too(front):
+    client = Client(front, Responses, stream=False, headers={"user-agent": "OpenAI/JS 7"})
+    with client.sock:
+        await asyncio.wait_for(client.read_until(bool), 1)
 
 
 SO_DETACH_FILTER = 27

@@ -141,7 +141,7 @@ def outcome(kind, text, place, released):
         return hashes, [json.dumps(json.loads(each), sort_keys=True) for each in texts]
     request, quote, steps, follows, *_ = msgspec.structs.astuple(chat.fingerprint)
     quote, mark = (each and [each.chain, each.ids, each.reasoning] for each in (quote, chat.mark(made)))
-    hashes = msgspec.msgpack.encode([[request, quote, steps, follows], mark, basis]).hex()
+    hashes = msgspec.msgpack.encode([[request, quote, steps, follows], mark, b"\x02" + basis[1:]]).hex()
     return hashes, [json.dumps(as_released(json.loads(each)), sort_keys=True) for each in texts]
 
 

@@ -302,3 +302,16 @@ def test_a_results_name_counts_unless_it_is_that_of_its_call(ids):
 def test_tools_in_a_message_count():
     one, other = (request([{"role": "developer", "tools": [tool]}, user("Hi")]) for tool in TOOLS)
     assert one.fingerprint.request != other.fingerprint.request
+
+
+@pytest.mark.parametrize("more", [{"name": "bash"}, {"name": 7}, {"name": {"a": 1}}, {"tools": TOOLS}])
+def test_a_results_name_and_tools_tell_requests_apart_and_leave_stored_chains_valid(more):
+    plain, marked = (
+        request([user("Hi"), assistant("ls"), result("0", "ok") | extra, assistant("Done."), user("On")])
+        for extra in ({}, more)
+    )
+    assert plain.fingerprint.request != marked.fingerprint.request
+    assert (plain.fingerprint.quote, plain.fingerprint.steps) == (
+        marked.fingerprint.quote,
+        marked.fingerprint.steps,
+    )

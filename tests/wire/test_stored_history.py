@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from msgspec import msgpack
 
 from rollbook.wire.jsontext import dumps
 from rollbook.wire.responses import Responses
@@ -43,3 +44,11 @@ def test_a_stop_string_is_there_if_it_was_put_back(prefill, put_back):
     chat = going_on(parent, row)
     assert json.loads(chat.for_engine)["messages"][len(first)]["content"] == f"<run>ls{put_back}"
     assert chat.fingerprint.quote.chain == mark.chain
+
+
+def test_a_stop_string_is_put_back_after_a_parent_that_an_earlier_release_recorded():
+    _, basis, parent = recorded([user("Hi")], generation(assistant("<run>ls"), stop_reason="</run>"))
+    assert basis[0] == 3
+    earlier = b"\x02" + msgpack.encode(msgpack.decode(basis[1:])[:2])
+    _, _, row = recorded([user("Hi"), assistant("<run>ls</run>"), user("ok")], generation(), earlier)
+    assert json.loads(going_on(parent, row).for_engine)["messages"][1]["content"] == "<run>ls</run>"

@@ -29,6 +29,7 @@ from rollbook.server.order import Order
 from rollbook.server.plain import Head, PlainRequest, Refusal
 from rollbook.server.references import completions_of, without_logprobs
 from rollbook.text import utf8
+from rollbook.wire.chat import ChatRequest
 from rollbook.wire.chat_dialect import Chat
 from rollbook.wire.completions import Completions
 from rollbook.wire.dialect import Dialect, ModelRequest, engine_error
@@ -41,6 +42,9 @@ from rollbook.wire.responses import Responses
 from rollbook.wire.token_request import TokenRequest
 from rollbook.wire.transcript import Bookmarks, Place
 
+_NODE_SDKS = "OpenAI/JS", "Anthropic/JS"
+"""A harness that is built on one has a name of its own, and may have limits that it does not state."""
+_FETCH_SILENCE_S = 300
 KEEP_ALIVE_S = 30.0
 """No pause and no wait for admission lasts this long, so neither costs a call its HTTP status."""
 
@@ -247,7 +251,7 @@ def add_routes(
             generation = await upstreams.generate(
                 rollout,
                 chat.for_engine,
-                basis=parent.basis if parent else None,
+                basis=parent.basis if parent and isinstance(chat, ChatRequest) and chat.may_extend else None,
                 parent=parent.id if parent else "",
             )
         return web.json_response({"input_tokens": generation.prompt.count(b",")})
@@ -334,8 +338,10 @@ def _worded(kind: type[Dialect], error: ApiError) -> Refusal:
 
 
 def _patience_s(headers: Mapping[str, str]) -> float:
-    """How long a stream's headers can wait, which the Python SDKs say. After those, no SDK retries."""
+    """How long a stream's headers can wait, which the SDKs say. After those, no SDK retries."""
     timeout_s = _whole_number(headers.get("x-stainless-read-timeout", "").partition(".")[0])
+    if headers.get("user-agent", "").startswith(_NODE_SDKS):
+        timeout_s = min(_whole_number(headers.get("x-stainless-timeout", "")) or 0, _FETCH_SILENCE_S)
     return (timeout_s or 0) - _TIMEOUT_MARGIN_S
 
 

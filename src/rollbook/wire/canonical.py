@@ -47,6 +47,10 @@ class Turn(Struct, frozen=True, gc=False):
     calls: tuple[ToolCall, ...] = ()
     answers: str | None = None
     """For a tool's result, the id of its call."""
+    name: Any = None
+    """For a tool's result, its own name for the tool."""
+    tools: Any = None
+    """Templates may print these two. They tell requests apart, but the chains that are stored lack them."""
 
 
 class Tools(Struct, frozen=True, gc=False):
@@ -208,15 +212,10 @@ class History:
         chain, parts = self._chain, turn.parts
         self._turn_count += 1
         head = _ROLE_FIELDS.get(turn.role) or _field(b"R", utf8(turn.role))
-        implied = (
-            None
-            if turn.answers is None
-            else self._called.get(turn.answers) or self._called.get(self._turn_count)
-        )
-        if (
-            turn.speaker and turn.speaker != implied
-        ):  # A result may repeat the name of the tool that was called.
+        if turn.speaker:
             head += _field(b"N", utf8(turn.speaker))
+        if turn.name or turn.tools:
+            self._note_asides(turn)
         if turn.answers is not None:
             head += self._positions.get(turn.answers) or _field(b"U", utf8(turn.answers))
         # Models may write blank lines before a tool call, and Anthropic's clients drop such a block.
@@ -245,6 +244,13 @@ class History:
         self.size += STEP_BYTES
         return digest
 
+    def _note_asides(self, turn: Turn) -> None:
+        """A result may repeat the name of the tool that was called."""
+        implied = self._called.get(turn.answers or "") or self._called.get(self._turn_count)
+        asides = [None if turn.name == implied else turn.name or None, turn.tools or None]
+        if any(asides):
+            self._thoughts.update(b"%d/%b" % (self._turn_count, _field(b"A", spelling(asides))))
+
     def _note_reply(self, content: bytes, ids: bytes) -> None:
         reply, previous = _short(content), self._gist[Gist.REPLY]
         recent = self._gist[Gist.RECENT] + previous if reply == previous else previous
@@ -258,4 +264,5 @@ def _joined(pieces: list[Turn]) -> Turn:
         pieces[0].speaker,
         "".join(str(piece.reasoning) for piece in pieces),
         tuple(call for piece in pieces for call in piece.calls),
+        tools=[piece.tools for piece in pieces if piece.tools],
     )

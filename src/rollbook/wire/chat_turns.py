@@ -49,21 +49,22 @@ def turn_of(message: Any) -> Turn:
         raise Malformed("needs a `role`")
     content = message.get("content")
     parts, thinking = ((content,), "") if isinstance(content, (Text, str)) else _blocks(content)
-    if tools := message.get("tools"):  # Some templates offer them from this turn on.
-        parts += (Attachment("tools", tools),)
-    speaker = string(message, "name")
+    tools = message.get("tools")  # Some templates offer them from this turn on.
     if role == "function":
-        return Turn("tool", parts, answers=speaker)
+        return Turn("tool", parts, answers=string(message, "name"), tools=tools)
     if role == "tool":
-        return Turn("tool", parts, speaker, answers=string(message, "tool_call_id"))
+        return Turn(
+            role, parts, answers=string(message, "tool_call_id"), name=message.get("name"), tools=tools
+        )
+    speaker = string(message, "name")
     if role != "assistant":
-        role = "system" if role == "developer" else role
-        return Turn(role, (*parts, Attachment("thinking", thinking)) if thinking else parts, speaker)
+        parts += (Attachment("thinking", thinking),) if thinking else ()
+        return Turn("system" if role == "developer" else role, parts, speaker, tools=tools)
     for key in ("refusal", "audio"):
         if value := message.get(key):
             parts += (Attachment(key, value),)
     reasoning = prose(message, "reasoning") or prose(message, "reasoning_content") or thinking
-    return Turn(role, parts, speaker, reasoning, _calls(message))
+    return Turn(role, parts, speaker, reasoning, _calls(message), tools=tools)
 
 
 def _blocks(content: Any) -> tuple[tuple[Part, ...], str]:

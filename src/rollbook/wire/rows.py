@@ -3,7 +3,7 @@
 A row is a version byte and a zstd frame of `_Row` in MessagePack. Version 1 lacks its last two fields.
 
 A basis is a version byte and `_Basis`. Its digests are SHA-256 in version 1, and BLAKE3, which takes a
-quarter of the time, in version 2.
+quarter of the time, from version 2 on. Version 3 added its last field.
 """
 
 import math
@@ -27,8 +27,8 @@ from rollbook.wire.long_logprobs import load_without, put_back, set_aside
 from rollbook.wire.origins import origin
 from rollbook.wire.setbacks import unusable
 
-_ROW_VERSION, _BASIS_VERSION = b"\x02", b"\x02"
-_HASHES: dict[bytes, Callable[[], Any]] = {b"\x01": sha256, b"\x02": blake3}
+_ROW_VERSION, _BASIS_VERSION = b"\x02", b"\x03"
+_HASHES: dict[bytes, Callable[[], Any]] = {b"\x01": sha256, b"\x02": blake3, b"\x03": blake3}
 _DIGEST_BYTES = 16
 _PIECE_BYTES = 2**17
 _OPENER_TOKENS = 16
@@ -90,7 +90,7 @@ class _Basis(Struct, array_like=True, gc=False):
     layout: str
     """That of the call's routed experts, or empty if it has none."""
     stopped: bool = False
-    """It ended at a stop string. It is stored only if true, and earlier releases did not store it."""
+    """It ended at a stop string. It is stored only if true."""
 
 
 class _PerThread(threading.local):
@@ -238,7 +238,7 @@ def tokens_after(row: bytes, shared: bytes) -> Tokens:
 def delta_of(row: bytes) -> Delta:
     """The tokens as they are stored: still packed, and without those that the parent supplies."""
     stored = _open(row)
-    weights = [(span.version, span.start, span.end) for span in stored.spans]
+    weights = [(span.version, span.start, span.end, span.since) for span in stored.spans]
     how = origin(stored.request, stored.reply, stored.added, stored.restarts)
     return Delta(stored.shared, stored.prompt, stored.token_ids, stored.logprobs, weights, how)
 
@@ -321,8 +321,8 @@ def prefix_digests(prompt: bytes, sizes: list[int], version: bytes = _BASIS_VERS
     return _digests(version, prompt, [size for size in sizes if size <= len(prompt)])[1]
 
 
-def ended_at_stop(basis: bytes) -> bool:
-    return _open_basis(basis).stopped
+def may_have_ended_at_stop(basis: bytes) -> bool:
+    return basis[:1] < b"\x03" or _open_basis(basis).stopped
 
 
 def has_experts(basis: bytes) -> bool:

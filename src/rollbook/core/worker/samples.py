@@ -66,8 +66,8 @@ class Delta(NamedTuple):
     reply: bytes
     logprobs: bytes
     """Little-endian floats, all of 32 bits or all of 64."""
-    weights: Sequence[tuple[str | None, int, int]] = ()
-    """Each weight version, with the range of the reply's tokens that it generated."""
+    weights: Sequence[tuple[str | None, int, int, str | None]] = ()
+    """Each weight version, the range of the reply's tokens that it generated, and a bound if it is None."""
     origin: Origin = Origin()
 
 

@@ -179,8 +179,9 @@ def _sample_json(sample: Sample) -> dict[str, Any]:
         "spans": [_span_json(span) for span in sample.spans],
         "weight_versions": [
             {"version": version, "start": span.start + start, "end": span.start + end}
+            | ({"since": since} if since else {})
             for span in sample.spans
-            for version, start, end in span.delta.weights
+            for version, start, end, since in span.delta.weights
         ],
     }
 
