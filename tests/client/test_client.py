@@ -14,6 +14,7 @@ import sys
 from contextlib import ExitStack
 from urllib.parse import parse_qs, urlsplit
 
+import msgspec
 import numpy as np
 import pytest
 from aiohttp import web
@@ -240,6 +241,19 @@ def test_a_number_that_json_lacks_is_refused_and_not_stored_as_null(worker, numb
     with pytest.raises(ValueError, match="infinity or NaN"), book.checkpoint("step", metadata=[number]):
         pass
     assert [path.rpartition("/")[2] for path, _ in only.requests] == ["prepare", "abort"]
+
+
+def test_metadata_may_hold_json_that_is_already_encoded(worker):
+    only = worker({"rollout": "r", "state": "finished"})
+    Rollbook(only.url, TOKEN).finish("r", metadata={"trace": msgspec.Raw(b'{"a": [1]}')})
+    assert only.requests[0][1]["metadata"] == {"trace": {"a": [1]}}
+
+
+def test_a_block_whose_metadata_is_set_to_none_commits_null(worker):
+    only = worker(checkpoint("prepared"), checkpoint("committed"))
+    with Rollbook(only.url, TOKEN).checkpoint("step") as attempt:
+        attempt.metadata = None
+    assert only.requests[-1][1] == {"epoch": 7, "timeline": 3, "metadata": None}
 
 
 def test_numpy_values_are_sent_as_numbers(worker):

@@ -6,6 +6,8 @@ from functools import partial
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Self
 
+import msgspec
+
 from rollbook.client import cancellation
 from rollbook.client.cancellation import despite_cancellation
 from rollbook.client.encoding import as_json
@@ -14,6 +16,9 @@ from rollbook.client.records import Checkpoint
 
 if TYPE_CHECKING:
     from rollbook.client.asynchronous import AsyncRollbook
+
+_NULL = msgspec.Raw(b"null")
+"""To `commit`, None means that no metadata is given."""
 
 
 class Attempt:
@@ -70,7 +75,8 @@ class Attempt:
     ) -> None:
         if error is None:
             try:
-                self.committed = await self._commit(as_json(self.metadata))
+                metadata = as_json(self.metadata)
+                self.committed = await self._commit(_NULL if metadata is None else metadata)
                 self._open = False
                 return
             except Unavailable:  # The trainer is told to commit again.

@@ -7,7 +7,7 @@ import msgspec
 
 
 def encode(value: Any) -> bytes:
-    plain = msgspec.to_builtins(value, str_keys=True, enc_hook=_of_array)
+    plain = msgspec.to_builtins(value, str_keys=True, enc_hook=_plain)
     try:  # msgspec would write null.
         text = json.dumps(plain, allow_nan=False, ensure_ascii=False, separators=(",", ":"))
     except ValueError as error:
@@ -22,8 +22,10 @@ def as_json(value: Any) -> Any:
     return json.loads(encode(value))
 
 
-def _of_array(value: Any) -> Any:
-    """The arrays and scalars of NumPy and PyTorch."""
+def _plain(value: Any) -> Any:
+    """JSON that is already encoded, and the arrays and scalars of NumPy and PyTorch."""
+    if isinstance(value, msgspec.Raw):
+        return json.loads(bytes(value))
     if not hasattr(value, "tolist"):
         raise TypeError(f"A value of the type {type(value).__name__} cannot be sent as JSON.")
     return value.tolist()
