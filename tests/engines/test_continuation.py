@@ -41,7 +41,7 @@ class Reciter:
         self.pieces = {END: b""} | {10 + at: data[at : at + 2] for at in range(0, len(data), 2)}
         self.tokens = [*list(self.pieces)[1:], END]
         self.aborts, self.requests, self.generated = [], [], 0
-        self.derenders, self.strict = True, False
+        self.derenders, self.lists_models, self.strict = True, True, False
         self.ids, self.penalty = "call-0", None
         """The form of its calls' ids, and the model's own `repetition_penalty`, if SGLang is to take that."""
         self.release = None
@@ -89,7 +89,8 @@ class Reciter:
 
         app = web.Application(middlewares=[watch])
         app.router.add_get("/is_paused", is_paused)
-        app.router.add_get("/v1/models", models)
+        if self.lists_models:
+            app.router.add_get("/v1/models", models)
         app.router.add_post("/v1/completions", self.complete)
         app.router.add_post("/v1/chat/completions", self.complete)
         if self.parses:
@@ -427,6 +428,15 @@ async def test_a_pinned_limit_is_lowered_to_what_the_context_has_room_for():
         assert (made.token_ids, loads(made.added)) == (engine.tokens[:5], {"max_tokens": 5})
         with pytest.raises(Rejected):
             await ask(upstreams, "chat", {"max_tokens": 8})
+
+
+async def test_a_pinned_limit_behind_a_gateway_with_no_models_gets_the_engines_own_refusal():
+    engine = Reciter("vllm", PROSE)
+    engine.strict, engine.context, engine.lists_models = True, len(PROMPT) + 5, False
+    async with asking(engine.serve(), sampling=Sampling(max_tokens=9)) as upstreams:
+        with pytest.raises(Rejected) as refusal:
+            await ask(upstreams, "chat", {})
+    assert refusal.value.status == 400
 
 
 def test_text_is_not_plain_if_the_server_may_yet_find_a_thought_in_it():

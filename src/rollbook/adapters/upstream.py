@@ -5,7 +5,7 @@ import random
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 from functools import lru_cache, partial
 from typing import Self, TypeVar
 
@@ -125,7 +125,9 @@ class Upstreams:
             if refusal.status != 400 or not (limit := self._pins.imposed_limit(body)):
                 raise
             first = await within(1)
-            card = model_card(parsed(200, await self.models(rollout)), first.completion.get("model"))
+            card = None
+            with suppress(Rejected):  # A gateway may list no models.
+                card = model_card(parsed(200, await self.models(rollout)), first.completion.get("model"))
             if not card or (room := room_for_reply(card, first.prompt.count(b","))) >= limit:
                 raise
         return await within(max(1, room))
