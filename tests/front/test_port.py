@@ -90,3 +90,36 @@ async def test_a_connection_ends_after_an_offer_to_upgrade_since_what_follows_is
     head = await reader.readuntil(b"\r\n\r\n")
     writer.close()
     assert b"connection: close" in head.lower()
+
+
+async def test_a_locked_door_closes_each_connection_once_it_is_idle_and_its_answer_has_left():
+    begun, go_on, body = asyncio.Event(), asyncio.Event(), bytes(2**24)
+
+    async def slow(_):
+        begun.set()
+        await go_on.wait()
+        return web.Response(body=body)
+
+    app = web.Application()
+    app.router.add_get("/slow", slow)
+    runner = web.AppRunner(app)
+    await runner.setup()
+    with listen("127.0.0.1", 0) as listener, ExitStack() as stack:
+
+        async def ask(request):
+            reader, writer = await asyncio.open_connection(*listener.getsockname())
+            stack.callback(writer.close)
+            writer.write(request + b" HTTP/1.1\r\nHost: h\r\n\r\n")
+            return reader
+
+        async with open_port(runner, listener, None) as door, asyncio.timeout(PATIENCE_S):
+            idle = [await ask(b"HEAD /nothing") for _ in range(3)]
+            for reader in idle:
+                await reader.readuntil(b"\r\n\r\n")
+            busy = await ask(b"GET /slow")
+            await begun.wait()
+            door.lock_for(2 * PATIENCE_S)
+            assert [await reader.read() for reader in idle] == [b""] * 3
+            go_on.set()
+            assert len((await busy.read()).partition(b"\r\n\r\n")[2]) == len(body)
+    await runner.cleanup()

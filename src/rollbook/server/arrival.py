@@ -122,6 +122,9 @@ class Timed(asyncio.BufferedProtocol):
     def close(self) -> None:
         self._transport.abort()
 
+    def close_when_written(self) -> None:
+        self._transport.close()
+
     def end_request(self) -> float:
         self._kept_back_s = 0.0
         return self.reached

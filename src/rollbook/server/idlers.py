@@ -19,6 +19,8 @@ class Idler(Protocol):
 
     def close(self) -> None: ...
 
+    def close_when_written(self) -> None: ...
+
 
 class Idlers:
     def __init__(self) -> None:
@@ -28,6 +30,8 @@ class Idlers:
         self._open: set[Idler] = set()
         self.coming = 0
         """Those that have been accepted, and have yet to be added."""
+        self.unwelcome = False
+        """Each is closed as soon as its request is answered."""
 
     def add(self, connection: Idler) -> None:
         self._open.add(connection)
@@ -45,6 +49,17 @@ class Idlers:
         finally:
             if connection in self._open:
                 self._since[connection] = self._now()
+                if self.unwelcome:  # In the next turn, by when its answer has been written.
+                    asyncio.get_running_loop().call_soon(self._dismiss, connection)
+
+    def dismiss_all(self) -> None:
+        self.unwelcome = True
+        for connection in self._since:
+            asyncio.get_running_loop().call_soon(self._dismiss, connection)
+
+    def _dismiss(self, connection: Idler) -> None:
+        if connection in self._since and not connection.unread:
+            connection.close_when_written()
 
     def room(self, wanted: int) -> int:
         """For how many new connections, up to `wanted`, once those that were idle longest are closed."""

@@ -69,16 +69,20 @@ class Door:
             self._reopening.cancel()
 
     def lock_for(self, seconds: float) -> None:
-        """The kernel refuses new connections meanwhile, and keeps the port for us."""
+        """The kernel refuses new connections meanwhile, and keeps the port for us.
+
+        Idle ones are closed, or a client would spend a try on each that it has in its pool.
+        """
         if not self._locked:
             self._accept_all()
             self._listener.shutdown(socket.SHUT_RD)
+            self._idlers.dismiss_all()
         self.close()
         self._locked, self._reopening = True, self._loop.call_later(seconds, self._unlock)
 
     def _unlock(self) -> None:
         self._listener.listen(BACKLOG)
-        self._locked = False
+        self._locked = self._idlers.unwelcome = False
         self.open()
 
     def _accept_all(self) -> None:
