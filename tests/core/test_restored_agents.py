@@ -216,3 +216,29 @@ def test_a_checkpoint_keeps_the_key_that_a_call_had_then(run):
     assert run.unconfirmed(run.seal()) == ["x"]
     run.call("its own retry", "q", key=b"second")
     assert run.unconfirmed(run.seal()) == []
+
+
+@pytest.mark.parametrize("first_try", ["waiting", "sending", "cut", "unsent"])
+def test_a_retry_gets_the_owed_reply_that_its_earlier_try_claimed(run, first_try):
+    run.call("had", "q", retry=0)
+    run.call("owed", "q", retry=0, held=True)
+    run.round_trip()
+    run.arrive("first", "q", retry=1)
+    if first_try in ("sending", "cut"):
+        run.record("first", Stamp(run.epoch))
+        if first_try == "sending":
+            assert run.arrive("second", "q", retry=2) == commands.Wait()
+        run.settle("first", CUT)
+    elif first_try == "unsent":
+        run.settle("first", UNSENT)
+    run.call("second", "q", retry=2)
+    assert run.fates() == {"had": "delivered", "owed": "delivered"}
+
+
+def test_a_parallel_sample_leaves_that_claim_alone(run):
+    run.call("unread", "q", retry=0)
+    run.call("owed", "q", retry=0, held=True)
+    run.round_trip()
+    run.arrive("one", "q", retry=1)
+    assert isinstance(run.call("two", "q", retry=1), commands.Replay)
+    assert run.fates() == {"unread": "delivered", "owed": "owed"}

@@ -13,6 +13,9 @@ from rollbook.core.call import CUT_OFF, DELIVERED, DROPPED, IN_DOUBT, OPEN, OWED
 from rollbook.core.lineage import Link
 from rollbook.core.request import CallRequest
 
+_MAYBE = 1
+"""The least need: a restored client was sent the reply, and may not have read it."""
+
 
 class Action(Enum):
     REPLACE = auto()
@@ -53,9 +56,13 @@ def find_repeat(
         calls = [call for call in calls if not call.key or call.cause == RESTORED]
     if was_open:  # A reply that the checkpoint proves went to another request.
         calls = [call for call in calls if not (call.cause == RESTORED and call.ever_proven)]
-    if calls and _need(needed := max(calls, key=_need)):
-        return Repeat(Action.REPLAY, needed)
     count = 0 if request.key else request.retry or 0
+    if calls and _need(needed := max(calls, key=_need)):
+        # A reply that its earlier try has claimed comes before one that a restored client merely may lack.
+        claimed = [call for call in calls if call.claim and call.count < count and _lack(call) > _MAYBE]
+        if claimed and _need(needed) == _MAYBE:
+            needed = _try_before(claimed, count)
+        return Repeat(_action(needed), needed)
     if lower := [call for call in calls if call.count < count and not _is_anothers(call, expected)]:
         earlier = _try_before(lower, count)
         return Repeat(_action(earlier), earlier)
@@ -137,13 +144,15 @@ def _overtaken(request: CallRequest, by: Call) -> bool:
 
 def _need(call: Call) -> int:
     """How surely some client lacks this reply, and no request has claimed it. Any repeat may then have it."""
-    if call.claim:
-        return 0
+    return 0 if call.claim else _lack(call)
+
+
+def _lack(call: Call) -> int:
     if call.state is CUT_OFF:
         return 3
     if call.state in (IN_DOUBT, OWED):
         return 2
-    return int(call.restored_leaf and not call.has_child)
+    return _MAYBE if call.restored_leaf and not call.has_child else 0
 
 
 def _action(earlier: Call) -> Action:
