@@ -167,6 +167,20 @@ def test_a_trimmed_reply_is_not_taken_for_a_prefill_after_a_restore(run, cut_rep
     assert not run.left_out()
 
 
+@pytest.mark.parametrize("proven", ["in the checkpoint", "after the restore"])
+def test_side_calls_that_begin_with_an_example_stay_like_any_others(run, proven):
+    example, history = [user("Sum up: x"), assistant("It is x.")], [user("q"), assistant("a"), user("1")]
+    chat(run, "side", [*example, user("Sum up: y")])
+    chat(run, "a", history[:1])
+    if proven == "after the restore":
+        run.round_trip()
+    chat(run, "b", history)
+    if proven == "in the checkpoint":
+        run.round_trip()
+    chat(run, "another", [*example, user("Sum up: z")])
+    assert not run.left_out()
+
+
 FIRST, SECOND = [*range(100, 140)], [*range(100, 140), 1, 2, 3, 50, 51]
 
 
@@ -181,6 +195,15 @@ def test_ids_that_go_on_from_an_edited_reply_are_not_verified_to_the_call_before
     tokens(run, "rerun", [*SECOND, *kept, 53], [8])
     assert run.left_out() == {"unread": "left_behind"}
     assert tokens(run, "next", [*SECOND, *kept, 53, 8, 54], [9]).id == "rerun"
+
+
+def test_ids_whose_new_turn_is_another_threads_reply_keep_their_parent(run):
+    prompt = FIRST
+    for n in range(4):
+        reply, report = [*range(1000 * n, 1000 * n + 20), 2], [*range(500 + n, 520 + n), 2]
+        assert tokens(run, f"main {n}", prompt, reply).id == (f"main {n - 1}" if n else None)
+        tokens(run, f"helper {n}", [7, n, *FIRST], report)
+        prompt = [*prompt, *reply, 60, *report, 61]
 
 
 @pytest.mark.parametrize("replies", ["differ", "end alike", "end in a repeat"])

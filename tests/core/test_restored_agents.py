@@ -3,7 +3,7 @@
 import pytest
 
 from rollbook.core import commands, facts
-from rollbook.core.call import CUT, UNKNOWN, UNSENT, Stamp
+from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Stamp
 from rollbook.core.lineage import Link
 from tests.core.test_evidence import run
 from tests.core.test_races import A
@@ -107,10 +107,48 @@ def test_a_request_that_has_been_answered_since_shows_an_older_snapshot_again(ru
     assert run.left_out()["b"] == "left_behind"
 
 
-def test_a_request_that_went_another_way_in_a_pause_does_so_again(run):
+def test_a_request_that_was_given_up_before_the_unread_one_goes_another_way(run):
+    run.call("a")
+    run.arrive("given up", "flaky", after="a")
+    run.settle("given up", UNSENT)
+    run.call("unread", after="a")
+    run.round_trip()
+    run.call("again", "flaky", after="a")
+    assert run.left_out() == {"unread": "left_behind"}
+
+
+@pytest.mark.xfail(strict=True, reason="A second sample with an equal reply sends the same.")
+def test_a_fresh_key_that_gets_the_unconfirmed_reply_again_is_the_next_calls_parent(run):
+    run.call("same", "q", key=b"lost with the process", outcome=UNKNOWN)
+    run.round_trip()
+    run.arrive("again", "q", key=b"fresh")
+    run.record("again", Stamp(run.epoch), reply="same")
+    run.settle("again", TAKEN)
+    run.call("next", after="same")
+    assert run.book.branch("r").calls["next"].parent.id == "again"
+
+
+@pytest.mark.xfail(strict=True, reason="A restore forgets that the reply was replayed.")
+def test_a_link_that_a_replay_settled_stays_settled_after_another_restore(run):
+    run.call("a", "q", key=b"a")
+    first = run.seal()
+    run.arrive("twin", "q", key=b"twin")
+    run.record("twin", Stamp(run.epoch), reply="a")
+    run.settle("twin", TAKEN)
+    run.travel = "ledger"
+    run.restore(first)
+    run.call("replay", "q", key=b"a")
+    run.round_trip()
+    run.call("next", after="a")
+    assert run.book.branch("r").calls["next"].parent.id == "a"
+
+
+@pytest.mark.parametrize("tries", [1, 2])
+def test_a_request_that_went_another_way_in_a_pause_does_so_again(run, tries):
     run.call("unread")
     run.round_trip()
-    run.arrive("in the pause", "other", epoch=run.epoch + 1, in_pause=True)
+    for count in range(tries):
+        run.arrive(f"in the pause {count}", "other", retry=count, epoch=run.epoch + 1, in_pause=True)
     run.round_trip()
     run.call("again", "other")
     assert run.left_out() == {"unread": "left_behind"}

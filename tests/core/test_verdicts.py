@@ -44,6 +44,20 @@ def test_a_reply_stays_superseded_by_one_that_had_a_receipt_until_the_agent_show
         run.round_trip()
 
 
+def test_samples_that_had_receipts_stay_though_a_restore_forgets_those(run):
+    for id in "one", "two", "three":
+        run.call(id, "q", key=id.encode())
+    read(run, "one")
+    read(run, "two")
+    run.call("child", after="one")
+    for _ in range(3):
+        assert run.left_out() == {"three": "superseded"}
+        run.round_trip()
+    run.call("from an older snapshot", "q", key=b"one")
+    run.call("another way", after="one")
+    assert run.left_out()["child"] == "left_behind"
+
+
 def test_a_side_call_stays_if_the_agent_read_a_later_reply(run):
     run.call("a")
     run.call("title")

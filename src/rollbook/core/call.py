@@ -227,7 +227,9 @@ class Call(Struct, array_like=True, gc=False):
     resent: bool = False
     """It was sent again after a send that may have arrived, so even a snapshot in its hold may have it."""
     superseded_by: str | None = None
-    """In the restored checkpoint, if the restore weakened that call. It stands until this one is replayed."""
+    """In the restored checkpoint, if the restore weakened that call. It stands until this one is replayed.
+
+    It is its own id if a receipt kept it there."""
     outdated: bool = False
     """It was abandoned, and a new equal call has come since that may be the same client's."""
     unseen_tries: int = 0

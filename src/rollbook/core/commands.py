@@ -438,6 +438,8 @@ class SentReply(Struct, frozen=True, array_like=True, gc=False):
     basis: bytes
     root: bool
     discarded: bool
+    after: tuple[str, ...] = ()
+    """The calls that it may go on from, whether or not its link is verified."""
 
 
 class Replies(Message):

@@ -20,7 +20,7 @@ from rollbook.wire.engine import Generation
 _LEAST_TURN_TOKENS = 16
 """A prompt that goes on from a reply is longer than that call's by this much, or else by the whole reply."""
 _LAST_IDS, _LEAST_IDS = 12, 4
-"""They end in the end token, so no tool's output has them. Fewer than the least could be anything."""
+"""They end in the end token, as only a whole turn does. Fewer than the least could be anything."""
 _SOUGHT_REPLIES = 16
 _NO_MATCH = Link("unresolved", reason="no_match")
 
@@ -95,14 +95,23 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
 
 def _last_in(prompt: bytes, start: int, calls: list[SentReply], after: SentReply | None) -> SentReply | None:
     """The reply that comes last in the rest of the prompt. What lay before it has been pruned or changed."""
+    calls = _thread_from(after, calls) if after else calls
     kept = [call for call in calls if call is after or (call.mark.last_ids and not call.discarded)]
-    first = next((at + 1 for at, call in enumerate(kept) if call is after), 0)
-    places = range(max(first, len(kept) - _SOUGHT_REPLIES), len(kept))
+    places = range(max(bool(after), len(kept) - _SOUGHT_REPLIES), len(kept))
     end = 0
     for at in reversed(places):
         end = _end_of(kept[at], prompt, max(start, end), len(prompt)) or end
     alike = [at for at in places if prompt.endswith(kept[at].mark.last_ids, 0, end)]
     return kept[max(alike, key=lambda at: (_run_of(kept[: at + 1], prompt, end), at))] if alike else None
+
+
+def _thread_from(first: SentReply, calls: list[SentReply]) -> list[SentReply]:
+    """Another thread's reply, such as a sub-agent's report, is only a turn of this one."""
+    thread = {first.id: first}
+    for call in calls:
+        if not thread.keys().isdisjoint(call.after):
+            thread[call.id] = call
+    return [*thread.values()]
 
 
 def _end_of(call: SentReply, prompt: bytes, start: int, stop: int) -> int:

@@ -20,7 +20,7 @@ from rollbook.core.epochs import count_in, is_set
 from rollbook.core.lineage import answers_same_turns, ends_in_assistant_turn, last_assistant_step
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.entry import Entry
-from rollbook.core.shard.rollout import Branch
+from rollbook.core.shard.rollout import Branch, first_calls
 
 
 def note_outcome(entry: Entry, call: Call, event: Event, cause: str) -> None:
@@ -80,9 +80,9 @@ def _side_calls_before(book: Book, quoted: Call) -> list[Call]:
     repeated = {quoted.request, *(call.request for call in calls if call.arrived_in >= restored_in)}
     return [
         call
-        for call in calls
+        for call in first_calls(calls)
         if call.inherited and call.state is DELIVERED and call.delivery < quoted.delivery
-        if call.quoted_history == "root" and not (call.ever_proven or call.went_on)
+        if not (call.ever_proven or call.went_on)
         if call.request not in repeated and not is_set(call.left_behind, restored_in - 1)
     ]
 

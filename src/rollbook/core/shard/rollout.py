@@ -172,16 +172,28 @@ class Branch:
             return {}
         # For each, whether it stands even if an equal one came later, which was then a parallel sample.
         asked: dict[tuple[bytes, bytes | None], bool] = {}
-        earlier = self.unanswered
+        earlier, diverging = self.unanswered, set[bytes]()
+        # Those that had failed, by what they quoted. A later call there is what the client did instead.
+        failed: dict[str | bytes | None, set[tuple[bytes, bytes | None]]] = {}
         for call in self.calls.values():
             name = call.request, call.key_in(epoch)
             if call.in_checkpoint(epoch) or call.unconfirmed_in(epoch):
+                diverging.discard(call.request)
+                for each in failed.pop(call.quoted_history, ()) if failed else ():
+                    if each[0] != call.request:
+                        asked.pop(each, None)
                 if earlier and call.cause != RESTORED and call.arrived_in:
                     earlier = {}  # The restored agent has run, and has asked again for what it still wanted.
                 if asked and not asked.get(name, True):
                     del asked[name]
-            elif _was_asked_by(call, epoch) and not call.diverged:
-                asked[name] = asked.get(name, False) or (not name[1] and self._outlasted(call, epoch))
+            elif call.diverged or call.request in diverging:  # Only its first try is marked.
+                diverging.add(call.request)
+            elif _was_asked_by(call, epoch):
+                if outlasted := self._outlasted(call, epoch):
+                    failed.get(call.quoted_history, set()).discard(name)
+                elif name not in asked:
+                    failed.setdefault(call.quoted_history, set()).add(name)
+                asked[name] = asked.get(name, False) or (not name[1] and outlasted)
         asked |= {(request, key): False for request, keys in earlier.items() for key in keys}
         found: Unanswered = {}
         for request, key in asked:
@@ -271,7 +283,18 @@ def _side_calls(rows: list[Call], epoch: int) -> set[str]:
     quoted = {call.parent.id or (call.quote and call.quote.call) for call in rows}
     read = (c for c in rows if c.id in quoted or 0 < c.quoted_in <= epoch or 0 < c.acked_in <= epoch)
     last = max((call.delivery for call in read), default=0)
-    return {call.id for call in rows if call.delivery < last and call.quoted_history == "root"}
+    return {call.id for call in first_calls(rows) if call.delivery < last}
+
+
+def first_calls(calls: Collection[Call]) -> list[Call]:
+    """Those that quote no reply of the rollout. An assistant's turn in them is the harness's example."""
+    replies = {reply for call in calls if call.mark for reply in call.mark.replies}
+    return [
+        call
+        for call in calls
+        if call.quoted_history == "root"
+        or (call.quote and not call.quote.call and call.quote.gist[Gist.REPLY] not in replies)
+    ]
 
 
 def _echoed(calls: list[Call]) -> set[str | None]:

@@ -1,5 +1,6 @@
 """Which of a rollout's calls may be trained on, by the evidence that `evidence.py` has noted."""
 
+from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -31,7 +32,9 @@ def judge(calls: Sequence[Call], ended: facts.Ended | None, epoch: int | None) -
     best: dict[bytes, tuple[tuple[bool, int, int], str]] = {}
     for call in delivered:
         rank = proofs[call.id] != "socket", count_in(call.tries, epoch), call.delivery
-        out = call.id in behind or (proofs[call.id] == "socket" and call.superseded_in(epoch))
+        out = call.id in behind or (
+            proofs[call.id] == "socket" and call.superseded_in(epoch) not in (None, call.id)
+        )
         if not out and (call.request not in best or rank > best[call.request][0]):
             best[call.request] = rank, call.id
     # Otherwise the trainer has not said where the agent stopped, and a last reply is never quoted.
@@ -41,7 +44,7 @@ def judge(calls: Sequence[Call], ended: facts.Ended | None, epoch: int | None) -
         if call.id in behind:
             return Verdict(proof, "left_behind")
         instead = best[call.request][1] if call.request in best else call.superseded_by
-        if proof == "socket" and instead != call.id:
+        if proof == "socket" and call.id not in (instead, call.superseded_in(epoch)):
             return Verdict(proof, "superseded", instead)
         if proof == "socket" and tail_is_suspect and call.delivery > last_proven:
             return Verdict(proof, "unproven")
@@ -54,11 +57,15 @@ def superseded(rows: Sequence[Call], epoch: int) -> dict[str, str | None]:
     """By which call, for those rows of checkpoint `epoch` whose rival a restore would otherwise disarm.
 
     A held call becomes owed, and a receipt is forgotten. Neither says anything for the calls that they beat.
+    One that its receipt kept beside its equals names itself, and is superseded by none.
     """
     found = {call.id: call.superseded_in(epoch) for call in rows if call.superseded_by}
     rivals = {call.id for call in rows if call.held_in(epoch) or call.read_in}
     if rivals and len({call.request for call in rows}) < len(rows):
-        found |= {id: each.detail for id, each in judge(rows, None, epoch).items() if each.detail in rivals}
+        judged = judge(rows, None, epoch)
+        kept = Counter(call.request for call in rows if not judged[call.id].left_out)
+        found |= {id: each.detail for id, each in judged.items() if each.detail in rivals}
+        found |= {c.id: c.id for c in rows if _by_then(c.read_in, epoch) and kept[c.request] > 1}
     return found
 
 
