@@ -4,6 +4,7 @@ import pytest
 
 from tests.core.test_evidence import run
 from tests.core.test_quotes import chat
+from tests.core.test_receipts import read
 from tests.habits.parrot import assistant, user
 
 __all__ = ["run"]
@@ -86,6 +87,37 @@ def test_a_line_with_a_reply_that_was_lost_with_its_cluster_is_left_behind(run, 
     run.declare(ending="finished", ack="new 2" if named else None)
     behind = {id for id, reason in run.left_out().items() if reason == "left_behind"}
     assert behind == ({"old 1", "old 2"} if run.travel == "archive" else set())
+
+
+def test_an_old_agents_receipt_does_not_bring_its_line_back(run):
+    chat(run, "first", TASK, USES_TOOL)
+    run.round_trip()
+    for name in "old", "new":
+        two_turns(run, name, result(name))
+        read(run, f"{name} 2")
+    run.declare(ending="finished", ack="new 2")
+    assert run.left_out() == {"old 1": "left_behind", "old 2": "left_behind"}
+
+
+def test_an_ack_from_before_the_restore_says_nothing_against_what_follows(run):
+    chat(run, "first", TASK)
+    run.declare(ack="first")
+    run.round_trip()
+    two_turns(
+        run, "own", [*TASK, assistant("first"), user("Go on."), assistant("Its own words."), user("Go on.")]
+    )
+    run.declare(ending="finished")
+    assert run.left_out() == {}
+
+
+@pytest.mark.xfail(strict=True, reason="A result is known only by a hash of the whole history.")
+def test_an_old_agent_whose_harness_prunes_is_not_trained_on(run):
+    chat(run, "first", TASK, USES_TOOL)
+    run.round_trip()
+    for name in "old", "new":
+        chat(run, name, [user("(omitted)"), *result(name)[1:]])
+    run.declare(ending="finished", ack="new")
+    assert run.left_out() == {"old": "left_behind"}
 
 
 @pytest.mark.xfail(strict=True, reason="A restored agent that makes a side call sends the very same.")

@@ -55,6 +55,8 @@ def leave_behind(entry: Entry, rollout: str, named: str | None, epoch: int) -> N
     begun = False  # A stranger from before the line's first call may be its own harness's.
     for call in calls.values():
         begun |= call.id in own
+        if call is last and not (named or last.arrived_in):
+            begun = False  # An ack that came with the archive is not about what followed it.
         if call.id not in own and (
             _source(call) in others or (begun and call.stranger) or has_other_results(call)
         ):

@@ -23,12 +23,12 @@ def judge(calls: Sequence[Call], ended: facts.Ended | None, epoch: int | None) -
     """
     delivered = [call for call in calls if call.state is DELIVERED]
     proofs = _proofs(delivered, epoch)
+    behind = _left_behind(delivered, proofs, epoch)
     # A receipt speaks for its own reply alone, and not for those that were delivered before it.
     last_proven = max((call.delivery for call in delivered if proofs[call.id] != "socket"), default=-1)
     for call in delivered:
         if proofs[call.id] == "socket" and _by_then(call.read_in, epoch):
             proofs[call.id] = "acked"
-    behind = _left_behind(delivered, proofs, epoch)
     best: dict[bytes, tuple[tuple[bool, int, int], str]] = {}
     for call in delivered:
         rank = proofs[call.id] != "socket", count_in(call.tries, epoch), call.delivery

@@ -88,7 +88,9 @@ def _check_process(
     if rollout in history.tangled or len(chains) < len(testimony.sends) or not testimony.closed().must:
         return
     kept = testimony.with_ancestors(word.ack for past in testimony.pasts() for word in past.words)
-    kept |= testimony.with_ancestors(call for call in trained if testimony.read(call).may)
+    kept |= testimony.with_ancestors(
+        call for call in trained if testimony.read(call).may or testimony.may_still_stand(call)
+    )
     for past in testimony.pasts():
         kept |= testimony.with_ancestors(each.prompt.parent for each in past.exchanges)
     for call in trained:
@@ -121,8 +123,9 @@ def _check_reasons(name: str, testimony: Testimony, found: Yield) -> None:
         twins = [each for each in equals[testimony.request(call)] if each != call]
         rivals = [each for each in twins if not still[each].may], twins
         must, may = (_superseded(testimony, call, each, had, behind) for each in rivals)
+        stands = testimony.may_still_stand(call)
         reasons = {
-            "superseded": Bounds(must.must or still[call].must, may.may or still[call].may),
+            "superseded": Bounds((must.must and not stands) or still[call].must, may.may or still[call].may),
             "unproven": _unproven(testimony, call, proven, closed),
             "left_behind": behind[call],
         }
@@ -133,7 +136,9 @@ def _check_reasons(name: str, testimony: Testimony, found: Yield) -> None:
                 raise Violation("left_out", f"{name} leaves out {call} and all its equals as superseded.")
             continue
         due = [reason for reason, bounds in reasons.items() if bounds.must]
-        if not had[call].may and any(each not in given for each in twins):
+        if not (had[call].may or stands) and any(
+            each not in given and not testimony.may_still_stand(each) for each in twins
+        ):
             due.append("superseded")  # Whichever was delivered later, one of them is.
         if due:
             raise Violation("seen", f"{name} trains on {call}, which is {due[0]}.")

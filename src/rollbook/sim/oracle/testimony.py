@@ -149,6 +149,14 @@ class Testimony:
         must = was.reason == "superseded" and untouched and not had.may and not self._may_lose(was.detail)
         return Bounds(must, (was.reason == "superseded" or before.may) and not had.must)
 
+    def may_still_stand(self, call: str) -> bool:
+        """Its receipt, which a restore has since forgotten, may have kept it beside an equal call."""
+        return any(
+            past.read(call).may
+            and any(each != call and self.request(each) == self.request(call) for each in past._parents)
+            for past in (self.base.pasts() if self.base else ())
+        )
+
     def _may_lose(self, call: str | None) -> bool:
         return call in self._parents and self.left_behind(call or "").may
 
