@@ -18,3 +18,4 @@ any generation, so it favours no length. The drill's two excuses are gone, and t
 
 **Test.** `tests/cluster/test_overtaking.py`, `test_a_stale_request_with_no_key_adds_no_row_once_its_retry_is_answered`, and the tests of late tries in
 `tests/core/test_repeats.py`. What is left is `test_a_stale_request_with_no_key_and_no_count_adds_no_row`, which is expected to fail.
+So is `test_a_stale_request_with_no_key_adds_no_row_however_many_samples_follow_its_retry`, found by a model reviewing the oracle's exemptions: after eight more equal calls, the late try is a row again.

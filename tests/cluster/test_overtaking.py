@@ -186,3 +186,18 @@ def test_a_stale_request_with_no_key_and_no_count_adds_no_row(scene):
     stale, call = agent.send(slow=True), agent.delivered().id
     stale.finish().answer()
     assert list(scene.checkpoint().take().kinds()) == [call]
+
+
+FORGOTTEN = pytest.mark.xfail(strict=True, reason="A try that has yet to come is watched for only so long.")
+
+
+@pytest.mark.parametrize("samples", [7, pytest.param(15, marks=FORGOTTEN)])
+def test_a_stale_request_with_no_key_adds_no_row_however_many_samples_follow_its_retry(scene, samples):
+    agent, (first, again) = scene.agent(), tries(0)
+    stale, calls = agent.send(first, slow=True), {agent.delivered(again).id}
+    for _ in range(samples):
+        answer = agent.send(first).answer()
+        calls.add(answer.id if answer.status == 200 else agent.delivered(again).id)
+    agent.wait_for_fates(*["delivered"] * (samples + 1))
+    stale.finish().answer()
+    assert set(scene.checkpoint().take().kinds()) == calls

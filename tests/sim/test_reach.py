@@ -30,6 +30,7 @@ from tests.sim.stage import perform
 RIDE_OUT_S = 5
 LASTS_S = 14
 """Longer than a detour lasts, and than it takes for a lead to go home."""
+NO_ROW_FITS = 150
 SHAPE = {"shards": 3, "clock_skew": 0, "churns": False, "small_buffers": False}
 FAULTS = [
     *product(["undialable", "cannot_dial", "blocked_port", "large_in", "large_out"], ["k"]),
@@ -45,6 +46,7 @@ async def keep_calling(stage, worker, until):
         connection = stage.send(worker)
         await connection.over
         assert connection.exchange.read, f"A call on a healthy host got {connection.exchange.error}."
+        assert world.now < began + RIDE_OUT_S, "A call waited too long."
         held_up = world.now if world.now - began > 1.5 else held_up
         await asyncio.sleep(0.3)
     return held_up
@@ -154,7 +156,7 @@ def test_it_is_caught_with_a_part_of_the_fix_undone(fault, role, undone, symptom
     assert any(failure and symptom in failure.message for failure in failures)
 
 
-async def cut_from_some(fault, far, stage):
+async def cut_from_some(fault, far, stage, most_bytes=NO_ROW_FITS):
     """Only the links between h0 and these hosts have the fault, so h0 may stay in use."""
     world, cluster, inward = stage.world, stage.cluster, stage.faults._inward
     stage.faults._inward = lambda inside: frozenset(
@@ -164,8 +166,7 @@ async def cut_from_some(fault, far, stage):
     healthy = stage.workers[1:]
     cluster.pick_worker = partial(world.random.choice, healthy)
     await asyncio.sleep(1)
-    # Every row must be too large, or a worker might first meet the fault long after it began.
-    with patch.object(faults, "Bottleneck", lambda links, _: Bottleneck(links, 150)):
+    with patch.object(faults, "Bottleneck", lambda links, _: Bottleneck(links, most_bytes)):
         heal, began = getattr(stage.faults, fault)("h0/k"), world.now
     callers = [world.spawn(keep_calling(stage, worker, began + 2 * LASTS_S)) for worker in healthy]
     while not all(caller.done() for caller in callers):
@@ -174,7 +175,9 @@ async def cut_from_some(fault, far, stage):
         assert world.now < asked + RIDE_OUT_S, "No checkpoint committed in time."
         assert world.counts["worker.fenced"] <= 1 and world.counts["shard.takeover"] <= 3, "It flaps."
         await asyncio.sleep(1)
-    assert max(caller.result() for caller in callers) < began + RIDE_OUT_S, "Calls waited too long."
+    held_up = max(caller.result() for caller in callers)
+    # If some rows fit, a worker may first meet the fault long after it began.
+    assert held_up < began + RIDE_OUT_S or most_bytes > NO_ROW_FITS, "Calls waited too long."
     heal()
     await stage.health()
 
@@ -208,6 +211,14 @@ def test_a_cut_from_only_some_hosts_is_ridden_out(fault, far, undone, symptom):
     for seed in range(1, 4):
         assert run(seed) is None, f"seed {seed}"
     assert any(symptom in str(run(seed, undone)) for seed in range(1, 21))
+
+
+@pytest.mark.parametrize("most_bytes", [400, 1400])
+@pytest.mark.parametrize(("fault", "far"), [("large_in", "h3"), ("large_out", "h1 h2")])
+def test_a_cut_that_lets_some_rows_through_holds_up_no_call_for_long(fault, far, most_bytes):
+    script = partial(cut_from_some, fault, far.split(), most_bytes=most_bytes)
+    for seed in range(1, 4):
+        assert perform(script, seed, hosts=5, **SHAPE) is None, f"seed {seed}"
 
 
 async def a_request_takes_a_detour_before_it_is_checked(stage):
