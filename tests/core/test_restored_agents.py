@@ -256,20 +256,22 @@ def test_a_checkpoint_keeps_the_key_that_a_call_had_then(run):
     assert run.unconfirmed(run.seal()) == []
 
 
-@pytest.mark.parametrize("first_try", ["waiting", "sending", "cut", "unsent"])
+@pytest.mark.parametrize("first_try", ["waiting", "sending", "cut", "taken", "unsent"])
 def test_a_retry_gets_the_owed_reply_that_its_earlier_try_claimed(run, first_try):
     run.call("had", "q", retry=0)
     run.call("owed", "q", retry=0, held=True)
     run.round_trip()
-    run.arrive("first", "q", retry=1)
-    if first_try in ("sending", "cut"):
+    replay = run.arrive("first", "q", retry=1)
+    if first_try in ("sending", "cut", "taken"):
         run.record("first", Stamp(run.epoch))
         if first_try == "sending":
             assert run.arrive("second", "q", retry=2) == commands.Wait()
-        run.settle("first", CUT)
+        run.settle("first", TAKEN if first_try == "taken" else CUT)
     elif first_try == "unsent":
         run.settle("first", UNSENT)
-    run.call("second", "q", retry=2)
+    assert run.arrive("second", "q", retry=2) == replay
+    run.record("second", Stamp(run.epoch))
+    run.settle("second", TAKEN)
     assert run.fates() == {"had": "delivered", "owed": "delivered"}
 
 

@@ -58,10 +58,8 @@ def find_repeat(
         calls = [call for call in calls if not (call.cause == RESTORED and call.ever_proven)]
     count = 0 if request.key else request.retry or 0
     if calls and _need(needed := max(calls, key=_need)):
-        # A reply that its earlier try has claimed comes before one that a restored client merely may lack.
-        claimed = [call for call in calls if call.claim and call.count < count and _lack(call) > _MAYBE]
-        if claimed and _need(needed) == _MAYBE:
-            needed = _try_before(claimed, count)
+        if _need(needed) == _MAYBE and (begun := _replayed_to_earlier_tries(calls, count, expected)):
+            needed = _try_before(begun, count)
         return Repeat(_action(needed), needed)
     if lower := [call for call in calls if call.count < count and not _is_anothers(call, expected)]:
         earlier = _try_before(lower, count)
@@ -69,6 +67,18 @@ def find_repeat(
     # A restored client's counts have nothing to do with those before the restore.
     restored = (call for call in calls if call.cause == RESTORED and not (call.claim or call.has_child))
     return next((Repeat(Action.REPLAY, call) for call in restored if count), None)
+
+
+def _replayed_to_earlier_tries(calls: list[Call], count: int, expected: bool) -> list[Call]:
+    """A retry lacks what its earlier try was offered, more surely than another reply that was restored."""
+    return [
+        call
+        for call in calls
+        if call.count < count
+        and (
+            (call.claim and call.state is not OPEN) or (call.replayed_in and not _is_anothers(call, expected))
+        )
+    ]
 
 
 def _is_anothers(call: Call, expected: bool) -> bool:
@@ -144,10 +154,8 @@ def _overtaken(request: CallRequest, by: Call) -> bool:
 
 def _need(call: Call) -> int:
     """How surely some client lacks this reply, and no request has claimed it. Any repeat may then have it."""
-    return 0 if call.claim else _lack(call)
-
-
-def _lack(call: Call) -> int:
+    if call.claim:
+        return 0
     if call.state is CUT_OFF:
         return 3
     if call.state in (IN_DOUBT, OWED):
