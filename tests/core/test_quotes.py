@@ -197,6 +197,16 @@ def test_ids_that_go_on_from_an_edited_reply_are_not_verified_to_the_call_before
     assert tokens(run, "next", [*SECOND, *kept, 53, 8, 54], [9]).id == "rerun"
 
 
+@pytest.mark.xfail(strict=True, reason="No reply is whole in the prompt, so the latest that ends alike wins.")
+def test_ids_with_no_reasoning_leave_behind_an_unread_reply_that_ends_like_the_others(run):
+    ending = [*range(10, 30), 2]
+    tokens(run, "a", FIRST, [200, 201, *ending])
+    tokens(run, "unread", [*FIRST, 201, *ending, 50], [300, 301, *ending])
+    run.round_trip()
+    tokens(run, "rerun", [*FIRST, 201, *ending, 51], [400, 401, *ending])
+    assert run.left_out() == {"unread": "left_behind"}
+
+
 def test_ids_whose_new_turn_is_another_threads_reply_keep_their_parent(run):
     prompt = FIRST
     for n in range(4):

@@ -188,3 +188,25 @@ async def test_a_full_engine_is_told_from_a_hung_one_by_its_count_of_tokens(monk
         member = member_at(port)
         assert await member.probe.progress() is sign
         member.server.close()
+
+
+async def test_a_worker_that_lost_a_server_first_is_healthy_again_once_it_is_down_for_everybody(monkeypatch):
+    clock = [0.0]
+    monkeypatch.setattr(engine_pool, "now", lambda: clock[0])
+    pool = engine_pool.Pool([url := "http://127.0.0.1:9/v1"], Engine())
+    (member,) = pool.listed.values()
+
+    async def refused():
+        return False
+
+    async def problem_after_a_while(state):
+        for _ in range(20):
+            clock[0] += 1
+            pool.obey([Health(url, state)])
+            problem = pool.check_the_way()
+            await member.pinging
+        return problem
+
+    monkeypatch.setattr(member.probe, "ping", refused)
+    assert "cannot reach" in await problem_after_a_while("ok")
+    assert await problem_after_a_while("down") is None

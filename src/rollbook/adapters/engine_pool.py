@@ -317,7 +317,7 @@ class Pool:
         well = [member for member in members if member.well_at > now() - HEARD_S]
         for member in {*missing, *well} if missing else random.sample(well, min(1, len(well))):
             member.ping_unless_heard(now())
-        if any(member.cut_off for member in missing) and all(member.missing for member in well):
+        if any(member.cut_off for member in well) and all(member.missing for member in well):
             return "It cannot reach the model servers, though other workers can."
         return None
 
