@@ -232,7 +232,7 @@ def compare(samples, files: Path):
 
 
 def die():
-    print("crashing", flush=True)
+    print("crashing\n", end="", flush=True)  # In one write, since several threads may get here.
     os.kill(os.getpid(), signal.SIGKILL)
 
 

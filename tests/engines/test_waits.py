@@ -98,6 +98,27 @@ async def test_the_rest_leaves_a_server_that_stays_paused_for_one_that_is_not(mo
         assert (made.token_ids, second.generated) == (first.tokens, len(first.tokens) - 2)
 
 
+async def test_after_a_long_update_it_does_not_rush_to_the_first_server_that_resumes(monkeypatch):
+    clock = [0.0]
+    monkeypatch.setattr(engine_pauses, "now", lambda: clock[0])
+
+    async def paused(server):
+        clock[0] += 0.5
+        return clock[0] < {"first": 32, "second": 30}[server.name]
+
+    class Server:
+        shunned = False
+
+        def __init__(self, name):
+            self.name = name
+
+    monkeypatch.setattr(engine_pauses, "_stays_paused", paused)
+    monkeypatch.setattr(engine_pauses.random, "choice", lambda listed: listed[-1])
+    pool = engine_pool.Pool([], Engine())
+    pool.listed = {name: Server(name) for name in ("first", "second")}
+    assert await engine_pauses.Pauses(pool).wait_out("first", 20) == ("first", 0)
+
+
 async def test_a_pause_that_never_ends_uses_up_the_patience(monkeypatch):
     monkeypatch.setattr("rollbook.adapters.upstream._BACK_OFF_S", 0)
     async with two_servers(update_patience_s=0.3) as (upstreams, first, second):

@@ -1,6 +1,7 @@
 """Waiting for a paused model server to resume, with one question at a time however many calls wait."""
 
 import asyncio
+import math
 import random
 from contextlib import suppress
 from weakref import WeakKeyDictionary
@@ -20,9 +21,10 @@ class Pauses:
     async def wait_out(self, url: str, patience_s: float) -> tuple[str | None, float]:
         """Waits while that server is listed and paused. Returns one seen to run, or else the time lost.
 
-        Others count only after a while: one that is about to pause would hold a request through the update.
+        Others count only after a while: one that is about to pause would hold a request through the update,
+        and the first to resume would get the whole fleet's.
         """
-        began, was_paused = now(), False
+        began, was_paused, resumed_elsewhere = now(), False, math.inf
         with suppress(TimeoutError):
             async with asyncio.timeout(patience_s):
                 while server := self._pool.listed.get(url):
@@ -33,7 +35,9 @@ class Pauses:
                         break
                     was_paused = True
                     if now() - began > STEADY_S and (other := await self._running()):
-                        return other, 0
+                        resumed_elsewhere = min(resumed_elsewhere, now())
+                        if now() - resumed_elsewhere > STEADY_S:
+                            return other, 0
         return None, now() - began if was_paused else 0
 
     async def _running(self) -> str | None:

@@ -60,7 +60,7 @@ def superseded(rows: Sequence[Call], epoch: int) -> dict[str, str | None]:
     One that its receipt kept beside its equals names itself, and is superseded by none.
     """
     found = {call.id: call.superseded_in(epoch) for call in rows if call.superseded_by}
-    rivals = {call.id for call in rows if call.held_in(epoch) or call.read_in}
+    rivals = {call.id for call in rows if call.held_in(epoch) or _by_then(call.read_in, epoch)}
     if rivals and len({call.request for call in rows}) < len(rows):
         judged = judge(rows, None, epoch)
         kept = Counter(call.request for call in rows if not judged[call.id].left_out)
