@@ -131,8 +131,9 @@ def test_with_no_word_the_proxy_takes_the_reply_and_a_late_retry_gets_that_one(s
     """The limit that docs/operations/proxies.md states. It also shows that these configurations do hide."""
     agent = scene.agent()
     checkpoint, held = hold(scene, proxy, agent)
-    held.close()
-    checkpoint.commit().ok()
+    with closing(held):
+        held.half_close()  # The same FIN as a close, but no reset can stop the proxy in mid-reply.
+        checkpoint.commit().ok()
     assert checkpoint.kinds() == {agent.ask(RETRY, at=proxy).id: "held"}
     assert agent.generated == 1
 

@@ -98,6 +98,9 @@ class Exchange:
         self._socket.sendall(self._last_byte)
         return self
 
+    def half_close(self):
+        self._socket.shutdown(socket.SHUT_WR)
+
     def has_bytes(self, wait_s=0.0):
         poll = select.poll()
         poll.register(self._socket, select.POLLIN)
