@@ -110,6 +110,16 @@ def test_an_ack_from_before_the_restore_says_nothing_against_what_follows(run):
     assert run.left_out() == {}
 
 
+@pytest.mark.xfail(strict=True, reason="It is taken for an agent that outlived the restore.")
+def test_a_restored_agents_fork_with_a_result_of_its_own_stays(run):
+    chat(run, "first", TASK, USES_TOOL)
+    run.round_trip()
+    two_turns(run, "fork", result("You are the fork."))
+    chat(run, "main", result("fork 2"))
+    run.declare(ending="finished", ack="main")
+    assert run.left_out() == {}
+
+
 @pytest.mark.xfail(strict=True, reason="A result is known only by a hash of the whole history.")
 def test_an_old_agent_whose_harness_prunes_is_not_trained_on(run):
     chat(run, "first", TASK, USES_TOOL)
