@@ -8,6 +8,6 @@
 
 **Fix.** A refusal shows that the machine is alive, and it would have reset the call's connection if the worker had died. So only silence ends a call.
 
-**Cost.** A host whose processes all freeze while its port is shut keeps such a call until the SDK's timeout.
+**Cost.** A firewall that rejects a host's packets looks like a drain, so a call stays until its connection's keep-alives give up. A tester's 8 s calls then took 50 s, where they had taken 9. That is open, and the fix stays because drains are routine. Reading the connection's own keep-alive state could tell the two apart, and was not tried.
 
-**Test.** `tests/agent/test_failover.py`, `test_a_call_stays_with_a_draining_worker_that_refuses_new_connections`.
+**Test.** `tests/agent/test_failover.py`, `test_a_call_stays_with_a_worker_that_refuses_connections_only_if_it_drains`, whose second case is expected to fail.

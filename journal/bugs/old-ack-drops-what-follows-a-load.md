@@ -6,8 +6,8 @@
 
 **Cause.** The latest ack was taken for the end of the rewarded line, however old.
 
-**Fix.** An ack of a call that came from the archive says nothing against later calls.
+**Fix.** An ack of a call that came from the archive says nothing against later calls, and nor does one of a thread that began after the load. The first fix missed that case.
 
 **Cost.** None.
 
-**Test.** `tests/core/test_survivors.py`, `test_an_ack_from_before_the_restore_says_nothing_against_what_follows`.
+**Test.** `tests/core/test_survivors.py`, `test_an_old_ack_or_a_side_calls_says_nothing_against_what_follows`.

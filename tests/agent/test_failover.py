@@ -123,7 +123,14 @@ def test_a_call_stays_through_a_long_generation_and_leaves_once_its_worker_is_si
     assert client.chat.completions.create(**ASK).id == other.url and tries(other)[1][0] != key
 
 
-def test_a_call_stays_with_a_draining_worker_that_refuses_new_connections(workers, pool):
+@pytest.mark.parametrize(
+    "why",
+    [
+        "it drains",
+        pytest.param("a firewall", marks=pytest.mark.xfail(strict=True, reason="Both refuse probes.")),
+    ],
+)
+def test_a_call_stays_with_a_worker_that_refuses_connections_only_if_it_drains(workers, pool, why):
     with socket.create_server(("127.0.0.1", 0)) as port, ExitStack() as stack:
         client = sdk(f"http://127.0.0.1:{port.getsockname()[1]}", [workers[0].url], timeout=PATIENCE_S)
         reply = pool.submit(client.chat.completions.create, **ASK)
@@ -134,10 +141,12 @@ def test_a_call_stays_with_a_draining_worker_that_refuses_new_connections(worker
             call.close()
         port.close()
         until(lambda: workers[0].probes >= 3 or reply.done(), "several rounds of probes")
+        moved = bool(workers[0].calls)
         body = b'{"id": "drained", "choices": []}'
         call.sendall(b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n")
         call.sendall(b"Content-Length: %d\r\n\r\n%b" % (len(body), body))
-        assert reply.result(PATIENCE_S).id == "drained" and not workers[0].calls
+        assert moved == (why == "a firewall")
+        assert reply.result(PATIENCE_S).id == "drained"
 
 
 def test_it_stays_while_no_worker_answers_since_its_own_network_may_be_stopped(workers, pool, monkeypatch):

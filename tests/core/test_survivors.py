@@ -99,10 +99,14 @@ def test_an_old_agents_receipt_does_not_bring_its_line_back(run):
     assert run.left_out() == {"old 1": "left_behind", "old 2": "left_behind"}
 
 
-def test_an_ack_from_before_the_restore_says_nothing_against_what_follows(run):
+@pytest.mark.parametrize("acked", ["first", "side"])
+def test_an_old_ack_or_a_side_calls_says_nothing_against_what_follows(run, acked):
     chat(run, "first", TASK)
     run.declare(ack="first")
     run.round_trip()
+    if acked == "side":
+        chat(run, "side", [user("Give it a title.")])
+        run.declare(ack="side")
     two_turns(
         run, "own", [*TASK, assistant("first"), user("Go on."), assistant("Its own words."), user("Go on.")]
     )

@@ -38,6 +38,8 @@ def leave_behind(entry: Entry, rollout: str, named: str | None, epoch: int) -> N
     line = [last]
     while earlier := calls.get(_source(line[-1])):
         line.append(earlier)
+    if not named and all(call.arrived_in for call in line):
+        return  # A side call's ack contradicts nothing that goes on from the archive.
     own, results = {call.id for call in line}, {call.parent.id: call for call in line if call.parent.id}
 
     def has_other_results(call: Call) -> bool:

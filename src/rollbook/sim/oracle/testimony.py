@@ -151,7 +151,7 @@ class Testimony:
 
     def may_still_stand(self, call: str) -> bool:
         """Its receipt, which a restore has since forgotten, may have kept it beside an equal call."""
-        return any(
+        return call not in self._left_out and any(
             past.read(call).may
             and any(each != call and self.request(each) == self.request(call) for each in past._parents)
             for past in (self.base.pasts() if self.base else ())
