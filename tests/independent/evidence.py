@@ -91,7 +91,13 @@ class Evidence:
             earlier = own[-1:]
             maybe |= {call.id for call in earlier if call.fate == "given up"}  # If it was cut off.
         elif waiting:
-            return waiting | maybe
+            if key or any(call.fate != "delivered" for call in equal if call.id in waiting):
+                return waiting | maybe
+            # One that is merely restored gives way to one that was replayed to a lower count.
+            begun = [c for c in equal if c.restored and c.replayed and c.count < count]
+            sure = any(not (call.id in children or call.proven or call.used) for call in begun)
+            maybe |= {call.id for call in begun if children.get(call.id) != "delivered"}
+            return maybe if sure else waiting | maybe
         else:
             earlier = [c for c in equal if not key and count and (c.count < count or c.any_count)]
         if any(call.fate != "delivered" for call in earlier):
