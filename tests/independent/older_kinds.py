@@ -1,6 +1,6 @@
-"""A directory and an archive with every kind of thing that 8dc032c could store.
+"""A directory and an archive with every kind of thing that 8dc032c or, with `--later`, 87efc90 could store.
 
-    python -m tests.independent.older_kinds OLD_ROLLBOOK [--keep COMMIT]
+    python -m tests.independent.older_kinds OLD_ROLLBOOK [--later] [--keep COMMIT]
 
 Each kind is written twice. The rollouts named `cold-` pass through snapshots and the index, by `hurried/`.
 Those named `warm-` come after a restart at the usual pace, and stay as frames in the log.
@@ -22,6 +22,7 @@ from tests.support.ports import port_block
 
 AGES = ("cold", "warm")
 NAMES = [f"{age}-{kind}" for age in AGES for kind in ("pause", "roll", "restored")]
+LATER_NAMES = [f"{age}-on-a-base" for age in AGES]
 METADATA = {f"rollout-{number}": "é" for number in range(200)}
 NO_ENGINE = "http://127.0.0.1:1/v1"
 LISTED = "http://127.0.0.1:1/listed/v1"
@@ -146,29 +147,60 @@ def write_checkpoints(b, age, has):
         b.step(f"{age}-restored", verb)
 
 
-def read(b, ledger=True):
-    found = older.read(b, NAMES, ledger)
-    return found | {(path := f"checkpoints/{name}/unconfirmed"): b.rows(path) for name in NAMES}
+def write_later_calls(b, age):
+    has = {kind: chain(b, f"{age}-{kind}") for kind in ("stranger", "pruned", "diverged")}
+    has["rekeyed"] = b.say(f"{age}-rekeyed", ["rekeyed"], KEYED)
+    has["asked"] = b.in_doubt(f"{age}-asked")
+    b.say(f"{age}-pruned", ["a summary", has["pruned"][1][-1], "on"])
+    b.say(f"{age}-beaten", ["beaten"])
+    b.say(f"{age}-beaten", ["beaten", b.say(f"{age}-beaten", ["beaten"])[1], "on"])
+    return has
 
 
-def write(b):
-    facts, cluster = {}, b.cluster
+def write_on_a_base(b, age, has):
+    """Goes on from a loaded checkpoint, with what only a restored agent or a late try leaves behind."""
+    name, archive = f"{age}-pause", str(b.cluster.folder / "archive")
+    b.equal(b.post(f"checkpoints/{name}/save", to=archive).status, 200, "save")
+    b.equal(b.cluster.ask("DELETE", f"/v1/checkpoints/{name}?request_id={age}").status, 200, "a deletion")
+    b.equal(b.post(f"checkpoints/{name}/load", whole=True, **{"from": archive}).status, 200, "a load")
+    b.equal(b.step(name, "restore", request_id=f"{age}-restore")[0], 200, "restore")
+    b.say(f"{age}-stranger", [*has["stranger"][1], "on", "nobody said this", "on"])
+    b.say(f"{age}-diverged", [*has["diverged"][1][:2], "another way"])
+    b.say(f"{age}-rekeyed", ["rekeyed"], {"Idempotency-Key": "fresh"})
+    b.say(f"{age}-asked", has["asked"][0])
+    b.say(f"{age}-overtaken", ["overtaken"], RETRY)
+    late = b.send(f"{age}-overtaken", ["overtaken"], {"x-stainless-retry-count": 0}).done()
+    b.equal(late.code, "overtaken", "a late try")
+    for verb in ("prepare", "commit"):
+        b.step(f"{age}-on-a-base", verb)
+
+
+def read(b, names, ledger=True):
+    found = older.read(b, names, ledger)
+    return found | {(path := f"checkpoints/{name}/unconfirmed"): b.rows(path) for name in names}
+
+
+def write(b, later):
+    names = NAMES + LATER_NAMES * later
+    facts, cluster = {"names": names}, b.cluster
     use_model(b)
     for age in AGES:
-        facts[age] = write_calls(b, age)
+        facts[age] = write_calls(b, age) | (write_later_calls(b, age) if later else {})
         write_checkpoints(b, age, facts[age])
+        if later:
+            write_on_a_base(b, age, facts[age])
         if cluster.hurried:
             time.sleep(3)  # So that rollouts are shelved.
             cluster.stop()
             cluster.hurried = False
             cluster.start()
-    for name in NAMES:
+    for name in names:
         b.equal(b.post(f"checkpoints/{name}/save", to=str(cluster.folder / "archive")).status, 200, "save")
     b.equal(cluster.ask("DELETE", f"/v1/checkpoints/{b.checkpoint()}").status, 200, "a deletion")
     facts["cursor"] = b.rows("endings")[-1]["cursor"]
     b.post("rollouts/warm-tool/finish", metadata={"reward": 1})
     cluster.ask("PUT", "/v1/engines", {"upstreams": [LISTED], "request_id": "engines"})
-    return facts | {"seen": read(b)}
+    return facts | {"seen": read(b, names)}
 
 
 def go_on(b, age, has, owed):
@@ -211,8 +243,8 @@ def go_on_from_each(b, facts):
 
 
 def reopen(b, facts):
-    cluster, archive = b.cluster, str(b.cluster.folder / "archive")
-    older.same(b, read(b), facts["seen"], "reopened", dropped=lambda sample: False)
+    cluster, archive, names = b.cluster, str(b.cluster.folder / "archive"), facts.get("names", NAMES)
+    older.same(b, read(b, names), facts["seen"], "reopened", dropped=lambda sample: False)
     b.equal([e["rollout"] for e in b.rows(f"endings?cursor={facts['cursor']}")], ["warm-tool"], "a cursor")
     b.equal(b.get("engines").json["upstreams"], [LISTED], "the engines")
     use_model(b)
@@ -221,18 +253,18 @@ def reopen(b, facts):
         b.equal(b.send(f"{age}-deleted", ["more"]).done().status, 410, "a deleted rollout")
         answer = b.send(f"{age}-discarded", [*facts[age]["discarded"], "more"]).done()
         b.equal(answer.code, "discarded_history", "a discarded history")
-    for name in NAMES:
+    for name in names:
         b.equal(b.post(f"checkpoints/{name}/save", to=archive).status, 200, "a save of what is saved")
     go_on_from_each(b, facts)
     cluster.stop()
     cluster.start()
-    older.same(b, read(b, ledger=False), facts["seen"], "reopened twice", dropped=lambda sample: False)
+    older.same(b, read(b, names, ledger=False), facts["seen"], "reopened twice", dropped=lambda sample: False)
 
     cluster.replace((1, 1))
     use_model(b)
-    for name in NAMES:
+    for name in names:
         b.equal(b.post(f"checkpoints/{name}/load", **{"from": archive}).status, 200, "a load")
-    older.same(b, read(b, ledger=False), facts["seen"], "loaded", dropped=lambda sample: False)
+    older.same(b, read(b, names, ledger=False), facts["seen"], "loaded", dropped=lambda sample: False)
     go_on_from_each(b, facts)
 
 
@@ -244,13 +276,14 @@ def open_again(folder, port):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old")
+    parser.add_argument("--later", action="store_true", help="for 87efc90")
     parser.add_argument("--keep", metavar="COMMIT")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name, port_block() as port:
         folder = Path(name)
 
         def script(b):
-            (folder / "facts.json").write_text(json.dumps(write(b)))
+            (folder / "facts.json").write_text(json.dumps(write(b, options.later)))
 
         old = older.drive(options.old, folder, port, "sqlite", script, hurried=True, model=TokenModel)
         if options.keep:

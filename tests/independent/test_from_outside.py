@@ -40,9 +40,10 @@ def test_an_older_directory_and_its_archive_open_whole(tmp_path, commit):
     assert bench.failures == []
 
 
-def test_every_kind_of_thing_that_8dc032c_stored_opens_whole_and_goes_on(tmp_path):
+@pytest.mark.parametrize("commit", ["8dc032c", "87efc90"])
+def test_every_kind_of_thing_that_a_release_stored_opens_whole_and_goes_on(tmp_path, commit):
     with port_block() as port:
-        unpack("8dc032c", tmp_path, port)
+        unpack(commit, tmp_path, port)
         bench = older_kinds.open_again(tmp_path, port)
     assert bench.cases > 400
     assert bench.failures == []
