@@ -30,7 +30,7 @@ from rollbook.core.facts import SavedRollout
 from rollbook.core.saved import Place, SavedCall
 from rollbook.core.tally import Tally
 
-FORMAT = 3
+FORMAT = 4
 MANIFESTS, DATA = "checkpoints", "data"
 _MAGIC = b"RBA"
 _PADDING = bytes.fromhex("502a4d18 00000000")
