@@ -25,7 +25,8 @@ retry instead, and reported no version, so a version set 2 s after the pause cam
 on completion would risk the first fault above. Nothing in such a server's answer says whether it held the request, so that call gets no label.
 
 It lives in the run's record, which workers already follow, so a call pays nothing for it. A checkpoint takes it at the
-commit, because the calls that follow a reopening are the ones that a restored run has to match.
+commit, because the calls that follow a reopening are the ones that a restored run has to match. A roll takes it at the opening, and its restore
+[withdraws later labels](bugs/label-reused-after-a-restored-roll.md).
 
 ## How long to retry (argued)
 

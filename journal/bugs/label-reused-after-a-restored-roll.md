@@ -6,12 +6,14 @@
 
 **Cause.** A roll keeps calls from after its opening, and a label has no timeline.
 
-**Fix.** None. The span's label would have to become null, with `since` 5, in timelines that come from that roll. `Runner` is not affected, since it writes no
-save during which the weights changed.
+**Fix.** A reply that ends in a roll, with a version that was not in use at the opening, is recorded with a provisional label that names the roll. The run and each checkpoint
+list the rolls whose restores led to them. A reader that finds the call's roll in that list shows those tokens as null, with `since` 5. For versions that only the engines
+know, `open` asks each server for its own.
 
-**Cost.** None.
+**Cost.** A call's label has a second stored form, and the run and checkpoints a new field, which grows by one id for each restored roll. `open` waits up to 1 s for a silent server.
+Labels that carry their timeline are withdrawn too. Calls that earlier releases recorded keep theirs, and so does the body of a replayed `/generate` reply, which must not change.
 
-**What failed.** On paper only. Rows would need a note of the roll, and each later checkpoint and archive a list of the rolls that were restored. The same
-samples would then read differently before and after a restore.
+**What failed.** On paper. Writing null at once would make every call of a long roll look stale, in runs that never restore. Going by the call's epoch fails, since a replay
+gives an owed call a new one. Going by the labels that a worker had seen would withdraw a version that was loaded just before the opening.
 
-**Test.** `tests/engines/test_weights.py`, `test_weights_that_a_restored_roll_lacks_lose_their_label`, which is expected to fail.
+**Test.** `tests/engines/test_restored_rolls.py`.

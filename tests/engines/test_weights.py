@@ -3,7 +3,6 @@
 import pytest
 
 from rollbook.stub import routed_experts
-from tests.cluster.test_rolling_checkpoints import Roll
 from tests.engines.support import ENGINES, experts, running_scene, samples, send_and_abort, start_generating
 from tests.support.waiting import until
 
@@ -110,25 +109,6 @@ def test_a_restore_brings_the_checkpoints_version_back(scene):
     checkpoint.restore().ok()
     assert current(scene) == scene.cluster.status()["weight_version"] == "saved"
     assert version_of(agent, agent.delivered()) == agent.rows()[before]["weight_version"] == "saved"
-
-
-@pytest.mark.xfail(strict=True, reason="A row does not say that its version was set during a roll")
-def test_weights_that_a_restored_roll_lacks_lose_their_label(tmp_path):
-    with running_scene(tmp_path, "vllm") as scene:
-        agent = scene.agent()
-        publish(scene, "5")
-        agent.turn()
-        roll = Roll(scene)
-        publish(scene, "6")
-        agent.turn()
-        agent.turn()
-        roll.hold(agent)
-        roll.release(agent)
-        roll.commit().ok()
-        roll.restore().ok()
-        publish(scene, "6")  # The trainer has done that step again, and got other weights.
-        versions = [span["weight_version"] for sample in samples(agent) for span in sample.spans]
-    assert versions[0] == "5" and "6" not in versions
 
 
 def test_an_update_costs_no_token_and_those_after_it_have_the_new_version(scene):

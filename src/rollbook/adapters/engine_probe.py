@@ -6,17 +6,21 @@ from contextlib import suppress
 from typing import Any
 
 from rollbook.adapters.engine_http import Answer, Server, Unfinished, Unreached
+from rollbook.adapters.engine_questions import parsed
 from rollbook.core.errors import ApiError
 from rollbook.core.worker.engines import State
 from rollbook.protocol.waiting import beside
 from rollbook.protocol.workers.lookout import Sign
 from rollbook.wire.engine import first_model
+from rollbook.wire.engine_extras import UNLABELLED
 from rollbook.wire.jsontext import dumps
 
 PING_S = 4.0
 QUESTION_S = 2.0
+VERSION_S = 1.0
 PROGRESS_S = 25.0
 """Both engines give up on their own check after 20 s."""
+_VERSION_LENGTH = 200
 _COUNT_EVERY_S = 1.0
 _TOKENS = re.compile(rb"^(?:vllm:(?:generation|prompt)|sglang:realtime)_tokens_total\b.*", re.MULTILINE)
 _SAYS_SO = re.compile(rb'"is_(?:paused|sleeping)"\s*:\s*true')
@@ -57,6 +61,18 @@ class EngineProbe:
                 return (await self._get(b"/ready")).status == 503  # SGLang's.
         except _NO_ANSWER:
             return None
+
+    async def weight_version(self) -> str | None:
+        with suppress(*_NO_ANSWER):
+            async with asyncio.timeout(VERSION_S):
+                for path in b"/weight_info", b"/model_info":  # vLLM's and SGLang's.
+                    status, _, body = await self._get(path)
+                    match parsed(status, body):
+                        case {"weight_version": str(version)} if version.isprintable():
+                            return (
+                                None if version == UNLABELLED or len(version) > _VERSION_LENGTH else version
+                            )
+        return None
 
     async def progress(self) -> Sign:
         """The engine's own check is best, since it does not queue behind calls. Older ones have none."""

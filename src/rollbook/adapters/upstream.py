@@ -9,6 +9,8 @@ from contextlib import AbstractContextManager, suppress
 from functools import lru_cache, partial
 from typing import Self, TypeVar
 
+from msgspec.structs import astuple
+
 from rollbook.adapters.continuation import Continuation, Habits
 from rollbook.adapters.engine_http import Answer, Unfinished, Unreached
 from rollbook.adapters.engine_pauses import Pauses
@@ -18,6 +20,7 @@ from rollbook.adapters.hidden_endings import HiddenEndings
 from rollbook.adapters.template_limits import TemplateLimits
 from rollbook.adapters.tries import Tally, Tries
 from rollbook.config import Engine, public_url
+from rollbook.core.cluster.run import Rolling
 from rollbook.core.errors import ApiError
 from rollbook.protocol.waiting import now
 from rollbook.protocol.workers.scheduler import Scheduler
@@ -64,6 +67,7 @@ class Upstreams:
         """`weight_version` gives the one that the trainer last set."""
         self._settings = settings
         self._weight_version = weight_version
+        self.open_roll: Callable[[], Rolling | None] = lambda: None
         self._version: str | None = None
         self._updates = 0
         self.pool = Pool(urls, settings)
@@ -160,7 +164,12 @@ class Upstreams:
             with tries.at(_public(url)):
                 return (await reply(url))._replace(restarts=tries.restarts)
 
-        return await self._ask(rollout, once)
+        began_in, first_set = self.open_roll(), self._weight_version()
+        made = await self._ask(rollout, once)
+        if not (roll := self.open_roll()):
+            return made
+        ranges, earlier = [*map(astuple, made.spans)], roll != began_in
+        return made._replace(provisional=roll.opening.label(ranges, earlier=earlier, first_set=first_set))
 
     async def _piece(self, url: str, body: bytes, chat: bool, skip_experts: int) -> Generation:
         """One request's tokens, which are a whole reply unless there has been an abort."""

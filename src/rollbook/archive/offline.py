@@ -22,6 +22,7 @@ class Offline:
         self._rows: dict[str, bytes] = {}
         """Those of the part that is being read."""
         self.timeline = manifest.checkpoint.timeline
+        self.restored_rolls = manifest.checkpoint.restored_rolls
 
     async def calls(self) -> AsyncIterator[list[Row]]:
         async for page in self._pages(commands.ListCalls(self._scope, None, with_data=False)):

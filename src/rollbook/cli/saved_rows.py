@@ -19,7 +19,8 @@ from rollbook.server.control_api.sample_forms import SamplesQuery, sample_lines
 
 def saved_calls(archive: Archive, name: str | None) -> Iterator[Call]:
     offline = _open(archive, name)
-    pages = rows_json(offline.calls(), partial(offline.rows, None), {"reply", "tokens"}, {}, with_kind=True)
+    reread, include = partial(offline.rows, None), {"reply", "tokens"}
+    pages = rows_json(offline.calls(), reread, include, offline.restored_rolls, {}, with_kind=True)
     return map(Call.from_json, _lines(pages))
 
 

@@ -13,6 +13,7 @@ from msgspec import Struct
 from rollbook.core.epochs import Counts, Flag, is_set
 from rollbook.core.errors import BrokenInvariant
 from rollbook.core.lineage import Link, Mark, Quote, last_assistant_step, step
+from rollbook.core.weights import Label
 
 
 class State(IntEnum):
@@ -185,7 +186,7 @@ class Call(Struct, array_like=True, gc=False):
     mark: Mark | None = None
     basis: bytes = b""
     stored: Stored | None = None
-    weight_version: str | None = None
+    weight_version: Label = None
     has_child: bool = False
     acked_in: int = 0
     """The epoch in which the trainer acked it, if it has."""

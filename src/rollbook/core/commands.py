@@ -12,6 +12,7 @@ from rollbook.core.facts import Ended, Ending, Piece, SavedRollout
 from rollbook.core.lineage import Link, Mark
 from rollbook.core.request import CallRequest, Receipt
 from rollbook.core.tally import Tally
+from rollbook.core.weights import Label
 
 
 class Message(Struct, array_like=True, tag=True, gc=False):
@@ -116,7 +117,7 @@ class Draft(Struct, frozen=True, array_like=True, gc=False):
     """A few dozen bytes that let a child store only what differs from this call. Opaque to the ledger."""
     row: bytes
     """The reply, the new messages and tokens, and the logprobs. Opaque to the ledger."""
-    weight_version: str | None = None
+    weight_version: Label = None
     """As in the row, so that a listing can show it without reading any."""
 
 
@@ -408,7 +409,7 @@ class Row(Struct, array_like=True, gc=False):
     held: bool
     stored: Stored | None
     data: bytes | None = None
-    weight_version: str | None = None
+    weight_version: Label = None
 
 
 class CallPage(Message):
@@ -493,6 +494,7 @@ class Step(Struct, array_like=True, gc=False):
     sending: bool = False
     held: bool = False
     size: int = 0
+    weight_version: Label = None
 
 
 class Outline(Struct, array_like=True, gc=False):

@@ -12,6 +12,7 @@ from rollbook.core.call import Event, Incarnation, Stamp, State, Stored, Unanswe
 from rollbook.core.lineage import Link, Mark, Quote
 from rollbook.core.saved import SavedCall
 from rollbook.core.tally import Tally
+from rollbook.core.weights import Label
 
 Ending = Literal["cancelled", "finished"]
 
@@ -97,7 +98,7 @@ class Recorded(RolloutFact, frozen=True, tag=7):
     basis: bytes
     size: int
     crc: int
-    weight_version: str | None = None
+    weight_version: Label = None
     offset: int = 0
     """The size of the rows that come before it in that entry."""
 

@@ -10,6 +10,7 @@ from rollbook.core.call import CUT_OFF, DELIVERED, Call, Stamp, Stored
 from rollbook.core.epochs import Counts, Flag, counts_as_of, flag_as_of
 from rollbook.core.lineage import Link, Mark, Quote
 from rollbook.core.tally import Tally
+from rollbook.core.weights import Label, interned
 
 Size = Annotated[int, Meta(ge=0)]
 
@@ -33,7 +34,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
     steps: bytes
     mark: Mark | None
     basis: bytes
-    weight_version: str | None
+    weight_version: Label
     acked_in: int
     quoted_in: int
     delivery: int
@@ -96,7 +97,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             mark=self.mark,
             basis=self.basis,
             stored=Stored(entry, self.size, self.crc),
-            weight_version=self.weight_version and sys.intern(self.weight_version),
+            weight_version=interned(self.weight_version),
             acked_in=self.acked_in,
             quoted_in=self.quoted_in,
             delivery=self.delivery,

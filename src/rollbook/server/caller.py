@@ -120,7 +120,7 @@ class HttpCaller:
         own_basis, row = await _packed(size, self._chat.row, reply, generation, basis)
         self._keep(*await _packed(len(reply), self._split, reply), len(row))
         mark = token_lineage.with_tokens(mark, generation, own_basis)
-        return Draft(mark, own_basis, row, generation.weight_version)
+        return Draft(mark, own_basis, row, generation.provisional or generation.weight_version)
 
     def adopting(self, call: str) -> None:
         self._call, self._adopting = call, True

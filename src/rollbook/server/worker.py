@@ -80,6 +80,7 @@ async def serve(config: Config, host: str, index: int) -> None:
         workers = config.workers * (len(config.hosts) if config.on_loopback else 1)
         room = intake.Intake((config.worker_buffer_mib or 0) * limits.MIB or intake.default_bytes(workers))
         worker.scheduler = upstreams.scheduler
+        upstreams.open_roll = lambda: process.view.run.rolling
         upstreams.tally.count = lambda outcome: meters.ENGINE_TRIES.labels(outcome).inc()
         probes.add_routes(app, config.token)
         failover_api.add_routes(app, worker, config)

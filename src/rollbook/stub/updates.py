@@ -99,6 +99,10 @@ class Updates:
                 else web.json_response({"is_paused": paused})
             )
 
+        async def info(_: web.Request) -> web.Response:
+            return web.json_response({"weight_version": self.version})
+
+        app.router.add_get("/model_info" if sglang else "/weight_info", info)
         app.router.add_get("/ready" if sglang else "/is_paused", is_paused)
         app.router.add_post("/pause_generation" if sglang else "/pause", pause)
         app.router.add_post("/continue_generation" if sglang else "/resume", resume)

@@ -14,6 +14,7 @@ import msgspec
 
 from rollbook.core.errors import ApiError
 from rollbook.core.limits import MIB
+from rollbook.core.weights import Provisional
 from rollbook.wire.engine_extras import Experts, Span, take_experts, take_spans
 from rollbook.wire.jsontext import dumps, loads, number
 from rollbook.wire.setbacks import Aborted, Unstarted, check_ending, unusable
@@ -63,6 +64,7 @@ class Generation(NamedTuple):
     """How many generations of this reply were begun and lost before this one."""
     added: bytes = b""
     """JSON of the settings that the worker gave the engine besides the request's, or empty."""
+    provisional: Provisional | None = None
 
     @property
     def weight_version(self) -> str | None:

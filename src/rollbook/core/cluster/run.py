@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from rollbook.core.call import Incarnation
 from rollbook.core.commands import LOADING, Cut, OnDoubt, Progress, Scope
 from rollbook.core.errors import ApiError
+from rollbook.core.weights import Opening
 
 Reason = Literal[
     "worker_unreachable",
@@ -137,6 +138,8 @@ class Checkpoint(Struct, frozen=True):
     committed_at: float | None = None
     """Seconds since 1970, by the committing worker's clock or just after `Run.committed_at`. Unknown before
     format 3."""
+    restored_rolls: tuple[str, ...] = ()
+    """As the run's."""
 
     @property
     def is_open(self) -> bool:
@@ -175,6 +178,12 @@ class Rolling(Struct, frozen=True):
     """Seconds since 1970, by the opening worker's clock."""
     serial: int = 0
     """The run's at the opening. The incarnations up to this one have timed it from then."""
+    engine_versions: tuple[str, ...] = ()
+    """What the model servers called their weights just before the opening."""
+
+    @property
+    def opening(self) -> Opening:
+        return Opening(self.checkpoint.id, self.checkpoint.weight_version, self.engine_versions)
 
 
 class Origin(Struct, frozen=True):
@@ -256,6 +265,8 @@ class Run(Struct, frozen=True):
     has been put back. Only a process that starts later can go on from there, so each begins a stretch."""
     obeyed: tuple[bytes, ...] = ()
     """Digests of the latest deletions and host changes that had a `request_id`."""
+    restored_rolls: tuple[str, ...] = ()
+    """The ids of the rolling checkpoints whose restores led to this timeline. See `core/weights.py`."""
 
     @property
     def stamp(self) -> int:
@@ -350,7 +361,9 @@ def begin(run: Run, stored: Checkpoint | None, pause: Pause | Rolling) -> Change
 
     A request's id makes one attempt: a late copy must not start a pause that nobody will end.
     """
-    attempt = replace(pause.checkpoint, epoch=run.epoch, timeline=run.timeline)
+    attempt = replace(
+        pause.checkpoint, epoch=run.epoch, timeline=run.timeline, restored_rolls=run.restored_rolls
+    )
     latest = latest_attempt(run, stored, attempt.name)
     if latest and latest.state not in ("refused", "aborted"):
         return None
@@ -474,7 +487,8 @@ def restore(
     origins = (*run.origins, origin)[-_ORIGINS_KEPT:]
     what = f"Checkpoint {checkpoint.name} was restored during the {'roll' if run.rolling else 'pause'}."
     latest = max(run.committed_at, checkpoint.committed_at or 0)
-    run = replace(run, weight_version=checkpoint.weight_version, committed_at=latest)
+    rolls = checkpoint.restored_rolls + (checkpoint.id,) * checkpoint.rolling
+    run = replace(run, weight_version=checkpoint.weight_version, restored_rolls=rolls, committed_at=latest)
     run = replace(run, weight_requests=(), engine_requests=(), beginnings=())  # Its steps will be done again.
     return Change(
         replace(run, timeline=timeline, epoch=epoch, origins=origins, pause=None, rolling=None),

@@ -1,6 +1,5 @@
 """A shard's state: the fold of the facts in its log. Folding reads nothing but the log."""
 
-import sys
 from typing import Literal
 
 from msgspec import Struct, msgpack
@@ -33,6 +32,7 @@ from rollbook.core.shard.rollout import DISPLACED, Branch, Packed, Rollout, from
 from rollbook.core.shard.shelf import Shelf
 from rollbook.core.shard.summary import LOADING, NEVER, Block, Summary, Timeline
 from rollbook.core.tally import Tally
+from rollbook.core.weights import interned
 
 
 class _Snapshot(Struct, array_like=True):
@@ -323,7 +323,7 @@ class Book(Lookup):
                 call = branch.calls[fact.call]
                 call.mark, call.basis = fact.mark, fact.basis
                 call.stored = Stored(position + fact.offset, fact.size, fact.crc)
-                call.weight_version = fact.weight_version and sys.intern(fact.weight_version)
+                call.weight_version = interned(fact.weight_version)
                 self._add_row(rollout, call.stored)
                 if branch.index:
                     branch.index.recorded(call)

@@ -232,6 +232,7 @@ def _step(call: Call, scope: Scope | None, verdict: verdicts.Verdict | None) -> 
         sending=call.state is not DELIVERED and call.sending is not None,
         held=bool(scope and call.held_in(scope.epoch)),
         size=call.stored.size if call.stored else 0,
+        weight_version=call.weight_version,
     )
 
 

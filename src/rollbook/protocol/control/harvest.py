@@ -22,8 +22,10 @@ Places = tuple[int, ...]
 
 
 class Harvest:
-    def __init__(self, shards: Shards) -> None:
+    def __init__(self, shards: Shards, checkpoint: Checkpoint | None = None) -> None:
+        """`checkpoint` is the one whose samples are read, if they are not the present timeline's."""
         self._shards = shards
+        self.restored_rolls = (checkpoint or shards).restored_rolls
 
     @property
     def timeline(self) -> int:

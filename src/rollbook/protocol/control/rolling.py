@@ -50,7 +50,9 @@ class Roller:
         self._ledger = session.ledger
         self._view = process.view
 
-    async def open(self, name: str, limit_s: float, request_id: str | None = None) -> Checkpoint:
+    async def open(
+        self, name: str, limit_s: float, request_id: str | None = None, engine_versions: tuple[str, ...] = ()
+    ) -> Checkpoint:
         """Returns once every shard knows, so that a rollout which starts later is outside."""
         session = self._session
         reading = await self._view.update(
@@ -60,7 +62,7 @@ class Roller:
         asked = Checkpoint(
             name, "rolling", run.epoch, run.timeline, request_id=request_id, rolling=True, id=id
         )
-        roll = Rolling(asked, limit_s, self._process.unix_time())
+        roll = Rolling(asked, limit_s, self._process.unix_time(), engine_versions=engine_versions)
         reading = await self._view.update(
             lambda run, stored: barrier.begin(run, stored, roll), name, reading, timeline=self._timeline
         )

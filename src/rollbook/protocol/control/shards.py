@@ -18,6 +18,7 @@ class Shards:
     def __init__(self, session: Session) -> None:
         self.session = session
         self.timeline = session.timeline
+        self.restored_rolls = session.view.run.restored_rolls
         self._pinned = False
         self.numbers = session.ledger.shards
         self.shard_of = session.ledger.shard_of
@@ -27,7 +28,8 @@ class Shards:
             return
         self._pinned = True
         if timeline > self.timeline:  # This worker may be the last to hear of a restore.
-            self.timeline = (await self.session.view.read()).run.timeline
+            run = (await self.session.view.read()).run
+            self.timeline, self.restored_rolls = run.timeline, run.restored_rolls
         require_timeline(self.timeline, timeline)
 
     async def ask(self, shard: int, command: commands.Command, timeline: int) -> commands.Answer:

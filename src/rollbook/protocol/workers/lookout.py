@@ -16,7 +16,7 @@ from rollbook.core.worker.engines import AILING, STALLED_S, STEADY_S, Case, Heal
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Declined, Sighted, Verdicts
 from rollbook.protocol.process import Process
-from rollbook.protocol.waiting import ask, now
+from rollbook.protocol.waiting import ask, every, now
 
 logger = logging.getLogger(__name__)
 
@@ -51,6 +51,9 @@ class Probe(Protocol):
 
     async def progress(self) -> Sign:
         """Whether it is generating, or can."""
+
+    async def weight_version(self) -> str | None:
+        """What it calls its weights, if it says so promptly."""
 
 
 class Servers(Protocol):
@@ -101,6 +104,10 @@ class Lookout:
             if isinstance(answer, Verdicts):
                 self._adopt(answer.health)  # A worker acts on what it reports.
         return self._for_each_server(self.health)
+
+    async def weight_versions(self) -> tuple[str, ...]:
+        said = await every(probe.weight_version() for probe in self._servers.probes().values())
+        return tuple(sorted({version for version in said if version}))
 
     async def _tell(self, watcher: str, sightings: list[Sighting], within_s: float) -> object:
         if watcher == self._process.name:

@@ -1,12 +1,15 @@
 """The JSON of the trainer's requests and of their answers."""
 
 from base64 import b64encode
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Container, Mapping
+from itertools import starmap
 from typing import Annotated, Any, Literal, TypeVar
 
 from msgspec import Meta, MsgspecError, Raw, Struct, convert, field, json
+from msgspec.structs import astuple
 
 from rollbook.config import Port
+from rollbook.core import weights
 from rollbook.core.cluster.run import MAX_PAUSE_S, MAX_ROLL_S, ROLL_S, Checkpoint
 from rollbook.core.commands import OnDoubt, Row
 from rollbook.core.errors import ApiError
@@ -16,7 +19,7 @@ from rollbook.server.control_api.pasts import Past, Reread
 from rollbook.server.control_api.unreadable import noting_unreadable
 from rollbook.wire import rows
 from rollbook.wire.bounds import load_stored, too_complex, too_large
-from rollbook.wire.engine_extras import Experts
+from rollbook.wire.engine_extras import Experts, Span
 from rollbook.wire.jsontext import dumps
 from rollbook.wire.kept_json import one_line
 
@@ -230,6 +233,7 @@ async def rows_json(
     pages: AsyncIterator[list[Row]],
     reread: Reread,
     include: set[str],
+    restored_rolls: Container[str],
     end: dict[str, Any],
     *,
     with_kind: bool,
@@ -244,7 +248,11 @@ async def rows_json(
                     row.rollout, reread, tokens="tokens" in include, experts="routed_experts" in include
                 )
             data = await _read(row, row.data, include, past, end) if row.data and include else None
-            lines.append(_row_json(row, with_kind) | (data or _data_json(None, include)))
+            line = _row_json(row, restored_rolls, with_kind) | (data or _data_json(None, include))
+            if spans := line.get("weight_versions"):
+                ranges = weights.standing([*map(astuple, spans)], row.weight_version, restored_rolls)
+                line["weight_versions"] = [*starmap(Span, ranges)]
+            lines.append(line)
             if include - {"reply"}:
                 yield lines
                 lines = []
@@ -291,9 +299,9 @@ def experts_json(experts: Experts | None) -> dict[str, Any] | None:
     return experts._asdict() | {"data": b64encode(experts.data).decode()} if experts else None
 
 
-def _row_json(row: Row, with_kind: bool) -> dict[str, Any]:
+def _row_json(row: Row, restored_rolls: Container[str], with_kind: bool) -> dict[str, Any]:
     line = {name: getattr(row, name) for name in ("id", "rollout", "epoch", "worker", "fate", "parent")}
-    line["weight_version"] = row.weight_version
+    line["weight_version"] = weights.first_version(row.weight_version, restored_rolls)
     if row.fate in ("abandoned", "in_doubt"):
         line["cause"] = row.cause
     if with_kind:

@@ -59,7 +59,8 @@ async def checkpoint_calls(request: Request) -> web.StreamResponse:
     pages = records.checkpoint_calls(shards, checkpoint, with_data=bool(include))
     reread = partial(Harvest(shards).rows, checkpoint.scope)
     end: dict[str, Any] = {}
-    return await request.stream(forms.rows_json(pages, reread, include, end, with_kind=True), end)
+    lines = forms.rows_json(pages, reread, include, checkpoint.restored_rolls, end, with_kind=True)
+    return await request.stream(lines, end)
 
 
 async def checkpoint_rollouts(request: Request) -> web.StreamResponse:
@@ -83,7 +84,8 @@ async def calls(request: Request) -> web.StreamResponse:
     pages = records.calls(shards, request.rollout or None, with_data=bool(include))
     reread = partial(Harvest(shards).rows, None)
     end: dict[str, Any] = {}
-    return await request.stream(forms.rows_json(pages, reread, include, end, with_kind=False), end)
+    lines = forms.rows_json(pages, reread, include, shards.restored_rolls, end, with_kind=False)
+    return await request.stream(lines, end)
 
 
 async def samples(request: Request) -> web.StreamResponse:
@@ -103,7 +105,7 @@ async def rollout_samples(request: Request) -> web.StreamResponse:
 
 async def checkpoint_samples(request: Request) -> web.StreamResponse:
     query, checkpoint = request.query(sample_forms.SamplesQuery), whole(await request.find_checkpoint())
-    harvest = Harvest(await (request.shards_in() if query.timeline else request.shards()))
+    harvest = Harvest(await (request.shards_in() if query.timeline else request.shards()), checkpoint)
     return await _samples(request, harvest, harvest.outlines(checkpoint), checkpoint.scope, query, {})
 
 

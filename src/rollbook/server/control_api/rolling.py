@@ -16,7 +16,8 @@ from rollbook.server.control_api.request import Request
 async def begin(request: Request) -> Checkpoint:
     body = await request.body(forms.Open)
     roller = await request.roller(body.timeline)
-    return await roller.open(request.checkpoint, body.limit_s, body.request_id)
+    versions = await lookout.weight_versions() if (lookout := request.worker.lookout) else ()
+    return await roller.open(request.checkpoint, body.limit_s, body.request_id, versions)
 
 
 async def hold(request: Request) -> dict[str, Any]:

@@ -11,6 +11,7 @@ from typing import Annotated, Any, Literal, Protocol
 
 from msgspec import Meta, Raw, Struct
 
+from rollbook.core import weights
 from rollbook.core.cluster.run import Run
 from rollbook.core.commands import Outline, Scope, Step
 from rollbook.core.errors import ApiError
@@ -68,6 +69,8 @@ class FeedQuery(Query):
 class RowSource(Protocol):
     """The ledger, or an archive."""
 
+    restored_rolls: tuple[str, ...]
+
     @property
     def timeline(self) -> int: ...
 
@@ -103,7 +106,10 @@ async def sample_lines(
             repeated = about
             untrained = dict.fromkeys(step.id for step in included)
             reading = partial(noting_unreadable, outline.rollout, end)
-            async for sample, experts in _build(included, stored, slices, reading, with_experts=with_experts):
+            built = _build(
+                included, stored, harvest.restored_rolls, slices, reading, with_experts=with_experts
+            )
+            async for sample, experts in built:
                 for span in sample.spans:
                     if span.trained:
                         del untrained[span.call]
@@ -139,6 +145,7 @@ class _Slices:
 async def _build(
     included: list[Step],
     stored: AsyncIterator[bytes],
+    restored_rolls: tuple[str, ...],
     slices: _Slices,
     reading: Callable[[], AbstractContextManager[None]],
     *,
@@ -155,7 +162,9 @@ async def _build(
             with reading():
                 if with_experts:
                     experts[step.id] = rows.routed_experts_of(row, experts.get(step.parent.id or ""))
-                complete = builder.add(step, rows.delta_of(row))
+                delta = rows.delta_of(row)
+                ranges = weights.standing(delta.weights, step.weight_version, restored_rolls)
+                complete = builder.add(step, delta._replace(weights=ranges))
         for sample in complete or ():
             yield sample, experts.get(sample.spans[-1].call)
         experts = {call: kept for call, kept in experts.items() if builder.awaits_child_of(call)}
