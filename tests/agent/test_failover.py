@@ -15,7 +15,8 @@ import openai
 import pytest
 from aiohttp import web
 
-from rollbook.agent import AsyncHttpClient, HttpClient, failover, receipts, route, transport
+from rollbook.adapters.client_socket import ignore_peer
+from rollbook.agent import AsyncHttpClient, HttpClient, failover, network, receipts, route, transport
 from tests.support.threaded import serving
 from tests.support.waiting import PATIENCE_S, until
 
@@ -28,7 +29,7 @@ class Worker:
         self.calls, self.receipts, self.probes, self.left = [], [], 0, 0
         self.drops, self.drop_after_s = 0, 0
         self.listing, self.frozen, self.generating, self.refusals = None, False, False, []
-        self.key, self.refuses_receipts = "k", False
+        self.key, self.refuses_receipts, self.absent = "k", False, []
         app = web.Application(client_max_size=2**24)
         app.router.add_route("*", "/r/{rollout}/v1/{what:.*}", self.handle)
         self.url = stack.enter_context(serving(app))
@@ -51,7 +52,7 @@ class Worker:
         if request.headers["Authorization"] != f"Bearer {self.key}":
             return web.Response(status=401)
         if what == "workers":
-            return web.json_response({"workers": self.listing or []})
+            return web.json_response({"workers": self.listing or [], "absent": self.absent})
         if self.refuses_receipts and what == "receipts":
             return web.json_response({"error": {"code": "worker_stopping"}}, status=503)
         if self.refusals and (is_call or given != "none"):
@@ -123,30 +124,33 @@ def test_a_call_stays_through_a_long_generation_and_leaves_once_its_worker_is_si
     assert client.chat.completions.create(**ASK).id == other.url and tries(other)[1][0] != key
 
 
-@pytest.mark.parametrize(
-    "why",
-    [
-        "it drains",
-        pytest.param("a firewall", marks=pytest.mark.xfail(strict=True, reason="Both refuse probes.")),
-    ],
-)
-def test_a_call_stays_with_a_worker_that_refuses_connections_only_if_it_drains(workers, pool, why):
+@pytest.mark.parametrize("why", ["it drains", "a firewall", "it froze"])
+def test_a_call_stays_with_a_worker_that_refuses_connections_only_if_it_drains(
+    workers, pool, monkeypatch, why
+):
+    monkeypatch.setitem(network._KEEP_ALIVE, "TCP_KEEPCNT", 127)  # So the kernel does not end the call.
+    other = workers[0]
     with socket.create_server(("127.0.0.1", 0)) as port, ExitStack() as stack:
-        client = sdk(f"http://127.0.0.1:{port.getsockname()[1]}", [workers[0].url], timeout=PATIENCE_S)
-        reply = pool.submit(client.chat.completions.create, **ASK)
+        own = f"http://127.0.0.1:{port.getsockname()[1]}"
+        other.absent = [workers[1].url, *([own] if why == "it froze" else [])]
+        reply = pool.submit(sdk(own, [other.url], timeout=PATIENCE_S).chat.completions.create, **ASK)
         port.settimeout(PATIENCE_S)
         while (
             not (call := stack.enter_context(port.accept()[0])).recv(2**16).startswith(b"POST /r/r/v1/chat")
         ):
             call.close()
         port.close()
-        until(lambda: workers[0].probes >= 3 or reply.done(), "several rounds of probes")
-        moved = bool(workers[0].calls)
-        body = b'{"id": "drained", "choices": []}'
-        call.sendall(b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n")
-        call.sendall(b"Content-Length: %d\r\n\r\n%b" % (len(body), body))
-        assert moved == (why == "a firewall")
-        assert reply.result(PATIENCE_S).id == "drained"
+        if why == "it drains":
+            time.sleep(2 * network.UNACKNOWLEDGED_S)
+            until(lambda: other.probes >= 3 or reply.done(), "several rounds of probes")
+            body = b'{"id": "drained", "choices": []}'
+            call.sendall(b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n")
+            call.sendall(b"Content-Length: %d\r\n\r\n%b" % (len(body), body))
+            assert reply.result(PATIENCE_S).id == "drained" and not other.calls
+        else:
+            if why == "a firewall":
+                ignore_peer(call)
+            assert reply.result(PATIENCE_S).id == other.url
 
 
 def test_it_stays_while_no_worker_answers_since_its_own_network_may_be_stopped(workers, pool, monkeypatch):

@@ -60,9 +60,7 @@ async def fail_over(route: Route, request: Request) -> Answer:
             request.tries, request.worker = request.tries + 1, worker
             began = time.monotonic()
             try:
-                answer = await route.send(
-                    worker, request.method, request.target, headers, request.body, call=bool(request.body)
-                )
+                answer = await route.send(worker, request.method, request.target, headers, request.body)
             except (aiohttp.ClientConnectorCertificateError, aiohttp.ClientConnectorSSLError) as error:
                 raise Unreachable(f"{error}. Give the cluster's ca.pem as `ca=` or ROLLBOOK_CA.") from error
             except FAILURES as error:

@@ -4,6 +4,8 @@ import asyncio
 import math
 import socket
 import ssl
+import struct
+import sys
 import time
 from collections.abc import Mapping
 from contextlib import suppress
@@ -23,6 +25,10 @@ _IDLE_S = 60.0
 _KEEP_ALIVE = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 20}
 """A restored memory image learns from the first probe that its connection is gone. The count outlasts a
 pause, in which a sandbox's network may be stopped while its kernel runs."""
+UNACKNOWLEDGED_S = 3.0
+"""A machine that can be reached acknowledges keep-alives more often."""
+_LAST_ACK_MS = struct.Struct("=56xI")
+"""Of Linux's `struct tcp_info`."""
 WRONG_KEY = 401
 """A worker that answers this is of another cluster, and no use as a spare."""
 FAILURES = (aiohttp.ClientError, OSError)
@@ -111,15 +117,16 @@ class Network:
             self._addresses[name] = await addresses_of(name)
 
     async def exchange(
-        self, worker: Worker, method: str, target: str, headers: Mapping[str, str], body: bytes, *, call: bool
+        self, worker: Worker, method: str, target: str, headers: Mapping[str, str], body: "Body | None" = None
     ) -> Answer:
         """Calls have connections of their own, since a worker serves those that carry nothing else faster."""
+        call = body is not None
         session = self._sessions.get(call) or self._sessions.setdefault(call, _session())
         async with session.request(
             method,
             URL(worker.url + target, encoded=True),
             headers={**headers, "host": worker.origin.host_port_subcomponent or ""},
-            data=_Body(body) if body else None,
+            data=body,
             allow_redirects=False,
             **worker.options,
         ) as response:
@@ -129,17 +136,28 @@ class Network:
         return answer
 
 
-class _Body(aiohttp.Payload):
+class Body(aiohttp.Payload):
     """aiohttp's own kind for bytes warns of any over 1 MiB."""
 
     def __init__(self, value: bytes) -> None:
         super().__init__(value, content_type="application/json")
         self._size = len(value)
+        self._socket: socket.socket | None = None
+
+    @property
+    def cut_off(self) -> bool:
+        """Whether its connection has stopped hearing from the other machine. Only Linux tells."""
+        with suppress(OSError, struct.error):
+            if self._socket and sys.platform == "linux":
+                info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_ACK_MS.size)
+                return bool(_LAST_ACK_MS.unpack(info)[0] > UNACKNOWLEDGED_S * 1000)
+        return False
 
     def decode(self, encoding: str = "utf-8", errors: str = "strict") -> str:
         return str(self._value, encoding, errors)
 
     async def write(self, writer: Any) -> None:
+        self._socket = writer.transport and writer.transport.get_extra_info("socket")
         await writer.write(self._value)
 
 

@@ -12,7 +12,7 @@ from hashlib import blake2b
 import msgspec
 from yarl import URL
 
-from rollbook.agent.network import FAILURES, WRONG_KEY, Answer, Network, Worker
+from rollbook.agent.network import FAILURES, WRONG_KEY, Answer, Body, Network, Worker
 
 PROBE_EVERY_S = 3.0
 """While a request waits, and nothing else has been heard from its worker."""
@@ -30,6 +30,7 @@ class Silent(ConnectionError):
 
 class _Listing(msgspec.Struct):
     workers: list[str]
+    absent: list[str] = []
 
 
 @dataclass(frozen=True)
@@ -60,13 +61,14 @@ class Route:
         return await self._first_alive(everyone) or best
 
     async def send(
-        self, worker: Worker, method: str, target: str, headers: Mapping[str, str], body: bytes, *, call: bool
+        self, worker: Worker, method: str, target: str, headers: Mapping[str, str], body: bytes
     ) -> Answer:
         """Raises `Silent` if the worker stops answering probes. A generation or a pause may take any time."""
         watching: asyncio.Task[None] | None = None
+        call = Body(body) if body else None
 
         async def watch() -> None:
-            await self._until_silent(worker)
+            await self._until_silent(worker, call)
             limit.reschedule(0)
 
         def begin_watch() -> None:
@@ -76,7 +78,7 @@ class Route:
         timer = asyncio.get_running_loop().call_later(PROBE_EVERY_S, begin_watch)
         try:
             async with asyncio.timeout(None) as limit:
-                return await self.network.exchange(worker, method, target, headers, body, call=call)
+                return await self.network.exchange(worker, method, target, headers, call)
         except FAILURES:
             worker.failed = time.monotonic()
             if limit.expired():
@@ -87,24 +89,43 @@ class Route:
             if watching:
                 watching.cancel()
 
-    async def _until_silent(self, worker: Worker) -> None:
+    async def _until_silent(self, worker: Worker, call: Body | None) -> None:
         """Another must answer between its two failures. Or this process may be the one that was stopped."""
+        cut_off_at = math.inf
         while True:
             await asyncio.sleep(worker.heard + PROBE_EVERY_S - time.monotonic())
             if worker.heard + PROBE_EVERY_S > time.monotonic() or await self._answers(worker):
                 continue
             others = [each for each in await self._everyone() if each is not worker]
-            if not await self._first_alive(others):
+            if not (witness := await self._first_alive(others)):
+                cut_off_at = math.inf
                 await asyncio.sleep(PROBE_EVERY_S)
                 continue
             since = time.monotonic()
             if worker.probe:  # Another request's may have begun earlier, and then proves nothing.
                 await asyncio.wait([worker.probe])
             if worker.heard < since and not await self._answers(worker) and worker.heard < since:
-                if worker.shut < since:
+                if worker.shut < since or not call:
                     return
-                # A draining worker refuses connections. Had it died, its machine would have reset ours.
+                # A draining worker refuses connections. So does a firewall, and one that froze as it drained.
+                # Once is no proof of a cut, since our own network may have only just come back.
+                if call.cut_off and worker.heard < cut_off_at < math.inf:
+                    return
+                cut_off_at = time.monotonic() if call.cut_off else math.inf
+                if await self._is_absent(worker, witness):
+                    return
                 await asyncio.sleep(PROBE_EVERY_S)
+
+    async def _is_absent(self, worker: Worker, witness: Worker) -> bool:
+        """Whether the cluster has dropped it, so that it can deliver no call."""
+        with suppress(*FAILURES, ValueError):
+            async with asyncio.timeout(PROBE_S):
+                for url in map(URL, (await self._listing(witness)).absent):
+                    if url.port == worker.origin.port and any(
+                        each.address == worker.address for each in await self.network.workers_at(url, self.ca)
+                    ):
+                        return True
+        return False
 
     async def _everyone(self) -> list[Worker]:
         origins = dict.fromkeys([self.origin, *self.spares, *self.network.siblings.get(self.origin, ())])
@@ -159,8 +180,7 @@ class Route:
         async def learn() -> None:
             with suppress(*FAILURES, ValueError):
                 async with asyncio.timeout(LISTING_S):
-                    answer = await self._ask(worker, "GET", "workers")
-                urls = [URL(url) for url in msgspec.json.decode(answer.body, type=_Listing).workers]
+                    urls = list(map(URL, (await self._listing(worker)).workers))
                 # Behind a proxy or a translated address, those URLs may mean other machines, or none.
                 network.siblings[origin] = urls if origin in urls else []
             await self._everyone()  # Their names may be needed when no more can be looked up.
@@ -170,7 +190,8 @@ class Route:
             network.asked[origin] = time.monotonic()
             network.keep(asyncio.create_task(learn()))
 
+    async def _listing(self, worker: Worker) -> _Listing:
+        return msgspec.json.decode((await self._ask(worker, "GET", "workers")).body, type=_Listing)
+
     async def _ask(self, worker: Worker, method: str, what: str) -> Answer:
-        return await self.network.exchange(
-            worker, method, f"{self.base}/v1/{what}", dict(self.key), b"", call=False
-        )
+        return await self.network.exchange(worker, method, f"{self.base}/v1/{what}", dict(self.key))

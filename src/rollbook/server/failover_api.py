@@ -3,6 +3,7 @@
 from aiohttp import web
 
 from rollbook.config import Config
+from rollbook.core.cluster.placement import worker_name
 from rollbook.core.commands import Declare
 from rollbook.protocol.control import records
 from rollbook.protocol.control.shards import Shards
@@ -18,9 +19,14 @@ def add_routes(app: web.Application, worker: Worker, config: Config) -> None:
         run = worker.process.view.run
         sites = config.sites() | run.sites
         hosts = [host for host in run.hosts or sites if host in sites]
-        return web.json_response(
-            {"workers": [url for host in hosts for url in config.worker_urls(host, sites[host])]}
-        )
+        urls = {
+            worker_name(host, index): url
+            for host in hosts
+            for index, url in enumerate(config.worker_urls(host, sites[host]))
+        }
+        # A worker that is itself outside the roster may have an old one, or none.
+        absent = [url for name, url in urls.items() if name not in run.roster] if worker.session else []
+        return web.json_response({"workers": list(urls.values()), "absent": absent})
 
     async def take_receipts(http: web.Request, rollout: str, timeline: int | None) -> web.Response:
         """With none it asks nothing of the ledger, and serves as a probe."""
