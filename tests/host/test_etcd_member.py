@@ -204,12 +204,7 @@ async def test_a_member_keeps_its_data_from_a_quorum_that_has_lost_writes(cluste
     assert has_data(config, "h0") and "etcd has pid" not in cluster.log("h0")
 
 
-async def test_members_that_join_a_survivor_have_what_it_has(cluster):
-    cluster.leave_etcd_alone()
-    async with open_control(cluster.config) as store:
-        await put_when_up(store, "first", b"x")
-        assert await store.swap({}, {"last": b"x"})
-    await asyncio.sleep(0.5)  # Its database then has the write. Only another would sync the log's word on it.
+async def lose_two_disks_and_recover(cluster):
     cluster.kill(*HOSTS)
     for host in HOSTS[1:]:
         cluster.erase(host)
@@ -219,6 +214,15 @@ async def test_members_that_join_a_survivor_have_what_it_has(cluster):
             while await peers.state(*cluster.config.etcd_members()["h1"]) is not Peer.BLANK:
                 await asyncio.sleep(0.05)
     await recover_etcd(cluster.config, "h0", accept_loss=True)
+
+
+async def test_members_that_join_a_survivor_have_what_it_has(cluster):
+    cluster.leave_etcd_alone()
+    async with open_control(cluster.config) as store:
+        await put_when_up(store, "first", b"x")
+        assert await store.swap({}, {"last": b"x"})
+    await asyncio.sleep(0.5)  # Its database then has the write. Only another would sync the log's word on it.
+    await lose_two_disks_and_recover(cluster)
     cluster.start("h0", "h2")
     await eventually(lambda: all(control_copy_ready(cluster.config, host) for host in HOSTS))
     found = [await keys_at(cluster, host) for host in HOSTS]
@@ -233,3 +237,21 @@ def test_a_node_whose_workers_would_move_its_members_ports_says_so(cluster, tmp_
     command = [ROLLBOOK, "node", "--config", file, "--host", "h0"]
     done = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert done.returncode == 1 and f"Set it back to {cluster.config.workers}" in done.stderr
+
+
+@pytest.mark.parametrize("said", ["etcd forgets the other members", "etcd has pid"])
+async def test_a_survivor_that_is_killed_as_it_starts_still_recovers(cluster, said):
+    await put(cluster, "first")
+    await put(cluster, "last")
+    await lose_two_disks_and_recover(cluster)
+    cluster.start("h0")
+    await eventually(lambda: said in cluster.log("h0"))
+    cluster.kill("h0")
+    cluster.start("h0", "h2")
+    await eventually(lambda: all(control_copy_ready(cluster.config, host) for host in HOSTS))
+    found = [await keys_at(cluster, host) for host in HOSTS]
+    assert "first" in found[0] and found == [found[0]] * 3
+    cluster.kill(*HOSTS)
+    cluster.start("h0")
+    await eventually(lambda: "etcd has pid" in cluster.log("h0"))
+    assert "forgets" not in cluster.log("h0")

@@ -36,13 +36,14 @@ from rollbook.adapters.etcd import EtcdStore
 from rollbook.adapters.etcd_gateway import Json
 from rollbook.adapters.etcd_peers import DISK_METHOD, Peer, Peers
 from rollbook.adapters.etcd_seen import last_seen
-from rollbook.config import Config, ConfigError
+from rollbook.config import Config, ConfigError, http_url
 from rollbook.core.cluster.run import Run
 from rollbook.durable import sync_directory, write_private
 from rollbook.host.etcd_audit import Audit, contents
 from rollbook.host.etcd_command import bootstrap_flags, environment, standing_flags, version_of
 from rollbook.host.etcd_seats import LOOK_S, Seats
 from rollbook.host.etcd_space import Space
+from rollbook.host.local_config import LOOPBACK
 from rollbook.host.process import child, send
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.trouble import Trouble
@@ -58,7 +59,6 @@ REMINDER_S = 10.0
 SNAPSHOT_NOTED_S = 2.0
 """A snapshot counts only once etcd's log names it, which takes one more sync."""
 STOP_GRACE_S = 1.0
-_ALONE = "--force-new-cluster"
 
 
 def has_data(config: Config, host: str) -> bool:
@@ -66,7 +66,7 @@ def has_data(config: Config, host: str) -> bool:
 
 
 def survivor_marker(config: Config, host: str) -> Path:
-    """`rollbook recover --etcd` leaves it, for one start that forgets the other members."""
+    """`rollbook recover --etcd` leaves it, and it stays until etcd has forgotten the other members."""
     return config.host_dir(host) / "etcd" / "survivor"
 
 
@@ -124,8 +124,9 @@ class Member:
                 flags = await self._choose_start(peers)
             version = await asyncio.to_thread(version_of, self._program)
             command = [self._program, *standing_flags(self._config, self._host, self._data, version), *flags]
-            if _ALONE in flags:
-                await self._take_snapshot([word for word in command if word != _ALONE])
+            survivor = paths.exists(survivor_marker(self._config, self._host))
+            if survivor and (code := await self._forget_the_others(command)) is not None:
+                return code
             async with child(command, grace_s=STOP_GRACE_S, pass_fds=[self._lock], env=environment()) as etcd:
                 log.info("etcd has pid %d", etcd.pid)
                 if not await self._become_voter(peers, etcd):
@@ -148,21 +149,30 @@ class Member:
                                 send(etcd, signal.SIGKILL)
                 return await etcd.wait()
 
-    async def _take_snapshot(self, command: list[str]) -> None:
-        """So that members which join a survivor are given its database, and do not replay its log.
+    async def _forget_the_others(self, command: list[str]) -> int | None:
+        """Runs etcd where no member can join it, so that this is safe to repeat. An exit code is a failure.
 
-        etcd drops the end of that log when it forgets the others, even if the database has those writes.
+        It runs until it has a new snapshot, so that members which join are given its database. They must not
+        replay its log, whose end etcd drops here even if the database has those writes.
         """
+        log.warning("etcd forgets the other members, as `rollbook recover` asked")
         folder = self._data / "member" / "snap"
-        if paths.inside(folder, "*.snap"):
-            return
-        command = [*command, "--snapshot-count=1"]
+        earlier = set(paths.inside(folder, "*.snap"))
+        hidden = http_url((LOOPBACK, 0), tls=bool(self._config.certificates))
+        command = [*command, "--force-new-cluster", "--snapshot-count=1", f"--listen-client-urls={hidden}"]
         async with child(command, grace_s=STOP_GRACE_S, pass_fds=[self._lock], env=environment()) as etcd:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(CATCH_UP_LIMIT_S):
-                    while etcd.returncode is None and not paths.inside(folder, "*.snap"):
-                        await asyncio.sleep(POLL_S)
+            while etcd.returncode is None and set(paths.inside(folder, "*.snap")) <= earlier:
+                await asyncio.sleep(POLL_S)
             await asyncio.sleep(SNAPSHOT_NOTED_S)
+            if etcd.returncode is not None:
+                return etcd.returncode
+        self._drop_survivor_marker()
+        return None
+
+    def _drop_survivor_marker(self) -> None:
+        with suppress(FileNotFoundError):
+            survivor_marker(self._config, self._host).unlink()
+            sync_directory(self._data)
 
     async def _freeze_while_narrow(self, etcd: asyncio.subprocess.Process) -> NoReturn:
         """Keeps etcd frozen while this host's large packets are dropped.
@@ -202,6 +212,7 @@ class Member:
                             await self._leave(peers, healthy[0])
                             return None
                         if founded and await self._may_be_needed(peers, healthy):
+                            self._drop_survivor_marker()
                             return self._from_disk("another member is damaged")
                         if founded or await self._has_turn(peers, healthy[0]):
                             return await self._rejoin(peers, healthy[0])
@@ -245,13 +256,7 @@ class Member:
     def _from_disk(self, why: str) -> list[str]:
         log.info("etcd starts from its disk: %s", why)
         # Ignored if the data is whole. If it is not, "existing" forbids a new cluster.
-        flags = bootstrap_flags("existing", {self._host: self._peer_url})
-        if paths.exists(marker := survivor_marker(self._config, self._host)):
-            log.warning("etcd forgets the other members, as `rollbook recover` asked")
-            marker.unlink()
-            sync_directory(self._data)
-            flags.append(_ALONE)
-        return flags
+        return bootstrap_flags("existing", {self._host: self._peer_url})
 
     def _may_found(self) -> bool:
         return self._is_founder and (not self._has_data() or paths.exists(self._founding))
