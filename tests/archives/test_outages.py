@@ -39,6 +39,27 @@ async def test_a_mount_that_hangs_is_unusable(tmp_path, monkeypatch):
     assert raised.value.status == 424
 
 
+async def test_a_mount_that_hangs_holds_up_no_other_directory(tmp_path, monkeypatch):
+    with hung_mount(monkeypatch):
+        stuck = [asyncio.ensure_future(stores.open_store(f"{tmp_path}/hung").read("a/b")) for _ in range(99)]
+        await asyncio.sleep(0)
+        assert await asyncio.wait_for(stores.open_store(str(tmp_path)).delete("absent"), 10)
+    await asyncio.gather(*stuck)
+
+
+async def test_a_bucket_that_hangs_takes_no_thread_that_calls_need(monkeypatch):
+    freed = threading.Event()
+    monkeypatch.setattr(stores, "S3Store", lambda *_, **__: None)
+    monkeypatch.setattr(stores.Bucket, "_get", lambda *_: freed.wait())
+    stuck = [asyncio.ensure_future(stores.Bucket("runs", "").read("a/b")) for _ in range(40)]
+    try:
+        await asyncio.sleep(0)
+        assert await asyncio.wait_for(asyncio.to_thread(len, "call"), 10) == 4
+    finally:
+        freed.set()
+    await asyncio.gather(*stuck)
+
+
 async def test_a_deletion_of_many_checkpoints_waits_once_for_an_archive_that_is_down(tmp_path, monkeypatch):
     monkeypatch.setattr(autosave, "_LOOK_S", 0.05)
     custody, run = autosave.Custody(str(tmp_path)), Run("cluster", ("h0",), 1)

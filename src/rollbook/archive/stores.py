@@ -27,8 +27,6 @@ T = TypeVar("T")
 RETRY_S = 20
 """How long one request to a bucket is tried again, and how long a directory has to show that it works."""
 _FIRST_BACKOFF_S, _LONGEST_BACKOFF_S = 0.1, 2
-_THREADS = ThreadPoolExecutor(32, "archive")
-"""A directory's own, since a mount that hangs keeps them for good."""
 _FAILURES = exceptions.BaseError, OSError, ValueError
 _ABSENT = FileNotFoundError, exceptions.NotFoundError
 
@@ -82,6 +80,12 @@ def unusable(where: object, why: object) -> ApiError:
     return ApiError(424, "archive_unavailable", f"Cannot use {where}: {why}.")
 
 
+@lru_cache(maxsize=16)
+def _threads_of(location: Path | str) -> ThreadPoolExecutor:
+    """Each archive has its own, since one that hangs keeps them."""
+    return ThreadPoolExecutor(32, "archive")
+
+
 class Directory:
     """Not through obstore, so that each file is private and is fsynced with its directory."""
 
@@ -90,7 +94,7 @@ class Directory:
 
     async def _do(self, name: str, work: Callable[[Path], T]) -> T:
         try:
-            return await asyncio.get_running_loop().run_in_executor(_THREADS, work, self._root / name)
+            return await asyncio.wrap_future(_threads_of(self._root).submit(work, self._root / name))
         except OSError as error:
             raise unusable(self._root / name, error.strerror) from error
 
@@ -225,7 +229,7 @@ class Bucket:
         with self._errors(name):
             while True:
                 try:
-                    return await asyncio.to_thread(request)
+                    return await asyncio.wrap_future(_threads_of(self._url).submit(request))
                 except _FAILURES as error:
                     if not _passes(error) or time.monotonic() > deadline:
                         raise
