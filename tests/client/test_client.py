@@ -672,3 +672,14 @@ def test_keep_last_names_what_a_try_with_a_lost_answer_deleted(worker):
         ("step", "deleted")
     ]
     assert only.requests[-1][1]["epochs"] == {"step": 7}
+
+
+def test_a_commit_that_is_asked_again_can_take_back_its_without(worker):
+    only = worker(NOT_NOW)
+    book = Rollbook(only.url, TOKEN, timeout_s=1)
+    with pytest.raises(Unavailable):
+        book.commit("step", epoch=7, metadata={"step": 1}, without=["r"])
+    only._answers = [checkpoint("committed")]
+    book._async._transport._timeout_s = 60
+    book.commit("step", epoch=7, without=[])
+    assert only.requests[-1][1] == {"epoch": 7, "metadata": {"step": 1}}

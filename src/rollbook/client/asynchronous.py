@@ -191,7 +191,7 @@ class AsyncRollbook(ClientBase):
         *,
         epoch: int | None = None,
         metadata: Any = None,
-        without: Iterable[str] = (),
+        without: Iterable[str] | None = None,
         snapshots: Mapping[str, str | None] | None = None,
         on_doubt: OnDoubt | None = None,
     ) -> Checkpoint:
@@ -203,10 +203,13 @@ class AsyncRollbook(ClientBase):
         metadata = (
             snapshot_ids.pack({} if metadata is None else metadata, snapshots) if snapshots else metadata
         )
-        body = _given(metadata=metadata, without=_distinct(without) or None, on_doubt=on_doubt)
+        names = None if without is None else _distinct(without)
+        body = _given(metadata=metadata, without=names, on_doubt=on_doubt)
         earlier = self._unanswered_commits.get(name, {})
         if epoch is None or earlier.get("epoch", epoch) == epoch:  # The first try may never have arrived.
             body, epoch = earlier | body, earlier.get("epoch", epoch)
+        if not body.get("without"):
+            body.pop("without", None)
         try:
             body |= await self._attempt(name, epoch)
             committed = await self._step(name, "commit", body)
