@@ -248,3 +248,24 @@ def test_one_host_cannot_grow(tmp_path):
     with running_cluster(tmp_path / "c", hosts=1, workers=1) as cluster:
         assert "load it into a new" in operate(cluster, "add", "h1", code=1)
         assert not (cluster.dir / "h1").exists()
+
+
+@pytest.mark.timeout(300)
+def test_a_replacement_is_not_healthy_while_a_shard_lacks_a_copy(tmp_path):
+    with running_cluster(tmp_path / "c", workers=1) as cluster:
+        cluster.hosts[0].kill()
+        until(lambda: all(len(each["copies"]) == 2 for each in cluster.status()["shards"]), cluster.logs)
+        operate(cluster, "add", "h3", "--no-wait")
+        [worker] = described(cluster, "h3").workers
+        until(
+            lambda: any(
+                each["name"] == "h3/w0" and each["state"] == "open" for each in cluster.status()["workers"]
+            ),
+            cluster.logs,
+        )
+        cluster.get("/v1/weights", at=worker).ok()
+        assert "lacks a copy" in fetch("GET", f"{worker}/healthz").json.get("problem", "")
+        assert all(map(health, cluster.workers))
+        operate(cluster, "drain", "h0", "--no-wait")
+        until(lambda: health(worker), cluster.logs)
+        assert all("h3" in each["copies"] for each in cluster.get("/v1/status", at=worker).ok()["shards"])

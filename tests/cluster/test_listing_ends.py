@@ -2,7 +2,7 @@
 
 import json
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, MagicMock
 
 from aiohttp import web
 from aiohttp.test_utils import make_mocked_request
@@ -26,5 +26,5 @@ async def test_a_list_whose_client_has_left_ends_quietly(monkeypatch):
         raise AssertionError("It read on.")
 
     monkeypatch.setattr(web.StreamResponse, "write", AsyncMock(side_effect=ConnectionResetError))
-    request = SimpleNamespace(http=make_mocked_request("GET", "/v1/calls"))
+    request = SimpleNamespace(http=make_mocked_request("GET", "/v1/calls"), worker=MagicMock())
     assert (await Request.stream(request, pages())).status == 200

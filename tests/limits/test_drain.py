@@ -1,14 +1,19 @@
 """Stopping a worker, a host or a cluster while it has calls open."""
 
+import json
 import os
+import resource
 import signal
+import socket
+from contextlib import ExitStack
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 
 from tests.support.cluster import health
-from tests.support.http import fetch
-from tests.support.waiting import until
+from tests.support.http import Exchange, bearer, fetch
+from tests.support.waiting import PATIENCE_S, until
 
 
 @pytest.fixture
@@ -107,3 +112,38 @@ def test_a_drain_ends_at_its_limit_but_not_in_a_pause(scene):
     assert lost.answer().error == (503, "worker_stopping")
     endless.wait_for_fates("abandoned")
     assert "ran out of time" in cluster.logs()
+
+
+@pytest.mark.parametrize("what", ["checkpoints/{}", "checkpoints"])
+def test_an_answer_that_is_being_read_is_finished(scene, what):
+    cluster, checkpoint, metadata = scene.cluster, scene.checkpoint(), "x" * 2**24
+    checkpoint.prepare().ok()
+    checkpoint.commit(metadata=metadata).ok()
+    url, key = f"{cluster.hosts[0].workers[0]}/v1/{what.format(checkpoint.name)}", bearer(cluster.token)
+    scene.exchanges.append(reading := Exchange("GET", url, None, key, narrow=True))
+    assert reading.has_bytes(PATIENCE_S)
+    os.kill(pid := health(cluster.hosts[0].workers[0])["pid"], signal.SIGTERM)
+
+    def turns_readers_away():
+        return (answer := fetch("GET", url, None, key)).status != 200 and answer.error
+
+    assert until(turns_readers_away, "the worker to be about to leave") == (503, "worker_stopping")
+    assert json.loads(reading.answer().body.splitlines()[0])["metadata"] == metadata
+    until(lambda: not alive(pid), "the worker to stop")
+
+
+def test_an_answer_that_is_being_read_does_not_make_way_for_idle_connections(scene):
+    cluster, checkpoint, metadata = scene.cluster, scene.checkpoint(), "x" * 2**24
+    checkpoint.prepare().ok()
+    checkpoint.commit(metadata=metadata).ok()
+    [worker] = (host := cluster.hosts[0]).workers
+    resource.prlimit(host.pid, resource.RLIMIT_NOFILE, (400, 400))  # Room for 100 idle connections.
+    cluster.kill_worker(worker)
+    reading = Exchange("GET", worker + checkpoint.path, None, bearer(cluster.token), narrow=True)
+    scene.exchanges.append(reading)
+    assert reading.has_bytes(PATIENCE_S)
+    with ExitStack() as stack:
+        where = "127.0.0.1", urlsplit(worker).port
+        idle = [stack.enter_context(socket.create_connection(where, PATIENCE_S)) for _ in range(150)]
+        assert idle[0].recv(1) == b""
+    assert reading.answer().ok()["metadata"] == metadata

@@ -41,6 +41,8 @@ async def health_problem(worker: Worker) -> str | None:
             return f"This host's copy of shard {copy.shard} is not ready: {copy.problem}."
     if not all(placement.floor for placement in process.view.placements):
         return "The ledger is being created."
+    if worker.filling:
+        return "This host came empty, and a shard still lacks a copy."
     return None
 
 

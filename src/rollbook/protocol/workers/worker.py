@@ -3,11 +3,13 @@
 import asyncio
 import logging
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
 from functools import partial
 
 from rollbook.core import limits
 from rollbook.core.cluster import run as barrier
+from rollbook.core.cluster.placement import COPIES
 from rollbook.core.commands import (
     ABANDONED,
     DISPLACED,
@@ -65,6 +67,9 @@ class Worker:
         self.draining = False
         """It takes no new calls."""
         self._stopping = False
+        self._readers = 0
+        self.filling: bool | None = None
+        """Its host came with no copy that counts, and some shard has lacked one ever since."""
         self._timeline, self._timeline_since = 1, -math.inf
         self._next_look: asyncio.Task[ControlUnavailable | None] | None = None
         self._histories, self._replies = SharedReads[list[bytes]](), SharedReads[Answer]()
@@ -94,8 +99,16 @@ class Worker:
     def _observe(self) -> None:
         if self.process.view.run.timeline > self._timeline:
             self._timeline, self._timeline_since = self.process.view.run.timeline, now()
+        if self.filling is not False:
+            self._observe_filling()
         if self._session:
             self._session.observe()
+
+    def _observe_filling(self) -> None:
+        host, hosts, placements = self.process.host, self.process.view.run.hosts, self.process.view.placements
+        if placements and host in hosts:
+            empty = self.filling or not any(host in each.voters for each in placements)
+            self.filling = empty and any(len(each.voters) < min(COPIES, len(hosts)) for each in placements)
 
     async def _stay_enrolled(self) -> None:
         process, view = self.process, self.process.view
@@ -202,6 +215,21 @@ class Worker:
             return error
         return None
 
+    @contextmanager
+    def being_read(self) -> Iterator[None]:
+        """Goes around a long answer. A drain waits for those under way, and at its end takes no more."""
+        if self.draining and not self._has_work():
+            raise _stopping()
+        self._readers += 1
+        try:
+            yield
+        finally:
+            self._readers -= 1
+
+    def _has_work(self) -> bool:
+        session = self.session
+        return bool(session and (session.attempts or session.orphans or self.process.view.run.pause))
+
     async def drain(self, seconds: float) -> None:
         """Take no new calls, let the open ones go on for up to `seconds`, and stop.
 
@@ -210,9 +238,7 @@ class Worker:
         self.draining = True
         logger.info("Draining %d calls.", len(self.session.attempts) if self.session else 0)
         deadline, pause = now() + seconds, None
-        while (session := self.session) and (
-            session.attempts or session.orphans or self.process.view.run.pause
-        ):
+        while (session := self.session) and (self._has_work() or self._readers):
             if now() >= deadline:
                 pause = pause or self.process.view.run.epoch
                 if not self.process.view.run.pause_in(pause) or now() >= deadline + timing.DRAIN_IN_PAUSE:

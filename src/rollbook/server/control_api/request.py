@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Sequence
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from typing import Any
 
 from aiohttp import web
@@ -25,6 +25,9 @@ from rollbook.server.control_api import forms
 from rollbook.server.control_api.list_forms import LINES, ListForm
 
 _GUARDS = ("timeline", "epoch", "dry_run", "force")
+_AT_ONCE_BYTES = 2**14
+"""A socket takes an answer of this size without waiting for its reader."""
+_FLUSH_POLL_S = 0.02
 
 
 class Request:
@@ -128,19 +131,37 @@ class Request:
         """
         page = await anext(pages, None)
         response = web.StreamResponse(headers={"Content-Type": form.media})
-        await response.prepare(self.http)
-        count = 0
-        try:
-            while page is not None:
-                count += len(page)
-                await response.write(form.items(page))
-                await asyncio.sleep(0)  # A long listing must not keep calls waiting.
-                page = await anext(pages, None)
-            last = json.encode({"end": True, "count": count, **(end or {})})
-        except ApiError as error:
-            last = forms.error_json(error)
-        except ConnectionError:  # Its client has left.
-            return response
-        with suppress(ConnectionError):
+        with _being_read(self.http, self.worker), suppress(ConnectionError):  # Its client may leave.
+            await response.prepare(self.http)
+            count = 0
+            try:
+                while page is not None:
+                    count += len(page)
+                    await response.write(form.items(page))
+                    await asyncio.sleep(0)  # A long listing must not keep calls waiting.
+                    page = await anext(pages, None)
+                last = json.encode({"end": True, "count": count, **(end or {})})
+            except ApiError as error:
+                last = forms.error_json(error)
             await response.write_eof(form.last(last))
+            await _flush(self.http)
         return response
+
+
+async def send_if_large(http: web.Request, worker: Worker, response: web.Response) -> None:
+    """Once the handler returns, its connection counts as idle, and may be closed with the rest unsent."""
+    if (response.content_length or 0) > _AT_ONCE_BYTES:
+        with _being_read(http, worker), suppress(ConnectionError):
+            await response.prepare(http)
+            await response.write_eof()
+            await _flush(http)
+
+
+def _being_read(http: web.Request, worker: Worker) -> AbstractContextManager[None]:
+    """The answer to a change is never refused, since the change has been made."""
+    return worker.being_read() if http.method == "GET" else nullcontext()
+
+
+async def _flush(http: web.Request) -> None:
+    while (transport := http.transport) and transport.get_write_buffer_size():
+        await asyncio.sleep(_FLUSH_POLL_S)

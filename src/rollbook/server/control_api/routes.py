@@ -28,7 +28,7 @@ from rollbook.server.control_api import (
     rolling,
     rollouts,
 )
-from rollbook.server.control_api.request import Request
+from rollbook.server.control_api.request import Request, send_if_large
 
 logger = logging.getLogger(__name__)
 
@@ -109,7 +109,18 @@ def _handler(route: Route, worker: Worker, config: Config) -> Handler:
             raise NotReached(await request.as_shown(missed.checkpoint)) from None
         return await request.as_shown(found) if isinstance(found, Checkpoint) else found
 
-    return guarded(answer, config)
+    respond = guarded(answer, config)
+
+    async def handle(http: web.Request) -> web.StreamResponse:
+        response = await respond(http)
+        if isinstance(response, web.Response):
+            try:
+                await send_if_large(http, worker, response)
+            except ApiError as error:
+                return _error(error)
+        return response
+
+    return handle
 
 
 def guarded(route: Callable[[web.Request], Awaitable[Any]], config: Config) -> Handler:
