@@ -64,10 +64,33 @@ fails in the engine, times out with its socket open, is delivered and not read, 
 | --- | --- | --- | --- | --- |
 | Turn it away only while the retry is open | 41 / 0 / 1 | 161 / 241 / 0 | 68 / 129 / 0 | 66 / 105 / 0 |
 | Turn away every lower count | 1 / 0 / 1 | 99 / 234 / 0 | 1 / 132 / 0 | 26 / 133 / 33 |
-| **Only counts that were not seen, for eight more calls** | 1 / 0 / 1 | 99 / 234 / 0 | 1 / 132 / 0 | 23 / 102 / 2 |
+| Only counts that were not seen, for eight more calls | 1 / 0 / 1 | 99 / 234 / 0 | 1 / 132 / 0 | 23 / 102 / 2 |
 | The same, without remembering who was turned away | 1 / 0 / 1 | 99 / 242 / 0 | 1 / 408 / 0 | 14 / 3,938 / 10 |
 | The same, and never replay a delivered reply | 74 / 0 / 1 | 110 / 0 / 0 | 71 / 0 / 0 | 87 / 0 / 2 |
 
-The chosen rule adds no request for one sample, and 2 to 3% for samples in a row. With faults in 10% of tries, one sample has 53 unseen rows where it had 653, and as many clients with
-no reply. Eight in a row then have 180 where they had 755, but 172 clients run out of retries where 23 did. The unseen rows of eight at once remain because
-[a retry is taken for another client's](bugs/retry-is-taken-for-another-clients.md).
+That rule added no request for one sample, and 2 to 3% for samples in a row. With faults in 10% of tries, one sample had 53 unseen rows where it had 653, and as many clients with
+no reply. Eight in a row then had 180 where they had 755, but 172 clients ran out of retries where 23 did.
+
+## A retry among several open tries
+
+**Decision:** a reply that nobody saw is worse than a wasted retry. So a retry ends every open try that may be its own, and a try that never came is watched for as long as the rollout lasts.
+
+Only a 503 shows which tries still have a client. Drawing them all again would keep the short replies and redraw the long, so their generations are kept and the retries
+[adopt](adoption.md) them. Among delivered replies, the retry gets the one that was delivered last.
+
+`python -m tests.core.measure_repeats` sends 40,000 samples for each cell, from clients with two retries. Each try has a 1% chance of one of eight faults. A cell has unseen rows /
+shared replies / clients with no reply, and then the change in the mean length of replies. Its noise is about 0.5%.
+
+| Rule | One sample | Eight at once | 64 at once | Eight in a row | 100 in a row |
+| --- | --- | --- | --- | --- | --- |
+| End the latest try, and watch for eight calls | 1 / 0 / 0, +0.7% | 75 / 167 / 0, -1.1% | 80 / 164 / 1, -1.9% | 0 / 92 / 0, +0.4% | 22 / 99 / 0, -0.1% |
+| **End all, unless one was abandoned, and watch for ever** | 1 / 0 / 0, +0.7% | 28 / 97 / 0, -0.7% | 47 / 138 / 10, -1.0% | 0 / 92 / 0, +0.4% | 8 / 114 / 3, +0.4% |
+| End all, even if one was abandoned | The same | 28 / 97 / 0, -0.6% | 45 / 139 / 20, -1.0% | The same | The same |
+
+The cost is retries. Eight at once make 1.03 requests each where they made 1.02, 64 at once 1.22, and 100 in a row 1.19 where they made 1.04. No client's last try is ever ended
+or turned away, but a client that has spent a retry has one fewer for a fault of its own.
+
+With faults in 10% of tries, eight at once have 446 / 738 / 180 where they had 732 / 1,233 / 74. 64 at once have 1,235 / 626 / 1,494 where they had 1,153 / 676 / 418, so there the rule
+gains nothing but that replies are 1.9% short where they were 21%. 100 in a row have 729 / 620 / 468 where they had 680 / 596 / 217. Such clients need keys.
+
+The last row was not taken. Nearly every abandoned try is followed by its own retry, so it doubles the clients with no reply and spares almost no row.

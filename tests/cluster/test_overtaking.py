@@ -152,14 +152,36 @@ def test_a_loop_around_the_sdk_gets_through_in_one_round_while_its_last_socket_i
         assert list(agent.rows())[1] == reply.result().id
 
 
-@pytest.mark.parametrize(("count", "loser"), [(1, 0), (0, 1)])
-def test_a_retry_with_no_key_replaces_its_own_try_only_if_the_counts_show_which(scene, count, loser):
-    agent, (first, again) = scene.agent(), tries(count)
-    samples = [agent.generating(first), agent.generating()]
+def test_a_retry_with_no_key_replaces_only_its_own_try_if_the_counts_show_which(scene):
+    agent, (first, again) = scene.agent(), tries(1)
+    own, other = agent.generating(first), agent.generating()
     retry = agent.generating(again)
-    assert samples.pop(loser).answer().error == (503, "call_replaced")
+    assert own.answer().error == (503, "call_replaced")
     agent.let_generate()
-    assert samples[0].answer().id != retry.answer().id
+    assert other.answer().id != retry.answer().id
+
+
+@pytest.mark.parametrize("paused", [False, True])
+def test_a_retry_among_equal_requests_leaves_no_unseen_row_and_draws_nothing_again(scene, paused):
+    agent, (first, again), checkpoint = scene.agent(), tries(0), scene.checkpoint()
+    given_up, *others = [agent.generating(first) for _ in range(3)]
+    if paused:
+        checkpoint.prepare().ok()
+        agent.let_generate()
+        scene.cluster.wait_for_calls("held", 3)
+    retries = [agent.send(again)]
+    until(given_up.has_bytes, "the try that was given up to end")
+    for other in others:
+        assert other.answer().error == (503, "call_replaced")
+        retries.append(agent.send(again))
+    agent.wait_for_fates(*["abandoned"] * 3, *["open"] * 3)
+    if paused:
+        checkpoint.commit().ok()
+        assert checkpoint.kinds() == {}
+    agent.let_generate()
+    replies = {answer.id: answer.message["content"] for answer in (each.answer() for each in retries)}
+    assert (len(set(replies.values())), agent.generated) == (3, 3)
+    assert set(scene.checkpoint().take().kinds()) == set(replies)
 
 
 @pytest.mark.parametrize("equal_replies", [False, True])
@@ -188,10 +210,7 @@ def test_a_stale_request_with_no_key_and_no_count_adds_no_row(scene):
     assert list(scene.checkpoint().take().kinds()) == [call]
 
 
-FORGOTTEN = pytest.mark.xfail(strict=True, reason="A try that has yet to come is watched for only so long.")
-
-
-@pytest.mark.parametrize("samples", [7, pytest.param(15, marks=FORGOTTEN)])
+@pytest.mark.parametrize("samples", [7, 15])
 def test_a_stale_request_with_no_key_adds_no_row_however_many_samples_follow_its_retry(scene, samples):
     agent, (first, again) = scene.agent(), tries(0)
     stale, calls = agent.send(first, slow=True), {agent.delivered(again).id}

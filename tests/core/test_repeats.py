@@ -8,6 +8,7 @@ from rollbook.core import commands, limits
 from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Stamp
 from rollbook.core.commands import ABANDONED, DISPLACED, Done
 from rollbook.core.request import Receipt
+from rollbook.core.shard.call_index import SCANNED_CALLS
 from rollbook.core.shard.rollout import record_of
 from tests.core.test_races import Shard
 
@@ -84,14 +85,14 @@ def test_a_retry_takes_the_try_that_counts_one_less_before_an_older_abandoned_on
     assert open_calls(shard) == {"second retry"}
 
 
-def test_a_retry_takes_an_abandoned_try_before_an_open_one_and_then_the_latest(shard):
+def test_a_retry_takes_an_abandoned_try_before_the_open_ones(shard):
     for id in "abc":
         shard.arrive(id, retry=0)
     shard.settle("a", UNSENT)
     shard.arrive("one", retry=1)
     assert open_calls(shard) == {"b", "c", "one"}
     shard.arrive("two", retry=1)
-    assert open_calls(shard) == {"b", "one", "two"}
+    assert open_calls(shard) == {"one", "two"}
 
 
 @pytest.mark.parametrize(("count", "overtaken"), [(0, True), (None, False), (1, False)])
@@ -205,7 +206,7 @@ def test_a_new_sample_costs_no_retry_if_every_earlier_try_was_seen(shard):
     assert isinstance(shard.arrive("sample", retry=0), commands.Generate)
 
 
-def test_samples_that_are_taken_for_a_late_try_get_replies_of_their_own_and_soon_stop_paying(shard):
+def test_samples_that_are_taken_for_a_late_try_get_replies_of_their_own_for_one_retry_each(shard):
     for id in "abc":
         answered(shard, id, 0)
     answered(shard, "blip", 1)
@@ -215,8 +216,33 @@ def test_samples_that_are_taken_for_a_late_try_get_replies_of_their_own_and_soon
         shard.arrive(f"{n}/0", retry=0)  # Its worker asks twice.
         assert isinstance(answered(shard, f"{n}/{turned_away:d}", int(turned_away)), commands.Generate)
         refusals += turned_away
-    assert refusals == limits.LATE_TRY_SAMPLES
+    assert refusals == 3 * limits.LATE_TRY_SAMPLES
     assert isinstance(shard.arrive("a real retry", retry=1), commands.Replay)
+
+
+def sample(shard, name):
+    """Returns the count at which an SDK gets its reply."""
+    for count in range(3):
+        if not isinstance(shard.arrive(id := f"{name}/{count}", retry=count), commands.Refused):
+            assert isinstance(answered(shard, id, count), commands.Generate)
+            return count
+    raise AssertionError("It ran out of retries.")
+
+
+@pytest.mark.parametrize(("late", "retry"), [(0, 1), (0, 2), (1, 2)])
+def test_a_late_try_makes_no_call_however_many_samples_come_first(shard, late, retry):
+    answered(shard, "retry", retry)
+    counts = [sample(shard, n) for n in range(5 * limits.LATE_TRY_SAMPLES)]
+    assert set(counts[limits.LATE_TRY_SAMPLES :]) == {1}
+    assert shard.arrive("late", retry=late).code == "overtaken"
+
+
+def test_a_late_first_try_makes_no_call_when_its_retry_is_no_longer_compared(shard, monkeypatch):
+    monkeypatch.setattr(limits, "EQUAL_CALLS", 16)
+    answered(shard, "retry", 1)
+    for n in range(SCANNED_CALLS + 16):
+        sample(shard, n)
+    assert shard.arrive("late", retry=0).code == "overtaken"
 
 
 @pytest.mark.parametrize("word", [{"ack": "first"}, {"receipts": (Receipt(1, "first"),)}])
@@ -232,9 +258,40 @@ def test_a_retry_whose_first_try_was_lost_is_not_replayed_another_clients_reply(
     assert isinstance(shard.arrive("another's retry", retry=1), commands.Generate)
 
 
-@pytest.mark.xfail(strict=True, reason="If the other client had given up, the requests would be the same.")
-def test_a_retry_ends_its_own_try_and_not_a_later_one_of_another_client(shard):
+@pytest.mark.parametrize("given_up", "abc")
+@pytest.mark.parametrize("another_is_answered", [False, True])
+def test_a_retry_ends_every_try_that_may_be_its_own_and_loses_no_generation(
+    shard, given_up, another_is_answered
+):
+    for id in "abc":
+        shard.arrive(id, retry=0)
+    if another_is_answered:
+        answered(shard, "d", 0)
+    adopted = [shard.arrive("retry", retry=1).adopts.call]
+    assert [shard.record(id, Stamp(1)) for id in "abc"] == [DISPLACED] * 3
+    adopted += [shard.arrive(f"{id} again", retry=1).adopts.call for id in "abc" if id != given_up]
+    assert (sorted(adopted), len(open_calls(shard))) == (list("abc"), 3)
+
+
+def test_a_retry_spares_the_open_tries_that_have_keys_and_draws_its_only_try_again(shard):
+    shard.arrive("given up", retry=0)
+    shard.arrive("keyed", retry=0, key=b"key")
+    assert shard.arrive("retry", retry=1).adopts is None
+    assert open_calls(shard) == {"keyed", "retry"}
+
+
+def test_a_retry_is_replayed_the_reply_that_was_delivered_last(shard):
+    shard.arrive("slow", retry=0)
+    answered(shard, "quick", 0)
+    answered(shard, "slow", 0)
+    shard.arrive("retry", retry=1)
+    assert shard.book.branch("r").claimed_by("retry").id == "slow"
+
+
+@pytest.mark.xfail(strict=True, reason="If the client that left had retried, the requests would be the same.")
+def test_a_retry_ends_its_own_try_though_another_client_has_left_for_good(shard):
     shard.arrive("given up", retry=0)
     shard.arrive("another client's", retry=0)
+    shard.settle("another client's", UNSENT)
     shard.arrive("retry", retry=1)
-    assert open_calls(shard) == {"another client's", "retry"}
+    assert open_calls(shard) == {"retry"}

@@ -67,7 +67,7 @@ CANDIDATES_SHOWN = 8
 TOKEN_PARENTS = 4096
 """The most calls that a rollout may have for a prompt of token ids to be compared with them."""
 LATE_TRY_SAMPLES = 8
-"""A try that never came is watched for until this many more equal calls are made. Each costs a retry."""
+"""After a try that never came, this many equal calls can cost more than one retry each."""
 REMEMBERED_REQUESTS = 2 * ROLLOUT_OPEN_CALLS
 """How many of a rollout's replays and refusals, and of the trainer's `request_id`s for it, are remembered."""
 EXPLAINED_STEPS = 20_000

@@ -287,7 +287,9 @@ PLANTS = {
     # A replaced keyless try gets an error that no client retries.
     "replaced_try_gets_410": Plant(Decision._arrive, "earlier.count < request.gave_up_before", "True"),
     # A retry is matched to an old abandoned twin, and not to the try before it.
-    "stale_twin_absorbs_retry": Plant(repeats._try_before, "if call.count == count - 1", ""),
+    "stale_twin_absorbs_retry": Plant(repeats._nearest, "if call.count == count - 1", ""),
+    # A retry replaces only one of the open tries that may be its own.
+    "rival_try_is_spared": Plant(Decision._arrive, "filter(is_unsent, rivals)", "()"),
     # --- Unconfirmed calls ---
     # A reply whose client reset is taken to be unread.
     "reset_means_unread": Plant(evidence.note_outcome, "event in (CUT, UNKNOWN)", "event is UNKNOWN"),

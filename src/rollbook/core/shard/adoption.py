@@ -72,7 +72,8 @@ def verdict(book: Book, outcome: commands.Settle) -> Answer:
 def choose(equal: Sequence[Call], parent: Link, replaced: str | None, *, evicted: bool) -> Call | None:
     """For a new call: the orphan of the one that it replaced, or else the latest.
 
-    `evicted` says that the replaced call was still open, and that a snapshot may have dropped its connection.
+    `evicted` says that the replaced call was still open, and that a snapshot may have dropped its connection
+    or that it may be another client's.
     """
     orphans = [
         call

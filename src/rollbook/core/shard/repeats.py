@@ -4,6 +4,7 @@ With no key, nothing says whose retry a request is. But a client's own count onl
 has a lower one. Equal requests with equal counts are therefore parallel samples, and leave each other alone.
 """
 
+import math
 from collections.abc import Iterable
 from enum import Enum, auto
 from typing import NamedTuple
@@ -29,6 +30,12 @@ class Action(Enum):
 class Repeat(NamedTuple):
     action: Action
     earlier: Call
+    rivals: tuple[Call, ...] = ()
+    """The other tries that the request may as well be the retry of, if `earlier` is an open one.
+
+    Only a 503 shows which still have a client. So the open ones end too, and every generation is kept for
+    the retries to adopt. Drawing them again would favour short replies.
+    """
 
 
 def find_repeat(
@@ -50,7 +57,7 @@ def find_repeat(
         return Repeat(Action.OVERTAKEN if _overtaken(request, earlier) else _action(earlier), earlier)
     if was_open and request.key:
         return None
-    if not request.key and (later := _later_try(request, calls)):
+    if not request.key and (later := _later_try(request, calls, expected)):
         return Repeat(Action.OVERTAKEN, later)
     if request.key:  # Only a restore can make a client lose its key. Otherwise another key is another sample.
         calls = [call for call in calls if not call.key or call.cause == RESTORED]
@@ -59,11 +66,10 @@ def find_repeat(
     count = 0 if request.key else request.retry or 0
     if calls and _need(needed := max(calls, key=_need)):
         if _need(needed) == _MAYBE and (begun := _replayed_to_earlier_tries(calls, count, expected)):
-            needed = _try_before(begun, count)
+            needed = _try_before(_nearest(begun, count))
         return Repeat(_action(needed), needed)
     if lower := [call for call in calls if call.count < count and not _is_anothers(call, expected)]:
-        earlier = _try_before(lower, count)
-        return Repeat(_action(earlier), earlier)
+        return _retry_of(lower, count)
     # A restored client's counts have nothing to do with those before the restore.
     restored = (call for call in calls if call.cause == RESTORED and not (call.claim or call.has_child))
     return next((Repeat(Action.REPLAY, call) for call in restored if count), None)
@@ -86,33 +92,58 @@ def _is_anothers(call: Call, expected: bool) -> bool:
     return bool(call.has_child or call.read_in or call.acked_in) or (expected and call.state is DELIVERED)
 
 
-def _later_try(request: CallRequest, calls: list[Call]) -> Call | None:
-    """The call of a retry that may have overtaken this request, which has no key."""
+def _later_try(request: CallRequest, calls: list[Call], expected: bool) -> Call | None:
+    """The call of a retry that may have overtaken this request, which has no key.
+
+    A try can be any time late. But if samples were turned away at every count for ever, one that is asked for
+    again and again would be left with no retry. So in the end they pay only once.
+    """
     if request.retry is None:
         return None
-    recent = (call for call in calls[: limits.LATE_TRY_SAMPLES] if not call.key)
-    ahead = next((call for call in recent if request.retry < call.unseen_tries), None)
+    watched = (call for call in (calls[: limits.LATE_TRY_SAMPLES] if expected else calls) if not call.key)
+    ahead = next((call for call in watched if request.retry < call.unseen_tries), None)
     return ahead or next((call for call in calls if _overtaken(request, call)), None)
 
 
-def _try_before(lower: list[Call], count: int) -> Call:
+def _retry_of(lower: list[Call], count: int) -> Repeat:
+    earlier = _try_before(tries := _nearest(lower, count))
+    rivals = (call for call in tries if call is not earlier and not call.key and call.state is not DROPPED)
+    return Repeat(_action(earlier), earlier, tuple(rivals) if is_unsent(earlier) else ())
+
+
+def _nearest(lower: list[Call], count: int) -> list[Call]:
+    return [call for call in lower if call.count == count - 1] or lower
+
+
+def _try_before(tries: list[Call]) -> Call:
     """An abandoned call comes first, unless its client may have begun again with one that is still unsent.
 
     Replacing another client's call costs that client a retry. Sparing a try that was given up makes it a row.
     """
-    lower = [call for call in lower if call.count == count - 1] or lower
-    if not (abandoned := [call for call in lower if call.state is DROPPED]):
-        return lower[0]
-    unsent = [call for call in lower if call.state is OPEN and not call.sending and not call.key]
-    return ([call for call in abandoned if not call.outdated] or unsent or abandoned)[0]
+    abandoned = [call for call in tries if call.state is DROPPED]
+    unsent = [call for call in tries if is_unsent(call)]
+    if likeliest := [call for call in abandoned if not call.outdated] or unsent or abandoned:
+        return likeliest[0]
+    # A client that gave up as its reply came retries soon after.
+    return max(tries, key=lambda call: math.inf if call.claim and not call.key else call.delivery)
 
 
-def unseen_tries(request: CallRequest, repeat: Repeat | None, *, expected: bool) -> int:
+def is_unsent(call: Call) -> bool:
+    """It is open, and any retry with no key may be its client's."""
+    return call.state is OPEN and not call.sending and not call.key
+
+
+def unseen_tries(
+    request: CallRequest, repeat: Repeat | None, equal: Iterable[Call], *, expected: bool
+) -> int:
     """For a new call. A retry had a try with each lower count, and one that has yet to come may be late."""
     count = request.retry or 0
-    if not repeat:
-        return count - expected
-    return repeat.earlier.unseen_tries if repeat.earlier.count == count - 1 else count
+    if repeat:
+        own = repeat.earlier.unseen_tries if repeat.earlier.count == count - 1 else count
+    else:
+        own = count - expected
+    # Only the latest equal calls are compared, so each passes on the watch for a first try.
+    return own or int(count > 0 and any(call.unseen_tries and not call.key for call in equal))
 
 
 def lacks(request: CallRequest, unconfirmed: Call) -> bool:

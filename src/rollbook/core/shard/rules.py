@@ -49,7 +49,15 @@ from rollbook.core.shard import (
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.divergence import explainable
 from rollbook.core.shard.entry import Entry
-from rollbook.core.shard.repeats import Action, Repeat, find_repeat, lacks, outdated_by, unseen_tries
+from rollbook.core.shard.repeats import (
+    Action,
+    Repeat,
+    find_repeat,
+    is_unsent,
+    lacks,
+    outdated_by,
+    unseen_tries,
+)
 from rollbook.core.shard.rollout import DISPLACED, OVERTAKEN, Branch
 from rollbook.core.tally import Tally
 
@@ -155,19 +163,24 @@ class Decision(Entry):
         if refusal := self._too_large(request.rollout, index.step_bytes if index else 0, repeat):
             return refusal
         if repeat:
-            action, earlier = repeat
+            action, earlier, rivals = repeat
             if action is Action.WAIT:
                 return commands.Wait()
             if action is Action.OVERTAKEN:
                 if not request.key:
                     self.add(facts.Overtaken(request.rollout, attempt, request.fingerprint.request, retry))
                 return _OVERTAKEN
-            evicted = bool(earlier.claim) and adoption.was_interrupted(self.book, earlier, command)
+            evicted = bool(
+                earlier.claim and (rivals or adoption.was_interrupted(self.book, earlier, command))
+            )
             self._evict(
                 earlier,
                 "retried",
                 ABANDONED if earlier.count < request.gave_up_before else commands.DISPLACED,
             )
+            for rival in filter(is_unsent, rivals):
+                self._evict(rival, "retried", commands.DISPLACED)
+                self.add(facts.Orphaned(request.rollout, rival.id))
             if action is Action.REPLACE:
                 replaces = earlier.id
 
@@ -211,7 +224,7 @@ class Decision(Entry):
                 outdates=outdated_by(request, equal) if equal and not replaces else (),
                 stranger=survivors.is_stranger(branch, fingerprint, parent, quote),
                 came_back=expected and not replaces,
-                unseen_tries=unseen_tries(request, repeat, expected=expected),
+                unseen_tries=unseen_tries(request, repeat, equal, expected=expected),
             )
         )
         branch = self.book.branch(request.rollout)  # A new rollout has only now got one.

@@ -104,7 +104,8 @@ class Attempt:
         if self._draft or self._generating or self._adoption:
             self._orphaned = self._orphans.interruption(error, self.arrived)
         if self._orphaned:
-            self._orphans.keep(self.id, self._generation(), self._caller)
+            replaced = error.code == commands.DISPLACED.code
+            self._orphans.keep(self.id, self._generation(), self._caller, replaced=replaced)
         elif self._adoption:
             self._adoption.draft.cancel()
         if self._unfinished:

@@ -1,4 +1,4 @@
-"""The generations that a worker keeps for calls which a snapshot made their clients leave.
+"""The generations that a worker keeps for calls which a snapshot or another client's retry ended.
 
 Each goes to the first call that asks for it, and to no other. That call may itself be abandoned while it
 waits, and then its wait is an orphan too, so a generation lasts through any number of snapshots.
@@ -78,10 +78,13 @@ class Orphans:
             return None
         if self._gate.closed or (self.after_pause and arrived <= self._reopened_at):
             return "pause"
-        return "roll" if self._gate.rolling else None
+        # As in a roll, it is the shard that knows whether the retry may have been another client's.
+        return "roll" if self._gate.rolling or error.code == commands.DISPLACED.code else None
 
-    def keep(self, call: str, draft: asyncio.Future[Draft | None], caller: Caller) -> None:
-        since = math.inf if self._gate.closed else now() if self._gate.rolling else self._reopened_at
+    def keep(self, call: str, draft: asyncio.Future[Draft | None], caller: Caller, *, replaced: bool) -> None:
+        since = (
+            math.inf if self._gate.closed else now() if self._gate.rolling or replaced else self._reopened_at
+        )
         orphan = self._kept[call] = _Orphan(draft, caller.outlast(), since + timing.ADOPTION)
         draft.add_done_callback(lambda _: orphan.changed.fire())
         self.crew.spawn(self._expire(call, orphan))

@@ -35,11 +35,24 @@ def _check_right_to(evidence: Evidence, adopter: Exchange, source: Exchange) -> 
         if word.kind != "ack" and source.admitted_at < word.asked_at and word.answered_at < adopter.sent_at:
             raise Violation("adoption", f"{what}, after the trainer's {word.kind}.")
     late_s = _WINDOW_S + _SLACK_S if evidence.calm else NEVER
-    if not any(
+    if not _had_rivals(evidence, source) and not any(
         pause.began_at < source.orphaned_at <= pause.ended_at + late_s
         for pause in evidence.history.pauses.values()
     ):
         raise Violation("adoption", f"{what}, which no checkpoint had interrupted.")
+
+
+def _had_rivals(evidence: Evidence, source: Exchange) -> bool:
+    """A retry with no key may have been its client's, and may have been another try's."""
+    tries = [
+        each
+        for each in evidence.history.exchanges
+        if each.prompt[:3] == (*source.prompt[:2], None) and each.arrived_at <= source.orphaned_at
+    ]
+    count = max((each.retry or 0 for each in tries if each.timeline == source.timeline), default=0)
+    # A restore resets the counts.
+    lower = [each.number for each in tries if (each.retry or 0) < count or each.timeline < source.timeline]
+    return source.number in lower and len(lower) > 1
 
 
 def _equals(evidence: Evidence, exchange: Exchange) -> list[Exchange]:

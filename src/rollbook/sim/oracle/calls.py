@@ -3,7 +3,6 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from rollbook.core import limits
 from rollbook.core.commands import Row
 from rollbook.sim.history import NEVER, Exchange, Listing
 from rollbook.sim.oracle.evidence import Evidence, Moment, Violation
@@ -183,7 +182,9 @@ def _silences(evidence: Evidence, exchange: Exchange) -> Iterator[tuple[float, f
 def _check_not_replaced(
     evidence: Evidence, earlier: Exchange, retry: Exchange, equals: list[Exchange]
 ) -> None:
-    """A retry takes the place of the try with its key. With no key, that is the one that counts one less."""
+    """A retry takes the place of the try with its key. With no key, that is each that counts one less,
+    unless one of them has failed.
+    """
     in_order = earlier.worker == retry.worker and earlier.arrived_at < retry.arrived_at
     within = (in_order or earlier.admitted_at < retry.sent_at) and retry.admitted_at < earlier.written_at
     # A worker that was fenced with a permission still sends, and its reply may have gone to a third try.
@@ -198,8 +199,17 @@ def _check_not_replaced(
     else:
         count, last = earlier.retry or 0, (retry.retry or 0) - 1
         only = count <= last and all(count == last != (each.retry or 0) for each in others)
+        # One that has permission to send goes on, and the last retry to come is replayed its reply.
+        unsent = count == last and retry.admitted_at < earlier.ready_at
+        only |= unsent and all(_is_rival(evidence, each, earlier) for each in others)
     if only:
         raise Violation("abandoned", f"{earlier} was answered after {retry} had taken its place.")
+
+
+def _is_rival(evidence: Evidence, other: Exchange, of: Exchange) -> bool:
+    """It was the same request, and nothing went wrong with it before the retry came."""
+    sound = other.error == "call_replaced" or (other.seen == "taken" and not evidence.unsure(other, NEVER))
+    return sound and (other.prompt, other.retry or 0) == (of.prompt, of.retry or 0)
 
 
 def _check_not_overtaken(late: Exchange, retry: Exchange) -> None:
@@ -213,7 +223,7 @@ def _check_not_overtaken(late: Exchange, retry: Exchange) -> None:
 
 def _check_not_late(evidence: Evidence, late: Exchange, equals: list[Exchange]) -> None:
     """Nor once that has been answered, if no other try can have passed for this one."""
-    if (count := late.retry) is None or late.prompt.key or len(equals) > limits.LATE_TRY_SAMPLES:
+    if (count := late.retry) is None or late.prompt.key:
         return
     if all(each.prompt == late.prompt and (each.retry or 0) > count for each in equals):
         for retry in equals:
