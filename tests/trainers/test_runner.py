@@ -2,7 +2,8 @@
 
 import asyncio
 import shutil
-from concurrent.futures import CancelledError
+import threading
+from concurrent.futures import CancelledError, ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -318,3 +319,44 @@ def test_a_reward_that_is_no_number_reaches_the_trainer(launch):
         return Outcome(float("nan"), None)
 
     assert np.isnan(run(launch(agent), "a").reward)
+
+
+def test_the_last_sample_is_that_of_the_last_call_though_a_side_call_came_later(launch):
+    calls = []
+
+    async def agent(episode):
+        calls.append((await ask(episode, [{"role": "user", "content": "The answer?"}]))[0])
+        aside = [{"role": "user", "content": "A title?"}]
+        for _ in range(2):  # A quote proves the first.
+            aside += [(await ask(episode, aside))[1], {"role": "user", "content": "Shorter."}]
+        return Outcome(None, calls[0])
+
+    _, last = run(launch(agent), "a").samples
+    assert last.calls == calls
+
+
+def test_a_slow_clean_up_holds_up_no_other_release_and_no_save(either, book, tmp_path):
+    chatter, cleaning, cleaned, done = Chatter(stuck="ab"), [], [], threading.Event()
+
+    async def agent(episode):
+        try:
+            return await chatter(episode)
+        finally:
+            cleaning.append(episode.rollout)
+            await asyncio.to_thread(done.wait, 3 * PATIENCE_S)
+            cleaned.append(episode.rollout)
+
+    runner = either(agent)
+    get_stuck(runner, chatter, "a", "b")
+    with ThreadPoolExecutor() as pool:
+        try:
+            releases = [pool.submit(runner.release, [name]) for name in "ab"]
+            until(lambda: len(cleaning) == 2, "both to be stopped")
+            pool.submit(runner.save, tmp_path / "1", 1).result(PATIENCE_S)
+            closing = pool.submit(runner.close)
+        finally:
+            done.set()
+        for each in *releases, closing:
+            each.result(PATIENCE_S)
+    assert len(cleaned) == 2 and not saved(tmp_path / "1")["tasks"]
+    assert not any(known(book, rollout) for rollout in cleaned)

@@ -42,6 +42,7 @@ class Result:
     rollout: str
     reward: float | None
     samples: list[Sample]
+    """The one that trains on the outcome's `last_call` is last."""
 
 
 class AgentFailed(RollbookError):

@@ -8,7 +8,7 @@ import asyncio
 import logging
 import os
 import sys
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
@@ -61,6 +61,7 @@ class Runner:
         self._job = Job(self._book, agent, tries, prefix, requests, keep_rollouts, check)
         self._tasks: dict[str, Task] = {}
         self._unfinished = 0
+        self._releases: set[asyncio.Task[None]] = set()
         self._saver = Saver(self._job, self._tasks, self._directory, save_every_s, snapshots_at_once)
         self._stack = ExitStack()
         self._loop = self._stack.enter_context(private_loop())
@@ -154,21 +155,30 @@ class Runner:
         async with self._saver.lock:
             tasks = {key: self._tasks.pop(key) for key in list(self._tasks) if done_with(key)}
             self._saver.forget(tasks)
-            await _stop(tasks.values())
-            ended = {task.progress.rollout for task in tasks.values() if task.ended}
-            await self._job.discard({task.progress.rollout for task in tasks.values()} - ended, ended)
+            self._releases.add(
+                release := asyncio.create_task(self._discard(tasks.values(), _stop(tasks.values())))
+            )
+        release.add_done_callback(self._releases.discard)
+        await release
+
+    async def _discard(self, tasks: Collection[Task], stopped: Awaitable[object]) -> None:
+        """Outside the lock, since an agent's clean-up may take any time."""
+        await stopped
+        ended = {task.progress.rollout for task in tasks if task.ended}
+        await self._job.discard({task.progress.rollout for task in tasks} - ended, ended)
 
     async def _close(self) -> None:
         async with self._saver.lock:  # Or a checkpoint under way would leave the gate closed until its limit.
             self._saving.cancel()
             await _stop(self._tasks.values())
+            await asyncio.gather(*self._releases, return_exceptions=True)
 
 
-async def _stop(tasks: Iterable[Task]) -> None:
+def _stop(tasks: Iterable[Task]) -> Awaitable[object]:
     running = [task.running for task in tasks if task.running]
     for each in running:
         each.cancel()
-    await asyncio.gather(*running, return_exceptions=True)
+    return asyncio.gather(*running, return_exceptions=True)
 
 
 def _connect(path: Path) -> AsyncRollbook:

@@ -18,6 +18,7 @@ from slime.rollout.rm_hub import async_rm, batched_async_rm
 from slime.rollout.sglang_rollout import GenerateState
 from slime.utils.http_utils import get
 
+from rollbook.threads import in_new_thread
 from rollbook.trainers.episode import Result
 from rollbook.trainers.runner import Runner
 from rollbook.trainers.sequences import check_text, nothing, sequences
@@ -128,7 +129,8 @@ class _Agents:
             return result.result() if result.done() else None
         finally:
             self._under_way -= 1
-            await asyncio.to_thread(self._runner.release, [key])
+            # A pool would stop only so many agents at a time.
+            await in_new_thread(lambda: self._runner.release([key]), "rollbook-release")
 
     async def _set_engines(self) -> None:
         """Those behind the router, which would drop the request for token ids."""

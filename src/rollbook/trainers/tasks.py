@@ -90,7 +90,9 @@ class Task:
             except RequestRejected as error:  # No resume would get any further with this outcome.
                 raise _FailedTry from error
             self.ended = True
-            result = Result(rollout, outcome.reward, await job.book.samples(rollout))
+            samples = await job.book.samples(rollout)
+        samples.sort(key=lambda each: any(s.trained and s.call == outcome.last_call for s in each.spans))
+        result = Result(rollout, outcome.reward, samples)
         if job.check:
             await _guarded(job.check, result)
         return result
