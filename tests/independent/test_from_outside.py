@@ -49,6 +49,20 @@ def test_every_kind_of_thing_that_a_release_stored_opens_whole_and_goes_on(tmp_p
     assert bench.failures == []
 
 
+def test_an_earlier_releases_files_under_each_others_names_are_replaced_from_peers(tmp_path):
+    with port_block() as port:
+        unpack("8dc032c", tmp_path, port)
+        ledger, other = tmp_path / "cluster/h0/ledger", {"0000": "0003", "0003": "0000"}
+        files = {file: file.read_bytes() for file in ledger.glob("shard-000[03].*")}
+        for file in files:
+            file.unlink()
+        for file, data in files.items():
+            (ledger / f"shard-{other[file.name[6:10]]}{file.name[10:]}").write_bytes(data)
+        bench = older_kinds.open_again(tmp_path, port)
+    assert bench.cases > 400
+    assert bench.failures == []
+
+
 def test_deleted_rollouts_stay_deleted_across_restores(capsys):
     status = main(["--only", "api", "--workers", "1", "--probes", "retention: rollouts"])
     output = capsys.readouterr().out

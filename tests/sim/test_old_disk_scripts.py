@@ -1,7 +1,7 @@
 """Scripts for copies that go back in time, and look sound. Each must fail once its fix is undone."""
 
 import asyncio
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
 
@@ -9,9 +9,12 @@ from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.shard import frames, takeover
 from rollbook.protocol import timing
 from rollbook.protocol.control.recovery import find_stall, recover
+from rollbook.protocol.keepers.log import Log
 from rollbook.protocol.keepers.progress import note_progress
 from rollbook.protocol.keepers.quorum import Quorum
+from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.view import View
+from rollbook.sim.disk import Mount
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform
 from tests.sim.test_scripts import SEEDS, SEEDS_WITHOUT_FIX
@@ -139,14 +142,48 @@ async def a_bad_disk_and_a_gap(stage, unconfirmed):
     await some_calls(stage, 1)
 
 
-@script(Plant(takeover.choose_log, " - covered", ""), "never ended")
+_UNBRIDGED = Plant(Replica.bridge, "if self.log.has_gap", "if False")
+
+
+@script(Plant(takeover.choose_log, " - covered", "", _UNBRIDGED), "never ended")
 async def a_gap_in_a_write_is_not_a_second_bad_disk(stage):
     await a_bad_disk_and_a_gap(stage, unconfirmed=False)
 
 
-@pytest.mark.xfail(strict=True, reason="It looks like damage in a copy that alone has confirmed entries.")
-def test_a_gap_in_a_write_that_goes_further_than_any_copy_is_not_a_second_bad_disk():
-    assert perform(lambda stage: a_bad_disk_and_a_gap(stage, unconfirmed=True), 1, churns=False) is None
+@script(_UNBRIDGED, "never ended")
+async def a_gap_in_a_write_that_goes_further_than_any_copy_is_filled(stage):
+    await a_bad_disk_and_a_gap(stage, unconfirmed=True)
+
+
+@script(Plant(Log._write, "self._confirmed) < end", "self._confirmed) < 0"), "never ended")
+async def a_gap_that_no_other_copy_could_fill_is_never_vouched_for(stage):
+    """A copy that lags gets frames that the third lacks, and all but its write's last frame is lost."""
+    await calls_and_a_note(stage)
+    leader, (third, slow) = stage.leader, followers(stage)
+    stage.cluster.kill(keeper_name(slow))
+    await calls_and_a_note(stage)
+    for host in stage.cluster.hosts:
+        stage.cluster.kill(keeper_name(host))
+    drive, data = stage.cluster.drives[slow], bytes(stage.cluster.drives[third].files[0].data)
+    last, start = frames.split(data, 0)[-1], len(drive.files[0].data)
+    for _ in range(2):
+        data += frames.encode(last.term, len(data), last.end, [])
+
+    async def tear(at, written, *, segment):
+        kept = frames.split(written, at)[-1].start - at
+        drive.files[0].put(at, bytes(kept) + written[kept:])
+        await asyncio.Event().wait()
+
+    file, index = await Mount(drive, stage.world.loop).open(0)
+    await (log := Log(file, index, Mock(spawn=asyncio.ensure_future))).load()
+    log.append_copy(start, data[start:])
+    with patch.object(file, "write", tear):
+        log.flush()
+        await asyncio.sleep(1)
+    stage.faults.vandal.empty(leader)
+    stage.faults.heal()
+    await stage.health()
+    await some_calls(stage, 1)
 
 
 @pytest.mark.xfail(strict=True, reason="It looks like a power cut before that call.")

@@ -9,6 +9,7 @@ import sqlite3
 import threading
 from contextlib import closing
 from pathlib import Path
+from unittest.mock import AsyncMock
 from zlib import crc32
 
 import pytest
@@ -25,6 +26,7 @@ from rollbook.core.shard.rules import Decision
 from rollbook.protocol.keepers.log import Damaged, Log, Unreadable
 from rollbook.protocol.keepers.replica import Replica
 from rollbook.protocol.waiting import Crew
+from tests.independent.older import unpack
 
 ONE_FILE = Path(__file__).with_name("one_file")
 LISTINGS = json.loads((ONE_FILE / "listings.json").read_text())
@@ -219,11 +221,53 @@ async def test_another_shards_segment_is_damage(tmp_path, settled):
         assert (log.end, log.floor) == (0, 1)
 
 
-@pytest.mark.xfail(strict=True, reason="Earlier releases did not name the shard in a segment.")
+def earlier_release(tmp_path, commit="8dc032c"):
+    """One host's ledger, in which no segment names its shard, and a way to open a shard of it."""
+    unpack(commit, tmp_path, 0)
+    ledger = tmp_path / "cluster/h0/ledger"
+
+    async def load(shard, shards=6):
+        log = Log(*await Directory(ledger).open(shard), Crew(), shard)
+        log.count_shards = AsyncMock(return_value=shards)
+        await log.load()
+        return log
+
+    return ledger, load
+
+
 async def test_another_shards_segment_of_an_earlier_release_is_damage(tmp_path):
-    shutil.copy(ONE_FILE / "shard-0000.log", tmp_path / "shard-0001.log")
-    await (log := Log(*await Directory(tmp_path).open(1), Crew(), 1)).load()
-    assert not log.end
+    ledger, load = earlier_release(tmp_path)
+    own = await load(0)
+    for file in ledger.glob("shard-0001.*"):
+        file.unlink()
+    for file in ledger.glob("shard-0000*.log"):
+        shutil.copy(file, ledger / file.name.replace("0000", "0001", 1))
+    log = await load(1)
+    assert own.end and not log.end and log.floor
+    log.count_shards.assert_awaited_with(own.book.summary.cluster)
+    assert (await load(1, shards=0)).end == own.end  # Another cluster's must be refused, and not emptied.
+
+
+async def test_an_earlier_releases_segment_of_another_shard_is_not_given_to_a_follower(tmp_path):
+    ledger, load = earlier_release(tmp_path, "09acfcb")
+    await roll(await load(1))
+    log = await load(1)
+    shutil.copy(ledger / "shard-0000.log", ledger / "shard-0001.log")
+    with pytest.raises(Unreadable):
+        await log.read(0)
+
+
+@pytest.mark.parametrize("inside", [False, True])
+async def test_another_shards_stray_segment_vouches_for_nothing(tmp_path, inside):
+    ledger, load = earlier_release(tmp_path)
+    if not inside:
+        (ledger / "shard-0000.21702.log").unlink()
+    end = (await load(0)).end
+    shutil.copy(ledger / "shard-0001.23301.log", ledger / "shard-0000.23301.log")
+    log = await load(0)
+    assert log.floor <= end
+    assert log.end <= 23301
+    assert (log.floor > log.end) == inside
 
 
 def break_block(monkeypatch, file, at):

@@ -47,7 +47,7 @@ class Vandal:
         cluster, bad = self._cluster, self._still_bad()
         for shard, placement in cluster.store.placements.items():
             files = [cluster.drives[host].files.get(shard) for host in placement.voters if host not in bad]
-            if len(files) < len(placement.voters) and any(not f or not f.confirmed or f.holed for f in files):
+            if len(files) < len(placement.voters) and any(not f or not f.confirmed for f in files):
                 return True
         return self._wrecked and bool(bad)
 

@@ -35,8 +35,6 @@ class File:
     """Bits that read back wrong."""
     confirmed: int = 0
     """How much of it the frames in it say is confirmed."""
-    holed: bool = False
-    """A torn write left sound frames beyond a gap, which can look like damage."""
     segments: list[int] = field(default_factory=list)
     """Before the first, `data` is zeros."""
     index: dict[bytes, bytes] = field(default_factory=dict)
@@ -86,7 +84,6 @@ class File:
         with suppress(frames.BadFrame):
             left = frames.split(bytes(self.data[self.first :]), self.first)
         self.confirmed = min(self.confirmed, max((frame.confirmed for frame in left), default=0))
-        self.holed = False
 
 
 class Drive:
@@ -227,7 +224,8 @@ class OpenFile:
 
     async def mend(self, start: int, data: bytes) -> None:
         self._world.counts["disk.mended"] += 1
-        if data != self._file.data[start : start + len(data)]:
+        held = self._file.data[start : start + len(data)]
+        if data != held and bytes(old or new for old, new in zip(held, data, strict=False)) != data:  # A gap.
             self._world.fail("agreement", f"{self._drive.host} mends shard {self._shard} with other bytes.")
         await self._mount.change(lambda: self._file.mend(start, data))
 
@@ -280,7 +278,6 @@ class OpenFile:
         kept = random.choice([b"", data, data[:high], holed, data[:low] + random.randbytes(high - low)])
         self._world.counts["disk.torn_write"] += kept not in (b"", data)
         self._world.note(self._drive.host, "tears shard %d at %d..%d", self._shard, start, start + len(data))
-        self._file.holed = kept is holed and kept != data
         self._file.put(start, kept)
 
 

@@ -102,7 +102,7 @@ class Story:
     def _accept_stall(self) -> None:
         counts = self._world.counts
         if self._cluster.problem() and self._faults.vandal.excuses_stall():
-            counts["stall.disaster" if counts["fault.disaster"] else "stall.bad_disk_and_torn_write"] += 1
+            counts["stall.disaster" if counts["fault.disaster"] else "stall.bad_disk_and_empty_copy"] += 1
             judge(self._world, count_known_bugs=True)
             self._world.scheduler.stopped = True
 

@@ -77,6 +77,8 @@ class Candidate:
                 replica.stalled, replica.following_since = str(error), None
             finally:
                 replica.taking_over = False
+            if replica.stalled:
+                await replica.bridge()
 
     def _due_home(self) -> bool:
         """Not in a pause, whose every step would wait for the takeover."""

@@ -140,11 +140,30 @@ class Keeper:
 
     async def _open(self, shard: int) -> Log:
         log = Log(*await self._disk.open(shard), self._process.crew, shard)
-        log.peers = partial(self._peers, shard)
+        log.peers, log.count_shards = partial(self._peers, shard), self._count_shards
         await log.load()
         if log.floor > log.end:
             logger.warning("Shard %d is damaged at byte %d. Peers will supply the rest.", shard, log.end)
         return log
+
+    async def _count_shards(self, cluster: str) -> int:
+        view = self._process.view
+        if not view.run.serial:
+            await self._ask_control(view.refresh)
+        return view.run.shards if view.run.cluster == cluster else 0
+
+    async def _ask_control(self, request: Callable[[], Awaitable[object]]) -> None:
+        view = self._process.view
+        view.problem, view.doubt = "The control store has not answered yet.", DOUBT
+        while True:
+            try:
+                await request()
+                return
+            except ControlUnavailable as error:
+                if view.problem != str(error):
+                    view.problem = str(error)
+                    logger.info("Waiting for the control store: %s", error)
+                await asyncio.sleep(timing.HEARTBEAT)
 
     def _peers(self, shard: int) -> list[Read]:
         async def peek(host: str, start: int, length: int) -> bytes:
@@ -162,20 +181,15 @@ class Keeper:
     async def _meet_control(self, logs: dict[int, Log], *, others: bool) -> None:
         """With `others`, another keeper of this host has copies, whose cluster a new one must not replace."""
         process, view = self._process, self._process.view
-        view.problem, view.doubt = "The control store has not answered yet.", DOUBT
-        while True:
-            try:
-                await view.note_boot(process.name, process.random.getrandbits(63))
-                if not view.run.serial and not any(log.end for log in logs.values()):
-                    if others:
-                        raise ControlWentBack("it has no cluster, and this host has copies of shards")
-                    await view.found(Run(f"{process.random.getrandbits(64):016x}", self._hosts, self._shards))
-                break
-            except ControlUnavailable as error:
-                if view.problem != str(error):
-                    view.problem = str(error)
-                    logger.info("Waiting for the control store: %s", error)
-                await asyncio.sleep(timing.HEARTBEAT)
+
+        async def meet() -> None:
+            await view.note_boot(process.name, process.random.getrandbits(63))
+            if not view.run.serial and not any(log.end for log in logs.values()):
+                if others:
+                    raise ControlWentBack("it has no cluster, and this host has copies of shards")
+                await view.found(Run(f"{process.random.getrandbits(64):016x}", self._hosts, self._shards))
+
+        await self._ask_control(meet)
         run, view.problem = view.run, None
         for shard, log in logs.items():
             summary = log.book.summary

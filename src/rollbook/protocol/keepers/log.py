@@ -31,9 +31,9 @@ from rollbook.core.shard.book import Book
 from rollbook.core.shard.frames import BadFrame, Frame, NewerFormat
 from rollbook.core.shard.shelf import Shelf
 from rollbook.core.shard.takeover import Terms
-from rollbook.protocol.keepers import mishaps
+from rollbook.protocol.keepers import mishaps, ownership
 from rollbook.protocol.keepers.mishaps import Mishap, Mishaps
-from rollbook.protocol.keepers.reading import Read, confirmed_beyond, read_frames
+from rollbook.protocol.keepers.reading import Read, confirmed_beyond, frames_of_gap, read_frames
 from rollbook.protocol.keepers.tail import Tail
 from rollbook.protocol.ports import IndexFile, LogFile, Unreachable
 from rollbook.protocol.trouble import Trouble
@@ -51,7 +51,6 @@ MAX_UNSYNCED_BYTES = 2**27
 CACHED_BYTES = 2**22
 """About the most that a follower leaves in the kernel's cache. Only a leader's copy is read, and pages that
 are used again cost less than fresh ones."""
-_OPENINGS = (facts.Elected, facts.Snapshot)
 _MARK = b"@"
 _NOWHERE = 2**64
 
@@ -75,10 +74,6 @@ class Unreadable(Exception):
 
 class Lost(Unreadable):
     """Every copy that counts has answered, and none has those bytes."""
-
-
-class _Foreign(BadFrame):
-    """A sound frame of another shard."""
 
 
 class Unmended(NamedTuple):
@@ -121,6 +116,7 @@ class Log:
         self.on_sync: Callable[[], None] | None = None
         self.peers: Callable[[], Sequence[Read]] = tuple
         """The other copies' bytes, of which nothing is assumed. A silent voter raises `Unreachable`."""
+        self.count_shards: ownership.CountShards = ownership.uncounted
         self.mishaps = Mishaps()
         self.mended = 0
         self._unmendable = Trouble(logger, "Mending a log")
@@ -198,8 +194,13 @@ class Log:
         if marked and (first := self._mark().first) is not None and first < segments[0]:
             self.segments.insert(0, first)
         try:
+            own = False
             while at < size:
-                self._fold((await read_frames(self._file.read, at, size))[1])
+                _, found = await read_frames(self._file.read, at, size)
+                if any(at < start < found[-1].end for start in segments):
+                    raise ownership.Foreign  # A file that would be read in place of these frames.
+                own = (own and at not in segments) or await self._require_own(found)
+                self._fold(found)
                 at, self._vouched = self.end, self._confirmed
                 await self._settle()
         except Mishap:  # The book has a part of that entry. It may be confirmed, so it counts as damage.
@@ -208,10 +209,10 @@ class Log:
             self.floor, self.beyond, self._has_junk = max(self.floor, stop + 1), None, True
             self._unfoldable = _NOWHERE
             return
-        except _Foreign:
+        except ownership.Foreign:
             self.floor, self.beyond = at + 1, None  # What its frames vouch for is not in this log.
         except BadFrame:
-            floor, term = await confirmed_beyond(self._file, at, size)
+            floor, term = await confirmed_beyond(self._file, at, size, self._require_own)
             # A block that cannot be read is not a torn write, even with nothing beyond it.
             self.floor = max(floor, at + 1) if self._file.unreadable_to > at else floor
             self.beyond = (term, size) if floor > at >= self._file.unreadable_to else None
@@ -264,7 +265,7 @@ class Log:
 
     def _apply(self, found: list[Frame]) -> None:
         for frame in found:
-            self._require_own(inside := frame.facts)
+            inside = frame.facts
             if frame.start != self.end:  # It is the first that this copy folds.
                 if not inside or not isinstance(inside[0], facts.Snapshot):
                     raise BadFrame
@@ -274,10 +275,8 @@ class Log:
                 self.book.apply(fact, frame.start)
             self._extend(frame.term, frame.end, frame.confirmed, inside)
 
-    def _require_own(self, inside: list[facts.Fact]) -> None:
-        first = inside[0] if inside else None
-        if isinstance(first, _OPENINGS) and first.shard not in (None, self._shard):
-            raise _Foreign
+    async def _require_own(self, found: list[Frame]) -> bool:
+        return await ownership.require_own(found, self._shard, self.book.summary.cluster, self.count_shards)
 
     def _extend(self, term: int, end: int, confirmed: int, inside: list[facts.Fact]) -> None:
         if not self.terms or self.terms[-1][0] != term:
@@ -360,9 +359,12 @@ class Log:
             at = bisect_right(self.segments, start)
             end = self.segments[at] if at < len(self.segments) else self.end
             vouched = self._confirmed if end == self.end else self._vouched
-            await self._file.write(
-                start, self._tail.between(start, end), segment=self.segments[at - 1] == start
-            )
+            segment = self.segments[at - 1] == start
+            # A gap that later frames vouch for must pass for a torn write. It does if other copies have them.
+            if start < (confirmed := self._confirmed) < end:
+                await self._file.write(start, self._tail.between(start, confirmed), segment=segment)
+                start, segment = confirmed, False
+            await self._file.write(start, self._tail.between(start, end), segment=segment)
             self.durable, self._vouched = end, vouched
             kept = max([TAIL_BYTES, *(end - at for at in self.unsent() if end - at <= LONGEST_TAIL_BYTES)])
             self._tail.drop_before(end - kept)
@@ -421,6 +423,29 @@ class Log:
         if self.end not in (0, end):
             raise Damaged(f"The frame at {self.end} is damaged.")
 
+    @property
+    def has_gap(self) -> bool:
+        """It is as it was loaded, and its file has sound frames further on."""
+        return bool(self.beyond) and self._has_junk and self.durable == self.end
+
+    async def missing_in_gap(self) -> bytes:
+        """The frames between its end and those, if a peer has them all and the gap is still the same."""
+        truncations = self._truncations
+        for peer in self.peers():
+            with suppress(BadFrame, Unreachable):
+                data, found = await frames_of_gap(self._file, self.end, peer)
+                await self._require_own(found)
+                return data if self.has_gap and truncations == self._truncations else b""
+        return b""
+
+    async def fill_gap(self, data: bytes) -> None:
+        """The caller makes sure that nothing else adds to the log meanwhile."""
+        logger.warning("A peer fills the gap at byte %d of shard %d.", self.end, self._shard)
+        self._truncations += 1
+        await self._file.mend(self.end, data)
+        await self.load()
+        self._truncations += 1
+
     async def set_aside(self, label: str) -> None:
         """Keep what the files have beyond this copy's end, which its next entry would erase."""
         await self._file.set_aside(self.end if self.whole else 0, label)
@@ -454,13 +479,13 @@ class Log:
         truncations = self._truncations
         with suppress(BadFrame):
             data, found = await read_frames(self._file.read, start, self.durable)
-            self._require_own(found[0].facts)
+            await self._require_own(found)
             return data
         self._require_settled(start, truncations)
         for peer in self.peers():
             with suppress(BadFrame, Unreachable):
                 data, found = await read_frames(peer, start, self.indexed)
-                self._require_own(found[0].facts)
+                await self._require_own(found)
                 self._require_settled(start, truncations)
                 # One leader writes each term, so a frame with this term at this position is the same frame.
                 if all(frame.term == self._term_at(frame.start) for frame in found):

@@ -5,6 +5,7 @@ from contextlib import suppress
 
 from rollbook.core.shard import frames
 from rollbook.core.shard.frames import BadFrame, Frame, ShortFrame
+from rollbook.protocol.keepers.ownership import Foreign
 from rollbook.protocol.ports import LogFile
 
 CHUNK_BYTES = 2**20
@@ -40,16 +41,41 @@ async def next_sound(read: Read, at: int, end: int) -> int:
     return end
 
 
-async def confirmed_beyond(file: LogFile, at: int, size: int) -> tuple[int, int]:
+async def frames_of_gap(file: LogFile, start: int, peer: Read) -> tuple[bytes, list[Frame]]:
+    """All that lies between `start` and the file's next sound frame. Raises `BadFrame` unless `peer` has it.
+
+    One leader writes each term. So if the peer's log has that frame's term at that place, or right up to it,
+    the two are the same until there.
+    """
+    size = await file.size()
+    end = await next_sound(file.read, start, size)
+    term = (await read_frames(file.read, end, size))[1][0].term
+    pieces, found = list[bytes](), list[Frame]()
+    while (at := found[-1].end if found else start) < end:
+        data, more = await read_frames(peer, at, end)
+        pieces.append(data)
+        found += more
+    if found[-1].term != term and (await read_frames(peer, end, size))[1][0].term != term:
+        raise BadFrame
+    return b"".join(pieces), found
+
+
+async def confirmed_beyond(
+    file: LogFile, at: int, size: int, require_own: Callable[[list[Frame]], Awaitable[object]]
+) -> tuple[int, int]:
     """The furthest position that any sound frame after `at` says was confirmed, and their latest term."""
     floor, term, segments = 0, 0, file.segments()
     at = max([at, *segments[-3:-2]])
     while at + frames.HEADER_SIZE <= size:
+        following = next((start for start in segments if start > at), size)
         try:
             _, sound = await read_frames(file.read, at, size)
+            await require_own(sound)
             # Not just the last one's word: a term's first frames vouch for nothing.
             floor, at = max(floor, *(frame.confirmed for frame in sound)), sound[-1].end
             term = max(term, sound[-1].term)
+        except Foreign:
+            at = following
         except BadFrame:
-            at = await next_sound(file.read, at, next((start for start in segments if start > at), size))
+            at = await next_sound(file.read, at, following)
     return floor, term

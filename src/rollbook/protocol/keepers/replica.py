@@ -144,6 +144,13 @@ class Replica:
         async with self._truncating:
             await self.log.refold()
 
+    async def bridge(self) -> None:
+        """A leader would supply what it lacks. With none, what lies beyond its gap may be needed."""
+        if self.log.has_gap and (data := await self.log.missing_in_gap()) and not self._truncating.locked():
+            async with self._truncating:
+                self._following = 0
+                await self.log.fill_gap(data)
+
     def copy(self, start: int, data: bytes, *, first: bool) -> bool:
         """Returns False if an entry tripped a bug. This copy then sits the term out for a while."""
         try:
