@@ -1,17 +1,25 @@
 """Changing the hosts of a running cluster, as an operator does."""
 
 import json
+import os
+import re
 import shutil
+import signal
+import socket
 import subprocess
 import threading
 from contextlib import contextmanager
+from urllib.parse import urlsplit
 
 import msgspec
 import pytest
 
+from rollbook import Rollbook
+from rollbook.adapters.control import joining_marker
+from rollbook.config import load
 from tests.support.cluster import CONTROL_STORES, ROLLBOOK, Host, health, running_cluster
 from tests.support.http import bearer, fetch
-from tests.support.waiting import until
+from tests.support.waiting import PATIENCE_S, until
 
 
 def operate(cluster, *words, code=0):
@@ -269,3 +277,41 @@ def test_a_replacement_is_not_healthy_while_a_shard_lacks_a_copy(tmp_path):
         operate(cluster, "drain", "h0", "--no-wait")
         until(lambda: health(worker), cluster.logs)
         assert all("h3" in each["copies"] for each in cluster.get("/v1/status", at=worker).ok()["shards"])
+
+
+@pytest.mark.timeout(300)
+def test_a_replacement_that_dies_gives_its_etcd_seat_back(tmp_path):
+    with running_cluster(tmp_path / "c", control="etcd", workers=1) as cluster:
+        operate(cluster, "add", "h3")
+        new = described(cluster, "h3")
+        with socket.create_server(etcd_peer_port(cluster, "h3")):  # So that its member cannot join.
+            operate(cluster, "drain", "h0", "--no-wait")
+            until(lambda: operate(cluster, "list")["h3"]["etcd"], cluster.logs)
+            new.kill()
+        operate(cluster, "add", "h0", "--no-wait")
+        operate(cluster, "drain", "h3", "--no-wait")
+        until(lambda: not operate(cluster, "list")["h3"]["etcd"], cluster.logs)
+        until(lambda: cluster.get("/v1/hosts").ok()["balanced"], cluster.logs)
+        cluster.wait_until_healthy()
+        cluster.hosts[1].kill()
+        checkpoint(cluster, "one-lost", cluster.hosts[2].workers[0])
+
+
+def etcd_peer_port(cluster, host):
+    return "127.0.0.1", urlsplit(load(cluster.dir / "rollbook.toml").etcd_urls(host)[1]).port
+
+
+@pytest.mark.timeout(300)
+def test_an_etcd_member_that_hangs_is_replaced_and_the_status_says_so_meanwhile(tmp_path):
+    with running_cluster(tmp_path / "c", control="etcd", workers=1) as cluster:
+        host, book = cluster.hosts[2], Rollbook.from_dir(cluster.dir)
+        log = host.dir / "node.log"
+        pid = int(re.findall(r"etcd has pid (\d+)", log.read_text())[-1])
+        marker = joining_marker(load(cluster.dir / "rollbook.toml"), host.name)
+        marker.touch()
+        until(lambda: "the etcd member of host h2 is catching up" in book.status().problems(), cluster.logs)
+        os.kill(pid, signal.SIGSTOP)
+        until(lambda: not marker.exists(), cluster.logs, 2 * PATIENCE_S)
+        until(lambda: not book.status().problems(), cluster.logs)
+        cluster.hosts[0].kill()
+        checkpoint(cluster, "one-lost", host.workers[0])

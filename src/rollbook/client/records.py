@@ -326,6 +326,8 @@ class Status(Record):
     workers: list[WorkerStatus] = []
     shards: list[ShardStatus] = []
     in_doubt: list[Doubt] = []
+    etcd_catching_up: list[str] = []
+    """The hosts whose etcd member does not vote yet."""
 
     def problems(self) -> list[str]:
         """What is wrong with the cluster now. Empty when all is well."""
@@ -334,6 +336,7 @@ class Status(Record):
         if not found and not self.cluster:
             found.append("the ledger is being created")
         found += self._cuts()
+        found += [f"the etcd member of host {host} is catching up" for host in self.etcd_catching_up]
         found += [f"the keeper of host {host} does not answer" for host in self.silent_hosts]
         found += self._disks("full", "is full, so new calls are refused")
         ailing = [engine for engine in self.engines if engine.state in ("hung", "unreachable", "failing")]

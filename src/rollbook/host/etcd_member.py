@@ -56,6 +56,8 @@ ELECTION_WAIT_S = 3.0
 """How long the others get to elect a leader, since this member may just have been theirs."""
 CATCH_UP_LIMIT_S = 20.0
 REMINDER_S = 10.0
+MOST_MISSES = 10
+"""Looks in a row at which the other members answer and this one does not."""
 SNAPSHOT_NOTED_S = 2.0
 """A snapshot counts only once etcd's log names it, which takes one more sync."""
 STOP_GRACE_S = 1.0
@@ -100,7 +102,7 @@ class Member:
         self._founding = self._data / "founding"
         """Marks the data of a new cluster that has stored nothing of ours, and so may be founded again."""
         self._joining = joining_marker(config, host)
-        self._ahead = False
+        self._ahead = self._frozen = False
         if self._seats.mine:
             self._joining.touch()
 
@@ -134,7 +136,7 @@ class Member:
                         etcd.kill()
                 space, trouble = Space(peers, self._client_url), Trouble(log, "Looking after etcd")
                 audit = Audit(self._config, peers, self._client_url)
-                with beside(self._freeze_while_narrow(etcd)):
+                with beside(self._freeze_while_narrow(etcd)), beside(self._kill_if_left_out(peers, etcd)):
                     while etcd.returncode is None:  # It exits when it is removed.
                         with suppress(TimeoutError):
                             await asyncio.wait_for(etcd.wait(), LOOK_S)
@@ -174,18 +176,28 @@ class Member:
             survivor_marker(self._config, self._host).unlink()
             sync_directory(self._data)
 
+    async def _kill_if_left_out(self, peers: Peers, etcd: asyncio.subprocess.Process) -> None:
+        """A member that hangs, or that the others cannot reach, would go unmissed until another stopped."""
+        misses = 0  # Not a time, since this process may have been frozen too.
+        while misses < MOST_MISSES:
+            await asyncio.sleep(LOOK_S)
+            out = not self._frozen and not await peers.in_quorum(self._client_url)
+            misses = misses + 1 if out and await peers.those_in_quorum(list(self._seats.others)) else 0
+        log.warning("etcd is out of the others' quorum, and will be replaced")
+        send(etcd, signal.SIGKILL)
+
     async def _freeze_while_narrow(self, etcd: asyncio.subprocess.Process) -> NoReturn:
         """Keeps etcd frozen while this host's large packets are dropped.
 
         Its heartbeats are small, so it would go on leading and commit nothing. It cannot hand the lead over
         either, since no other member can catch up with it.
         """
-        marker, frozen = narrow_marker(self._config, self._host), False
+        marker, self._frozen = narrow_marker(self._config, self._host), False
         trouble = Trouble(log, "Looking for the keeper's word on large packets")
         while True:
             with trouble.catching(OSError):
-                if paths.exists(marker) != frozen:
-                    frozen = not frozen
+                if paths.exists(marker) != self._frozen:
+                    frozen = self._frozen = not self._frozen
                     send(etcd, signal.SIGSTOP if frozen else signal.SIGCONT)
                     log.warning(
                         "etcd %s", "is frozen while large packets are dropped" if frozen else "goes on"

@@ -51,6 +51,8 @@ class Seats:
         self._known = _Known(tuple(config.etcd_members()))
         with suppress(FileNotFoundError, msgspec.DecodeError):  # The disk may be empty, old or damaged.
             self._known = msgspec.json.decode(self._file.read_bytes(), type=_Known)
+        self._seen: dict[str, float] = {}
+        """When each holder was last found alive, by this host while it has no seat."""
         self._open: tuple[EtcdStore, View] | None = None
 
     async def aclose(self) -> None:
@@ -102,31 +104,30 @@ class Seats:
         return view
 
     async def wait_for_one(self, peers: Peers) -> None:
-        clock = asyncio.get_running_loop().time
-        seen: dict[str, float] = {}
+        self._seen.clear()
         urls, trouble = list(self.others), Trouble(log, "Reading which hosts run etcd")
         while True:
             try:
                 view = await self.read(urls)
                 trouble.succeeded()
-                away = []
-                for host, (client, _) in self.members.items():
-                    if host not in seen or host in hosts.running(view.run) or await peers.in_quorum(client):
-                        seen[host] = clock()
-                    elif clock() - seen[host] > self._config.rebuild_after_s:
-                        away.append(host)
-                await self._offer(view, away, urls)
+                await self._offer(peers, view, urls)
                 if self.mine:
                     log.info("etcd gets a member here: the seats are %s", ", ".join(self._known.seats))
                     return
                 urls = list(self.others)
             except ControlUnavailable as error:
                 trouble.failed(error)
-                seen.clear()  # In an outage, nobody is to blame.
+                self._seen.clear()  # In an outage, nobody is to blame.
                 urls = await peers.those_in_quorum([*self.others, *self.elsewhere]) or list(self.others)
             await asyncio.sleep(LOOK_S)
 
-    async def _offer(self, view: View, away: list[str], urls: list[str]) -> None:
+    async def _offer(self, peers: Peers, view: View, urls: list[str]) -> None:
+        clock, seen, away = asyncio.get_running_loop().time, self._seen, []
+        for host, (client, _) in self.members.items():
+            if host not in seen or host in hosts.running(view.run) or await peers.in_quorum(client):
+                seen[host] = clock()
+            elif clock() - seen[host] > self._config.rebuild_after_s:
+                away.append(host)
         if hosts.take_seat(view.run, self._host, away):
             await view.update(lambda run, _: hosts.take_seat(run, self._host, away))
             await self.read(urls)
@@ -150,7 +151,11 @@ class Seats:
     async def tidy(self, peers: Peers, url: str) -> None:
         """End a move: once every seat has a voter, remove the members that have none."""
         view = await self.read([url])
-        if not view.run.unseated or not self.mine:
+        if not self.mine:  # The host that took this one's seat may never come to vote.
+            await self._offer(peers, view, [url])
+            return
+        self._seen.clear()
+        if not view.run.unseated:
             return
         members = await peers.members(url)
         strays, seats = await self._strays(members, url), self._known.seats

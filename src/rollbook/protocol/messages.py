@@ -380,6 +380,7 @@ class Vitals(Message):
     """The reason, the detail, how many calls since it joined, and the latest of them."""
     rollouts: list[str]
     """Those of its latest calls."""
+    control_copy_ready: bool = True
 
 
 class Sighted(Message):

@@ -26,6 +26,7 @@ class Process:
     """The CPU time that its event loop has taken."""
     unix_time: Callable[[], float] = now
     """Only for records. Nothing waits by it, since it can jump."""
+    control_copy_ready: Callable[[], bool] = lambda: True
     routes: Routes = field(init=False)
     reach: Reach = field(init=False)
     room: Room | None = None

@@ -12,6 +12,7 @@ import signal
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from contextlib import AsyncExitStack, asynccontextmanager
+from functools import partial
 from pathlib import Path
 from random import Random
 from typing import Any, NoReturn
@@ -19,7 +20,7 @@ from typing import Any, NoReturn
 import uvloop
 
 from rollbook import logs
-from rollbook.adapters.control import follow_members, open_control
+from rollbook.adapters.control import control_copy_ready, follow_members, open_control
 from rollbook.adapters.etcd import EtcdStore
 from rollbook.adapters.rpc import TcpNetwork
 from rollbook.config import Config
@@ -58,7 +59,8 @@ async def open_process(config: Config, name: str) -> AsyncIterator[Process]:
         async with AsyncExitStack() as stack:
             if isinstance(store, EtcdStore) and config.etcd_members():
                 stack.callback(crew.spawn(follow_members(config, store, view)).cancel)
-            yield Process(name, network, view, random, crew, pace, time.thread_time, time.time)
+            ready = partial(control_copy_ready, config, host_of(name))
+            yield Process(name, network, view, random, crew, pace, time.thread_time, time.time, ready)
 
 
 async def run_until_stopped(

@@ -102,17 +102,18 @@ def seats_wanted(run: Run) -> int:
 
 def take_seat(run: Run, host: str, away: Sequence[str]) -> Change | None:
     """`host` offers to run an etcd member: an added one, or in place of one that is `away` or draining."""
-    if host not in active(run) or host in (*run.seats, *run.unseated):
+    if host not in active(run) or host in run.seats:
         return None
+    unseated = tuple(each for each in run.unseated if each != host)
     if len(run.seats) < seats_wanted(run):
-        return Change(replace(run, seats=(*run.seats, host)))
+        return Change(replace(run, seats=(*run.seats, host), unseated=unseated))
     lost = [each for each in run.seats if each in away and each not in running(run)]
-    # A planned move waits for the last one to end.
-    leaving = lost or [each for each in run.seats if each in run.draining and not run.unseated]
+    # A planned move waits for the last one to end, unless it is from the host that the last one waits for.
+    leaving = lost or [each for each in run.seats[-1 if run.unseated else 0 :] if each in run.draining]
     if not leaving:
         return None
     seats = (*(each for each in run.seats if each != leaving[0]), host)
-    return Change(replace(run, seats=seats, unseated=(*run.unseated, leaving[0])))
+    return Change(replace(run, seats=seats, unseated=(*unseated, leaving[0])))
 
 
 def seats_moved(run: Run, seats: tuple[str, ...]) -> Change | None:

@@ -4,7 +4,7 @@ import asyncio
 from collections import Counter
 from typing import Any
 
-from rollbook.core.cluster.placement import COPIES, Placement, keeper_name, worker_name
+from rollbook.core.cluster.placement import COPIES, Placement, host_of, keeper_name, worker_name
 from rollbook.core.worker.gate import Phase
 from rollbook.core.worker.pulse import combined
 from rollbook.protocol import timing
@@ -81,6 +81,13 @@ async def cluster_status(worker: Worker, workers_per_host: int, history_s: int =
         ],
         "control": control,
         "control_problem": problem,
+        "etcd_catching_up": sorted(
+            {
+                host_of(name)
+                for name, each in workers.items()
+                if isinstance(each, Vitals) and not each.control_copy_ready
+            }
+        ),
         "crowded": {host: level for host, level in run.crowded.items() if host in run.hosts},
         "silent_hosts": [host for host in run.hosts if host not in hosts],
         "cut_off": dict(sorted(cut_off.items())),

@@ -177,6 +177,7 @@ class Session:
             traffic=self._pulse.traffic(now(), seconds),
             unresolved=[(*why, count, self._last_unresolved[why]) for why, count in self.unresolved.items()],
             rollouts=list(self._last_rollouts),
+            control_copy_ready=self._process.control_copy_ready(),
         )
 
     def _reopen(self, epoch: int, why: Reopening) -> bool:
