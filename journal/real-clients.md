@@ -60,10 +60,9 @@ Completions request is passed on as it came.
 
 ## What stays unresolved
 
-Claude Code removes `cd WORKDIR &&` from commands, strips spaces from line ends in `Write` and `Edit`, and turns
-`"5000"` into `5000`. It drops a reply that has no visible output. OpenCode rewrites broken calls. In each, the history
-shows the model something that it did not write, so the link is `reply_edited` and a new sample starts. A model that
-likes `cd` will have many short samples under Claude Code. Claude Code's tool search changes the tools in mid-session,
+Claude Code turns `"5000"` into `5000`, and drops a reply that has no visible output. OpenCode rewrites broken calls. In each, the history
+shows the model something that it did not write, so the link is `reply_edited` and a new sample starts. Claude Code also removes `cd WORKDIR &&` from commands and spaces from line ends, which
+was too common [to leave so](bugs/edited-or-late-continuations-are-unresolved.md). Claude Code's tool search changes the tools in mid-session,
 and the recipe turns it off.
 
 ## Not tried

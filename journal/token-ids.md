@@ -35,4 +35,10 @@ Medians of 20 calls in ms, from one run of `benchmarks/token_ids.py`: three host
 | 5,100 | 1,000 | 35.4 | 5.3 |
 | 20,100 | 4,000 | 63.0 | 7.2 |
 
-The ids are never made into Python integers. Each earlier call adds 10 to 20 µs, which is why a rollout of over 4,096 calls gets no links.
+The ids are never made into Python integers. Each earlier call adds 10 to 20 µs, which is why a rollout of over 4,096 calls is not listed whole.
+
+## Long rollouts
+
+There the shard first answers with the places at which its calls' prompts and replies end. The worker takes its prompt's digest at each, and asks again. The shard looks those up, the longest
+first, and sends the longest match, its rivals, any later call whose prompt is there, and the latest of its thread. The worker's rule is the same for either list, and a test compares the two on random rollouts.
+It is still only a read, so it needs no new kind of arrival.

@@ -4,15 +4,17 @@
 
 **How it showed.** After Claude Code removes `cd WORKDIR &&` from a command, and for each prompt of ids in a rollout of over 4,096 calls.
 
-**Cause.** The edited reply is one that the model did not write, and could have written for another call. A prompt of ids is compared with every reply of its
-rollout, so their number is bounded.
+**Cause.** The edited reply is one that the model did not write, and could have written for another call. A prompt of ids was compared with every reply of its
+rollout, so their number was bounded.
 
-**Fix.** None. The link is `unresolved`, never wrong, and a new sample starts.
+**Fix.** A mark also has the chain of its reply as Claude Code tidies it: with no leading `cd`, and no spaces at the ends of a file's lines. That matches only with the very same tool-call ids.
+Samples compare tokens, so one still splits there unless token-in mode is on.
 
-**Cost.** None.
+Past 4,096 calls, the shard [indexes the calls by their tokens' digests](../token-ids.md#long-rollouts), and sends only those that bear on the link.
 
-**What failed.** On paper only. Comparing with the latest replies alone could verify a link whose equal rival is older. Excluding that needs an index by length
-in the shard.
+**Cost.** 40 bytes for a reply that would be tidied. A `previous_response_id` that descends from one stands for the reply as the model wrote it. A prompt of ids in a long rollout takes a second round to its shard.
 
-**Test.** Expected to fail, in `tests/wire/`: `test_a_command_from_which_claude_code_has_removed_cd_is_still_linked` and
-`test_a_rollout_with_too_many_calls_still_links_to_its_last`.
+**What failed.** On paper only. Comparing with the latest replies alone could verify a link whose equal rival is older. Verifying any edit by its tool-call ids would have token-in mode
+show the model what a harness took out on purpose, and some models' ids are only a count. So other edits stay `reply_edited`, as the definition of a link has it.
+
+**Test.** `tests/core/test_changed_histories.py`, `test_a_command_that_lost_its_cd_is_linked_by_its_id` and `test_ids_get_the_same_links_in_a_rollout_too_long_to_be_listed`.

@@ -4,12 +4,16 @@
 
 **How it showed.** Its replies were tool calls with the same last 12 ids, and none was whole in a later prompt. After a restore, the unread one was trained on.
 
-**Cause.** With no whole reply to go by, the latest that ends alike is taken for the one that the prompt has.
+**Cause.** With no whole reply to go by, the latest that ends alike was taken for the one that the prompt has. A reply with under 12 ids after its reasoning was not found at all,
+and neither was a call's prompt once the template had dropped its opener.
 
-**Fix.** Open.
+**Fix.** A mark has digests of its reply from the end back, of its prompt less the opener, and the last ids of the turn that it answered. Each candidate's line of ancestors is laid
+against the prompt, and the one that agrees with the most wins (`wire/changed_ids.py`). Of 3,000 random loops that prune, slide a window or drop reasoning, with replies that often recur,
+881 got a wrong verdict before and 13 after. Those that are left all both slide a window and prune or have a clock: see [the window](window-with-recurring-replies-is-judged-wrongly.md).
 
-**Cost.** None.
+**Cost.** About 200 bytes for each call of token ids, and one more pass of BLAKE3 over its prompt.
 
-**What failed.** Counting the endings in the prompt was rejected on paper: a loop that also drops old turns would lose replies that it had read.
+**What failed.** Counting the endings in the prompt takes a window that has just filled for a lost reply, so it now only breaks a tie, and only after a restore. Comparing two lines turn by turn, with the
+first difference deciding, was rejected on paper: a reply with no reasoning at all would beat an equal later one.
 
-**Test.** `tests/core/test_quotes.py`, `test_ids_with_no_reasoning_leave_behind_an_unread_reply_that_ends_like_the_others`, which is expected to fail.
+**Test.** `tests/core/test_changed_histories.py`, `test_ids_with_no_reasoning_lose_just_the_unread_replies`.

@@ -6,11 +6,9 @@
 
 **Cause.** Each timeline that touches a rollout copies its calls, and no copy was ever dropped. Decoding a million calls blocked a keeper for longer than its followers would wait.
 
-**Fix.** When a record is written, a long branch that no checkpoint or restore can need loses the calls that an earlier branch has (`core/shard/thinning.py`). A rollout with 50,000 such copies is
-shelved as soon as it has no open call, so that memory and snapshots lose them too.
+**Fix.** When a record is written, a long past branch loses the calls that an earlier branch has (`core/shard/thinning.py`). If a checkpoint or a restore needs them, they go to a pool that has equal
+copies once, and the branch keeps their places in it. A rollout with 50,000 such copies is shelved as soon as it has no open call, so that memory and snapshots lose them too.
 
-**Cost.** `explain` shows a discarded call of such a rollout as an earlier timeline had it. A branch stays whole for as long as its timeline has a checkpoint, so a rollout still grows with the number
-of timelines whose checkpoints are kept.
+**Cost.** `explain` shows a discarded call of such a rollout as an earlier timeline had it. Reading an earlier timeline's checkpoint puts its branch together again for each page. Records are now format 4.
 
-**Test.** `tests/core/test_shelved.py`, `test_a_long_rollout_does_not_grow_with_the_restores_that_it_lives_through`. The simulator thins every branch that it can.
-`test_a_long_rollout_does_not_grow_with_the_timelines_whose_checkpoints_are_kept` is expected to fail.
+**Test.** `tests/core/test_shelved.py`, the two tests that begin `test_a_long_rollout_does_not_grow`. The simulator thins every branch that it can.

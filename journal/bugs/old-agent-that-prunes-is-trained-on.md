@@ -4,12 +4,10 @@
 
 **How it showed.** Its line was not left behind, though it had other tool results than the rewarded one.
 
-**Cause.** Lines are compared only at a verified parent.
+**Cause.** Lines were compared only at a verified parent, by a hash of the whole history.
 
-**Fix.** Open. It needs a stored digest of the result alone.
+**Fix.** A call keeps a digest of its tool results alone, and lines are compared at the reply that they quote. A side call that prunes otherwise has the same results, or adds a turn, and stays.
 
-**Cost.** None.
+**Cost.** About 15 bytes for each call with results, which are hashed once more. Frames and snapshots are now format 5, and records 4.
 
-**What failed.** Comparing at the quoted call was rejected on paper. A result's step hashes the whole history, so one agent's side call that prunes otherwise would be dropped.
-
-**Test.** `tests/core/test_survivors.py`, `test_an_old_agent_whose_harness_prunes_is_not_trained_on`, which is expected to fail.
+**Test.** `tests/core/test_survivors.py`, `test_an_old_agent_whose_harness_prunes_is_not_trained_on`.

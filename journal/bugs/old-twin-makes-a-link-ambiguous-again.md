@@ -6,8 +6,8 @@
 
 **Cause.** A restore forgets the replay, and the twin is still in its own timeline.
 
-**Fix.** Not tried. The replay should count if it was in a timeline that the present one descends from. The fix that brought this stays, since it ended a wrong link.
+**Fix.** A call keeps the epoch of its latest replay through restores, as far as the checkpoint has it. Only a twin from that timeline or a later one makes a quote ambiguous.
 
-**Cost.** The sample splits there.
+**Cost.** One field on a call. An archive does not carry it, so the link is `ambiguous` again if the cluster that has the twin loads its own checkpoint.
 
-**Test.** `tests/core/test_restored_agents.py`, `test_a_link_that_a_replay_settled_stays_settled_after_another_restore`, which is expected to fail.
+**Test.** `tests/core/test_restored_agents.py`, `test_a_link_that_a_replay_settled_stays_settled_after_another_restore`.

@@ -6,7 +6,7 @@
 
 **Cause.** The fix for changed histories knew a reply by its last 12 ids, and tried the latest call first.
 
-**Fix.** A call's mark also has a digest of its whole reply. Among replies that end alike, the one that the prompt has whole wins, and among equal ones the one whose predecessors it has too.
+**Fix.** A call's mark also has a digest of its whole reply. Among replies that end alike, the one that the prompt has whole wins, and among equal ones the one whose predecessors it has too. That digest has since [become a sketch](ids-with-no-reasoning-train-an-unread-reply.md).
 
 **Cost.** 8 bytes for each call of token ids.
 

@@ -113,16 +113,19 @@ def test_a_session_through_a_checkpoint_and_a_restore(sandbox, tmp_path, agent):
 
 
 @pytest.mark.parametrize(
-    "agent, arguments",
-    [("Claude Code", '{"command": "cd WORK && ls"}'), ("OpenCode", '{"command": "ls')],
+    "agent, arguments, link",
+    [
+        ("Claude Code", '{"command": "cd WORK && ls"}', ("verified", None)),
+        ("OpenCode", '{"command": "ls', ("unresolved", "reply_edited")),
+    ],
     ids=["Claude Code shortens a command", "OpenCode replaces a broken call"],
 )
-def test_a_call_that_the_agent_rewrites_is_not_verified(sandbox, agent, arguments):
+def test_a_call_that_the_agent_rewrites_is_verified_only_if_it_was_tidied(sandbox, agent, arguments, link):
     call = SHELLS[agent]("") | {"arguments": arguments.replace("WORK", str(sandbox.work))}
     replies = [{"calls": [call]}, {"text": HELD, "calls": [SHELLS[agent]("ls")]}, {"text": DONE}]
     sandbox.model.follow([{"when": TASK, "replies": replies}])
     settings, start, _ = recipes(agent)
     sandbox.run(["bash", "-ec", settings + start], TASK)
     rows, after = sandbox.rows(), sandbox.call_that_said(HELD)
-    assert (rows[after]["parent"]["link"], rows[after]["parent"]["detail"]) == ("unresolved", "reply_edited")
+    assert (rows[after]["parent"]["link"], rows[after]["parent"].get("detail")) == link
     assert rows[sandbox.call_that_said(DONE)]["parent"] == {"link": "verified", "id": after, "reason": None}

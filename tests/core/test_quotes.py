@@ -13,6 +13,7 @@ from rollbook.core.shard import graves
 from rollbook.wire import rows
 from rollbook.wire.chat import ChatRequest
 from rollbook.wire.engine import Generation
+from rollbook.wire.token_lineage import digests_at
 from rollbook.wire.token_request import TokenRequest
 from tests.core.test_evidence import run
 from tests.habits.parrot import assistant, system, user
@@ -20,27 +21,35 @@ from tests.habits.parrot import assistant, system, user
 __all__ = ["run"]
 
 
-def serve(run, id, fingerprint, mark, basis=b"", outcome=TAKEN, key=None):
-    answer = run.ask(commands.Arrive(id, CallRequest("r", fingerprint, key), run.epoch))
+class TurnedAway(Exception):
+    pass
+
+
+def serve(run, id, fingerprint, mark, basis=b"", outcome=TAKEN, key=None, timeline=None):
+    answer = run.ask(commands.Arrive(id, CallRequest("r", fingerprint, key, timeline=timeline), run.epoch))
+    if isinstance(answer, commands.Refused):
+        raise TurnedAway(answer.code)
     assert isinstance(answer, commands.Generate)
     run.ask(commands.Record("r", id, commands.Draft(mark, basis, b"row"), Stamp(run.epoch)))
     run.ask(commands.Settle("r", id, outcome, "test"))
     return run.book.branch("r").calls[id].parent
 
 
-def chat(run, id, messages, reply=None, *, prefill=None, follows=None, outcome=TAKEN):
+def chat(run, id, messages, reply=None, *, prefill=None, follows=None, outcome=TAKEN, timeline=None):
     """The reply is the call's id, unless it is given."""
     more = {"messages": [*messages, assistant(prefill)], "continue_final_message": True} if prefill else {}
     request = ChatRequest({"messages": messages} | more, follows=follows)
     message = reply if isinstance(reply, dict) else assistant(reply or id)
     mark = request.mark(Generation({"choices": [{"message": message}]}, b"1,", [2], [-1.0]))
-    return serve(run, id, request.fingerprint, mark, outcome=outcome)
+    return serve(run, id, request.fingerprint, mark, outcome=outcome, timeline=timeline)
 
 
 def tokens(run, id, prompt, reply, key=None):
     made = Generation({}, rows.ids_text(prompt), reply, [-1.0] * len(reply))
     request = TokenRequest({}, made.prompt)
-    request.link(run.ask(commands.ListReplies("r")))
+    if (known := run.ask(commands.ListReplies("r"))).sizes is not None:
+        known = run.ask(commands.ListReplies("r", digests_at(made.prompt, known.sizes)))
+    request.link(known)
     return serve(
         run, id, request.fingerprint, request.mark(made), rows.pack(b"{}", b"{}", made, None)[0], key=key
     )
@@ -197,7 +206,6 @@ def test_ids_that_go_on_from_an_edited_reply_are_not_verified_to_the_call_before
     assert tokens(run, "next", [*SECOND, *kept, 53, 8, 54], [9]).id == "rerun"
 
 
-@pytest.mark.xfail(strict=True, reason="No reply is whole in the prompt, so the latest that ends alike wins.")
 def test_ids_with_no_reasoning_leave_behind_an_unread_reply_that_ends_like_the_others(run):
     ending = [*range(10, 30), 2]
     tokens(run, "a", FIRST, [200, 201, *ending])

@@ -128,19 +128,28 @@ def test_a_fresh_key_that_gets_the_unconfirmed_reply_again_is_the_next_calls_par
     assert run.book.branch("r").calls["next"].parent.id == "again"
 
 
-@pytest.mark.xfail(strict=True, reason="A restore forgets that the reply was replayed.")
-def test_a_link_that_a_replay_settled_stays_settled_after_another_restore(run):
-    run.call("a", "q", key=b"a")
-    first = run.seal()
-    run.arrive("twin", "q", key=b"twin")
-    run.record("twin", Stamp(run.epoch), reply="a")
-    run.settle("twin", TAKEN)
+@pytest.mark.parametrize("then", ["restores", "restores twice", "goes back before it", "gets a new twin"])
+def test_a_link_that_a_replay_settled_stays_settled_after_another_restore(run, then):
+    def twin_and_restore(id):
+        scope = run.seal()
+        run.arrive(id, "q", key=id.encode())
+        run.record(id, Stamp(run.epoch), reply="a")
+        run.settle(id, TAKEN)
+        run.restore(scope)
+
     run.travel = "ledger"
-    run.restore(first)
+    run.call("a", "q", key=b"a")
+    twin_and_restore("twin")
+    before = run.seal()
     run.call("replay", "q", key=b"a")
-    run.round_trip()
+    if then == "gets a new twin":
+        twin_and_restore("another")
+    else:
+        run.restore(before if then == "goes back before it" else run.seal())
+    if then == "restores twice":
+        run.round_trip()
     run.call("next", after="a")
-    assert run.book.branch("r").calls["next"].parent.id == "a"
+    assert run.book.branch("r").calls["next"].parent.id == ("a" if then.startswith("restores") else None)
 
 
 @pytest.mark.parametrize("tries", [1, 2])

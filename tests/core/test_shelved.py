@@ -216,7 +216,6 @@ def test_a_load_does_not_hide_from_a_save_that_a_block_lost_its_rollouts():
     assert story.ask(commands.ListBlocks(after, saved.epoch)).changed == {0: True}
 
 
-@pytest.mark.xfail(strict=True, reason="A timeline that has a checkpoint keeps its own copy of every call.")
 def test_a_long_rollout_does_not_grow_with_the_timelines_whose_checkpoints_are_kept(monkeypatch):
     monkeypatch.setattr(thinning, "LONG_CALLS", 50)
     story = Story()
@@ -228,6 +227,12 @@ def test_a_long_rollout_does_not_grow_with_the_timelines_whose_checkpoints_are_k
     story.finish("r")
     story.shelve()
     assert story.book.card("r").calls < 3 * 110
+    assert [calls_in(story, scope) for scope in story.checkpoints] == [*range(100, 110)]
+    story.restore([*story.checkpoints][4])
+    story.call("r")
+    story.shelve()
+    assert calls_in(story, None) == 105
+    assert story.decide(lambda _: len(story.book.discarded("r"))) == 6
 
 
 def test_a_long_rollout_does_not_grow_with_the_restores_that_it_lives_through(monkeypatch):

@@ -1,9 +1,11 @@
 """An agent that outlived a restore calls beside its restored copy, and sends what that copy might."""
 
+import json
+
 import pytest
 
 from tests.core.test_evidence import run
-from tests.core.test_quotes import chat
+from tests.core.test_quotes import CLOCK, chat
 from tests.core.test_receipts import read
 from tests.habits.parrot import assistant, user
 
@@ -114,24 +116,85 @@ def test_an_old_ack_or_a_side_calls_says_nothing_against_what_follows(run, acked
     assert run.left_out() == {}
 
 
-@pytest.mark.xfail(strict=True, reason="It is taken for an agent that outlived the restore.")
-def test_a_restored_agents_fork_with_a_result_of_its_own_stays(run):
+REPORT = "The bug is in parser.py, where a quote is never closed.\nFix line 12."
+
+
+@pytest.mark.parametrize(
+    "shown_by",
+    [
+        "its report",
+        "its report in a wrapper",
+        "its report a turn later",
+        "its instructions",
+        "its URL",
+        "an earlier fork",
+        pytest.param("nothing", marks=pytest.mark.xfail(strict=True, reason="An old agent sends the same.")),
+    ],
+)
+def test_a_restored_agents_fork_with_a_result_of_its_own_stays(run, shown_by):
     chat(run, "first", TASK, USES_TOOL)
+    start = []
+    if shown_by == "an earlier fork":
+        chat(run, "earlier fork", result("You are the fork."))
+        chat(run, "second", result("Nothing."), USES_TOOL)
+        start = result("Nothing.")
     run.round_trip()
-    two_turns(run, "fork", result("You are the fork."))
-    chat(run, "main", result("fork 2"))
-    run.declare(ending="finished", ack="main")
+
+    def answered(text):
+        return [*start, *result(text)[bool(start) :]]
+
+    timeline = run.run.timeline if shown_by == "its URL" else None
+    fork = answered("You are the fork.") + [user("Find the bug.")] * (shown_by == "its instructions")
+    chat(run, "fork 1", fork, timeline=timeline)
+    chat(
+        run,
+        "fork 2",
+        [*fork, assistant("fork 1"), user("Go on.")],
+        "Done." if shown_by == "its report" else REPORT,
+    )
+    main = answered(
+        {"its report": "Done.", "its report in a wrapper": json.dumps({"result": REPORT})}.get(
+            shown_by, "Started."
+        )
+    )
+    chat(run, "main 1", main, timeline=timeline)
+    told = f"<notice>{REPORT}</notice>" if shown_by == "its report a turn later" else "Go on."
+    chat(run, "main 2", [*main, assistant("main 1"), user(told)])
+    run.declare(ending="finished", ack="main 2")
     assert run.left_out() == {}
 
 
-@pytest.mark.xfail(strict=True, reason="A result is known only by a hash of the whole history.")
-def test_an_old_agent_whose_harness_prunes_is_not_trained_on(run):
+@pytest.mark.parametrize("run", ["ledger", "indexed"], indirect=True)
+@pytest.mark.parametrize("idle_copy", [False, True])
+def test_so_does_any_fork_if_every_earlier_agent_was_past_that_tool_call(run, idle_copy):
+    chat(run, "first", TASK, USES_TOOL)
+    scope = run.seal()
+    chat(run, "discarded", result("old"))
+    for _ in range(1 + idle_copy):
+        run.restore(scope)
+    for name in "other", "main":
+        chat(run, name, result(name))
+    run.declare(ending="finished", ack="main")
+    assert run.left_out() == ({"other": "left_behind"} if idle_copy else {})
+
+
+@pytest.mark.parametrize("change", ["prunes", "has a clock"])
+@pytest.mark.parametrize("moves_again", [False, True])
+def test_an_old_agent_whose_harness_prunes_is_not_trained_on(run, change, moves_again):
+    def changed(messages):
+        return [user("(omitted)" if change == "prunes" else f"It is {next(CLOCK)}."), *messages[1:]]
+
     chat(run, "first", TASK, USES_TOOL)
     run.round_trip()
+    chat(run, "prunes otherwise", [user("Another task."), *result("new")[1:]])
+    chat(run, "sums up", [*changed(result("(omitted)")), user("Sum up.")])
     for name in "old", "new":
-        chat(run, name, [user("(omitted)"), *result(name)[1:]])
-    run.declare(ending="finished", ack="new")
-    assert run.left_out() == {"old": "left_behind"}
+        chat(run, f"{name} 1", changed(result(name)))
+        chat(run, f"{name} 2", changed([*result("(omitted)"), assistant(f"{name} 1"), user("Go on.")]))
+    if moves_again and run.travel != "archive":
+        run.round_trip()
+    run.declare(ending="finished", ack="new 2")
+    assert run.left_out() == {"old 1": "left_behind", "old 2": "left_behind"}
 
 
 @pytest.mark.xfail(strict=True, reason="A restored agent that makes a side call sends the very same.")

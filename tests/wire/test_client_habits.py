@@ -1,10 +1,12 @@
 """What real clients were seen to do, in small. The clients themselves run in tests/clients."""
 
 import json
+from types import SimpleNamespace
 
 import pytest
 
 from rollbook.core.errors import ApiError
+from rollbook.core.lineage import best_matches
 from rollbook.wire.messages import Messages
 from rollbook.wire.responses import Responses
 from tests.wire.samples import assistant, call, generation, request, result, understood, user
@@ -88,7 +90,20 @@ def test_a_request_for_compaction_is_not_answered_as_a_turn():
         understood(Messages, {"messages": [user("Hi")], "compaction": {"type": "summarize"}})
 
 
-@pytest.mark.xfail(strict=True, reason="The edited call may as well be another reply of the model's")
-def test_a_command_from_which_claude_code_has_removed_cd_is_still_linked():
-    written, echoed = (f'{{"command": "{command}"}}' for command in ("cd /repo && ls", "ls"))
-    assert verifies(assistant(None, call("c", "run", written)), assistant(None, call("c", "run", echoed)))
+@pytest.mark.parametrize(
+    "written, echoed, id, expected",
+    [
+        ({"command": "cd /repo && ls"}, {"command": "ls"}, "c", True),
+        ({"command": "cd /repo && ls"}, {"command": "ls"}, "another", False),
+        ({"command": "ls"}, {"command": "cd /repo && ls"}, "c", False),
+        ({"command": "cd /repo; make && ls"}, {"command": "ls"}, "c", False),
+        ({"path": "a ", "content": "x \r\n\t\n y\t"}, {"path": "a ", "content": "x\r\n\n y"}, "c", True),
+        ({"old_string": "x ", "new_string": "y "}, {"old_string": "x ", "new_string": "y"}, "c", True),
+        ({"old_string": "x ", "new_string": "y "}, {"old_string": "x", "new_string": "y"}, "c", False),
+    ],
+)
+def test_a_call_that_claude_code_has_tidied_is_linked_if_it_keeps_its_id(written, echoed, id, expected):
+    reply = assistant(None, call("c", "run", json.dumps(written)))
+    made = SimpleNamespace(mark=request([user("Hi")]).mark(generation(reply)))
+    history = [user("Hi"), assistant(None, call(id, "run", json.dumps(echoed))), result(id, "ok")]
+    assert bool(best_matches(request(history).fingerprint.quote, [made])) is expected

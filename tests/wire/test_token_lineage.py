@@ -1,10 +1,8 @@
 """The parent of a prompt of token ids, where a cluster would take too long to get there."""
 
-import pytest
-
 from rollbook.core import limits
 from rollbook.core.call import DELIVERED, Call, Stamp
-from rollbook.core.commands import Replies
+from rollbook.core.commands import ListReplies, Replies
 from rollbook.core.lineage import Link, Mark
 from rollbook.core.shard import graves, replies
 from rollbook.core.shard.rollout import Branch, Rollout
@@ -25,7 +23,10 @@ def rollout_of(*exchanges):
 def fingerprint(ids, rollout):
     book = Story().book
     book.rollouts["r"] = rollout
-    return token_lineage.fingerprint(b"", rows.ids_text(ids), replies.sent(book, "r"))
+    prompt, known = rows.ids_text(ids), replies.sent(book, ListReplies("r"))
+    if known.sizes is not None:
+        known = replies.sent(book, ListReplies("r", token_lineage.digests_at(prompt, known.sizes)))
+    return token_lineage.fingerprint(b"", prompt, known)
 
 
 def test_a_discarded_reply_is_found_by_its_echo():
@@ -48,14 +49,13 @@ def test_a_reply_of_no_tokens_is_nobodys_parent():
     assert fingerprint([1, 2, 3, 4], rollout_of(([1], [2]), ([1, 2, 3], []))).follows == "call-0"
 
 
-def test_a_rollout_with_too_many_calls_gets_no_link(monkeypatch):
+def test_a_long_rollouts_oldest_reply_is_still_a_parent_and_a_rival(monkeypatch):
     monkeypatch.setattr(limits, "TOKEN_PARENTS", 2)
-    exchanges = [([1], [2]), ([1], [3]), ([1], [4])]
-    assert fingerprint([1, 2, 5], rollout_of(*exchanges[:2])).follows == "call-0"
-    assert fingerprint([1, 2, 5], rollout_of(*exchanges)).unresolved.reason == "ambiguous"
+    exchanges = [([1], [2]), ([1], [3]), *(([1], [n]) for n in range(10, 200)), ([1], [3, 4])]
+    assert fingerprint([1, 2, 5], rollout_of(*exchanges)).follows == "call-0"
+    assert fingerprint([1, 3, 4, 5], rollout_of(*exchanges)).unresolved.reason == "ambiguous"
 
 
-@pytest.mark.xfail(strict=True, reason="Each prompt is compared with every reply, so their number is bounded")
 def test_a_rollout_with_too_many_calls_still_links_to_its_last(monkeypatch):
     monkeypatch.setattr(limits, "TOKEN_PARENTS", 2)
     exchanges = [([1], [2]), ([1, 2, 3], [4]), ([1, 2, 3, 4, 5], [6])]

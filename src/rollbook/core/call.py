@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from rollbook.core.epochs import Counts, Flag, is_set
 from rollbook.core.errors import BrokenInvariant
-from rollbook.core.lineage import Link, Mark, Quote, last_assistant_step, step
+from rollbook.core.lineage import Clues, Link, Mark, Quote, last_assistant_step, step
 from rollbook.core.weights import Label
 
 
@@ -238,7 +238,10 @@ class Call(Struct, array_like=True, gc=False):
     former_keys: tuple[tuple[int, bytes | None], ...] = ()
     """Each epoch in which a replay changed its key, with the key that earlier checkpoints have."""
     stranger: bool = False
-    """It goes on from an archive's history with a reply that its cluster never gave."""
+    """It seems to go on from a reply that a restore discarded, or that was lost with an archive's cluster."""
+    clues: Clues | None = None
+    replayed_before: int = 0
+    """Its latest `replayed_in` in the timelines that this one descends from."""
 
     def rekey(self, key: bytes | None, epoch: int) -> None:
         if key != self.key and all(since < epoch for since, _ in self.former_keys):
@@ -292,6 +295,12 @@ class Call(Struct, array_like=True, gc=False):
     def added_nothing(self) -> bool:
         """Its request ended in an assistant turn of the harness's own, and the reply left that as it was."""
         return self.mark is not None and self.steps.endswith(step("assistant", self.mark.chain))
+
+    @property
+    def sources(self) -> tuple[str, ...]:
+        """The calls that it may go on from, whether or not its link is verified."""
+        one = self.parent.id or (self.quote and self.quote.call)
+        return (one,) if one else self.parent.candidates or ()
 
     @property
     def quoted_history(self) -> str | bytes | None:

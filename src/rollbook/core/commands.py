@@ -431,6 +431,8 @@ class ListReplies(Message):
     """The calls that a prompt of token ids may extend. Answered by `Replies`."""
 
     rollout: str
+    digests: bytes | None = None
+    """The prompt's, at the `sizes` of an earlier answer, the longest first."""
 
 
 class SentReply(Struct, frozen=True, array_like=True, gc=False):
@@ -441,6 +443,7 @@ class SentReply(Struct, frozen=True, array_like=True, gc=False):
     discarded: bool
     after: tuple[str, ...] = ()
     """The calls that it may go on from, whether or not its link is verified."""
+    inherited: bool = False
 
 
 class Replies(Message):
@@ -448,6 +451,10 @@ class Replies(Message):
     echoes: bytes = b""
     """As in a grave."""
     too_many: bool = False
+    sizes: bytes | None = None
+    """If there are too many: the places in a prompt's text where they would end, as 32-bit integers."""
+    some: bool = False
+    """These are only the latest, and those that bear on the link of the prompt with those `digests`."""
 
 
 class ListRollouts(Message):

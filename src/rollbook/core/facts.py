@@ -9,7 +9,7 @@ from typing import Literal
 from msgspec import Struct
 
 from rollbook.core.call import Event, Incarnation, Stamp, State, Stored, Unanswered
-from rollbook.core.lineage import Link, Mark, Quote
+from rollbook.core.lineage import Clues, Link, Mark, Quote
 from rollbook.core.saved import SavedCall
 from rollbook.core.tally import Tally
 from rollbook.core.weights import Label
@@ -77,6 +77,7 @@ class Arrived(RolloutFact, frozen=True, tag=5):
     """It is taken for the retry of a try that was `Overtaken`."""
     unseen_tries: int = 0
     stranger: bool = False
+    clues: Clues | None = None
 
 
 class Claimed(RolloutFact, frozen=True, tag=6):

@@ -65,7 +65,7 @@ EQUAL_CALLS = 2 * ROLLOUT_OPEN_CALLS
 CANDIDATES_SHOWN = 8
 """Of an ambiguous link."""
 TOKEN_PARENTS = 4096
-"""The most calls that a rollout may have for a prompt of token ids to be compared with them."""
+"""The most calls that a rollout may have for a worker to be sent them all, for a prompt of token ids."""
 LATE_TRY_SAMPLES = 8
 """After a try that never came, this many equal calls can cost more than one retry each."""
 REMEMBERED_REQUESTS = 2 * ROLLOUT_OPEN_CALLS

@@ -42,15 +42,16 @@ def answers_same_turns(steps: bytes, prefilled: bytes) -> bool:
 class Gist:
     """The parts of a *gist*, which knows a reply again in a history that was pruned or otherwise changed.
 
-    It is four digests end to end: of the earlier assistant turns, of the reply's tool-call ids, of the reply
-    alone, and of the earlier turns back to the last that differs from it, which a sliding window still has.
+    It is four digests end to end: of the earlier assistant turns, of the reply's tool-call ids or else of the
+    turn that it answered, of the reply alone, and of the earlier turns back to the last that differs from it,
+    which a sliding window still has.
     Replies recur, so a gist never makes a link.
     """
 
     BYTES = 8
     EARLIER, IDS, REPLY, RECENT = slice(0, 8), slice(8, 16), slice(16, 24), slice(24, 32)
     WITH_STOP = slice(32, 40)
-    """A fifth, in a call's mark that has `with_stop`."""
+    """A fifth, in a call's mark that has `with_stop` or `tidied`."""
 
 
 class Quote(Struct, frozen=True, array_like=True, gc=False):
@@ -84,7 +85,18 @@ class Mark(Struct, frozen=True, array_like=True, gc=False):
     last_ids: bytes = b""
     """For a call of token ids, the text of its reply's last few, by which a pruned prompt shows it."""
     all_ids: bytes = b""
-    """A short digest of the text of them all, since replies may end alike."""
+    """Earlier releases' digest of the text of them all, in place of a `sketch`."""
+    sketch: bytes = b""
+    """Digests of that text from its end back, since replies may end alike and lose their start."""
+    stem: bytes = b""
+    """Stands for its prompt, less the last few ids."""
+    asked: bytes = b""
+    """The text of the ids that end that, which tell equal replies apart."""
+    opening: bytes = b""
+    """For a reply in words alone, how they begin, by which another thread's turn shows it as a report."""
+
+    tidied: bytes = b""
+    """The chain with its tool calls as Claude Code sends them back, if that differs. Their ids must match."""
 
     @property
     def replies(self) -> list[bytes]:
@@ -93,10 +105,11 @@ class Mark(Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def chains(self) -> tuple[bytes, ...]:
-        return (self.chain, self.with_stop) if self.with_stop else (self.chain,)
+        other = self.with_stop or self.tidied
+        return (self.chain, other) if other else (self.chain,)
 
     def ends_in(self, chain: bytes) -> bool:
-        return chain == self.chain or chain == self.with_stop
+        return chain == self.chain or chain == (self.with_stop or self.tidied)
 
 
 class Link(Struct, frozen=True, gc=False):
@@ -111,6 +124,23 @@ class Link(Struct, frozen=True, gc=False):
     after: str | UnsetType | None = UNSET
     """The last call whose request and reply are intact before that turn, if it is known."""
     candidates: tuple[str, ...] | UnsetType = UNSET
+
+
+class Results(Struct, frozen=True, array_like=True, gc=False):
+    """What a request answers the tool calls of its last reply with, whatever came before that."""
+
+    digest: bytes
+    remarks: int = 0
+    """How many other turns come with them."""
+
+
+class Clues(Struct, frozen=True, array_like=True, gc=False):
+    """What tells a restored agent's call from that of an agent that outlived the restore."""
+
+    results: Results | None = None
+    named_timeline: bool = False
+    reports: tuple[str, ...] = ()
+    """The calls of other threads whose replies its request has as turns."""
 
 
 class Fingerprint(Struct, frozen=True, array_like=True, gc=False):
@@ -130,12 +160,20 @@ class Fingerprint(Struct, frozen=True, array_like=True, gc=False):
     """For a prompt of token ids that is `unresolved`, if that can be told. For a history that ends in an
     assistant turn, the reply before that."""
     discarded: tuple[str, ...] = ()
-    """Calls that a restore discarded, and that a prompt of token ids may continue as well as `follows`."""
+    """Calls that a restore discarded, and that a prompt of token ids may continue as well as `follows`.
+    With no `follows`, the one whose reply it seems to have a part of."""
+    results: Results | None = None
+    heard: tuple[bytes, ...] = ()
+    """How each turn since the last reply begins."""
 
     @property
     def quoted_size(self) -> int:
         """How much of `steps` the quote covers."""
         return _quoted_size(self.steps)
+
+    @property
+    def assistant_turns(self) -> int:
+        return self.steps[::STEP_BYTES].count(_LETTERS["assistant"])
 
     def without_prefill(self) -> "Fingerprint":
         return replace(self, quote=self.before_prefill, steps=self.steps[:-STEP_BYTES], before_prefill=None)
@@ -161,5 +199,6 @@ def best_matches(quote: Mark, calls: Sequence[M]) -> list[M]:
         (call, mark)
         for call in calls
         if (mark := call.mark) and mark.ends_in(quote.chain) and quote.reasoning in (b"", mark.reasoning)
+        if quote.chain != mark.tidied or quote.ids == mark.ids
     ]
     return [call for call, mark in matches if mark.ids == quote.ids] or [call for call, _ in matches]

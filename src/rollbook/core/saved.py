@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 
 from rollbook.core.call import CUT_OFF, DELIVERED, Call, Stamp, Stored
 from rollbook.core.epochs import Counts, Flag, counts_as_of, flag_as_of
-from rollbook.core.lineage import Link, Mark, Quote
+from rollbook.core.lineage import Clues, Link, Mark, Quote
 from rollbook.core.tally import Tally
 from rollbook.core.weights import Label, interned
 
@@ -50,6 +50,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
     resent: bool = False
     superseded_by: str | None = None
     stranger: bool = False
+    clues: Clues | None = None
 
     @staticmethod
     def of(call: Call, epoch: int) -> "SavedCall":
@@ -78,6 +79,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             read_in=call.read_in if call.read_in <= epoch else 0,
             quote=call.quote,
             stranger=call.stranger,
+            clues=call.clues,
             resent=call.resent and call.held_in(epoch),
             superseded_by=call.superseded_in(epoch),
         )
@@ -109,6 +111,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             quote=self.quote,
             resent=self.resent,
             stranger=self.stranger,
+            clues=self.clues,
             superseded_by=self.superseded_by,
         )
 

@@ -39,6 +39,7 @@ from rollbook.wire.item_references import Unread
 from rollbook.wire.jsontext import dumps
 from rollbook.wire.messages import Counting, Messages
 from rollbook.wire.responses import Responses
+from rollbook.wire.token_lineage import digests_at
 from rollbook.wire.token_request import TokenRequest
 from rollbook.wire.transcript import Bookmarks, Place
 
@@ -76,7 +77,7 @@ class Worker(Protocol):
 
     async def ancestry(self, rollout: str, call: str) -> list[bytes]: ...
 
-    async def replies(self, rollout: str) -> Replies: ...
+    async def replies(self, rollout: str, digests: bytes | None = None) -> Replies: ...
 
 
 def _parent_in(sent: Replies, quote: Mark | None) -> SentReply | None:
@@ -163,6 +164,10 @@ def add_routes(
                 seat.grow(len(chat.for_engine))
                 if isinstance(chat, TokenRequest):
                     known = await worker.replies(rollout)
+                    if known.sizes is not None:
+                        async with parsing:
+                            digests = digests_at(chat.prompt, known.sizes)
+                        known = await worker.replies(rollout, digests)
                     async with parsing:
                         chat.link(known)
                 return dialect, chat

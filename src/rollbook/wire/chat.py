@@ -10,7 +10,7 @@ from rollbook.core import limits
 from rollbook.core.lineage import Mark
 from rollbook.wire import rows, transcript
 from rollbook.wire.bounds import check_shape, check_text, load_stored, too_complex, too_large
-from rollbook.wire.canonical import History, Tools, spelling
+from rollbook.wire.canonical import History, Tools, heard_in, results_in, spelling
 from rollbook.wire.chat_turns import tools_of, turn_of, without_billing_line
 from rollbook.wire.engine import ASK_FOR, NOT_THE_CLIENTS, Generation, keeps_stop, matched_stop
 from rollbook.wire.fields import Json, Malformed, flag, invalid, unsupported, without_blanks
@@ -73,7 +73,11 @@ class ChatRequest:
         self._instructed = instructed and read.has_first
 
         settings = {key: value for key, value in body.items() if key not in _IN_HISTORY}
-        self.fingerprint = self._history.fingerprint(settings_spelling(settings), follows)
+        self.fingerprint = replace(
+            self._history.fingerprint(settings_spelling(settings), follows),
+            results=results_in(read.since_reply),
+            heard=heard_in(read.since_reply),
+        )
         rest, rest_for_engine = dumps_for_tokenizer(body | ASK_FOR)
         self._whole = self.for_engine = _with_messages(rest_for_engine, read.for_engine)
         if rest is not rest_for_engine or read.text is not read.for_engine:

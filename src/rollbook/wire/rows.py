@@ -1,9 +1,6 @@
 """A call as the ledger stores it: the reply, and only what the request adds to its parent's.
 
 A row is a version byte and a zstd frame of `_Row` in MessagePack. Version 1 lacks its last two fields.
-
-A basis is a version byte and `_Basis`. Its digests are SHA-256 in version 1, and BLAKE3, which takes a
-quarter of the time, from version 2 on. Version 3 added its last field.
 """
 
 import math
@@ -18,6 +15,7 @@ import zstandard
 from blake3 import blake3
 from msgspec import Struct, msgpack
 
+from rollbook.core.basis import DIGEST_BYTES, Basis, Prefix, decode_basis
 from rollbook.core.errors import ensure
 from rollbook.core.worker.samples import Delta
 from rollbook.wire.engine import Generation, check_usage, matched_stop
@@ -29,7 +27,6 @@ from rollbook.wire.setbacks import unusable
 
 _ROW_VERSION, _BASIS_VERSION = b"\x02", b"\x03"
 _HASHES: dict[bytes, Callable[[], Any]] = {b"\x01": sha256, b"\x02": blake3, b"\x03": blake3}
-_DIGEST_BYTES = 16
 _PIECE_BYTES = 2**17
 _OPENER_TOKENS = 16
 """Enough to cover a template's reply opener, such as `<think>`, which it may drop from past turns."""
@@ -77,22 +74,6 @@ class _Row(Struct, array_like=True, gc=False):
     """JSON of the settings that the worker gave the engine besides the request's, or empty."""
 
 
-class _Prefix(Struct, array_like=True, gc=False):
-    tokens: int
-    size: int
-    """Of those tokens in decimal, each followed by a comma."""
-    digest: bytes
-
-
-class _Basis(Struct, array_like=True, gc=False):
-    prefixes: list[_Prefix]
-    """Places where a child's prompt is likely to stop agreeing with this call's tokens. The last is all."""
-    layout: str
-    """That of the call's routed experts, or empty if it has none."""
-    stopped: bool = False
-    """It ended at a stop string. It is stored only if true."""
-
-
 class _PerThread(threading.local):
     def __init__(self) -> None:
         self.compressor = zstandard.ZstdCompressor(1)
@@ -101,23 +82,22 @@ class _PerThread(threading.local):
 
 _own = _PerThread()
 _decode_row = msgpack.Decoder(_Row).decode
-_decode_basis = msgpack.Decoder(_Basis).decode
 
 
 def pack(request: bytes, reply: bytes, generation: Generation, basis: bytes | None) -> tuple[bytes, bytes]:
     """The call's own basis and its row. `basis` is the verified parent's."""
     prompt = generation.prompt
-    parent = _open_basis(basis) if basis else _Basis([], "")
+    parent = _open_basis(basis) if basis else Basis([], "")
     theirs = parent.prefixes
     generated = ids_text(generation.token_ids)
     opener = prompt[-12 * _OPENER_TOKENS :].split(b",")[-_OPENER_TOKENS - 1 : -1]
     ours = [len(prompt) - len(opener) - sum(map(len, opener)), len(prompt), len(prompt) + len(generated)]
     sizes = [prefix.size for prefix in theirs if prefix.size <= len(prompt)]
     running, digests = _digests(_BASIS_VERSION, prompt, [*ours[:2], *sizes])
-    digests[ours[2]] = running.update(generated).digest()[:_DIGEST_BYTES]
+    digests[ours[2]] = running.update(generated).digest()[:DIGEST_BYTES]
     comparable = _digests(basis[:1], prompt, sizes)[1] if basis and basis[:1] != _BASIS_VERSION else digests
 
-    shared = _Prefix(0, 0, b"")
+    shared = Prefix(0, 0, b"")
     for prefix in theirs:
         if prefix.size <= len(prompt) and comparable[prefix.size] == prefix.digest:
             shared = prefix
@@ -134,7 +114,7 @@ def pack(request: bytes, reply: bytes, generation: Generation, basis: bytes | No
         if skipped > shared_experts:
             raise unusable("its routed experts do not continue those of its parent")
         experts = experts.rows(shared_experts - skipped, experts.shape[0])
-    prefixes = [_Prefix(count, size, digests[size]) for count, size in zip(counts, ours, strict=True)]
+    prefixes = [Prefix(count, size, digests[size]) for count, size in zip(counts, ours, strict=True)]
     row = _Row(
         request,
         reply,
@@ -149,7 +129,7 @@ def pack(request: bytes, reply: bytes, generation: Generation, basis: bytes | No
         generation.added,
     )
     stopped = any(isinstance(matched_stop(each), str) for each in generation.completion.get("choices", ()))
-    own_basis = msgpack.encode(_Basis(prefixes, layout, stopped) if stopped else (prefixes, layout))
+    own_basis = msgpack.encode(Basis(prefixes, layout, stopped) if stopped else (prefixes, layout))
     return _BASIS_VERSION + own_basis, _compressed(row)
 
 
@@ -279,7 +259,7 @@ def routed_experts_of(row: bytes, parent: Experts | None) -> Experts | None:
 
 def tokens_digest(generation: Generation) -> bytes:
     """Names the sequence of its prompt and reply tokens."""
-    return blake3(generation.prompt).update(ids_text(generation.token_ids)).digest()[:_DIGEST_BYTES]
+    return blake3(generation.prompt).update(ids_text(generation.token_ids)).digest()[:DIGEST_BYTES]
 
 
 def tokens_digest_of(basis: bytes) -> bytes:
@@ -310,7 +290,7 @@ def extents_in(prompt: bytes, bases: list[bytes]) -> list[tuple[int, int]]:
         for version in {version for version, _ in calls}
     }
 
-    def end(version: bytes, prefix: _Prefix) -> int:
+    def end(version: bytes, prefix: Prefix) -> int:
         return prefix.size if digests[version].get(prefix.size) == prefix.digest else 0
 
     return [(end(version, asked), end(version, whole)) for version, (asked, whole) in calls]
@@ -344,8 +324,8 @@ def _open(row: bytes) -> _Row:
     return _decode_row(_own.decompressor.decompress(_unversioned(row, (b"\x01", _ROW_VERSION))))
 
 
-def _open_basis(basis: bytes) -> _Basis:
-    return _decode_basis(_unversioned(basis, _HASHES))
+def _open_basis(basis: bytes) -> Basis:
+    return decode_basis(_unversioned(basis, _HASHES))
 
 
 def _digests(version: bytes, text: bytes, sizes: list[int]) -> tuple[Any, dict[int, bytes]]:
@@ -353,7 +333,7 @@ def _digests(version: bytes, text: bytes, sizes: list[int]) -> tuple[Any, dict[i
     digests, running, view, start = {}, _HASHES[version](), memoryview(text), 0
     for size in sorted(sizes):
         running.update(view[start:size])
-        digests[size], start = running.digest()[:_DIGEST_BYTES], size
+        digests[size], start = running.digest()[:DIGEST_BYTES], size
     return running, digests
 
 

@@ -5,23 +5,19 @@ rollout's replies from the shard, and tries each against the prompt. A client ha
 request that extends it, so the list cannot lack the true parent.
 """
 
-from hashlib import sha256
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from rollbook.core import limits
 from rollbook.core.commands import Replies, SentReply
-from rollbook.core.lineage import Fingerprint, Gist, Link, Mark, Quote
+from rollbook.core.lineage import Fingerprint, Link, Mark, Quote
 from rollbook.core.shard import graves
-from rollbook.wire import rows
+from rollbook.wire import changed_ids, rows
 from rollbook.wire.engine import Generation
 
 _LEAST_TURN_TOKENS = 16
 """A prompt that goes on from a reply is longer than that call's by this much, or else by the whole reply."""
-_LAST_IDS, _LEAST_IDS = 12, 4
-"""They end in the end token, as only a whole turn does. Fewer than the least could be anything."""
-_SOUGHT_REPLIES = 16
 _NO_MATCH = Link("unresolved", reason="no_match")
 
 
@@ -33,14 +29,16 @@ class _Match(NamedTuple):
 
 
 def mark(generation: Generation) -> Mark:
-    ids = generation.token_ids
-    last_ids = b"," + rows.ids_text(ids[-_LAST_IDS:]) if len(ids) >= _LEAST_IDS else b""
-    chain, all_ids = rows.tokens_digest(generation), _short(rows.ids_text(ids))
-    return Mark(chain, b"", b"", _size(generation), last_ids=last_ids, all_ids=all_ids)
-
-
-def _short(text: bytes) -> bytes:
-    return sha256(text).digest()[: Gist.BYTES]
+    return Mark(
+        rows.tokens_digest(generation),
+        b"",
+        b"",
+        _size(generation),
+        last_ids=changed_ids.last_ids(generation.token_ids),
+        sketch=changed_ids.sketch(rows.ids_text(generation.token_ids)),
+        stem=changed_ids.stem(generation.prompt),
+        asked=changed_ids.asked(generation.prompt),
+    )
 
 
 def with_tokens(own: Mark, generation: Generation, basis: bytes) -> Mark:
@@ -52,6 +50,12 @@ def with_tokens(own: Mark, generation: Generation, basis: bytes) -> Mark:
 
 def _size(generation: Generation) -> int:
     return len(generation.prompt) + len(rows.ids_text(generation.token_ids))
+
+
+def digests_at(prompt: bytes, sizes: bytes) -> bytes:
+    """For `ListReplies`. A call's tokens can end only where one of the prompt's does."""
+    ends = {size for size in memoryview(sizes).cast("I") if prompt[size - 1 : size] == b","}
+    return b"".join(reversed(rows.prefix_digests(prompt, list(ends)).values()))
 
 
 def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
@@ -80,58 +84,25 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
         if longest or not call.discarded
     ]
     source = max(reversed(edited), key=lambda match: (match.start, not match.call.discarded), default=None)
-    compared = source.start if source else longest.end if longest else 0
-    if later := _last_in(prompt, compared, known.calls, longest and longest.call) or (source and source.call):
+    if source or longest:
+        begun, compared = (source.call, source.start) if source else (None, longest.end if longest else 0)
+    else:
+        begun, compared = changed_ids.with_stem_of(prompt, known.calls)
+    later = changed_ids.last_in(prompt, compared, known.calls, longest and longest.call)
+    if later and later.discarded:
+        if changed_ids.surely_has(prompt, later, known.calls):
+            return Fingerprint(request, later.mark, follows=later.id)
+        return Fingerprint(request, None, unresolved=_NO_MATCH, discarded=(later.id,))
+    if later := later or begun:
         return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=Quote(later.id))
     if not longest:
         again = any(c.root and start == len(prompt) for c, (start, _) in zip(known.calls, found, strict=True))
         if again or all(call.discarded for call in known.calls):
             return Fingerprint(request, None)
-        first = Quote() if _too_short_to_quote(prompt, known.calls) else None
+        first = Quote() if not known.some and _too_short_to_quote(prompt, known.calls) else None
         return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=first)
     discarded = [match.call.id for match in matches if match.end > longest.start and match.call.discarded]
     return Fingerprint(request, longest.call.mark, follows=longest.call.id, discarded=tuple(discarded))
-
-
-def _last_in(prompt: bytes, start: int, calls: list[SentReply], after: SentReply | None) -> SentReply | None:
-    """The reply that comes last in the rest of the prompt. What lay before it has been pruned or changed."""
-    calls = _thread_from(after, calls) if after else calls
-    kept = [call for call in calls if call is after or (call.mark.last_ids and not call.discarded)]
-    places = range(max(bool(after), len(kept) - _SOUGHT_REPLIES), len(kept))
-    end = 0
-    for at in reversed(places):
-        end = _end_of(kept[at], prompt, max(start, end), len(prompt)) or end
-    alike = [at for at in places if prompt.endswith(kept[at].mark.last_ids, 0, end)]
-    return kept[max(alike, key=lambda at: (_run_of(kept[: at + 1], prompt, end), at))] if alike else None
-
-
-def _thread_from(first: SentReply, calls: list[SentReply]) -> list[SentReply]:
-    """Another thread's reply, such as a sub-agent's report, is only a turn of this one."""
-    thread = {first.id: first}
-    for call in calls:
-        if not thread.keys().isdisjoint(call.after):
-            thread[call.id] = call
-    return [*thread.values()]
-
-
-def _end_of(call: SentReply, prompt: bytes, start: int, stop: int) -> int:
-    """Where its last ids last end in that part of the prompt, or 0."""
-    at = prompt.rfind(call.mark.last_ids, max(start - 1, 0), stop)
-    return at + len(call.mark.last_ids) if at >= 0 else 0
-
-
-def _run_of(calls: list[SentReply], prompt: bytes, end: int) -> int:
-    """How many of these replies the prompt has whole, going back from `end` to the first that differs."""
-    run = 0
-    for call in calls[: -_SOUGHT_REPLIES - 1 : -1]:
-        stop = _end_of(call, prompt, 0, end)
-        end = stop - rows.reply_size(call.basis)
-        if end < 0 or _short(prompt[end:stop]) != call.mark.all_ids:
-            break
-        run += 1
-        if call.mark.all_ids != calls[-1].mark.all_ids:
-            break
-    return run
 
 
 def _too_short_to_quote(prompt: bytes, calls: list[SentReply]) -> bool:

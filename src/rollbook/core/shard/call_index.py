@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from rollbook.core import limits
 from rollbook.core.call import Call
 from rollbook.core.request import CallRequest
+from rollbook.core.shard.prefix_index import PrefixIndex
 
 SCANNED_CALLS = 64
 """A rollout with no more than this is scanned, which is as quick and takes no memory."""
@@ -23,6 +24,7 @@ class CallIndex:
         self._claimed: dict[str, Call] = {}
         self.inherited: dict[str | bytes | None, list[Call]] = {}
         """By their `quoted_history`."""
+        self.prefixes: PrefixIndex | None = None
         for call in calls:
             if call.inherited:
                 self.inherited.setdefault(call.quoted_history, []).append(call)
@@ -39,6 +41,8 @@ class CallIndex:
             self._by_chain[chain].append(call)
         for reply in call.mark.replies if call.mark else ():
             self._by_reply[reply].append(call)
+        if self.prefixes:
+            self.prefixes.recorded(call)
 
     def claimed(self, call: Call) -> None:
         if call.claim:

@@ -60,6 +60,8 @@ def _unusable(quote: Mark, equal: list[Call]) -> str:
     received = [call.mark for call in equal if call.maybe_received and call.mark]
     if not received:
         return "reply_never_sent"
+    if all(mark.tidied == quote.chain and mark.ids != quote.ids for mark in received):
+        return "reply_edited"
     return (
         "other_call" if any(quote.reasoning in (b"", m.reasoning) for m in received) else "reasoning_changed"
     )

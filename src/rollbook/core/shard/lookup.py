@@ -61,6 +61,13 @@ class Lookup:
         base = self.summary.timelines[restored.base_timeline] if restored else None
         return base if base and base.expected is not None else None
 
+    def timeline_of(self, epoch: int) -> int:
+        """The one that was the present in this epoch."""
+        timelines = self.summary.timelines.items()
+        return max(
+            (number for number, each in timelines if each.base and each.base.first_epoch <= epoch), default=1
+        )
+
     def lend(self, records: Mapping[Stored, bytes]) -> None:
         """Answer from these records, and forget the ones before."""
         self._records, self._cards, self._graves, self._borrowed = records, {}, {}, {}
@@ -129,6 +136,8 @@ class Lookup:
     def branch(self, rollout: str, timeline: int = 0) -> Branch:
         """A rollout in `timeline`, by default the present one. An unknown rollout has an empty branch."""
         known = self.find(rollout)
+        if known and timeline in known.branches:
+            return known.whole(timeline)
         return self._branch(known, timeline or self.summary.timeline) if known else Branch()
 
     def _branch(self, rollout: Rollout, timeline: int) -> Branch:
@@ -142,7 +151,7 @@ class Lookup:
         while timeline not in rollout.branches and (base := self.summary.timelines[timeline].base):
             restores.append(base)
             timeline = base.base_timeline
-        branch = rollout.branches.get(timeline) or Branch()
+        branch = rollout.whole(timeline)
         # An empty branch says no more than none does. A leader may have kept one from a query.
         if restores and (first := restores[-1]).taken_in in self.summary.timelines and branch == Branch():
             # An old archive has no deleted ids, but this shard still knows those of its own checkpoint.
@@ -162,17 +171,23 @@ class Lookup:
             else 0
         )
 
-    def discarded(self, rollout: str, chain: bytes | None = None) -> list[Call]:
+    def served_before(self, rollout: str) -> list[Branch]:
+        """Its branches in earlier timelines. One may lack the calls that it copied from another."""
+        known, shard = self.find(rollout), self.summary
+        branches = known.branches.items() if known else ()
+        return [each for at, each in branches if at != shard.timeline and not shard.timelines[at].dormant]
+
+    def discarded(self, rollout: str, chain: bytes | None = None, *, reply: bytes = b"") -> list[Call]:
         """The rollout's calls that a client may have received and that a restore has since discarded.
 
-        With `chain`, those whose reply does not end in it may be left out.
+        With `chain`, those whose reply does not end in it may be left out. With `reply`, only those that have
+        this `Gist.REPLY` are given.
         """
-        present, known = self.branch(rollout), self.find(rollout)
+        present = self.branch(rollout)
         return [
             call
-            for timeline, branch in (known.branches.items() if known else ())
-            if branch is not present and not self.summary.timelines[timeline].dormant
-            for call in branch.candidates(chain)
+            for branch in self.served_before(rollout)
+            for call in (branch.replying(reply) if reply else branch.candidates(chain))
             if call.maybe_received
             and (call.id not in present.calls or present.calls[call.id].state is DISCARDED)
         ]

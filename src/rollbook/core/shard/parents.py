@@ -5,16 +5,28 @@ that call is the parent. Otherwise the harness wrote it, as the start of this ca
 the call that the history before it quotes.
 """
 
+from typing import NamedTuple
+
 from rollbook.core import limits
 from rollbook.core.call import RESTORED, Call
 from rollbook.core.commands import DISCARDED_HISTORY, Refused
-from rollbook.core.lineage import STEP_BYTES, Fingerprint, Gist, Link, Quote, answers_same_turns, best_matches
+from rollbook.core.epochs import is_set
+from rollbook.core.lineage import (
+    STEP_BYTES,
+    Fingerprint,
+    Gist,
+    Link,
+    Quote,
+    answers_same_turns,
+    best_matches,
+    ends_in_assistant_turn,
+)
 from rollbook.core.shard import queries
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.divergence import explain
 from rollbook.core.shard.rollout import Branch
 
-_TELLING = Gist.IDS, Gist.EARLIER, Gist.RECENT
+_TELLING = Gist.IDS, Gist.RECENT, Gist.EARLIER
 _NOT_YET_REPLAYED = Refused(
     410,
     DISCARDED_HISTORY.code,
@@ -27,7 +39,41 @@ def find(book: Book, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
     link = _link(book, rollout, fingerprint)
     if isinstance(link, Link) and (quoted := link.id or fingerprint.follows):
         return _NOT_YET_REPLAYED if book.branch(rollout).calls[quoted].beyond_restored_client else link
+    lost = lost_source(book, rollout, fingerprint, link) if isinstance(link, Link) else None
+    if lost and lost.sure:
+        return _NOT_YET_REPLAYED if lost.owed else DISCARDED_HISTORY
     return link
+
+
+class Lost(NamedTuple):
+    sure: bool = False
+    """No call that the restored agent may have had gave that reply."""
+    owed: bool = False
+
+
+def lost_source(book: Book, rollout: str, fingerprint: Fingerprint, link: Link) -> Lost | None:
+    """Whether a changed history goes on from a reply that only an agent from before a restore can have."""
+    if link.reason != "no_match" or not book.present.base or fingerprint.follows:
+        return None
+    branch, before = book.branch(rollout), fingerprint.goes_on_from
+    if not fingerprint.quote:
+        owed = before and before.call in branch.calls and branch.calls[before.call].beyond_restored_client
+        return Lost() if fingerprint.discarded or owed else None
+    replies = fingerprint.assistant_turns
+    for at, gist in enumerate(quote.gist for quote in (fingerprint.quote, before) if quote and quote.gist):
+        giving = branch.replying(gist[Gist.REPLY])
+        held = [call for call in giving if call.beyond_restored_client]
+        present = _givers([call for call in giving if not call.beyond_restored_client], fingerprint, gist)
+        lost = _givers([*held, *book.discarded(rollout, reply=gist[Gist.REPLY])], fingerprint, gist)
+        best = max(lost.values(), default=None)
+        # A lone turn may be the harness's example, and a prefill its own words.
+        telling = best and (best.ids or (best.recent and replies - at > 1))
+        if best and telling and best.outranks(max(present.values(), default=None)):
+            prefill = not at and ends_in_assistant_turn(fingerprint.steps)
+            return Lost(sure=not (present or prefill), owed=any(lost.get(call.id) == best for call in held))
+        if present:
+            break
+    return None
 
 
 def _link(book: Book, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
@@ -53,20 +99,35 @@ def quote_of(branch: Branch, fingerprint: Fingerprint) -> Quote | None:
 
 def _source(branch: Branch, fingerprint: Fingerprint, quote: Quote) -> Quote | None:
     """With the call that gave the reply, unless several did so after the very same replies."""
-    likeness = {
-        call.id: tuple(call.mark.gist[part] == quote.gist[part] for part in _TELLING)
-        for call in branch.replying(quote.gist[Gist.REPLY])
-        if call.mark
-        and call.maybe_received
-        and not call.beyond_restored_client
-        and not call.added_nothing
-        and call.request != fingerprint.request
-    }
-    if not likeness:
+    giving = [call for call in branch.replying(quote.gist[Gist.REPLY]) if not call.beyond_restored_client]
+    if not (likeness := _givers(giving, fingerprint, quote.gist)):
         return None
     best = max(likeness.values())
     *others, latest = (id for id, each in likeness.items() if each == best)
-    return quote if others and best[1] else Quote(latest, quote.gist)
+    return quote if others and best.earlier else Quote(latest, quote.gist)
+
+
+class _Likeness(NamedTuple):
+    """Of a call's gist and a quote's, the most telling part first."""
+
+    ids: bool
+    recent: bool
+    kept: bool
+    """It is not left behind. A window's replies can by chance be all that such a call had."""
+    earlier: bool
+
+    def outranks(self, other: "_Likeness | None") -> bool:
+        return not other or self._replace(kept=True) > other._replace(kept=True)
+
+
+def _givers(calls: list[Call], asker: Fingerprint, gist: bytes) -> dict[str, _Likeness]:
+    """Those of these calls, which all have the quoted reply, that the client may have had it from."""
+    found = {}
+    for call in calls:
+        if call.mark and call.maybe_received and not call.added_nothing and call.request != asker.request:
+            ids, recent, earlier = (call.mark.gist[part] == gist[part] for part in _TELLING)
+            found[call.id] = _Likeness(ids, recent or earlier, not is_set(call.left_behind, None), earlier)
+    return found
 
 
 def _quoted(book: Book, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
@@ -103,14 +164,18 @@ def _quoted(book: Book, rollout: str, fingerprint: Fingerprint) -> Link | Refuse
 def _had_a_twin(book: Book, call: Call, discarded: list[str]) -> bool:
     """Whether the quote was ambiguous until a restore discarded the others. It still is.
 
-    A reply that this timeline has sent is another matter: the restored agent has that one.
+    A reply that has been sent since is another matter: the restored agent has that one.
     """
     known = book.find(call.rollout)
     if not known or call.cause != RESTORED or call.sending or call.replayed_in:
         return False
-    branches = (branch for branch in known.branches.values() if call.id in branch.calls)
-    twins = (branch.calls.get(twin) for branch in branches for twin in discarded)
-    return any(twin and twin.maybe_received for twin in twins)
+    sent_in = book.timeline_of(max(call.stamp.epoch, call.replayed_before))
+    return any(
+        call.id in known.whole(timeline).calls
+        for timeline, branch in known.branches.items()
+        if not 0 < timeline < sent_in
+        if any((twin := branch.calls.get(id)) and twin.maybe_received for id in discarded)
+    )
 
 
 def _is_asked_again(fingerprint: Fingerprint, call: Call) -> bool:

@@ -26,7 +26,7 @@ def answer(book: Book, query: commands.Query) -> Answer:
     if isinstance(query, commands.ReadAncestry):
         return _ancestry(book, query)
     if isinstance(query, commands.ListReplies):
-        return replies.sent(book, query.rollout)
+        return replies.sent(book, query)
     if isinstance(query, commands.CountLoaded):
         frozen = book.summary.timelines.get(query.scope.timeline) or Timeline()
         gone = missing_seal(book, query.scope) if frozen.released else None

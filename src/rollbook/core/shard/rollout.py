@@ -5,10 +5,12 @@ It starts as a copy of what the restored checkpoint holds, made when the rollout
 a restore costs the same at any size.
 """
 
+import dataclasses
 import math
+import zlib
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import chain, islice
 from typing import Literal
 
 from msgspec import Struct, msgpack
@@ -33,6 +35,7 @@ from rollbook.core.lineage import Gist
 from rollbook.core.request import CallRequest
 from rollbook.core.shard import verdicts
 from rollbook.core.shard.call_index import SCANNED_CALLS, CallIndex
+from rollbook.core.shard.prefix_index import PrefixIndex
 
 DISPLACED = ""
 """Stands for the call of an attempt that lost its claim to a try that may not be its client's next."""
@@ -59,6 +62,8 @@ class Branch:
     """In the checkpoint that it was restored from. To repeat one of these is not to go another way."""
     turned_away: tuple[tuple[bytes, int], ...] = ()
     """The request and the retry count of each overtaken try with no key, until its retry comes."""
+    layout: bytes = b""
+    """If `thinning.py` has moved its copies to the rollout's `pool`, how to make it whole."""
     index: CallIndex | None = field(default=None, compare=False, repr=False)
 
     def indexed(self) -> CallIndex | None:
@@ -66,6 +71,12 @@ class Branch:
         if not self.index and len(self.calls) > SCANNED_CALLS:
             self.index = CallIndex(self.calls.values())
         return self.index
+
+    def prefixes(self) -> PrefixIndex:
+        if not (index := self.indexed()):
+            return PrefixIndex(self.calls.values())
+        index.prefixes = index.prefixes or PrefixIndex(self.calls.values())
+        return index.prefixes
 
     def candidates(self, chain: bytes | None) -> Collection[Call]:
         """Some calls, among which are all whose reply ends in `chain`. With None, all of them."""
@@ -259,6 +270,7 @@ class Branch:
                 inherited=True,
                 resent=call.resent and call.held_in(epoch),
                 replayed_in=0,
+                replayed_before=call.replayed_in if 0 < call.replayed_in <= epoch else call.replayed_before,
                 diverged=False,
                 went_on=call.id in went_on,
                 superseded_by=beaten.get(call.id),
@@ -309,6 +321,16 @@ def _echoed(calls: list[Call]) -> set[str | None]:
     return echoed
 
 
+def layout_of(places: list[int | None]) -> bytes:
+    """For a branch whose calls have these places in the pool, or None if it keeps them."""
+    return zlib.compress(
+        msgpack.encode([None if place is None else place - at for at, place in enumerate(places)])
+    )
+
+
+_decode_layout = msgpack.Decoder(list[int | None]).decode
+
+
 @dataclass(slots=True)
 class Rollout:
     id: str
@@ -330,6 +352,8 @@ class Rollout:
     """As in a grave, of the calls that it no longer has."""
     obeyed_in: int = 0
     """The timeline of `obeyed`. A restore undoes what those requests did, so their ids count in no other."""
+    pool: list[Call] = field(default_factory=list)
+    """Copies that past branches share."""
     touched: int = field(default=0, compare=False)
     """The log position of its last change since it came into memory."""
 
@@ -340,9 +364,18 @@ class Rollout:
         earlier = self.obeyed if timeline == self.obeyed_in else ()
         self.obeyed, self.obeyed_in = (*earlier, request_id)[-limits.REMEMBERED_REQUESTS :], timeline
 
+    def whole(self, timeline: int) -> Branch:
+        """That branch with all of its calls, or an empty one."""
+        branch = self.branches.get(timeline) or Branch()
+        if not branch.layout:
+            return branch
+        own, shifts = iter(branch.calls.values()), _decode_layout(zlib.decompress(branch.layout))
+        calls = (next(own) if shift is None else self.pool[at + shift] for at, shift in enumerate(shifts))
+        return dataclasses.replace(branch, calls={call.id: call for call in calls}, layout=b"", index=None)
+
     def calls(self) -> Iterator[Call]:
         """Those of every branch."""
-        return (call for branch in self.branches.values() for call in branch.calls.values())
+        return chain(self.pool, *(branch.calls.values() for branch in self.branches.values()))
 
     def rows(self) -> list[Stored]:
         return sorted({call.stored for call in self.calls() if call.stored})
@@ -373,11 +406,12 @@ class Rollout:
                 b.begun_in,
                 b.unanswered,
                 b.turned_away,
+                b.layout,
             )
             for t, b in self.branches.items()
         ]
         rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried, self.echoes
-        return Packed(3, self.id, self.number, branches, *rest, self.obeyed_in)
+        return Packed(4, self.id, self.number, branches, *rest, self.obeyed_in, self.pool)
 
 
 class _PackedBranch(Struct, array_like=True, gc=False):
@@ -390,6 +424,7 @@ class _PackedBranch(Struct, array_like=True, gc=False):
     begun_in: int = 0
     unanswered: Unanswered = {}
     turned_away: tuple[tuple[bytes, int], ...] = ()
+    layout: bytes = b""
 
     def unpacked(self) -> Branch:
         calls = {call.id: call for call in self.calls}
@@ -397,14 +432,14 @@ class _PackedBranch(Struct, array_like=True, gc=False):
         begun_in = self.begun_in or min(
             (call.arrived_in or call.stamp.epoch for call in self.calls), default=0
         )
-        rest = self.deleted_in, begun_in, self.unanswered, self.turned_away
+        rest = self.deleted_in, begun_in, self.unanswered, self.turned_away, self.layout
         return Branch(calls, self.other_attempts, self.ended, self.place, *rest)
 
 
 class Packed(Struct, array_like=True, gc=False):
     """A `Rollout` as it is stored. Add fields at the end, with defaults."""
 
-    format: Literal[1, 2, 3]
+    format: Literal[1, 2, 3, 4]
     id: str
     number: int
     branches: list[_PackedBranch]
@@ -416,13 +451,14 @@ class Packed(Struct, array_like=True, gc=False):
     buried: int
     echoes: bytes = b""
     obeyed_in: int = 0
+    pool: list[Call] = []
 
     def unpacked(self) -> Rollout:
         branches = {branch.timeline: branch.unpacked() for branch in self.branches}
         rest = self.obeyed, self.changed_in, self.size, self.oldest, self.resting, self.buried, self.echoes
         # Before format 3, ids had no timeline. They count in the last one that touched the rollout.
         obeyed_in = self.obeyed_in or (max(branches, default=0) if self.obeyed else 0)
-        return Rollout(self.id, self.number, branches, *rest, obeyed_in)
+        return Rollout(self.id, self.number, branches, *rest, obeyed_in, self.pool)
 
 
 _decode = msgpack.Decoder(Packed).decode

@@ -222,7 +222,8 @@ class Decision(Entry):
                 retry=retry,
                 quote=quote,
                 outdates=outdated_by(request, equal) if equal and not replaces else (),
-                stranger=survivors.is_stranger(branch, fingerprint, parent, quote),
+                stranger=survivors.is_stranger(self.book, request, parent, quote),
+                clues=survivors.clues(self.book, request),
                 came_back=expected and not replaces,
                 unseen_tries=unseen_tries(request, repeat, equal, expected=expected),
             )

@@ -14,7 +14,7 @@ def trace_call(book: Book, query: commands.TraceCall) -> Answer:
         return refusal
     for id in [query.rollout] if query.rollout else book.starting_with(query.digest):
         rollout = book.find(id)
-        timelines = [t for t, b in rollout.branches.items() if query.call in b.calls] if rollout else []
+        timelines = [t for t in rollout.branches if query.call in rollout.whole(t).calls] if rollout else []
         if not timelines:
             continue
         lives = {}

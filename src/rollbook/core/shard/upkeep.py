@@ -57,7 +57,7 @@ def discarded_whole(book: Book, rollout: Rollout) -> bool:
     timelines, timeline, epoch = book.summary.timelines, book.summary.timeline, None
     while timeline not in rollout.branches and (base := timelines[timeline].base):
         timeline, epoch = base.base_timeline, base.base_epoch
-    branch = rollout.branches.get(timeline) or Branch()
+    branch = rollout.whole(timeline)
     return not (branch.calls if epoch is None else branch.kept_in(epoch)) and _has_run(book, rollout)
 
 
@@ -181,7 +181,7 @@ def _card(decision: Entry, rollout: Rollout, unchanged: Card | None) -> Card | N
         record,
         oldest=record.entry if rollout.oldest is None else rollout.oldest,
         size=rollout.size + record.size + _CARD_BYTES + 3 * len(rollout.id),
-        calls=sum(len(branch.calls) for branch in rollout.branches.values()),
+        calls=len(rollout.pool) + sum(len(branch.calls) for branch in rollout.branches.values()),
         places=tuple(sorted(rollout.places())),
         timeline=shard.timeline,
         changed_in=rollout.changed_in,

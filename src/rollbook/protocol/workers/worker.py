@@ -182,8 +182,8 @@ class Worker:
                 return line[::-1]
             query = ReadAncestry(first.rollout, page.items[-1].id, from_parent=True)
 
-    async def replies(self, rollout: str) -> Replies:
-        found = await self._replies.get(rollout, None, partial(self._read, ListReplies(rollout)))
+    async def replies(self, rollout: str, digests: bytes | None = None) -> Replies:
+        found = await self._replies.get(rollout, digests, partial(self._read, ListReplies(rollout, digests)))
         assert isinstance(found, Replies)
         return found
 

@@ -1,0 +1,16 @@
+# An old agent that prunes goes on from a discarded reply
+
+**Found by** a model testing the core from outside.
+
+**How it showed.** It got no 410, and was trained on despite `last_call`. With token ids its link was `verified` to its grandparent.
+
+**Cause.** Only an unchanged history was compared with discarded and owed calls.
+
+**Fix.** A changed history is too. It gets 410 if only such a call gave its last reply, and the tool-call ids, the turn before or the earlier replies agree. A prompt of ids must have the whole reply, and no
+present one may end much like it. Where such a call is only the likelier source, the request is served as `unresolved`, and its line is left behind unless `last_call` is in it.
+
+**Cost.** One more look into each earlier timeline's index, for an unresolved request after a restore. A grave or an archive keeps too little of a discarded reply to know it in a changed history.
+
+**What failed.** A 410 for any reply that only a discarded call gave would end a restored agent whose side call has "Yes." as an example.
+
+**Test.** `tests/core/test_changed_histories.py`, `test_an_old_agent_that_is_past_the_checkpoint_is_not_trained_on` and the four after it.

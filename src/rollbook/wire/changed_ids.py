@@ -1,0 +1,192 @@
+"""Which reply a prompt of token ids goes on from, when its loop has changed what came before.
+
+It may have pruned results, slid a window or dropped the reasoning that each reply began with. What is left of
+a reply is its end, and replies often end alike. So each call's line of ancestors is laid against the prompt,
+from the back, and the line that agrees with the most of it wins. This is evidence, and never makes a link.
+"""
+
+from collections.abc import Iterator
+from hashlib import sha256
+from itertools import islice
+from zlib import crc32
+
+from rollbook.core.commands import SentReply
+from rollbook.core.lineage import Gist
+from rollbook.wire import rows
+
+SOUGHT_REPLIES = 16
+_LAST_IDS, _LEAST_IDS = 12, 4
+"""They end in the end token, as only a whole turn does. Fewer than the least could be anything."""
+_OPENER_IDS = 4
+"""A template may end a prompt with these, such as `<think>`, and leave them out of past turns."""
+_ASKED_IDS, _ID_BYTES = 16, 12
+_SURE_BLOCKS = 4
+"""Two replies that read the same can differ by fewer, if only one had reasoning."""
+_FIRST_BLOCK, _DIGEST_BYTES, _SIZE_BYTES = 24, 2, 4
+
+
+def last_ids(ids: list[int]) -> bytes:
+    return b"," + rows.ids_text(ids[-_LAST_IDS:]) if len(ids) >= _LEAST_IDS else b""
+
+
+def sketch(reply: bytes) -> bytes:
+    return b"".join(_blocks(reply, len(reply), len(reply)))
+
+
+def _blocks(text: bytes, stop: int, size: int) -> Iterator[bytes]:
+    """Digests of the `size` bytes before `stop`, from the back. Each block adds an eighth to those before."""
+    done = 0
+    while done < size:
+        reach = min(size, max(_FIRST_BLOCK, done + done // 8))
+        yield crc32(text[max(0, stop - reach) : max(0, stop - done)]).to_bytes(4)[:_DIGEST_BYTES]
+        done = reach
+
+
+def stem(prompt: bytes) -> bytes:
+    """The size and a digest of the prompt less its opener."""
+    size = _before(prompt, len(prompt), _OPENER_IDS)
+    return size.to_bytes(_SIZE_BYTES) + rows.prefix_digests(prompt, [size])[size][: Gist.BYTES]
+
+
+def asked(prompt: bytes) -> bytes:
+    """The last ids before its opener, which are those of the turn that is to be answered."""
+    stop = _before(prompt, len(prompt), _OPENER_IDS)
+    return prompt[_before(prompt, stop, _ASKED_IDS) : stop]
+
+
+def _before(text: bytes, stop: int, count: int) -> int:
+    """Where the last `count` ids before `stop` begin."""
+    ids = text[max(0, stop - _ID_BYTES * count) : stop].split(b",")[-count - 1 : -1]
+    return stop - len(ids) - sum(map(len, ids))
+
+
+def with_stem_of(prompt: bytes, calls: list[SentReply]) -> tuple[SentReply | None, int]:
+    """The call whose turns the prompt has and goes beyond, and where they end."""
+    stems = [(int.from_bytes(call.mark.stem[:_SIZE_BYTES]), call) for call in _latest(calls, discarded=False)]
+    digests = rows.prefix_digests(prompt, [size for size, _ in stems if size])
+    found = [
+        (call, size)
+        for size, call in reversed(stems)
+        if size in digests and digests[size].startswith(call.mark.stem[_SIZE_BYTES:])
+        if prompt.count(b",", size) >= _OPENER_IDS + _LEAST_IDS
+    ]
+    return max(found, key=lambda each: each[1], default=(None, 0))
+
+
+def last_in(prompt: bytes, start: int, calls: list[SentReply], after: SentReply | None) -> SentReply | None:
+    """The reply that comes last in the rest of the prompt.
+
+    With `after`, which the prompt starts with, it is one that descends from that. It then costs a link, so
+    the prompt must have all of its last ids.
+    """
+    thread, layout = _thread_from(after, calls)[1:] if after else calls, _Layout(prompt, calls)
+    found = [
+        call
+        for discarded in (False, True)
+        for call in reversed(_latest(thread, discarded=discarded))
+        if layout.end_of(call, start, len(prompt), wholly=bool(after) or discarded)
+    ]
+    return layout.likeliest(found) if len(found) > 1 else next(iter(found), None)
+
+
+def surely_has(prompt: bytes, call: SentReply, calls: list[SentReply]) -> bool:
+    """Whether the prompt has all of this discarded reply, and no other could account for that."""
+    ids, size = call.mark.last_ids, rows.reply_size(call.basis)
+    depth = _depth(call, prompt, end := prompt.rfind(ids) + len(ids))
+    if size < len(ids) or depth < len(list(_blocks(prompt, end, size))):
+        return False
+    alike = (other for other in calls if not other.discarded and other.mark.last_ids == ids)
+    return all(_depth(other, prompt, end) + _SURE_BLOCKS < depth for other in alike)
+
+
+def _latest(calls: list[SentReply], *, discarded: bool) -> list[SentReply]:
+    return [call for call in calls if call.mark.last_ids and call.discarded == discarded][-SOUGHT_REPLIES:]
+
+
+def _thread_from(first: SentReply, calls: list[SentReply]) -> list[SentReply]:
+    """Another thread's reply, such as a sub-agent's report, is only a turn of this one."""
+    thread = {first.id: first}
+    for call in calls:
+        if not thread.keys().isdisjoint(call.after):
+            thread[call.id] = call
+    return [*thread.values()]
+
+
+class _Layout:
+    """Where replies lie in one prompt."""
+
+    def __init__(self, prompt: bytes, calls: list[SentReply]) -> None:
+        self._prompt, self._calls = prompt, {call.id: call for call in calls}
+        self._found: dict[tuple[bytes, int, int], int] = {}
+        self._depths: dict[tuple[str, int], int] = {}
+
+    def end_of(self, call: SentReply, start: int, stop: int, *, wholly: bool = False) -> int:
+        """Where its last ids last end in that part, or 0. Without its reasoning, it may have only a few."""
+        ids = call.mark.last_ids
+        if (end := self._end(ids, start, stop)) or wholly:
+            return end
+        return self._end(b"," + b",".join(ids.split(b",")[-_LEAST_IDS - 1 :]), start, stop)
+
+    def _end(self, ids: bytes, start: int, stop: int) -> int:
+        if (ids, start, stop) not in self._found:
+            at = self._prompt.rfind(ids, max(start - 1, 0), stop)
+            self._found[ids, start, stop] = at + len(ids) if at >= 0 else 0
+        return self._found[ids, start, stop]
+
+    def likeliest(self, calls: list[SentReply]) -> SentReply:
+        """Of these, the latest first."""
+        lines = [list(islice(self._line(call), SOUGHT_REPLIES)) for call in calls]
+        horizon = sorted({end for line in lines for _, end in line})[-SOUGHT_REPLIES:][0]
+        scores = [self._agreement(line, horizon) + self._follows_its_turn(line) for line in lines]
+        latest, *tied = (call for call, score in zip(calls, scores, strict=True) if score == max(scores))
+        # The replies all read the same. A prompt with one for each call but the last is that of a restored
+        # agent which lacks the last. With no restore, it is more likely a window that has just filled.
+        before = next((call for call in tied if call.id in latest.after), None)
+        if before and latest.inherited and self._has_all(before) and not self._has_all(latest):
+            return before
+        return latest
+
+    def _line(self, call: SentReply | None) -> Iterator[tuple[SentReply, int]]:
+        """It and its ancestors, each with where it ends, or with 0."""
+        stop = len(self._prompt)
+        while call:
+            if call.mark.last_ids:
+                yield call, (end := self.end_of(call, 0, stop))
+                stop = end - 1 if end else stop
+            call = self._calls.get(call.after[-1]) if call.after else None
+
+    def _follows_its_turn(self, line: list[tuple[SentReply, int]]) -> int:
+        """How much of the turn that its first call answered lies between that reply and the one before."""
+        (call, end), earlier = line[0], next((end for _, end in line[1:] if end), 0)
+        farthest = end - rows.reply_size(call.basis) - _ID_BYTES * _OPENER_IDS
+        start, asked = max(earlier, farthest), call.mark.asked
+        parts = (
+            asked[_before(asked, len(asked), count) :] for count in (_LEAST_IDS, _ASKED_IDS // 2, _ASKED_IDS)
+        )
+        return sum(bool(part and self._end(part, start - len(part) + 1, end)) for part in parts)
+
+    def _has_all(self, call: SentReply) -> bool:
+        return all(end for _, end in self._line(call))
+
+    def _agreement(self, line: list[tuple[SentReply, int]], horizon: int) -> int:
+        """With the prompt from `horizon` on. A missing reply counts against it if an older one is there."""
+        score = missing = 0
+        for call, end in line:
+            if not end:
+                missing += 1
+            elif end >= horizon:
+                if (call.id, end) not in self._depths:
+                    self._depths[call.id, end] = _depth(call, self._prompt, end)
+                score, missing = score + 2 + self._depths[call.id, end] - missing, 0
+        return score
+
+
+def _depth(call: SentReply, prompt: bytes, stop: int) -> int:
+    """How much of the reply the prompt has before `stop`, in blocks."""
+    size, own = rows.reply_size(call.basis), call.mark.sketch
+    blocks = _blocks(prompt, stop, size)
+    if not own:  # Earlier releases kept a digest of the whole.
+        whole = sha256(prompt[max(0, stop - size) : stop]).digest()[: Gist.BYTES] == call.mark.all_ids
+        return whole * len(list(blocks))
+    differing = (at for at, block in enumerate(blocks) if not own.startswith(block, at * _DIGEST_BYTES))
+    return next(differing, len(own) // _DIGEST_BYTES)

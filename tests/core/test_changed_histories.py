@@ -1,0 +1,218 @@
+"""Loops that slide a window, prune or drop reasoning, whose replies recur or end alike, across restores."""
+
+from itertools import count
+from random import Random
+
+import pytest
+
+from rollbook.core import limits
+from rollbook.core.call import Stamp
+from rollbook.core.shard import rollout
+from tests.core.test_evidence import Run, run
+from tests.core.test_quotes import FIRST, TurnedAway, chat, tokens
+from tests.habits.parrot import system
+from tests.wire.samples import assistant, call, user
+
+__all__ = ["run"]
+
+BODIES = {
+    "end alike": lambda n: [*range(40, 46), 10 * n, *range(10, 30), 2],
+    "differ": lambda n: [*range(100 * n, 100 * n + 20), 2],
+    "are short": lambda n: [10 * n, 5, 6, 2],
+}
+NUMBERS = count(1000)
+
+
+class Loop:
+    """It sends messages, or else ids with these `bodies`, whose reasoning it drops."""
+
+    def __init__(self, run, bodies=None, *, window=99, prunes=False, opener=(), turns=()):
+        self.run, self.bodies, self.window, self.prunes, self.opener = run, bodies, window, prunes, opener
+        self.turns = list(turns)
+
+    def copy(self):
+        return Loop(**vars(self))
+
+    def turn(self, id, reply, *, read=True):
+        seen = next(NUMBERS)
+        past = [(0 if self.prunes else each, said) for each, said in self.turns[-self.window :]]
+        self.turns += [(seen, reply)] * read
+        if not self.bodies:
+            turns = [turn for each, said in past for turn in (user(f"Room {each}."), assistant(said))]
+            return chat(self.run, id, [system("Play."), *turns, user(f"Room {seen}.")], reply)
+        body = BODIES[self.bodies]
+        prompt = [id for each, said in past for id in (*self.asked(each), *body(ord(said)))]
+        thought = [next(NUMBERS) for _ in range(seen % 7)]
+        prompt = [*FIRST, *prompt, *self.asked(seen), *self.opener]
+        return tokens(self.run, id, prompt, [*thought, 99, *body(ord(reply))])
+
+    @staticmethod
+    def asked(seen):
+        return [1, 3, *range(50, 66), seen, 7, 7, 2, 1, 4]
+
+
+def play(loop, replies):
+    """The reply in capitals is never read. A restore follows it, or the last one."""
+    for at, reply in enumerate(replies):
+        loop.turn(f"c{at}", reply.lower(), read=reply.islower())
+        if reply.isupper() or at == len(replies) - 1:
+            loop.run.round_trip()
+    loop.turn("rerun", replies[-1].lower())
+    loop.turn("last", "z")
+    return loop.run.left_out()
+
+
+def unread(replies):
+    return {f"c{at}": "left_behind" for at, reply in enumerate(replies) if reply.isupper()}
+
+
+@pytest.mark.parametrize("replies", ["aB", "abcD", "abcd", "aaA", "aaa", "abbBBB", "abaBab"])
+@pytest.mark.parametrize("opener", [(), (8, 9)])
+@pytest.mark.parametrize("prunes", [False, True])
+@pytest.mark.parametrize("bodies", BODIES)
+def test_ids_with_no_reasoning_lose_just_the_unread_replies(bodies, prunes, opener, replies):
+    assert play(Loop(Run("ledger"), bodies, prunes=prunes, opener=opener), replies) == unread(replies)
+
+
+@pytest.mark.parametrize("replies", ["aaaa", "abaa", "abcC", "abbB", "aaaAA", "bbAbab"])
+@pytest.mark.parametrize("window", [1, 2, 3])
+@pytest.mark.parametrize("bodies", [None, "end alike"])
+def test_so_does_a_window_whose_replies_recur(run, bodies, window, replies):
+    assert play(Loop(run, bodies, window=window), replies) == unread(replies)
+
+
+@pytest.mark.parametrize("bodies", [None, "end alike"])
+@pytest.mark.parametrize(
+    "agent",
+    ["lacks it", pytest.param("read it", marks=pytest.mark.xfail(strict=True, reason="Both send the same."))],
+)
+def test_a_window_of_one_repeated_reply_and_no_results_has_its_last_just_if_it_was_read(bodies, agent):
+    loop = Loop(Run("ledger"), bodies, window=2, prunes=True)
+    for at in range(3):
+        loop.turn(f"c{at}", "a", read=at < 2 or agent == "read it")
+    loop.run.round_trip()
+    loop.turn("next", "b")
+    assert ("c2" in loop.run.left_out()) == (agent == "lacks it")
+
+
+@pytest.mark.parametrize("run", ["ledger", "indexed"], indirect=True)
+@pytest.mark.parametrize("changes", [{"prunes": True}, {"window": 1}, {"window": 2, "prunes": True}])
+@pytest.mark.parametrize("bodies", [None, "end alike"])
+@pytest.mark.parametrize("lost", ["c", "a"], ids=["a new reply", "one that it has had before"])
+def test_an_old_agent_that_is_past_the_checkpoint_is_not_trained_on(run, lost, bodies, changes):
+    old = Loop(run, bodies, **changes)
+    for reply in "ab":
+        old.turn(reply, reply)
+    scope, new = run.seal(), old.copy()
+    old.turn("discarded", lost)
+    run.restore(scope)
+    if not bodies and lost == "c":
+        with pytest.raises(TurnedAway, match="discarded_history"):
+            old.turn("old", "d")
+        return
+    assert old.turn("old", "d").link == "unresolved"
+    new.turn("new", "e")
+    run.declare(ending="finished", ack="new")
+    assert run.left_out() == {"old": "left_behind"}
+
+
+@pytest.mark.parametrize("run", ["ledger", "indexed"], indirect=True)
+def test_pruned_ids_that_have_a_whole_discarded_reply_are_turned_away(run):
+    first, second = [*range(70, 80), *BODIES["end alike"](1)], [*range(80, 90), *BODIES["end alike"](2)]
+    tokens(run, "a", FIRST, first)
+    scope = run.seal()
+    tokens(run, "b", [*FIRST, *first, 50], second)
+    run.restore(scope)
+    with pytest.raises(TurnedAway, match="discarded_history"):
+        tokens(run, "old", [*FIRST, *first, 0, *second, 51], [1])
+    assert tokens(run, "new", [*FIRST, *first, 52], [1]).id == "a"
+
+
+def test_a_changed_history_that_has_an_owed_reply_is_turned_away(run, monkeypatch):
+    loop = Loop(run, window=1)
+    loop.turn("a", "a")
+    with monkeypatch.context() as patch:
+        patch.setattr("tests.core.test_quotes.Stamp", lambda epoch: Stamp(epoch, held=True))
+        loop.turn("held", "b")
+    run.round_trip()
+    with pytest.raises(TurnedAway, match="discarded_history"):
+        loop.turn("old", "c")
+
+
+@pytest.mark.parametrize("bodies", [None, *BODIES])
+@pytest.mark.parametrize("changes", [{}, {"prunes": True}, {"window": 1}])
+def test_a_restored_agent_that_gets_the_discarded_replies_again_loses_none(bodies, changes):
+    old = Loop(run := Run("ledger"), bodies, **changes)
+    old.turn("a", "a")
+    scope, new = run.seal(), old.copy()
+    for reply in "bc":
+        old.turn(f"old {reply}", reply)
+    run.restore(scope)
+    for reply in "bcd":
+        new.turn(reply, reply)
+    run.declare(ending="finished", ack="d")
+    assert run.left_out() == {}
+
+
+def test_an_example_that_equals_a_discarded_reply_is_served(run):
+    chat(run, "a", [user("q")])
+    scope = run.seal()
+    chat(run, "discarded", [user("Is it done?")], "Yes.")
+    run.restore(scope)
+    assert (
+        chat(run, "side", [user("Is water wet?"), assistant("Yes."), user("Is fire?")]).link == "unresolved"
+    )
+
+
+def shell(id, command):
+    return assistant(None, call(id, "run", f'{{"command": "{command}"}}'))
+
+
+@pytest.mark.parametrize(
+    "echoed, parent",
+    [
+        (shell("x", "ls"), "a"),
+        (shell("x", "cd /repo && ls"), "a"),
+        (shell("y", "ls"), "twin"),
+        (shell("z", "ls"), "twin"),
+        (shell("x", "pwd"), None),
+        (shell("x", "cd /etc && ls"), None),
+    ],
+)
+def test_a_command_that_lost_its_cd_is_linked_by_its_id(run, echoed, parent):
+    chat(run, "a", [user("q")], shell("x", "cd /repo && ls"))
+    chat(run, "twin", [user("q")], shell("y", "ls"))
+    run.round_trip()
+    result = {"role": "tool", "tool_call_id": echoed["tool_calls"][0]["id"], "content": "ok"}
+    assert chat(run, "next", [user("q"), echoed, result]).id == parent
+
+
+@pytest.mark.parametrize("indexed", [False, True])
+@pytest.mark.parametrize("seed", range(40))
+def test_ids_get_the_same_links_in_a_rollout_too_long_to_be_listed(monkeypatch, seed, indexed):
+    def links():
+        random, run, found, known = Random(seed), Run("ledger"), [], [([n], []) for n in range(3)]
+        scope = run.seal()
+        for n in range(40):
+            prompt, reply = random.choice(known[-random.choice([1, 4, 99]) :])
+            reply = random.choice([reply] * 4 + [reply[1:], reply[:-1], []])
+            prompt = [*prompt, *reply, *random.choice([[], [5], [6], [5, 6]])]
+            if random.random() < 0.15:
+                prompt[random.randrange(len(prompt))] = 0
+            reply = random.choice([[], [5], [5, 6], [*range(n, n + 14)], [n, *range(14)]])
+            try:
+                link = tokens(run, f"c{n}", prompt, reply, key=bytes([n + 1]))
+                found.append((link.link, link.id, link.reason))
+                known.append((prompt, reply))
+            except TurnedAway as refusal:
+                found.append(str(refusal))
+            except AssertionError:
+                return found  # It is the repeat of a restored call.
+            if random.random() < 0.1:
+                scope = run.seal() if random.random() < 0.5 else run.restore(scope) or scope
+        return found
+
+    listed = links()
+    monkeypatch.setattr(limits, "TOKEN_PARENTS", 0)
+    monkeypatch.setattr(rollout, "SCANNED_CALLS", 0 if indexed else 64)
+    assert links() == listed
