@@ -36,6 +36,8 @@ Getting the remaining tokens is easy. The trouble is that a chat endpoint parses
 SGLang's route is not told whether the prompt opened the reasoning. So it is first tried on the aborted text, and used only if it finds what the chat endpoint found.
 The rest is asked of vLLM's text endpoint, which has the same sampling defaults as its chat endpoint. SGLang's has not, but its chat endpoint takes `input_ids`.
 
+Penalties, images and grammars [take more](bugs/aborted-reply-is-drawn-again.md).
+
 ## Stop strings across the join
 
 The engine does not see a stop string that began before the abort. Dropping the suspect tokens and sampling them again would make stops less likely than the model does.

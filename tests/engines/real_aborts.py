@@ -3,10 +3,12 @@
     VLLM_SERVER_DEV_MODE=1 vllm serve HuggingFaceTB/SmolLM2-135M-Instruct --served-model-name m \\
         --dtype float32 --enable-auto-tool-choice --tool-call-parser hermes --enable-scale-out
     # Add `--reasoning-parser olmo3` to have thoughts parsed. It needs no special tokens.
+    # Set IMAGES=1 for a model that takes them, such as HuggingFaceTB/SmolVLM-256M-Instruct.
     python -m tests.engines.real_aborts http://127.0.0.1:8000 [options of `rollbook up`]
 """
 
 import itertools
+import os
 import sys
 import tempfile
 import time
@@ -21,6 +23,13 @@ TOOLS = [{"type": "function", "function": {"name": "run", "parameters": {"type":
 CALL = 'Here it is.\n<tool_call>\n{"name": "run", "arguments": {"command": "ls -l /srv/build"}}\n</tool_call>'
 THOUGHT = "<think>Let me look at the files first.</think>"
 SHORT_CALL = '<tool_call>\n{"name": "run", "arguments": {}}\n</tool_call>'
+STRICT = {"type": "function", "function": TOOLS[0]["function"] | {"strict": True}}
+RED = "iVBORw0KGgoAAAANSUhEUgAAAAgAAAAICAIAAABLbSncAAAAEklEQVR4nGP8z4AdMOEQH6QSAM1BAQ/oQeJvAAAAAElFTkSuQmCC"
+PARTS = [
+    {"type": "image_url", "image_url": {"url": f"data:image/png;base64,{RED}"}},
+    {"type": "text", "text": "Describe this in detail."},
+]
+PICTURE = {"messages": [{"role": "user", "content": PARTS}], "max_tokens": 60, "logprobs": True}
 
 
 def repeating(answer):
@@ -43,6 +52,11 @@ def cases(engine):
         "thought": (chat, repeating(THOUGHT + "It is a fox, as you can see.")),
         "thought and call": (chat, repeating(THOUGHT + CALL) | {"tools": TOOLS}),
         "prefill": (chat, started | {"continue_final_message": True, "add_generation_prompt": False}),
+        "frequency": (chat, story | {"max_tokens": 60, "frequency_penalty": 0.7, "logit_bias": {"260": -1}}),
+        "presence": (chat, story | {"max_tokens": 60, "presence_penalty": 1.5, "frequency_penalty": 0.2}),
+        "strict tool": (chat, story | {"max_tokens": 60, "tools": [STRICT]}),
+        "waiting grammar": (chat, story | {"max_tokens": 60, "response_format": {"type": "json_object"}}),
+        **({"image": (chat, PICTURE)} if os.environ.get("IMAGES") else {}),
         "ids": ("v1/completions", {"prompt": ids, "max_tokens": 60, "logprobs": 1}),
         "generate": (
             "generate",

@@ -49,6 +49,8 @@ class Reciter:
         self.version, self.context = 0, CONTEXT
         self.step, self.special, self.forces = 0, {END: b"<end>"}, True
         """SGLang makes `step` more tokens for an aborted request. Text hides the `special` ones."""
+        self.routes = {}
+        """They take the place of the usual ones."""
         self.paths, self.failing, self.paused, self.silent_on = Counter(), Counter(), False, None
 
     def decode(self, tokens, *, special=False):
@@ -76,6 +78,8 @@ class Reciter:
             self.paths[request.path] += 1
             while request.path == self.silent_on:
                 await asyncio.sleep(0.01)
+            if request.path in self.routes:
+                return await self.routes[request.path](request)
             if request.path.endswith("derender") and not self.derenders:
                 return web.Response(status=404)
             if request.path == "/server_info" and self.penalty:
@@ -118,7 +122,9 @@ class Reciter:
                 return made, text, "length", None
 
     async def complete(self, request):
-        body, chat = await request.json(), "chat" in request.path
+        return self.answer(await request.json(), chat="chat" in request.path)
+
+    def answer(self, body, *, chat):
         if body.get("min_tokens", 0) > (body.get("max_tokens") or CONTEXT):
             return web.json_response({"error": {"message": "No."}}, status=400)
         if self.strict and len(PROMPT) + body.get("max_tokens", 1) > self.context:
@@ -130,7 +136,7 @@ class Reciter:
             said = assistant(None, call(self.ids.format("greet"), "greet"))
             thinks = not self.forces and body.get("chat_template_kwargs", {}).get("enable_thinking", True)
             return web.json_response(answer_of(assistant("Hm") if thinks else said))
-        if bias := body.get("logit_bias"):
+        if (bias := body.get("logit_bias")) and [*bias.values()] == [100]:
             [token] = map(int, bias) if self.forces else [self.tokens[0]]
             reply = answer_of(tokens=[token] * (1 if token == END else 2))
             return web.json_response(reply)
@@ -381,7 +387,9 @@ IMAGE = [{"role": "user", "content": [{"type": "image_url", "image_url": {"url":
         ({"tools": TOOLS}, False, "no_parser"),
         ({"tools": TOOLS, "tool_choice": "required"}, True, "grammar"),
         ({"response_format": {"type": "json_object"}}, True, "grammar"),
-        ({"presence_penalty": 1.5}, True, "sampling"),
+        ({"bad_words": ["no"]}, True, "sampling"),
+        ({"presence_penalty": 1.5, "repetition_penalty": 1.1}, True, "sampling"),
+        ({"presence_penalty": 1.5}, True, "continued"),
         ({"presence_penalty": 0}, True, "continued"),
         ({"messages": IMAGE}, True, "media"),
     ],
@@ -397,14 +405,14 @@ async def test_what_cannot_go_on_starts_again_and_is_counted(name, fields, parse
         "Plain text.",
     )
     assert (made.restarts, counted) == (outcome != "continued", {outcome: 1})
-    assert engine.generated == len(engine.tokens) + 3 * made.restarts
+    assert engine.generated == len(engine.tokens) + 3 * made.restarts + (outcome == "media")  # One to see.
 
 
 @pytest.mark.xfail(strict=True, reason="No engine can take such a reply up part way")
 @pytest.mark.parametrize(
     "fields",
-    [{"response_format": {"type": "json_object"}}, {"presence_penalty": 1.5}, {"messages": IMAGE}],
-    ids=["grammar", "penalty", "image"],
+    [{"response_format": {"type": "json_object"}}, {"thinking_token_budget": 9}],
+    ids=["grammar", "budget"],
 )
 async def test_no_aborted_reply_is_drawn_again(fields):
     engine = Reciter("vllm", "Plain text.")

@@ -3,12 +3,13 @@
 Starting again would waste them, and would favour the replies that are short enough to fit between updates.
 """
 
+import re
 import secrets
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from rollbook.adapters import engine_questions as questions
-from rollbook.adapters import reply_parsers
+from rollbook.adapters import reply_parsers, split_chat
 from rollbook.adapters.call_ids import CallIds
 from rollbook.adapters.default_penalty import DefaultPenalty
 from rollbook.adapters.engine_questions import Server
@@ -17,17 +18,29 @@ from rollbook.core.errors import ApiError
 from rollbook.wire import rows
 from rollbook.wire.engine import Generation, Interrupted, token_limit, with_prompt
 from rollbook.wire.engine_tokens import Conversation
-from rollbook.wire.fields import Json
+from rollbook.wire.fields import Json, mapping
 from rollbook.wire.jsontext import dumps, loads
-from rollbook.wire.partial import HALF_A_CHARACTER, CannotContinue, Partial, obstacle
+from rollbook.wire.origins import has_media
+from rollbook.wire.partial import (
+    HALF_A_CHARACTER,
+    CannotContinue,
+    Partial,
+    counts_tokens,
+    forces_a_call,
+    has_grammar,
+    may_be_json,
+    samples_otherwise,
+)
 from rollbook.wire.setbacks import Dropped, Failed
 
-Generate = Callable[[bytes, bool, int], Awaitable[Generation]]
-"""Given a body, whether it is a chat completion, and how many more rows of routed experts to leave out."""
+Generate = Callable[[bytes, bytes, int], Awaitable[Generation]]
+"""Given a body, its path, and how many more rows of routed experts to leave out."""
+CHAT, TEXT = b"/chat/completions", b"/completions"
 
 _TEXT_LIMIT = 16
 """Both engines' default for a text completion."""
 _TAIL_TOKENS = 8
+_HALF_A_TAG = re.compile(r"(<|\[/)[^>\]\s]{0,32}\Z")
 
 
 class Habits:
@@ -59,6 +72,10 @@ class Continuation:
         self._stepped = self._torn = self._ended = False
         self._unsearched = False
         """The engine was not asked to look for stop strings in the latest piece."""
+        self._grammar = has_grammar(self._request)
+        self._media = chat and any(map(has_media, self._request.get("messages", ())))
+        self._unexpanded: list[int] | None = None
+        self._penalty_checked = self._text_is_parsed = False
 
     async def finish(self, server: Server, generate: Generate) -> Generation:
         """Raises `CannotContinue`, or what `generate` does."""
@@ -68,6 +85,7 @@ class Continuation:
             except (Dropped, Failed):  # A gateway may fail on a path that it lacks.
                 raise CannotContinue("unsupported") from None
         reply = self._reply
+        await self._retell(server, reply)
         while not self._ended:
             await self._mend(server, reply)
             if reply.sglang and reply.aborted:
@@ -78,9 +96,13 @@ class Continuation:
             if (left := None if self._limit is None else self._limit - len(reply.token_ids)) == 0:
                 break
             # One token at a time, for as long as the join may lie inside a stop string or a character.
-            self._stepped = self._torn or reply.may_be_in_stop()
+            # So too with a presence penalty, which a token that came again would get on top of its bias.
+            self._stepped = (
+                self._torn or reply.may_be_in_stop() or bool(self._request.get("presence_penalty"))
+            )
             await self._check_penalty(server, reply)
-            await self._extend(reply, generate, 1 if self._stepped else left)
+            await self._extend(server, reply, generate, 1 if self._stepped else left)
+            await self._retell(server, reply)
         self._ended = True
         if reply.aborted:  # Its very last token came with an abort.
             reply.end(len(reply.token_ids), reply.text, None)
@@ -94,8 +116,10 @@ class Continuation:
         sglang = "matched_stop" in choice
         if not sglang and "stop_reason" not in choice:
             raise CannotContinue("unsupported")
-        if why := obstacle(request, sglang=sglang):
-            raise CannotContinue(why)
+        if self._grammar and (not self._chat or (sglang and forces_a_call(request))):
+            raise CannotContinue("grammar")
+        if samples_otherwise(request, sglang=sglang):
+            raise CannotContinue("sampling")
         self._limit = await self._find_limit(server, sglang=sglang)
         if not sglang and self._limit is not None and self._limit <= len(aborted.token_ids):
             raise CannotContinue("unsupported")
@@ -133,12 +157,21 @@ class Continuation:
 
     async def _check_penalty(self, server: Server, reply: Partial) -> None:
         model, unset = self._request.get("model"), self._request.get("repetition_penalty") is None
-        if not (self._chat and reply.sglang and unset):
+        if (
+            self._penalty_checked
+            or not unset
+            or not (self._chat if reply.sglang else counts_tokens(self._request))
+        ):
             return
         with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
-            if not await self._habits.penalty.may_apply(server, model, self._aborted.prompt):
-                return
-        raise CannotContinue("sampling")
+            if reply.sglang:
+                self._penalty_checked = not await self._habits.penalty.may_apply(
+                    server, model, self._aborted.prompt
+                )
+            else:
+                self._penalty_checked = await split_chat.repetition_penalty(server, model) == 1
+        if not self._penalty_checked:
+            raise CannotContinue("sampling")
 
     async def _mend(self, server: Server, reply: Partial) -> None:
         """A character whose bytes are in two pieces is in the text of neither."""
@@ -156,41 +189,109 @@ class Continuation:
             server, tokens, *map(self._request.get, ("model", "skip_special_tokens"))
         )
 
-    async def _extend(self, reply: Partial, generate: Generate, most: int | None) -> None:
-        body, chat = self._next_request(reply, most)
-        try:
-            piece = await generate(body, chat, reply.experts.shape[0] if reply.experts else 0)
-        except Interrupted as interrupted:
-            self._add(reply, interrupted.made, chat=chat)
-            raise
-        except ApiError as error:
-            if error.status >= 500 and error.code != "no_token_ids":
-                raise
-            raise CannotContinue("unsupported") from None  # The client's own request was taken.
-        self._add(reply, piece, chat=chat)
-        self._ended = not (self._stepped and reply.choice["finish_reason"] == "length" and piece.token_ids)
+    async def _retell(self, server: Server, reply: Partial) -> None:
+        """SGLang takes the tool calls out of a piece's text, if it was offered the tools."""
+        if not self._text_is_parsed:
+            return
+        text = await self._known_text(server, reply.token_ids)
+        if reply.choice["finish_reason"] in ("stop", "tool_calls"):
+            before = await self._known_text(server, reply.token_ids[:-1])
+            found = reply.to_first_stop(text, len(before.rstrip(HALF_A_CHARACTER)))
+            text = found[0] if found else text if reply.keeps_stop else before
+            reply.choice["finish_reason"] = "stop"
+        reply.text, self._text_is_parsed = text, False
 
-    def _add(self, reply: Partial, piece: Generation, *, chat: bool) -> None:
-        if piece.prompt != reply.prompt:
+    async def _known_text(self, server: Server, tokens: list[int]) -> str:
+        """With the special ones."""
+        if (text := await questions.text_of(server, tokens, self._request.get("model"), False)) is None:
             raise CannotContinue("unsupported")
-        choice, self._unsearched = piece.completion["choices"][0], self._stepped
-        reply.add(piece, str((choice["message"].get("content") if chat else choice.get("text")) or ""))
+        return text
 
-    def _next_request(self, reply: Partial, most: int | None) -> tuple[bytes, bool]:
-        """SGLang's text endpoint lacks the model's sampling defaults, but its chat endpoint takes ids."""
-        request = self._request | reply.settings(most, stops=not self._stepped)
-        if chat := self._chat and reply.sglang:
-            raw = {
-                "messages": questions.GREETING,
-                "separate_reasoning": False,
-                "continue_final_message": None,
-            }
-            request |= raw | dict.fromkeys(("tools", "tool_choice", "parallel_tool_calls"))
-            request["input_ids"] = rows.prompt_ids(reply.prompt)
-        elif self._chat:
-            return Conversation(dumps(request | {"messages": []})).completion_body(reply.prompt, {}), False
-        body = dumps({key: value for key, value in request.items() if value is not None})
-        return (body if chat else with_prompt(body, reply.prompt)), chat
+    async def _extend(self, server: Server, reply: Partial, generate: Generate, most: int | None) -> None:
+        async def piece(most: int | None) -> Generation:
+            skip = reply.experts.shape[0] if reply.experts else 0
+            body, path = await self._next_request(server, reply, most, skip)
+            try:
+                return await generate(body, path, skip)
+            except Interrupted as interrupted:
+                self._add(reply, interrupted.made)
+                raise
+            except ApiError as error:
+                if error.status >= 500 and error.code != "no_token_ids":
+                    raise
+                raise CannotContinue("unsupported") from None  # The client's own request was taken.
+
+        # The server works out such a prompt itself, so see that it is right before much is made from it.
+        if self._media and most != 1:
+            self._check_prompt(reply, await piece(1))
+        self._add(reply, made := await piece(most))
+        self._ended = not (self._stepped and reply.choice["finish_reason"] == "length" and made.token_ids)
+
+    def _check_prompt(self, reply: Partial, piece: Generation) -> None:
+        if piece.prompt != reply.prompt:
+            raise CannotContinue("media" if self._media else "unsupported")
+
+    def _add(self, reply: Partial, piece: Generation) -> None:
+        self._check_prompt(reply, piece)
+        choice, self._unsearched = piece.completion["choices"][0], self._stepped
+        reply.add(piece, str(choice.get("text") or mapping(choice, "message").get("content") or ""))
+        self._text_is_parsed = reply.sglang and self._keeps_tools and reply_parsers.may_call(self._request)
+
+    @property
+    def _keeps_tools(self) -> bool:
+        """The server has to render them, or to make a grammar of them."""
+        return self._media or self._grammar
+
+    async def _next_request(
+        self, server: Server, reply: Partial, most: int | None, skip_experts: int
+    ) -> tuple[bytes, bytes]:
+        request = _given(self._request | reply.settings(most, stops=not self._stepped))
+        if not self._chat:
+            return with_prompt(dumps(request), reply.prompt), TEXT
+        if not self._keeps_tools and not reply.sglang:
+            return Conversation(dumps(request | {"messages": []})).completion_body(reply.prompt, {}), TEXT
+        with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
+            if reply.sglang:
+                return dumps(_given(request | await self._for_sglang(server, reply))), CHAT
+            if body := await self._for_vllm(server, reply, request):
+                body["sampling_params"]["routed_experts_prompt_start"] = skip_experts
+                return dumps(body), split_chat.GENERATE
+        raise CannotContinue("media" if self._media else "grammar")
+
+    async def _for_vllm(self, server: Server, reply: Partial, request: Json) -> Json | None:
+        prompt, media = rows.prompt_ids(reply.prompt), None
+        if self._media:
+            if (media := split_chat.media_of(request)) is None:
+                return None
+            self._unexpanded = self._unexpanded or await split_chat.unexpanded(server, self._request)
+            if not self._unexpanded:
+                return None
+            prompt = self._unexpanded + reply.token_ids
+        if not (body := await split_chat.settled(server, request, prompt)):
+            return None
+        if not split_chat.grammar_is_at_rest(body, reply.text):
+            raise CannotContinue("grammar")
+        return body | {"content_parts": media}
+
+    async def _for_sglang(self, server: Server, reply: Partial) -> Json:
+        """Its text endpoint lacks the model's sampling defaults. Its chat endpoint takes ids, or images."""
+        if self._grammar and not await self._is_thinking(server, reply):
+            raise CannotContinue("grammar")
+        changes: Json = {"separate_reasoning": False, "continue_final_message": self._media or None}
+        if not self._keeps_tools:
+            changes |= dict.fromkeys(("tools", "tool_choice", "parallel_tool_calls"))
+        if not self._media:
+            return changes | {"messages": questions.GREETING, "input_ids": rows.prompt_ids(reply.prompt)}
+        begun = {"role": "assistant", "content": await self._known_text(server, reply.token_ids)}
+        return changes | {"messages": [*self._request["messages"], begun]}
+
+    async def _is_thinking(self, server: Server, reply: Partial) -> bool:
+        """A grammar waits for the end of the thought, so until then it has nothing to remember."""
+        if not self._parser or may_be_json(reply.text) or _HALF_A_TAG.search(reply.text):
+            return False
+        parsed = await self._parser(server, reply)
+        thought = (parsed.reasoning or "").rstrip() if parsed and not parsed.content else ""
+        return bool(thought) and reply.text.rstrip().endswith(thought)
 
     async def _as_chat(self, server: Server, reply: Partial) -> Generation:
         if not (parsed := await (self._parser or reply_parsers.unparsed)(server, reply)):
@@ -204,4 +305,10 @@ class Continuation:
         logprobs = whole.completion["choices"][0].pop("logprobs")
         made = Conversation(self._body).as_chat(whole, parsed, secrets.token_hex(8))
         made.completion["choices"][0]["logprobs"] = logprobs
+        if isinstance(self._request.get("tool_choice"), dict):  # vLLM says `stop` for a call that was named.
+            made.completion["choices"][0]["finish_reason"] = reply.choice["finish_reason"]
         return made
+
+
+def _given(request: Json) -> Json:
+    return {key: value for key, value in request.items() if value is not None}

@@ -242,12 +242,12 @@ class Pool:
     def informant(self, url: str) -> Informant:
         return Informant(self, self.members[url])
 
-    async def generate(self, url: str, path: bytes, body: bytes) -> Answer:
+    async def generate(self, url: str, path: bytes, body: bytes, *, root: bool = False) -> Answer:
         """Like `Server.exchange`. Raises `Hung` if it was given up for another server."""
         if not (member := self.listed.get(url)):
             raise Unreached("it was removed")
         this = _Try(_journey.get(), TimeLimit(), generates=True, question=False, began=now())
-        return await self._exchange(member, this, path, body, root=False)
+        return await self._exchange(member, this, path, body, root=root)
 
     async def ask(self, member: Member, path: bytes, body: bytes | None, *, root: bool) -> Answer:
         generates = path in _GENERATING

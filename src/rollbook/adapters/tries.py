@@ -16,8 +16,8 @@ _QUIET_S = 10
 """A weight update aborts thousands of calls at once, so a server's outcome is logged once in this long."""
 _WHY_NOT = {
     "grammar": "the engine cannot take up a grammar part way through an aborted reply",
-    "media": "token ids cannot carry the images in the prompt of an aborted reply",
-    "sampling": "a setting such as `presence_penalty` depends on where an aborted reply began",
+    "media": "the server took no images with an aborted reply's tokens. Give vLLM --enable-scale-out",
+    "sampling": "a setting such as `repetition_penalty` depends on where an aborted reply began",
     "no_parser": "the server parses no continued reply. Give vLLM --enable-scale-out, or use token-in mode",
     "unsupported": "the server gave no tokens to go on from, or did not take them back",
 }

@@ -11,7 +11,7 @@ from typing import Self, TypeVar
 
 from msgspec.structs import astuple
 
-from rollbook.adapters.continuation import Continuation, Habits
+from rollbook.adapters.continuation import CHAT, TEXT, Continuation, Habits
 from rollbook.adapters.engine_http import Answer, Unfinished, Unreached
 from rollbook.adapters.engine_pauses import Pauses
 from rollbook.adapters.engine_pool import Pool
@@ -140,8 +140,8 @@ class Upstreams:
         tries = Tries(self.tally, rollout)
         aborted: Continuation | None = None
 
-        async def piece(url: str, body: bytes, chat: bool, skip_more: int) -> Generation:
-            return await self._piece(url, body, chat, skip_experts + skip_more)
+        async def piece(url: str, body: bytes, path: bytes, skip_more: int) -> Generation:
+            return await self._piece(url, body, path, skip_experts + skip_more)
 
         async def reply(url: str) -> Generation:
             nonlocal aborted
@@ -154,7 +154,7 @@ class Upstreams:
                     aborted = None
                     tries.restart(_public(url), str(why))
             try:
-                return await self._piece(url, body, chat, skip_experts)
+                return await self._piece(url, body, CHAT if chat else TEXT, skip_experts)
             except Interrupted as interrupted:
                 experts = self._settings.routed_experts
                 aborted = Continuation(body, interrupted.made, self._habits, chat=chat, experts=experts)
@@ -171,15 +171,15 @@ class Upstreams:
         ranges, earlier = [*map(astuple, made.spans)], roll != began_in
         return made._replace(provisional=roll.opening.label(ranges, earlier=earlier, first_set=first_set))
 
-    async def _piece(self, url: str, body: bytes, chat: bool, skip_experts: int) -> Generation:
+    async def _piece(self, url: str, body: bytes, path: bytes, skip_experts: int) -> Generation:
         """One request's tokens, which are a whole reply unless there has been an abort."""
         experts_from = skip_experts if self._settings.routed_experts else None
         if experts_from is not None:
             body = asking_for_experts(body, experts_from)
-        path, server = b"/chat/completions" if chat else b"/completions", self.pool.informant(url)
+        chat, server = path == CHAT, self.pool.informant(url)
         self.note_weights()
         version, updates = self._version, self._updates
-        answer = await _checked(self.pool.generate(url, path, body))
+        answer = await _checked(self.pool.generate(url, path, body, root=path not in (CHAT, TEXT)))
         self.note_weights()
         # A server may hold a request through an update or go on with it, so either weights may have made it.
         lasted = self._updates == updates

@@ -51,6 +51,9 @@ def add_routes(app: web.Application, vocabulary: Vocabulary, *, sglang: bool) ->
         text = vocabulary.decode(body["generate_response"]["choices"][0]["token_ids"])
         return {"object": "chat.completion", "choices": [{"index": 0, "message": parse(text)}]}
 
+    def render(_: Json) -> Json:
+        return {"sampling_params": {"repetition_penalty": 1.0}}
+
     def separate_reasoning(body: Json) -> Json:
         return dict(zip(("reasoning_text", "text"), _split_reasoning(body["text"]), strict=True))
 
@@ -68,6 +71,7 @@ def add_routes(app: web.Application, vocabulary: Vocabulary, *, sglang: bool) ->
         app.router.add_post("/parse_function_call", _handler(parse_function_call))
     else:
         app.router.add_post("/v1/chat/completions/derender", _handler(derender))
+        app.router.add_post("/v1/chat/completions/render", _handler(render))
 
 
 def _handler(answer: Callable[[Json], Json]) -> Callable[[web.Request], Awaitable[web.Response]]:

@@ -5,6 +5,7 @@ input, so whatever it counts or matches in its output has to be made up for here
 """
 
 import re
+from collections import Counter
 from typing import Any
 
 from msgspec.structs import replace
@@ -15,7 +16,6 @@ from rollbook.wire.engine_extras import Experts, Span
 from rollbook.wire.engine_tokens import chat_logprobs
 from rollbook.wire.fields import Json, mapping
 from rollbook.wire.jsontext import dumps, loads
-from rollbook.wire.origins import has_media
 from rollbook.wire.setbacks import ABORTS
 
 _GRAMMARS = (
@@ -23,11 +23,13 @@ _GRAMMARS = (
     *("guided_json", "guided_regex", "guided_choice", "guided_grammar"),
 )
 _WITH_MEMORY = (
-    *("presence_penalty", "frequency_penalty", "bad_words", "stop_regex", "thinking_token_budget"),
+    *("bad_words", "stop_regex", "thinking_token_budget"),
     *("repetition_detection", "custom_logit_processor", "use_beam_search", "watermark", "watermarking"),
     *("echo", "prompt_logprobs", "functions", "truncate_prompt_tokens"),
 )
 """What these do depends on where the prompt ended."""
+_ADDED = ("frequency_penalty", "presence_penalty")
+_MOST_BIAS = 100
 _LISTS = ("content", "tokens", "token_logprobs", "top_logprobs", "text_offset")
 _MARKUP = re.compile(r"<.+>|\[.+\]")
 """How every special token is spelled."""
@@ -38,21 +40,48 @@ class CannotContinue(Exception):
     """The reply has to start again. Its text is a word for why."""
 
 
-def obstacle(request: Json, *, sglang: bool) -> str | None:
-    """Why going on would sample otherwise than the request says, if it would."""
-    tools = request.get("tools") or ()
-    if (
+def has_grammar(request: Json) -> bool:
+    return (
         any(request.get(key) for key in _GRAMMARS)
         or request.get("response_format") not in (None, {"type": "text"})
-        or request.get("tool_choice") not in (None, "auto", "none")
-        or any(mapping(tool, "function").get("strict") for tool in tools)
-    ):
-        return "grammar"
-    if any(map(has_media, request.get("messages", ()))):
-        return "media"
+        or forces_a_call(request)
+        or any(mapping(tool, "function").get("strict") for tool in request.get("tools") or ())
+    )
+
+
+def forces_a_call(request: Json) -> bool:
+    return request.get("tool_choice") not in (None, "auto", "none")
+
+
+def counts_tokens(request: Json) -> bool:
+    """It has a penalty that is added for the reply's tokens, which a bias can stand in for."""
+    return any(request.get(key) for key in _ADDED)
+
+
+def samples_otherwise(request: Json, *, sglang: bool) -> bool:
+    """Whether it would, if its first tokens were part of its prompt, in a way that nothing makes up for."""
+    if any(request.get(key) for key in _WITH_MEMORY):
+        return True
+    numbers = [*(request.get(key) or 0 for key in _ADDED), *mapping(request, "logit_bias").values()]
+    if counts_tokens(request) and any(type(number) not in (int, float) for number in numbers):
+        return True
     # vLLM's repetition penalty takes in the prompt too, so there it does not matter where a token stands.
-    penalised = sglang and request.get("repetition_penalty") not in (None, 1)
-    return "sampling" if penalised or any(request.get(key) for key in _WITH_MEMORY) else None
+    # But it multiplies a bias, and not the penalty that this stands in for.
+    return (sglang or counts_tokens(request)) and request.get("repetition_penalty") not in (None, 1)
+
+
+def ends_within(text: str, marks: list[str]) -> bool:
+    return any(
+        mark.startswith(text[at:])
+        for mark in marks
+        for at in range(max(0, len(text) - len(mark) + 1), len(text))
+        if text[at] == mark[0]
+    )
+
+
+def may_be_json(text: str) -> bool:
+    """A parser takes that for a thought, if a grammar has kept the model from having one."""
+    return text.lstrip().startswith(("{", '"', "[{", '["', "[\n"))
 
 
 class Partial:
@@ -119,8 +148,11 @@ class Partial:
 
     def _list(self, logprobs: Json) -> None:
         """Keeps them as the first piece's endpoint lists them."""
+        most = self._request.get("top_logprobs") or 0
         if "content" in self._listed and "content" not in logprobs:
-            logprobs = {"content": [*chat_logprobs(logprobs, self._request.get("top_logprobs") or 0)]}
+            logprobs = {"content": [*chat_logprobs(logprobs, most)]}
+        elif "content" in self._listed and most == 0:  # vLLM's route for ids lists one even so.
+            logprobs = {"content": [entry | {"top_logprobs": []} for entry in logprobs["content"] or ()]}
         if (offsets := self._listed.get("text_offset")) and offsets[-1] >= 0:
             shift = offsets[-1] + len(self._listed["tokens"][-1])
             logprobs["text_offset"] = [shift + offset for offset in logprobs.get("text_offset") or ()]
@@ -145,13 +177,7 @@ class Partial:
 
     def may_be_in_stop(self) -> bool:
         """Whether the text ends with the start of a stop string, which the engine would then miss."""
-        text = self.text
-        return any(
-            stop.startswith(text[at:])
-            for stop in self.stops
-            for at in range(max(0, len(text) - len(stop) + 1), len(text))
-            if text[at] == stop[0]
-        )
+        return ends_within(self.text, self.stops)
 
     def find_stop(self) -> bool:
         """Ends the reply if the latest piece, of one token, has completed a stop string."""
@@ -191,7 +217,17 @@ class Partial:
         if type(seed) is int and seed >= 0 and not self.sglang:
             # vLLM would draw the first piece's random numbers again. SGLang's depend on the position.
             changes["seed"] = (seed + made * 0x9E3779B97F4A7C15) % 2**63
+        if counts_tokens(self._request):
+            changes["logit_bias"] = self._bias()
         return changes
+
+    def _bias(self) -> dict[str, float]:
+        """The request's own, less the penalties that the tokens so far have earned."""
+        each, once = (self._request.get(key) or 0 for key in _ADDED)
+        bias = dict(mapping(self._request, "logit_bias"))
+        for token, count in Counter(map(str, self.token_ids)).items():
+            bias[token] = max(-_MOST_BIAS, min(bias.get(token, 0) - each * count - once, _MOST_BIAS))
+        return bias
 
     def whole(self) -> Generation:
         """As a text completion, with the logprobs in the first piece's form."""

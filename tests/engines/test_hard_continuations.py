@@ -1,0 +1,182 @@
+"""Aborted replies with a penalty, an image or a grammar, on engines that have the routes for them."""
+
+import json
+
+import pytest
+from aiohttp import web
+
+from rollbook.stub import markup
+from tests.engines.test_continuation import (
+    END,
+    IMAGE,
+    PROMPT,
+    PROSE,
+    STOPS,
+    TOOLS,
+    WORK,
+    Reciter,
+    ask,
+    either_engine,
+    no_back_off,  # noqa: F401
+    seen,
+)
+from tests.engines.test_setbacks import asking
+
+UNEXPANDED = [1, 3]
+STRICT = [{"type": "function", "function": {"name": "sh", "strict": True}}]
+JSON = {"response_format": {"type": "json_object"}}
+TAG = {"format": {"type": "triggered_tags", "triggers": ["<call>"], "at_least_one": False}}
+
+
+class Penalised(Reciter):
+    """Greedy, with penalties for what a request has itself generated."""
+
+    def sample(self, body, start):
+        made, logits = [], {10: 3.0, 12: 2.3, 14: 1.15, 16: 0.02}
+
+        def score(token):
+            count, bias = made.count(token), body.get("logit_bias", {}).get(str(token), 0)
+            penalty = body.get("frequency_penalty", 0) * count + body.get("presence_penalty", 0) * bool(count)
+            return logits[token] + bias - penalty
+
+        while len(made) < body["max_tokens"]:
+            if self.aborts[:1] == [start + len(made)]:
+                del self.aborts[0]
+                return made, self.decode(made), "abort", None
+            made.append(max(logits, key=score))
+        return made, self.decode(made), "length", None
+
+
+@either_engine
+@pytest.mark.parametrize("route", ["chat", "ids"])
+@pytest.mark.parametrize(
+    "penalties",
+    [
+        {"frequency_penalty": 0.6},
+        {"presence_penalty": 1.5},
+        {"presence_penalty": 0.9, "frequency_penalty": 0.31, "logit_bias": {"12": 1.5}},
+    ],
+)
+async def test_a_penalty_still_counts_the_tokens_before_an_abort(name, route, penalties):
+    engine, fields = Penalised(name, "aabbccdd"), penalties | {"max_tokens": 12}
+    async with asking(engine.serve()) as upstreams:
+        whole = await ask(upstreams, route, fields)
+        assert len(set(whole.token_ids)) > 1
+        for aborts in (*([at] for at in range(12)), list(range(12))):
+            engine.aborts, engine.generated = list(aborts), 0
+            assert seen(await ask(upstreams, route, fields)) == seen(whole), aborts
+            assert (engine.aborts, engine.generated) == ([], 12)
+
+
+class Splitting(Reciter):
+    """It has vLLM's chat endpoint in halves, and SGLang's way with an assistant's last turn."""
+
+    repetition, retokenises = 1.0, False
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.routes = {
+            "/v1/chat/completions/render": self.render,
+            "/inference/v1/generate": self.generate,
+            "/tokenize": self.tokenize,
+            "/v1/chat/completions": self.chat,
+        }
+        self.unconstrained = 0
+        """How many pieces were asked for without the request's grammar or image."""
+
+    async def render(self, request):
+        body = await request.json()
+        ids = body.get("kv_transfer_params", {}).get("prompt_token_ids", PROMPT)
+        text, grammar = self.decode(token for token in ids if token not in PROMPT), None
+        if "response_format" in body:
+            grammar = {"json_object": True}
+        elif body.get("tools") == STRICT:
+            grammar = {"structural_tag": json.dumps(TAG)}
+        settings = body | {"repetition_penalty": self.repetition, "structured_outputs": grammar}
+        thinks = self.decode(self.tokens).startswith("<think>") and "</think>" not in text
+        return web.json_response(
+            {"token_ids": ids, "sampling_params": settings, "reasoning_ended": not thinks}
+        )
+
+    async def tokenize(self, _):
+        return web.json_response({"tokens": UNEXPANDED})
+
+    async def generate(self, request):
+        body = await request.json()
+        ids, settings = body["token_ids"], body["sampling_params"]
+        if body["content_parts"] == [{"type": "image_url", "url": "data:,", "uuid": None}]:
+            ids = PROMPT + ids[len(UNEXPANDED) :]
+        else:
+            self.unconstrained += not settings["structured_outputs"]
+        return self.answer(body | settings | {"prompt": ids}, chat=False)
+
+    async def chat(self, request):
+        body = await request.json()
+        if body.get("return_prompt_text"):
+            aborts, self.aborts = self.aborts, []
+            answer, self.aborts = self.answer(body, chat=True), aborts
+            return answer
+        if body.get("continue_final_message"):
+            assert body["messages"][:-1] == IMAGE
+            begun = (self.tokens[:at] for at in range(len(self.tokens)))
+            ids = next(ids for ids in begun if self.decode(ids) == body["messages"][-1]["content"])
+            body["input_ids"] = PROMPT + ids[: -1 if self.retokenises else None]
+        elif body.get("input_ids"):
+            self.unconstrained += "response_format" not in body and body.get("tools") != STRICT
+        answer = json.loads(self.answer(body, chat=True).body)
+        if body.get("input_ids") and "tools" in body:
+            [choice] = answer["choices"]
+            choice["message"] = markup.parse(choice["message"]["content"])
+        return web.json_response(answer)
+
+
+async def test_a_penalty_starts_again_if_vllm_would_multiply_its_bias():
+    engine = Splitting("vllm", PROSE)
+    engine.aborts, engine.repetition = [3], 1.05
+    async with asking(engine.serve()) as upstreams:
+        assert (await ask(upstreams, "chat", {"frequency_penalty": 1})).restarts == 1
+
+
+@either_engine
+@pytest.mark.parametrize(
+    "text, fields", [(PROSE, {}), (PROSE, STOPS), (PROSE, STOPS | {"tools": TOOLS}), (WORK, {"tools": TOOLS})]
+)
+async def test_a_reply_to_an_image_goes_on_wherever_it_is_aborted(name, text, fields):
+    engine, fields = Splitting(name, text), fields | {"messages": IMAGE}
+    async with asking(engine.serve(), routed_experts=True) as upstreams:
+        whole = await ask(upstreams, "chat", fields)
+        for at in range(len(whole.token_ids)):
+            engine.aborts = [at]
+            made = await ask(upstreams, "chat", fields)
+            torn = engine.sglang and engine.decode(whole.token_ids[:at]).endswith("\ufffd")
+            assert seen(made._replace(restarts=0)) == seen(whole), at
+            assert torn or not made.restarts, at
+    assert not engine.unconstrained
+
+
+async def test_text_that_sglang_tokenises_otherwise_starts_again_before_more_is_made():
+    engine = Splitting("sglang", "Plain text, and some more of it.")
+    engine.aborts, engine.retokenises = [3], True
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", {"messages": IMAGE})
+    assert (made.token_ids, made.restarts) == (engine.tokens, 1)
+    assert engine.generated == len(engine.tokens) + 3 + 1
+
+
+@either_engine
+@pytest.mark.parametrize(
+    "answer, fields", [('{"a": 12345}', JSON), ('Run it now.<call>sh{"a":12}</call>', {"tools": STRICT})]
+)
+async def test_a_reply_goes_on_just_if_its_grammar_has_nothing_to_remember(name, answer, fields):
+    text = f"<think>Let me see now.</think>{answer}"
+    engine, went_on = Splitting(name, text), []
+    async with asking(engine.serve()) as upstreams:
+        whole = await ask(upstreams, "chat", fields)
+        for at in range(1, whole.token_ids.index(END)):
+            engine.aborts = [at]
+            made = await ask(upstreams, "chat", fields)
+            assert seen(made._replace(restarts=0)) == seen(whole), at
+            went_on += [] if made.restarts else [text[: 2 * at]]
+    assert "<think>Let me se" in went_on and not engine.unconstrained
+    free = text.index("<call>") if "tools" in fields and name == "vllm" else text.index("</think>") + 7
+    assert free - 8 <= max(map(len, went_on)) <= free
