@@ -280,6 +280,14 @@ def test_a_retry_spares_the_open_tries_that_have_keys_and_draws_its_only_try_aga
     assert open_calls(shard) == {"keyed", "retry"}
 
 
+def test_a_retry_with_no_key_takes_an_open_try_before_an_abandoned_one_that_has_a_key(shard):
+    shard.arrive("given up", retry=0)
+    shard.arrive("keyed", retry=0, key=b"key")
+    shard.settle("keyed", UNSENT)
+    shard.arrive("retry", retry=1)
+    assert open_calls(shard) == {"retry"}
+
+
 def test_a_retry_is_replayed_the_reply_that_was_delivered_last(shard):
     shard.arrive("slow", retry=0)
     answered(shard, "quick", 0)

@@ -59,6 +59,10 @@ class History:
         tries = self.by_tag[a["tag"]]
         return [b for b in tries if b is not a and b["timeline"] == a["timeline"] and b["began"] < a["at"]]
 
+    def was_overtaken(self, a):
+        stated = "x-stainless-retry-count" in a["headers"]
+        return stated and any(count(b) > count(a) for b in self.rivals(a))
+
     def inherited(self, timeline):
         source = self.timelines[timeline - 1]["from"]
         return {row["id"]: row for row in self.named[source]["rows"]} if source else {}
@@ -389,8 +393,7 @@ def errors(h):
         elif a["status"] not in (None, 200):
             yield a["status"] == 503 and a["retry_after"], a
             if a["code"] == "overtaken":
-                stated = "x-stainless-retry-count" in a["headers"]
-                yield stated and any(count(b) > count(a) for b in h.rivals(a)), ("by no later retry", a)
+                yield h.was_overtaken(a), ("by no later retry", a)
             if a["code"] == "call_replaced":
                 yield any(replaces(b, a) for b in h.rivals(a)), ("by no later retry", a)
 

@@ -128,8 +128,9 @@ def calm(h):
         for a in h.attempts:
             if began < a["began"] and a["ended"] < ended and a["conduct"] == "stay" and not a.get("stopped"):
                 ended_by_us = a["status"] == 410 and h.requests[a["tag"]]["rollout"] in cancelled
-                # The check of errors demands a higher count from its own agent for that.
-                yield a["id"] or ended_by_us or a.get("code") == "overtaken", a
+                # A retry causes that, and the try before the retry is judged here too.
+                overtaken = a.get("code") == "overtaken" and h.was_overtaken(a)
+                yield a["id"] or ended_by_us or overtaken, a
         for c in h.checkpoints:
             if began < c["p0"] < ended:
                 yield (

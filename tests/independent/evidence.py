@@ -96,7 +96,7 @@ class Evidence:
             # One that is merely restored gives way to one that was replayed to a lower count.
             begun = [c for c in equal if c.restored and c.replayed and c.count < count]
             sure = any(not (call.id in children or call.proven or call.used) for call in begun)
-            maybe |= {call.id for call in begun if children.get(call.id) != "delivered"}
+            maybe |= {call.id for call in begun if children.get(call.id) != "delivered" and not call.acked}
             return maybe if sure else waiting | maybe
         else:
             earlier = [c for c in equal if not key and count and (c.count < count or c.any_count)]

@@ -52,6 +52,12 @@ def fill_and_empty(b, *, alone):
     until(lambda: b.get("status").json["crowded"].get("h0") in ("low", "full"), "h0 in `crowded`", 10)
     b.equal(cluster.tool("status", "--dir", cluster.dir).returncode, 5, "rollbook status")
     b.equal({cluster.health(url).status for url in cluster.urls[alone:]}, {200}, "healthz")
+    if alone:
+        full = cluster.health(cluster.urls[0])
+        aside = "its disk is full, so it stands aside" in full.json.get("problem", "")
+        b.equal(
+            (full.status, full.json.get("disk")), (503 if aside else 200, "full"), "the full host's healthz"
+        )
     b.release("open-" + tag)
     got["open"] = waiting.done().reply
     b.settled("open", got["open"][0])

@@ -299,6 +299,7 @@ HUNTS = {
     "no_owed_replay": leaning("owed", habits=("restore",), generate_s=0.3),
     "restore_keeps_later_calls": leaning("error", habits=("restore",)),
     "receipt_ignored": leaning("proof", habits=("receipts",)),
+    "restore_drops_a_read_sample": leaning("left_out", habits=("receipts", "restore", "parallel")),
     "receipt_outlasts_restore": leaning("proof", habits=("receipts", "restore", "freezes", "reruns")),
     "parent_guessed": leaning("parent", habits=("equal_replies", "forks", "unmarked", "reset", "hidden")),
     "discarded_calls_forgotten": Hunt("parent", {"churns": True}, stale_after_two_restores("ab", "", [])),

@@ -321,7 +321,7 @@ class Connection:
 
     def release(self, *, reset: bool) -> bool:
         withheld = reset and 0 < self._unsent == self._unacknowledged and not self.exchange.seen
-        self.exchange.settled_at = self._world.now
+        self.exchange.settled_at, self.exchange.never_left = self._world.now, withheld
         self.exchange.seen = "cut" if withheld else self.exchange.seen
         self._world.counts[f"send.{self.exchange.seen or 'unknown'}"] += 1
         self._note("is settled as %s", self.exchange.seen)

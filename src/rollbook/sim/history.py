@@ -67,6 +67,8 @@ class Exchange:
     """The agent's process got it, and not only its kernel."""
     seen: Literal["taken", "cut"] | None = None
     """What the worker's socket showed of that."""
+    never_left: bool = False
+    """The worker knows that the end of the reply stayed on its machine."""
     settled_at: float = NEVER
     """When the worker stopped watching that socket."""
     silent_at: float = NEVER

@@ -310,6 +310,8 @@ PLANTS = {
     "later_delivery_wins": Plant(verdicts.judge, "count_in(call.tries, epoch)", "0"),
     # Among equal requests, a quote is ignored.
     "quote_does_not_outrank": Plant(verdicts.judge, 'rank = proofs[call.id] != "socket"', "rank = False"),
+    # A restore leaves only one of the equal samples that had receipts.
+    "restore_drops_a_read_sample": Plant(verdicts.superseded, "kept[c.request] > 1", "False"),
     # A restored agent asks something else, and the reply that it never read is still trained on.
     "rerun_not_noticed": Plant(evidence._passed_over, "in filter(None, histories)", "in ()"),
     # An agent repeats an older request, and what had followed it is still trained on.

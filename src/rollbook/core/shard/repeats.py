@@ -116,13 +116,13 @@ def _nearest(lower: list[Call], count: int) -> list[Call]:
 
 
 def _try_before(tries: list[Call]) -> Call:
-    """An abandoned call comes first, unless its client may have begun again with one that is still unsent.
+    """An abandoned call comes first, unless it has a key or its client may have begun again with an open one.
 
     Replacing another client's call costs that client a retry. Sparing a try that was given up makes it a row.
     """
     abandoned = [call for call in tries if call.state is DROPPED]
     unsent = [call for call in tries if is_unsent(call)]
-    if likeliest := [call for call in abandoned if not call.outdated] or unsent or abandoned:
+    if likeliest := [call for call in abandoned if not (call.outdated or call.key)] or unsent or abandoned:
         return likeliest[0]
     # A client that gave up as its reply came retries soon after.
     return max(tries, key=lambda call: math.inf if call.claim and not call.key else call.delivery)

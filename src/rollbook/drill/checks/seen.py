@@ -193,7 +193,9 @@ class _Rollout:
         if not (made := self._made.get(call)):
             return len(self._moment.timelines) > 1
         if made.role == "stale":
-            return self._moment.ended(self._name, surely=False)
+            # Only the trainer's word shows which line was the restored agent's, which keeps what it quoted.
+            shared = any(each.parent == call and each.role != "stale" for each in self._attempts)
+            return bool(self._acked) and not shared and self._moment.ended(self._name, surely=False)
         line = {self._made[each].request for each in self._history.ancestry(call) if each in self._made}
         elsewhere = [
             attempt.timeline

@@ -6,7 +6,6 @@ import os
 import signal
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 
@@ -18,6 +17,8 @@ from rollbook.drill.record import Fault
 from rollbook.drill.trainer import Action, Trainer
 
 KEEPER = "rollbook.server.keeper"
+FUSE_S = 19.0
+"""The kernel kills a worker 20 s after its last sign of life, which it gives twice a second."""
 HEALTH_CHECK_S = 0.5
 """How long agents go on choosing a frozen worker. Any longer, and soon all would be waiting for it."""
 
@@ -65,8 +66,12 @@ def freeze(pid: int, what: str, victims: Sequence[str] = ()) -> Blow:
 
     async def wake(trainer: Trainer) -> None:
         trainer.say(f"Waking {what}")
-        with suppress(ProcessLookupError):  # A worker that stands still for long is killed.
+        try:
             os.kill(pid, signal.SIGCONT)
+        except ProcessLookupError:
+            is_worker = pid > 0 and victims
+            if not is_worker or time.time() < began + FUSE_S:
+                raise
         trainer.writer.write(Fault(f"{what} was frozen", began, time.time(), frozen=list(victims)))
 
     return Blow(strike, wake, victims, wakes=True)

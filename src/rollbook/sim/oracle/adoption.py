@@ -84,7 +84,7 @@ def _looks_like_anothers_retry(evidence: Evidence, retry: Exchange, dropped: Exc
     return unnoticed and any(
         dropped.arrived_at < each.served_until + _SETTLE_S
         and each.served_until < retry.admitted_at
-        and (each.written_at, each.retry or 0) == (NEVER, dropped.retry or 0)
+        and (each.written_at, each.retry or 0, each.prompt.key) == (NEVER, dropped.retry or 0, None)
         for each in _equals(evidence, dropped)
     )
 

@@ -51,8 +51,14 @@ def _stands_in(evidence: Evidence, linked: str, parent: str, quote: Exchange) ->
     made = calls[parent].exchange
     if evidence.surely_has(parent, quote.timeline, NEVER):
         return False
-    return calls[linked].mark.chain == calls[parent].mark.chain and (
-        evidence.may_be_forgotten(parent, quote.timeline)
+    own, other = calls[parent].mark, calls[linked].mark
+    sent = any(send.ready_at < quote.admitted_at for send in evidence.sends[linked])
+    forgotten = evidence.may_be_forgotten(parent, quote.timeline)
+    told_apart = quote.prompt.quote and quote.prompt.quote.ids == own.ids != other.ids
+    if own.chain != other.chain or not sent or (told_apart and not forgotten):
+        return False
+    return (
+        forgotten
         or not evidence.belongs(linked, made.timeline)
         or any(
             send.ready_at < NEVER

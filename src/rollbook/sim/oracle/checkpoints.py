@@ -115,7 +115,12 @@ def _was_sent_twice(evidence: Evidence, pause: Pause, call: str) -> bool:
     return (
         all(each.seen != "taken" or evidence.unsure(each, pause.ended_at) for each in sends)
         and any(each.written_at <= pause.prepared_at and each.taken_at < NEVER for each in sends)
-        and any(each.arrived_at <= pause.prepared_at < each.written_at for each in sends)
+        and any(
+            each.arrived_at <= pause.prepared_at
+            and each.written_at >= pause.commit_asked_at
+            and not each.never_left
+            for each in sends
+        )
     )
 
 

@@ -1,16 +1,20 @@
 """Checks that are made at the moment that a client or a trainer sees something."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import suppress
 from hashlib import sha256
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
+from rollbook.core.cluster.placement import shard_of
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import Resumable, Row
 from rollbook.core.errors import ApiError
+from rollbook.core.shard import frames
 from rollbook.protocol import timing
-from rollbook.sim.disk import Drive
+from rollbook.sim.disk import Drive, File
 from rollbook.sim.history import NEVER, Exchange, Pause, Yield
 from rollbook.sim.world import World
 
@@ -56,8 +60,10 @@ def check_replay(world: World, exchange: Exchange, row: bytes) -> None:
 
 def check_error(world: World, exchange: Exchange, error: ApiError, drives: Collection[Drive]) -> None:
     world.counts[f"error.{error.code}"] += 1
-    if error.code == "calls_lost" and world.counts["fault.disaster"] and _is_rotten_everywhere(world, drives):
-        return
+    if error.code == "calls_lost" and world.counts["fault.disaster"]:
+        shard = shard_of(exchange.prompt.rollout, world.shape.shards)
+        if _is_rotten_everywhere([drive.files[shard] for drive in drives if shard in drive.files]):
+            return
     if error.code == "call_abandoned" and not _was_called_off(world, exchange):
         world.fail("error", f"{exchange} got 410, and nobody had called it off.")
     if error.code in _CLIENTS_OWN_DOING or (error.code == "client_silent" and exchange.silent_at < NEVER):
@@ -71,29 +77,53 @@ def check_error(world: World, exchange: Exchange, error: ApiError, drives: Colle
         world.fail("error", f"{exchange} got {error.status} {error.code}: {error.message}")
 
 
-def _is_rotten_everywhere(world: World, drives: Collection[Drive]) -> bool:
-    """A shard has a damaged byte, and each disk that has that part of its log is damaged too."""
-    for shard in range(world.shape.shards):
-        files = [drive.files[shard] for drive in drives if shard in drive.files]
-        for at in (at for file in files for at in file.flips):
-            if all(file.flips or not file.first <= at < len(file.data) for file in files):
+def _is_rotten_everywhere(files: list[File]) -> bool:
+    """One entry of a shard's log is damaged on each disk that has it."""
+    for file in files:
+        for start, end in _damaged_entries(file):
+            copies = (each for each in files if each.first <= start and end <= len(each.data))
+            if all(any(start <= at < end for at in each.flips) for each in copies):
                 return True
     return False
 
 
+def _damaged_entries(file: File) -> Iterator[tuple[int, int]]:
+    if file.flips:
+        with suppress(frames.BadFrame):
+            for frame in frames.split(bytes(file.data[file.first :]), file.first):
+                if any(frame.start <= at < frame.end for at in file.flips):
+                    yield frame.start, frame.end
+
+
 def _equals(world: World, exchange: Exchange) -> list[Exchange]:
-    """The other equal requests that have reached a worker."""
+    """The other equal requests of its timeline that have reached a worker."""
     others = (each for each in world.history.exchanges if each is not exchange and each.arrived_at < NEVER)
-    return [each for each in others if each.prompt[:2] == exchange.prompt[:2]]
+    return [
+        each
+        for each in others
+        if (each.timeline, each.prompt[:2]) == (exchange.timeline, exchange.prompt[:2])
+    ]
+
+
+def _were_all_seen(world: World, exchange: Exchange) -> bool:
+    """The equal requests were one client's tries, each of which made a call, and the last was answered."""
+    tries = _equals(world, exchange)
+    return (
+        world.shape.weather == "calm"
+        and all(each.prompt == exchange.prompt and each.generated for each in tries)
+        and [each.retry or 0 for each in tries] == list(range(len(tries)))
+        and all(one.admitted_at < next.sent_at and one.written_at == NEVER for one, next in pairwise(tries))
+        and tries[-1].written_at < exchange.arrived_at
+    )
 
 
 def _was_overtaken(world: World, exchange: Exchange) -> bool:
-    """A higher count was still waiting. Or neither has a key, or else its reply has been quoted."""
+    """A higher count was still waiting. Or a try with no key is missing, or the reply was quoted."""
     if (count := exchange.retry) is None:
         return False
     history, key = world.history, exchange.prompt.key
     retries = [each for each in _equals(world, exchange) if (each.retry or 0) > count]
-    if not key and any(not each.prompt.key for each in retries):
+    if not key and any(not each.prompt.key for each in retries) and not _were_all_seen(world, exchange):
         return True
     # A disaster may lose a permission to send, and the ledger then takes the retry to be waiting.
     since = -NEVER if world.shape.weather == "disaster" else exchange.arrived_at

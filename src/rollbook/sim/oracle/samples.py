@@ -125,7 +125,10 @@ def _check_reasons(name: str, testimony: Testimony, found: Yield) -> None:
         must, may = (_superseded(testimony, call, each, had, behind) for each in rivals)
         stands = testimony.may_still_stand(call)
         reasons = {
-            "superseded": Bounds((must.must and not stands) or still[call].must, may.may or still[call].may),
+            "superseded": Bounds(
+                (must.must and not stands) or still[call].must,
+                (may.may or still[call].may) and not testimony.surely_stands(call),
+            ),
             "unproven": _unproven(testimony, call, proven, closed),
             "left_behind": behind[call],
         }

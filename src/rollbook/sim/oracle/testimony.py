@@ -151,11 +151,35 @@ class Testimony:
 
     def may_still_stand(self, call: str) -> bool:
         """Its receipt, which a restore has since forgotten, may have kept it beside an equal call."""
-        return call not in self._left_out and any(
+        if call in self._left_out or call in self._surely_replayed():
+            return False
+        return any(
             past.read(call).may
             and any(each != call and self.request(each) == self.request(call) for each in past._parents)
             for past in (self.base.pasts() if self.base else ())
         )
+
+    def surely_stands(self, call: str) -> bool:
+        """A receipt kept it beside an equal call in the restored checkpoint, and no replay has come since."""
+        if not (base := self.base) or call not in base._parents or call in self._left_out:
+            return False
+        repeats = (each for each in self.exchanges if each.prompt.digest == self.request(call))
+        if any(each.call in (call, "") for each in repeats):
+            return False
+        kept = (each for each in base._parents if each != call and each not in self._left_out)
+        had_receipt = base.read(call).must and not base.quoted(call).may
+        return base.surely_stands(call) or (
+            had_receipt and any(self.request(each) == self.request(call) for each in kept)
+        )
+
+    def _surely_replayed(self) -> set[str]:
+        """A checkpoint waits for a send that is under way. A reading of the live run does not."""
+        began_at, live = self._moment.began_at, self._moment.live
+        return {
+            each.call
+            for each in self._sure
+            if each.replay and self._delivered_by(each) < began_at and (not live or each.taken_at < began_at)
+        }
 
     def _may_lose(self, call: str | None) -> bool:
         return call in self._parents and self.left_behind(call or "").may
@@ -213,13 +237,7 @@ class Testimony:
             or self.request(call) in unserved
         ]
         may += self._side_calls_before_a_quoted_reply()
-        # A checkpoint waits for a send that is under way. A reading of the live run does not.
-        began_at, live = self._moment.began_at, self._moment.live
-        taken = {
-            each.call
-            for each in self._sure
-            if each.replay and self._delivered_by(each) < began_at and (not live or each.taken_at < began_at)
-        }
+        taken = self._surely_replayed()
         # A proven reply that only a socket took again is left behind by yet another repeat of its request.
         doubted = {call for call in taken if self._is_repeated_after_a_replay(call) and self.proven(call).may}
         taken = (taken - doubted) | {self._parents.get(call) or "" for call in doubted}
