@@ -4,9 +4,10 @@ import asyncio
 import inspect
 import logging
 import math
+import time
 from collections.abc import Callable
 from copy import copy
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 from uuid import uuid4
 
@@ -15,6 +16,7 @@ import msgspec
 from rollbook.client import AsyncRollbook, RequestRejected, TimelineEnded
 from rollbook.trainers import saved
 from rollbook.trainers.episode import Agent, AgentFailed, Episode, Outcome, Result
+from rollbook.trainers.plain_snapshots import PlainSnapshots
 from rollbook.trainers.saved import Progress
 
 log = logging.getLogger(__name__)
@@ -37,6 +39,7 @@ class Job:
     requests: asyncio.Semaphore
     keep_rollouts: bool
     check: Callable[[Result], object] | None
+    plain_snapshots: PlainSnapshots = field(default_factory=PlainSnapshots)
 
     def new_name(self) -> str:
         return f"{self.prefix}{uuid4().hex[:16]}"
@@ -125,7 +128,7 @@ class Task:
         self.snapshot_failed = False
         try:
             async with asyncio.timeout(limit_s):
-                snapshot = await self._snapshot(checkpoint)
+                snapshot = await self._snapshot(checkpoint, time.monotonic() + limit_s)
         except (TimeoutError, _FailedTry):
             self.snapshot_failed = True
             log.warning("There is no snapshot of %s in %s.", progress.rollout, checkpoint, exc_info=True)
@@ -138,11 +141,19 @@ class Task:
         progress.snapshot = progress.taken_in = None  # Its checkpoint may now be deleted.
         return Progress(progress.digest, progress.rollout, snapshot=snapshot)
 
-    async def _snapshot(self, checkpoint: str) -> Any:
+    async def _snapshot(self, checkpoint: str, deadline: float) -> Any:
         episode, failures = self._episode, 0
 
         async def take(snapshot: Callable[[str], Any]) -> Any:
-            return msgspec.json.decode(saved.as_json(await _called(snapshot, checkpoint)))
+            def begin() -> Any:
+                returned = snapshot(checkpoint)
+                return returned if inspect.isawaitable(returned) else saved.as_json(returned)
+
+            if inspect.iscoroutinefunction(snapshot):
+                begun = begin()
+            else:
+                begun = await self._job.plain_snapshots.call(begin, deadline, in_turn=bool(failures))
+            return msgspec.json.decode(saved.as_json(await begun) if inspect.isawaitable(begun) else begun)
 
         while episode and episode is self._episode and episode.snapshot:
             try:
