@@ -1,9 +1,13 @@
 """Small files and names that outlast a power cut."""
 
+import errno
 import os
 from pathlib import Path
 
 from rollbook import paths
+
+BAD_BLOCK = (errno.EIO, errno.ENODATA, errno.EILSEQ, errno.EBADMSG, errno.EUCLEAN)
+"""How disks and file systems say that they do not have the bytes that they were given."""
 
 
 def sync_directory(path: Path) -> None:

@@ -87,7 +87,7 @@ def test_a_save_and_a_prune_wait_for_each_other_but_not_for_the_dead(saved):
     saving.touch()
     data = files(location, "data/*")
     assert "left to the next prune" in rollbook("archive", "prune", location, "--drop", checkpoint.name)
-    assert files(location) == {*data, saving}
+    assert files(location) == {*data, saving, location / formats.note_file(checkpoint.name)}
     saving.rename(pruning)
     url = f"{scene.cluster.next_worker()}{checkpoint.path}/save"
     assert fetch("POST", url, {"to": str(location)}, bearer(scene.cluster.token)).error == (

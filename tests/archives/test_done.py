@@ -1,9 +1,13 @@
 """A save or a load answers for the files and the rows themselves, and not for a record of them."""
 
+import errno
 import shutil
+from pathlib import Path
 
 import pytest
 
+from rollbook.archive import parts
+from rollbook.archive.files import Archive
 from rollbook.core.shard.summary import BLOCK_ROLLOUTS
 from tests.archives.support import files, listing, load, loaded, rollbook, rot, save
 from tests.cluster.test_recover import recover
@@ -65,12 +69,88 @@ def test_a_host_that_does_not_share_the_archive_saves_nothing_to_its_own_disk(
     blind.restart()
     scene.cluster.wait_until_healthy()
 
+    scene.cluster.post(f"{checkpoint.path}/save", at=blind.workers[0], to=location).ok()
+    rollbook("archive", "verify", shared / "archive", checkpoint.name)
+    assert not files(own / "archive")
+
+    sound.kill()
+    monkeypatch.chdir(tmp_path)
+    sound.restart()
+    scene.cluster.wait_until_healthy()
     answer = scene.cluster.post(f"{checkpoint.path}/save", at=blind.workers[0], to=location)
     assert answer.error == (424, "archive_unavailable")
     assert "No other host sees what host h0 writes" in answer.json["error"]["message"]
-    scene.cluster.post(f"{checkpoint.path}/save", at=sound.workers[0], to=location).ok()
-    rollbook("archive", "verify", shared / "archive", checkpoint.name)
-    assert not files(own / "archive")
+    assert not files(own / "archive") and not files(tmp_path / "archive")
+
+
+def test_a_first_host_that_lacks_the_mount_holds_up_no_load_or_deletion(new_scene, tmp_path, monkeypatch):
+    shared, old, location = tmp_path / "shared", new_scene(), "/proc/self/cwd/archive"
+    for agent in old.agents(4):
+        agent.tell("finish", last_call=agent.turn()).ok()
+    save(checkpoint := old.checkpoint().take(), shared / "archive").ok()
+    monkeypatch.chdir(shared)
+    scene = new_scene(hosts=3, options=["--archive", location])
+    scene.rollouts, (blind, *_) = old.rollouts, scene.cluster.hosts
+    blind.kill()
+    monkeypatch.chdir(tmp_path)
+    blind.restart()
+    scene.cluster.wait_until_healthy()
+
+    assert scene.cluster.post(f"{checkpoint.path}/load", at=blind.workers[0], whole=False).ok()["loading"]
+    arrived = Checkpoint(scene, checkpoint.name)
+    until(lambda: not arrived.show()["loading"], arrived.show)
+    deleted = scene.cluster.post("/v1/checkpoints/delete", at=blind.workers[0], names=[arrived.name]).ok()
+    assert [each["state"] for each in deleted["results"]] == ["deleted"]
+
+
+def test_what_a_lost_archive_lacks_is_not_taken_for_pruned_and_is_saved_again(new_scene, tmp_path):
+    location = tmp_path / "archive"
+    scene = new_scene(options=["--archive", location])
+
+    def saved():
+        return {file.stem for file in files(location, "checkpoints/*.manifest")}
+
+    def verdict(checkpoint):
+        told = scene.cluster.post("/v1/checkpoints/delete", names=[checkpoint.name], dry_run=True).ok()
+        return told["results"][0]["reason"] or "deleted"
+
+    def take(*others):
+        scene.agent().turn()
+        checkpoint = scene.checkpoint().take()
+        until(lambda: saved() == {each.name for each in (checkpoint, *others)}, saved)
+        until(lambda: "rollbook_cluster_checkpoints_unsaved 0" in metrics(scene.cluster), "the note of it")
+        return checkpoint
+
+    second = take(first := take())
+    (location / "checkpoints" / f"{first.name}.manifest").unlink()
+    assert verdict(first) == "not_saved"
+    third = take(first, second)
+    rollbook("archive", "prune", location, "--drop", first.name)
+    assert verdict(first) == "deleted"
+    take(second, third, take(second, third))
+
+
+@pytest.mark.parametrize("kind", ["pack", "index"])
+async def test_a_save_writes_again_a_file_that_the_disk_cannot_read(tmp_path, monkeypatch, new_scene, kind):
+    scene, location = new_scene(), tmp_path / "archive"
+    scene.agent().turn()
+    save(checkpoint := scene.checkpoint().take(), location).ok()
+    [file], [part] = (
+        files(location, f"data/*.{kind}"),
+        (await Archive(str(location)).manifest(checkpoint.name)).parts,
+    )
+    data, inode, opening = file.read_bytes(), file.stat().st_ino, Path.open
+
+    def bad_block(path, *args, **options):
+        if path == file and file.stat().st_ino == inode:
+            raise OSError(errno.EIO, "Input/output error")
+        return opening(path, *args, **options)
+
+    monkeypatch.setattr(Path, "open", bad_block)
+    check = parts.CheckPart(str(location), (), part)
+    assert not (await parts.check_part(check)).parts
+    assert await parts._put(Archive(str(location)), f"data/{file.name}", data) == len(data)
+    assert (await parts.check_part(check)).parts == [part]
 
 
 def test_a_checkpoint_counts_as_saved_only_in_the_archive_that_the_cluster_has_now(new_scene, tmp_path):

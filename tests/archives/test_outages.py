@@ -2,13 +2,15 @@
 
 import asyncio
 import threading
-from contextlib import contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
+from unittest.mock import Mock
+from urllib.parse import urlsplit
 
 import pytest
 
 from rollbook import paths
-from rollbook.archive import autosave, stores
+from rollbook.archive import custody, stores
 from rollbook.core.cluster.run import Checkpoint, Run
 from rollbook.core.errors import ApiError
 from tests.archives.support import loaded, save
@@ -61,11 +63,12 @@ async def test_a_bucket_that_hangs_takes_no_thread_that_calls_need(monkeypatch):
 
 
 async def test_a_deletion_of_many_checkpoints_waits_once_for_an_archive_that_is_down(tmp_path, monkeypatch):
-    monkeypatch.setattr(autosave, "_LOOK_S", 0.05)
-    custody, run = autosave.Custody(str(tmp_path)), Run("cluster", ("h0",), 1)
+    monkeypatch.setattr(custody, "_LOOK_S", 0.05)
+    (worker := Mock()).process.view.run = run = Run("cluster", ("h0",), 1)
+    kept = custody.Custody(worker, str(tmp_path))
     with hung_mount(monkeypatch) as tried:
         for name in "abc":
-            why = await asyncio.wait_for(custody.why_unsaved(run, Checkpoint(name, "committed", 1, 1)), 10)
+            why = await asyncio.wait_for(kept.why_unsaved(run, Checkpoint(name, "committed", 1, 1)), 10)
             assert why.startswith(f"Checkpoint {name} cannot be found whole")
     assert len(tried) <= 1
 
@@ -82,3 +85,29 @@ def test_a_full_host_that_stands_aside_stops_no_load(new_scene, tmp_path):
 
     until(aside, new.cluster.logs)
     assert loaded(new, checkpoint, tmp_path / "archive").kinds() == {call: "delivered"}
+
+
+async def test_a_slow_link_to_a_bucket_gets_the_time_that_it_needs(aws, monkeypatch, tmp_path):
+    """Each large body is held up for longer than the first limit, and small requests pass."""
+    bucket, data, writers = urlsplit(aws["AWS_ENDPOINT_URL"]), bytes(2**18), []
+
+    async def pass_on(reader, writer):
+        size = 0
+        with suppress(OSError), closing(writer):
+            while chunk := await reader.read(2**16):
+                await asyncio.sleep(2.5 * (size < 2**17 <= (size := size + len(chunk))))
+                writer.write(chunk)
+
+    async def connect(reader, writer):
+        far_reader, far_writer = await asyncio.open_connection(bucket.hostname, bucket.port)
+        writers.append(far_writer)
+        await asyncio.gather(pass_on(reader, far_writer), pass_on(far_reader, writer))
+
+    async with await asyncio.start_server(connect, "127.0.0.1", 0) as link:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{link.sockets[0].getsockname()[1]}")
+        monkeypatch.setattr(stores, "REQUEST_S", 2)
+        monkeypatch.setattr(stores, "RETRY_S", 1)
+        await stores.Bucket("runs", tmp_path.name).write("data/a.pack", data)
+        assert await stores.Bucket("runs", tmp_path.name).read("data/a.pack") == data
+        for writer in writers:
+            writer.close()

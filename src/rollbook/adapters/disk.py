@@ -1,7 +1,6 @@
 """Shard logs as files. They are read and written in threads, so a slow disk never delays a heartbeat."""
 
 import asyncio
-import errno
 import logging
 import os
 import weakref
@@ -18,7 +17,7 @@ from rollbook import paths
 from rollbook.adapters.index import Database, remove_index, uncache
 from rollbook.adapters.threads import Threads
 from rollbook.core.shard.shelf import Changes
-from rollbook.durable import sync_directory
+from rollbook.durable import BAD_BLOCK, sync_directory
 from rollbook.protocol.waiting import fail
 
 logger = logging.getLogger(__name__)
@@ -26,8 +25,6 @@ T = TypeVar("T")
 
 STALL_S = 20
 _BLOCK = 4096
-_BAD_BLOCK = (errno.EIO, errno.ENODATA, errno.EILSEQ, errno.EBADMSG, errno.EUCLEAN)
-"""How disks and file systems say that they do not have the bytes that they were given."""
 
 _in_thread = Threads("disk").run
 _in_turn = Threads("index", most=1).run
@@ -74,7 +71,7 @@ def _get(fd: int, offset: int, length: int, bad: Callable[[int], None]) -> bytes
         try:
             part = os.pread(fd, min(step, end - offset), offset)
         except OSError as error:
-            if error.errno not in _BAD_BLOCK:
+            if error.errno not in BAD_BLOCK:
                 raise
             if step > (step := _BLOCK - offset % _BLOCK):
                 continue  # The bad one may be a later block.

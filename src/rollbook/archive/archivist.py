@@ -7,15 +7,15 @@ import asyncio
 import logging
 import time
 from contextlib import suppress
-from typing import NamedTuple
+from functools import partial
 
 from msgspec.structs import replace
 
 from rollbook.archive import files
 from rollbook.archive.doomed import doomed_files
 from rollbook.archive.errands import Errands
-from rollbook.archive.files import Archive, Damaged, Manifest, Part
-from rollbook.archive.parts import CheckPart, SaveGraves, SavePart
+from rollbook.archive.files import DAMAGE, Archive, Damaged, Manifest, Part
+from rollbook.archive.parts import CheckPart, Moved, SaveGraves, SavePart, SaveWhole
 from rollbook.archive.stores import unusable
 from rollbook.archive.turns import turn
 from rollbook.core import commands
@@ -32,17 +32,15 @@ _ROUNDS = 4
 """A save usually takes two: one writes, and the next finds nothing to do."""
 
 
-class Saved(NamedTuple):
-    total: int
-    """Bytes of the data files that the checkpoint needs."""
-    written: int
-
-
 class Archivist:
     def __init__(self, worker: Worker) -> None:
         self._worker = worker
 
-    async def save(self, checkpoint: Checkpoint, location: str) -> Saved:
+    async def save(self, checkpoint: Checkpoint, location: str) -> Moved:
+        job, here = SaveWhole(location, (), slim(checkpoint)), partial(self.save_here, checkpoint, location)
+        return await Errands(self._worker).here_or_elsewhere(checkpoint.name, job, here)
+
+    async def save_here(self, checkpoint: Checkpoint, location: str) -> Moved:
         archive = Archive(location)
         async with turn(archive.store, "save", self._worker.process.new_id()) as marker:
             return await Save(self._worker, archive, marker, slim(checkpoint)).run()
@@ -56,7 +54,7 @@ class Save:
         """By its index, each part that this save has written or read back."""
         self._written = 0
 
-    async def run(self) -> Saved:
+    async def run(self) -> Moved:
         """It answers only from what it reads back, and in the order that `doomed.py` explains."""
         archive, name = self._archive, self._checkpoint.name
         await self._errands.require_shared(archive.location, self._marker)
@@ -74,7 +72,7 @@ class Save:
                 for folder in (files.DATA, files.MANIFESTS):
                     await archive.store.flush(folder)
                 await self._errands.require_shared(archive.location, self._marker, files.manifest_file(name))
-                return Saved(sum(present.files.values()), self._written)
+                return Moved(written=self._written, total=sum(present.files.values()))
             parts = await self._save_parts(sizes, doomed)
             metadata = await self._save_metadata(doomed)
             saved_at = present.saved_at if present else await self._first_saved(parts)
@@ -100,7 +98,7 @@ class Save:
     async def _is_sound(self, manifest: Manifest) -> bool:
         try:
             await self._archive.checkpoint(manifest)
-        except Damaged:
+        except DAMAGE:
             return False
         return await self._sound_among(manifest.parts) == manifest.parts
 
@@ -140,8 +138,8 @@ class Save:
         file = files.metadata_file(checkpoint.attached.digest, doomed)
         metadata = (await Metadata(self._worker).fill(checkpoint)).metadata
         data = await asyncio.to_thread(files.encode, metadata)
-        present = await archive.store.read(file)
-        with suppress(Damaged):  # Another checkpoint's manifest may have its size, so a sound one stays.
+        with suppress(*DAMAGE):  # Another checkpoint's manifest may have its size, so a sound one stays.
+            present = await archive.store.read(file)
             if present and await asyncio.to_thread(archive.decode, file, present, bytes) == metadata:
                 return file, len(present)
         await archive.store.write(file, data)
@@ -191,7 +189,7 @@ class Save:
                 manifest = await self._archive.find(each.name)
                 if manifest and manifest.writer == cluster and manifest.describes(each, cluster):
                     return manifest
-            except Damaged as error:
+            except DAMAGE as error:
                 logger.warning("%s A save goes on without it.", error)
         return None
 

@@ -2,17 +2,19 @@
 
 import asyncio
 import logging
+from collections.abc import AsyncIterator
 from contextlib import suppress
 
 from msgspec.structs import replace
 
 from rollbook.archive.archivist import Archivist
-from rollbook.archive.files import Archive, manifest_file
+from rollbook.archive.files import Archive
 from rollbook.archive.turns import others_are_saving
 from rollbook.core.cluster import retention
 from rollbook.core.cluster.metadata import slim
 from rollbook.core.cluster.placement import host_of
 from rollbook.core.cluster.run import Change, Checkpoint, Run
+from rollbook.core.commands import Scope
 from rollbook.core.errors import ApiError
 from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.process import Process
@@ -23,7 +25,6 @@ logger = logging.getLogger(__name__)
 
 _RETRY_S = 5
 _STAND_BY_S = 10
-_LOOK_S = 3
 _ACTING_HOSTS = 3
 _HOPELESS = ("name_taken", "checkpoint_lost", "calls_lost")
 
@@ -34,6 +35,7 @@ async def save_every_checkpoint(process: Process, archivist: Archivist, location
     Its host may be cut off from the archive, so a worker of the next hosts steps in if it saves nothing.
     """
     view, seen, trouble = process.view, 0, Trouble(logger, "Saving a checkpoint")
+    pruned = set[Scope]()
 
     def due() -> bool:
         """Until the records have been upgraded, they are costly to read."""
@@ -53,19 +55,36 @@ async def save_every_checkpoint(process: Process, archivist: Archivist, location
             epoch = view.run.epoch
             if rank := _acting(view.run).index(process.name):
                 await asyncio.sleep(rank * _STAND_BY_S)
-            for each in await view.checkpoints():
-                if retention.awaits_saving(view.run, each, location):
-                    if rank and (
-                        view.run.autosaved_to != location or await others_are_saving(Archive(location).store)
-                    ):
-                        break
-                    await _save(view, archivist, each, location)
+            async for each in _unsaved(view, location, pruned):
+                if rank and (
+                    view.run.autosaved_to != location or await others_are_saving(Archive(location).store)
+                ):
+                    break
+                await _save(view, archivist, each, location)
             else:
                 seen = epoch
             trouble.succeeded()
         except (ApiError, ControlUnavailable) as error:
             trouble.failed(f"It is not saved yet, and will be tried again. {error}")
             await asyncio.sleep(_RETRY_S)
+
+
+async def _unsaved(view: View, location: str, pruned: set[Scope]) -> AsyncIterator[Checkpoint]:
+    """The new ones, and then any that the archive has lost. It adds to `pruned`, to look for those once."""
+    archive, older = Archive(location), []
+    for each in await view.checkpoints():
+        if retention.awaits_saving(view.run, each, location):
+            yield each
+        elif each.state == "committed" and not each.rest and each.name not in view.run.unsaved:
+            older.append(each)
+    pruned &= {each.scope for each in older}
+    names = set(await archive.names()) if older else set()
+    for each in older:
+        if each.name not in names and each.scope not in pruned:
+            if await archive.was_pruned(each, view.run.cluster):
+                pruned.add(each.scope)
+            elif (stored := (await view.read(each.name)).stored) and slim(stored) == each:
+                yield each
 
 
 def _acting(run: Run) -> list[str]:
@@ -76,7 +95,7 @@ def _acting(run: Run) -> list[str]:
 async def _save(view: View, archivist: Archivist, checkpoint: Checkpoint, location: str) -> None:
     given_up = False
     try:
-        saved = await archivist.save(checkpoint, location)
+        saved = await archivist.save_here(checkpoint, location)
         logger.info("Saved checkpoint %s, in %d new bytes.", checkpoint.name, saved.written)
     except ApiError as error:
         if error.code not in _HOPELESS:
@@ -112,45 +131,3 @@ async def _turn_to(view: View, location: str) -> None:
         return Change(replace(run, autosaved_to=location, loaded_unsaved=names))
 
     await view.update(turn)
-
-
-class Custody:
-    """For one request, which may ask about many checkpoints. It waits for a failing archive only once."""
-
-    def __init__(self, location: str) -> None:
-        self._location = location
-        self._outage = ""
-
-    async def why_unsaved(self, run: Run, checkpoint: Checkpoint) -> str:
-        """It looks in the archive, which may have been lost since the run's record was written."""
-        if checkpoint.rest:  # It has not all left the archive that it came from.
-            return ""
-        why = self._outage
-        if not why:
-            try:
-                return await self._look(run, checkpoint)
-            except TimeoutError:
-                why = self._outage = f"It has not answered in {_LOOK_S} s."
-            except ApiError as error:
-                why = error.message
-                self._outage = why if error.code == "archive_unavailable" else ""
-        return f"Checkpoint {checkpoint.name} cannot be found whole in the cluster's archive. {why}"
-
-    async def _look(self, run: Run, checkpoint: Checkpoint) -> str:
-        archive, what = Archive(self._location), f"Checkpoint {checkpoint.name}"
-        async with asyncio.timeout(_LOOK_S):  # Unlike the rest, it takes no longer in a large archive.
-            await archive.store.size(manifest_file(checkpoint.name))
-        if (manifest := await archive.find(checkpoint.name)) and manifest.describes(checkpoint, run.cluster):
-            await archive.require_files(manifest)
-            return ""
-        if retention.awaits_saving(run, checkpoint, self._location):
-            return f"{what} is not in the cluster's archive yet. Ask again once it is."
-        if checkpoint.name in run.unsaved:
-            return f"{what} could not be saved to the cluster's archive: a log says why."
-        if any(_date(each.checkpoint) > _date(checkpoint) for each in await archive.manifests()):
-            return ""  # A prune has dropped it for a newer one.
-        return f"{what} is no longer in the cluster's archive, nor is a newer one. Save it again."
-
-
-def _date(checkpoint: Checkpoint) -> tuple[float, int]:
-    return checkpoint.committed_at or 0, checkpoint.epoch

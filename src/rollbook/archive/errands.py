@@ -3,13 +3,13 @@
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 from msgspec import msgpack
 
 from rollbook.archive import parts
-from rollbook.archive.files import Archive
-from rollbook.archive.parts import CheckPart, Job, LoadPart, Look, Moved, SaveGraves, SavePart
+from rollbook.archive.files import Archive, manifest_file
+from rollbook.archive.parts import CheckPart, Job, LoadPart, Look, Moved, SaveGraves, SavePart, Whole
 from rollbook.core import commands
 from rollbook.core.cluster.placement import host_of
 from rollbook.core.errors import ApiError
@@ -26,7 +26,10 @@ _PART_S = 600
 
 
 class Errands:
-    def __init__(self, worker: Worker) -> None:
+    def __init__(
+        self, worker: Worker, do_whole: Callable[[Worker, Whole], Awaitable[Moved]] | None = None
+    ) -> None:
+        self._do_whole = do_whole
         self._worker = worker
         self._view = worker.process.view
         self._blind: set[str] = set()
@@ -35,7 +38,7 @@ class Errands:
     async def run(self, packed: bytes) -> Reply:
         try:
             moved = await self._do(
-                msgpack.decode(packed, type=Look | CheckPart | SavePart | SaveGraves | LoadPart)
+                msgpack.decode(packed, type=Look | CheckPart | SavePart | SaveGraves | LoadPart | Whole)
             )
         except ApiError as error:
             where = f" That was on host {self._worker.process.host}." * (error.status == 424)
@@ -50,6 +53,8 @@ class Errands:
         for file in job.witness:
             if not await store.size(file):
                 raise ApiError(503, _UNSHARED, f"Host {host} does not see {file} in {job.location}.")
+        if isinstance(job, Whole) and self._do_whole:
+            return await self._do_whole(self._worker, job)
         match job:
             case CheckPart():
                 return await parts.check_part(job)
@@ -59,27 +64,60 @@ class Errands:
                 return await parts.save_graves((await self._worker.enrolled()).ledger, job)
             case LoadPart():
                 return await parts.load_part((await self._worker.enrolled()).ledger, self._view, job)
+            case Look(name=str(name)):
+                await store.size(manifest_file(name))
         return Moved()
 
-    async def require_shared(self, location: str, *witness: str) -> None:
-        """Another host must see these files. One that lacks its mount writes to its own disk unawares."""
-        run, own = self._view.run, self._worker.process.host
-        if len(run.hosts) == 1:
-            return
-        others = {host: worker for worker in run.roster if (host := host_of(worker)) != own}
-        asking = [
-            asyncio.ensure_future(self._send(each, Look(location, witness))) for each in others.values()
-        ]
-        replies = []
+    async def ask_others(self, job: Job) -> dict[str, Reply | None]:
+        """A worker of each other host, until one has done it."""
+        own = self._worker.process.host
+        others = {host: worker for worker in self._view.run.roster if (host := host_of(worker)) != own}
+
+        async def send(worker: str) -> tuple[str, Reply | None]:
+            return worker, await self._send(worker, job)
+
+        asking, replies = (
+            [asyncio.ensure_future(send(each)) for each in others.values()],
+            dict[str, Reply | None](),
+        )
         try:
-            for reply in asyncio.as_completed(asking):
-                replies.append(await reply)
-                if isinstance(replies[-1], Ran):
-                    return
+            for answered in asyncio.as_completed(asking):
+                worker, reply = await answered
+                if isinstance(reply, Ran):
+                    return {worker: reply}
+                replies[worker] = reply
         finally:
             for each in asking:
                 each.cancel()
-        for each_reply in replies:
+        return replies
+
+    async def here_or_elsewhere(self, name: str, job: Whole, here: Callable[[], Awaitable[Moved]]) -> Moved:
+        """If this host cannot use the archive, one that can does the whole job, which is about `name`."""
+        try:
+            await Archive(job.location).store.size(manifest_file(name))  # A mount that hangs shows here.
+            return await here()
+        except ApiError as error:
+            if error.code not in ("archive_unavailable", "unknown_checkpoint"):
+                raise
+            for worker, seen in (await self.ask_others(Look(job.location, job.witness, name))).items():
+                if isinstance(seen, Ran):
+                    if isinstance(reply := await self._send(worker, job), Ran):
+                        return msgpack.decode(reply.result, type=Moved)
+                    if not isinstance(reply, commands.Refused):
+                        message = f"Worker {worker} took this over, and has not answered. Try again."
+                        raise ApiError(503, "ledger_unavailable", message) from error
+                    if reply.status != 424:
+                        raise reply.error() from error
+            raise
+
+    async def require_shared(self, location: str, *witness: str) -> None:
+        """Another host must see these files. One that lacks its mount writes to its own disk unawares."""
+        own = self._worker.process.host
+        if len(self._view.run.hosts) == 1:
+            return
+        for each_reply in (await self.ask_others(Look(location, witness))).values():
+            if isinstance(each_reply, Ran):
+                return
             if isinstance(each_reply, commands.Refused) and each_reply.code == _UNSHARED:
                 message = (
                     f"No other host sees what host {own} writes to {location}. {each_reply.message} "

@@ -1,6 +1,7 @@
 """An archive's files.
 
     checkpoints/NAME.manifest   a checkpoint's record and its parts; written last
+    pruned/NAME.note            the manifest, with no parts, of a checkpoint that a prune has dropped
     data/DIGEST.index           one part: graves, or a block of rollouts with each call's state and place
     data/DIGEST.pack            rows as the ledger stores them, end to end
     data/DIGEST.metadata        a checkpoint's metadata, unless that is small enough to be in the manifest
@@ -13,6 +14,7 @@ import asyncio
 import math
 from collections import defaultdict
 from collections.abc import AsyncIterator, Container, Iterable
+from contextlib import suppress
 from hashlib import sha256
 from typing import Annotated, TypeVar
 from zlib import crc32
@@ -21,7 +23,7 @@ import zstandard
 from msgspec import Meta, MsgspecError, Struct, msgpack
 from msgspec.structs import replace
 
-from rollbook.archive.stores import open_store, unusable
+from rollbook.archive.stores import BadBlock, open_store, unusable
 from rollbook.core.cluster.metadata import filled, slim
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.commands import Cut
@@ -105,6 +107,10 @@ class Damaged(ApiError):
         super().__init__(422, "archive_damaged", f"The file {file} of the archive {location} {how}.")
 
 
+DAMAGE = Damaged, BadBlock
+"""What makes a save write a data file again, which is always safe."""
+
+
 def total(shares: Iterable[Part | Cut]) -> Tally:
     return sum((share.tally for share in shares), Tally())
 
@@ -118,6 +124,10 @@ def _outline(checkpoint: Checkpoint) -> tuple[object, ...]:
 
 def manifest_file(name: str) -> str:
     return f"{MANIFESTS}/{name}.manifest"
+
+
+def note_file(name: str) -> str:
+    return f"pruned/{name}.note"
 
 
 def pack_file(digest: str) -> str:
@@ -215,6 +225,21 @@ class Archive:
             return manifest
         message = f"The archive {self.location} has no checkpoint {name}: there is no {manifest_file(name)}."
         raise ApiError(404, "unknown_checkpoint", message)
+
+    async def was_pruned(self, checkpoint: Checkpoint, holder: str) -> bool:
+        """Only its note says so. An archive that was lost, and has newer checkpoints since, lacks it too."""
+        file = note_file(checkpoint.name)
+        with suppress(*DAMAGE):
+            if data := await self.store.read(file):
+                return self.decode(file, data, Manifest).describes(checkpoint, holder)
+        return False
+
+    async def note_pruned(self, name: str) -> None:
+        """A prune must get past a damaged manifest or a full disk. With no note, a cluster saves it again."""
+        with suppress(ApiError):
+            manifest = await self.manifest(name)
+            bare = replace(manifest, checkpoint=slim(manifest.checkpoint), parts=[], metadata=None)
+            await self.store.write(note_file(name), encode(bare))
 
     async def manifests(self, leaving_out: Iterable[str] = ()) -> list[Manifest]:
         """The oldest first."""

@@ -6,13 +6,14 @@ Any step may be repeated on any worker, even at the same time. The checkpoint's 
 import asyncio
 import logging
 from collections import defaultdict
+from functools import partial
 
 from msgspec.structs import replace
 
 from rollbook.archive import files, fitting
 from rollbook.archive.errands import Errands
 from rollbook.archive.files import Archive, Damaged, Manifest, Part
-from rollbook.archive.parts import LoadPart
+from rollbook.archive.parts import FinishLoad, Load, LoadPart, Moved
 from rollbook.core import commands
 from rollbook.core.cluster import retention
 from rollbook.core.cluster.metadata import filled
@@ -44,6 +45,19 @@ class Loader:
     async def load(
         self, name: str, location: str, whole: bool | None = None, timeline: int | None = None
     ) -> Checkpoint:
+        job = Load(location, (files.manifest_file(name),), name, whole, timeline)
+        moved = await Errands(self._worker).here_or_elsewhere(name, job, partial(self.do, job))
+        assert moved.loaded
+        return moved.loaded
+
+    async def do(self, job: Load | FinishLoad) -> Moved:
+        if isinstance(job, Load):
+            return Moved(loaded=await self._load(job.name, job.location, job.whole, job.timeline))
+        if loaded := (await self._view.read(job.name)).stored:
+            await self._load_rest(loaded)
+        return Moved()
+
+    async def _load(self, name: str, location: str, whole: bool | None, timeline: int | None) -> Checkpoint:
         archive = Archive(location)
         manifest = await archive.manifest(name)
         if whole is None:
@@ -199,8 +213,9 @@ class Loader:
         loaded = (await self._view.read(name)).stored
         if not loaded or not loaded.rest:
             return
+        job = FinishLoad(loaded.rest.location, (files.manifest_file(name),), name)
         try:
-            await self._load_rest(loaded)
+            await Errands(self._worker).here_or_elsewhere(name, job, partial(self.do, job))
             logger.info("Checkpoint %s is now loaded whole.", name)
         except ApiError as error:
             problem = error.message

@@ -4,15 +4,17 @@ import asyncio
 import logging
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import suppress
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from rollbook.archive import files
-from rollbook.archive.files import Archive, Damaged, Part
+from rollbook.archive.files import DAMAGE, Archive, Part
 from rollbook.core import commands
 from rollbook.core.batches import batches
 from rollbook.core.cluster.placement import rollout_digest
+from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.cluster.space import require_space
 from rollbook.core.commands import Scope
 from rollbook.core.errors import ApiError
@@ -46,7 +48,9 @@ class Job(Struct, tag=True):
 
 
 class Look(Job):
-    """Nothing more than that."""
+    """Nothing more than that, and that the archive answers about the checkpoint `name`."""
+
+    name: str | None = None
 
 
 class CheckPart(Job):
@@ -76,10 +80,36 @@ class LoadPart(Job):
     part: Part
 
 
+class SaveWhole(Job):
+    """This and the next three are whole requests, of a host that cannot use the archive."""
+
+    checkpoint: Checkpoint
+
+
+class Load(Job):
+    name: str
+    whole: bool | None
+    timeline: int | None
+
+
+class FinishLoad(Job):
+    name: str
+
+
+class FindSaved(Job):
+    checkpoint: Checkpoint
+
+
+Whole = SaveWhole | Load | FinishLoad | FindSaved
+
+
 class Moved(Struct):
     parts: list[Part] = []
     written: int = 0
     """Bytes added to the archive."""
+    total: int = 0
+    """Bytes of the data files that a saved checkpoint needs."""
+    loaded: Checkpoint | None = None
 
 
 def _row_size(owned: Owned) -> int:
@@ -93,7 +123,7 @@ def calls_of(rollouts: list[SavedRollout]) -> list[Owned]:
 async def check_part(job: CheckPart) -> Moved:
     try:
         await Archive(job.location).check(job.part)
-    except Damaged as error:
+    except DAMAGE as error:
         logger.warning("%s A save writes what it needs of that again.", error)
         return Moved()
     return Moved([job.part])
@@ -140,8 +170,9 @@ async def save_graves(ledger: Ledger, job: SaveGraves) -> Moved:
 
 async def _put(archive: Archive, file: str, data: bytes) -> int:
     """Returns how much it had to write."""
-    if await archive.store.read(file) == data:
-        return 0
+    with suppress(*DAMAGE):
+        if await archive.store.read(file) == data:
+            return 0
     await archive.store.write(file, data)
     return len(data)
 
@@ -170,7 +201,7 @@ async def _read_block(ledger: Ledger, job: SavePart) -> tuple[list[SavedRollout]
 async def _earlier_places(archive: Archive, job: SavePart) -> dict[str, Place]:
     try:
         rollouts = await archive.rollouts(job.earlier) if job.earlier else []
-    except Damaged as error:
+    except DAMAGE as error:
         logger.warning("%s A save writes its rows again.", error)
         return {}
     return {call.id: call.place for _, call in calls_of(rollouts) if call.place}
@@ -195,7 +226,7 @@ async def _archived(
             continue
         try:
             await archive.rows_in(pack, inside)
-        except Damaged as error:
+        except DAMAGE as error:
             logger.warning("%s A save writes its rows again.", error)
         else:
             places |= {call.id: place for call, place in inside}

@@ -20,12 +20,15 @@ from obstore.store import S3Store
 from rollbook import paths
 from rollbook.config import S3_URL
 from rollbook.core.errors import ApiError
-from rollbook.durable import make_directory, sync_directory
+from rollbook.durable import BAD_BLOCK, make_directory, sync_directory
 
 T = TypeVar("T")
 
 RETRY_S = 20
 """How long one request to a bucket is tried again, and how long a directory has to show that it works."""
+REQUEST_S, _SLOWEST_S = 30, 480
+"""The first limit on one request to a bucket, and the most that a slow link raises it to."""
+_SMALL_BYTES = 2**16
 _FIRST_BACKOFF_S, _LONGEST_BACKOFF_S = 0.1, 2
 _FAILURES = exceptions.BaseError, OSError, ValueError
 _ABSENT = FileNotFoundError, exceptions.NotFoundError
@@ -75,9 +78,13 @@ def open_store(location: str) -> Store:
     return Directory(Path(path))
 
 
-def unusable(where: object, why: object) -> ApiError:
+class BadBlock(ApiError):
+    """The file may be damaged. A mount that has failed can say the same."""
+
+
+def unusable(where: object, why: object, kind: type[ApiError] = ApiError) -> ApiError:
     # Not a 503: the bucket's client has retried already, and the usual causes need an operator.
-    return ApiError(424, "archive_unavailable", f"Cannot use {where}: {why}.")
+    return kind(424, "archive_unavailable", f"Cannot use {where}: {why}.")
 
 
 @lru_cache(maxsize=16)
@@ -96,7 +103,8 @@ class Directory:
         try:
             return await asyncio.wrap_future(_threads_of(self._root).submit(work, self._root / name))
         except OSError as error:
-            raise unusable(self._root / name, error.strerror) from error
+            kind = BadBlock if error.errno in BAD_BLOCK else ApiError
+            raise unusable(self._root / name, error.strerror, kind) from error
 
     async def read(self, name: str) -> bytes | None:
         def read(path: Path) -> bytes | None:
@@ -201,11 +209,16 @@ def _passes(error: Exception) -> bool:
 class Bucket:
     def __init__(self, bucket: str, prefix: str) -> None:
         self._url = f"s3://{bucket}/{prefix}".rstrip("/")
+        self._bucket, self._prefix, self._limit_s = bucket, prefix, REQUEST_S
+        self._store = self._patient = self._client()
+
+    def _client(self) -> S3Store:
         with self._errors(""):
-            self._store = S3Store(
-                bucket,
-                prefix=prefix or None,
-                client_options={"allow_http": True},  # Only an endpoint that the operator gave can be HTTP.
+            return S3Store(
+                self._bucket,
+                prefix=self._prefix or None,
+                # Only an endpoint that the operator gave can be HTTP.
+                client_options={"allow_http": True, "timeout": f"{self._limit_s}s"},
                 retry_config={"max_retries": 0},  # It would try too few failures again, and hide the rest.
             )
 
@@ -236,10 +249,24 @@ class Bucket:
                 await asyncio.sleep(backoff_s * random.uniform(0.5, 1))
                 backoff_s = min(2 * backoff_s, _LONGEST_BACKOFF_S)
 
+    async def _transfer(self, name: str, request: Callable[[], T]) -> T:
+        """The library limits a whole request, however well it goes. So a slow link gets a longer limit."""
+        while True:
+            began, limit_s = time.monotonic(), self._limit_s
+            try:
+                return await self._do(name, request)
+            except ApiError:
+                if time.monotonic() - began < limit_s or limit_s >= _SLOWEST_S:
+                    raise
+            await self.size(name)  # It fails if the bucket is not just slow.
+            if self._limit_s == limit_s:
+                self._limit_s *= 4
+                self._patient = self._client()
+
     def _get(self, name: str) -> bytes | None:
         """A 404 may also be about the bucket, or be a gateway's."""
         try:
-            found = self._store.get(name)
+            found = self._patient.get(name)
         except _ABSENT as error:
             if _s3_code(error) == "NoSuchKey":
                 return None
@@ -249,11 +276,13 @@ class Bucket:
         return bytes(found.bytes())
 
     async def read(self, name: str) -> bytes | None:
-        return await self._do(name, lambda: self._get(name))
+        return await self._transfer(name, lambda: self._get(name))
 
     async def read_ranges(self, name: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
         starts, lengths = zip(*ranges, strict=True)
-        parts = await self._do(name, lambda: self._store.get_ranges(name, starts=starts, lengths=lengths))
+        parts = await self._transfer(
+            name, lambda: self._patient.get_ranges(name, starts=starts, lengths=lengths)
+        )
         return list(map(bytes, parts))
 
     async def size(self, name: str) -> int:
@@ -268,17 +297,19 @@ class Bucket:
 
     async def write(self, name: str, data: bytes, *, replace: bool = True) -> bool:
         """The library says "already exists" for a 409 too, by which S3 means "not written, try again"."""
+        small = len(data) <= _SMALL_BYTES
 
         def write() -> bool:
             try:
-                self._store.put(name, data, mode="overwrite" if replace else "create", use_multipart=False)
+                store = self._store if small else self._patient
+                store.put(name, data, mode="overwrite" if replace else "create", use_multipart=False)
             except exceptions.AlreadyExistsError:
                 if replace or self._get(name) is None:
                     raise
                 return False
             return True
 
-        return await self._do(name, write)
+        return await (self._do if small else self._transfer)(name, write)
 
     async def entries(self, folder: str) -> dict[str, Entry]:
         listed = await self._do(folder, lambda: self._store.list(folder).collect())

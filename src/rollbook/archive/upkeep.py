@@ -49,6 +49,8 @@ async def prune(archive: Archive, keep: int | None, drop: Sequence[str], *, dry_
     spare = _unneeded(ours, kept)
     if dry_run:
         return Pruned(dropped, spare)
+    for name in dropped:
+        await archive.note_pruned(name)
     unsure = [name for name in dropped if not await archive.store.delete(manifest_file(name))]
     if not spare:
         return Pruned(dropped, spare, unsure=unsure)

@@ -16,7 +16,7 @@ from rollbook.adapters.token_in import TokenIn
 from rollbook.adapters.upstream import Upstreams
 from rollbook.archive.archivist import Archivist
 from rollbook.archive.autosave import save_every_checkpoint
-from rollbook.archive.errands import Errands
+from rollbook.archive.handover import errand_runner
 from rollbook.archive.loader import Loader
 from rollbook.config import Config, load
 from rollbook.core import limits
@@ -99,7 +99,7 @@ async def serve(config: Config, host: str, index: int) -> None:
         engine_list.follow(process, config.upstreams, upstreams.pool.use)
         worker.lookout = Lookout(process, upstreams.pool, config.engine.update_patience_s)
         worker.lookout.start()
-        worker.run_errand = Errands(worker).run
+        worker.run_errand = errand_runner(worker)
         process.crew.spawn(Loader(worker).finish_loads())
         process.crew.spawn(Metadata(worker).upgrade_records())
         if config.archive:

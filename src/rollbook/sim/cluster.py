@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import Any
 
-from rollbook.archive.errands import Errands
+from rollbook.archive.handover import errand_runner
 from rollbook.archive.loader import Loader
 from rollbook.core.cluster.placement import COPIES, Share, host_of, keeper_name, worker_name
 from rollbook.protocol.keepers.keeper import Keeper
@@ -88,7 +88,7 @@ class Cluster:
         if name in self.workers:
             life = Life(endpoint, worker := Worker(process))
             if "archives" in world.shape.habits:
-                worker.run_errand = Errands(worker).run
+                worker.run_errand = errand_runner(worker)
                 loop.call_soon(lambda: process.crew.spawn(Loader(worker).finish_loads()))
         else:
             mount, shape = Mount(self.drives[host], loop), world.shape

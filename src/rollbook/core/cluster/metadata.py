@@ -28,7 +28,7 @@ def slim(checkpoint: Checkpoint, digest: bytes | None = None) -> Checkpoint:
         return checkpoint
     digest = digest or sha256(checkpoint.metadata).digest()
     attached = Attachment(digest[:DIGEST_BYTES], len(checkpoint.metadata), PIECE_BYTES)
-    return replace(checkpoint, metadata=b"null", attached=attached, format=3 if checkpoint.format == 3 else 2)
+    return replace(checkpoint, metadata=b"null", attached=attached, format=max(checkpoint.format, 2))
 
 
 def filled(checkpoint: Checkpoint, metadata: bytes) -> Checkpoint:

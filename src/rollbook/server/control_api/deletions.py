@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from rollbook.archive import autosave
+from rollbook.archive.custody import Custody
 from rollbook.core.cluster.retention import Outcome, Target
 from rollbook.core.errors import ApiError
 from rollbook.core.request import checked_name
@@ -48,7 +48,7 @@ async def _checkpoint_deleter(
 ) -> CheckpointDeleter:
     await request.worker.enrolled()  # Until then, the control store may be an old one.
     location = request.config.archive
-    why_unsaved = autosave.Custody(location).why_unsaved if location and not body.force else None
+    why_unsaved = Custody(request.worker, location).why_unsaved if location and not body.force else None
     return CheckpointDeleter(
         request.view,
         why_unsaved=why_unsaved,
