@@ -7,7 +7,7 @@
 **Cause.** etcd syncs its word that an entry is committed only with the next entry, and `--force-new-cluster` drops the entries that lack that word. The survivor's database already had them.
 The others replayed its log, so their revisions differed from its own, and one compare-and-set could succeed on some members and fail on others. That was etcd 3.4.23.
 
-**Fix.** A survivor with no snapshot first runs until it has taken one. Members that join are then sent its database.
+**Fix.** The survivor first runs until it has taken a snapshot. Members that join are then sent its database.
 
 **Cost.** A recovery takes about 3 s longer.
 
