@@ -2,10 +2,12 @@
 
 import asyncio
 
+from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.shard import evidence
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol import timing
 from rollbook.protocol.control.coordinator import Coordinator
+from rollbook.protocol.keepers.kept import Kept
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.hold import Hold
 from rollbook.sim.history import NEVER
@@ -156,6 +158,20 @@ async def a_client_times_out_and_retries_in_a_lost_trainers_hold(stage):
     _, first = await with_a_held_reply(stage, stage.workers[0])
     kept_since = stage.world.now
     await asyncio.sleep(20)
+    first.leave("close")
+    await asyncio.sleep(0.5)
+    retry = stage.fleet.send(first.exchange.prompt, 1, stage.workers[1], marked=True, pinned=False)
+    await retry.over
+    assert retry.exchange.read and stage.world.now < kept_since + 30, "The hold's time started again."
+
+
+@script(Plant(Kept.since, "if span and", "if False and"), "started again")
+async def its_shard_changes_leader_before_the_retry(stage):
+    _, first = await with_a_held_reply(stage, stage.workers[0])
+    kept_since = stage.world.now
+    await asyncio.sleep(12)
+    stage.faults.crash(keeper_name(stage.leader))
+    await asyncio.sleep(8)
     first.leave("close")
     await asyncio.sleep(0.5)
     retry = stage.fleet.send(first.exchange.prompt, 1, stage.workers[1], marked=True, pinned=False)

@@ -35,7 +35,8 @@ class Waiters:
         self._replies.setdefault(command.rollout, {})[command.attempt] = worker
         self.waiting = True
         first, last = self._kept.get(command.rollout, (0.0, -math.inf))
-        first = first if now() < last + timing.ADOPTION else now()
+        if now() >= last + timing.ADOPTION:
+            first = self._log.kept.since(self._log.book.summary.roll, command.rollout)
         self._kept[command.rollout] = first, now()
         return now() - first
 

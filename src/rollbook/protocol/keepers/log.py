@@ -32,6 +32,7 @@ from rollbook.core.shard.frames import BadFrame, Frame, NewerFormat
 from rollbook.core.shard.shelf import Shelf
 from rollbook.core.shard.takeover import Terms
 from rollbook.protocol.keepers import mishaps, ownership
+from rollbook.protocol.keepers.kept import Kept
 from rollbook.protocol.keepers.mishaps import Mishap, Mishaps
 from rollbook.protocol.keepers.reading import Read, confirmed_beyond, frames_of_gap, read_frames
 from rollbook.protocol.keepers.tail import Tail
@@ -142,6 +143,7 @@ class Log:
         self.facts_since_snapshot = 0
         self._lost_sends, self.send_lost_at = 0, -math.inf
         """When this copy last folded the loss of a send. That is never before the loss was decided."""
+        self.kept = Kept()
         self.indexed = 0
         self.end = 0
         self.durable = 0
@@ -295,6 +297,7 @@ class Log:
             self._steps.append(_Step(end, finished, self._start))
         if self._lost_sends != self.book.summary.lost_sends:
             self._lost_sends, self.send_lost_at = self.book.summary.lost_sends, now()
+        self.kept.note(self.book.summary.roll, self.end, inside)
         self.end, self._confirmed = end, max(self._confirmed, confirmed)
 
     def _note_slices(self, snapshot: _Unfinished, inside: list[facts.Fact]) -> int | None:
