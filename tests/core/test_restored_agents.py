@@ -67,6 +67,13 @@ def test_one_samples_request_does_not_discard_anothers_unconfirmed_reply(run, si
     assert not run.left_out().keys() & {"read", "next"}
 
 
+def test_a_new_key_is_not_replayed_a_sample_that_the_checkpoint_has_as_acked(run):
+    best_of_three(run, keyed=True)
+    run.round_trip()
+    assert isinstance(run.call("three", "q", key=b"3"), commands.Generate)
+    assert isinstance(run.call("two again", "q", key=b"2"), commands.Replay)
+
+
 def test_it_is_not_given_what_another_key_is_owed(run):
     run.call("held", "q", key=b"1", held=True)
     run.arrive("open", "q", key=b"2")
