@@ -10,7 +10,6 @@
 
 **Cost.** None.
 
-**What failed.** On paper only. A time limit would train on short replies. Examining a server in a checkpoint's pause would save at most that pause, and would
-break the promise that nothing new reaches the model in it.
+**What failed.** On paper only. A time limit would train on short replies.
 
 **Test.** `tests/engines/test_waits.py`, `test_calls_leave_a_server_whose_other_ranks_go_on_replying`, which is expected to fail.

@@ -2,6 +2,8 @@
 
 import itertools
 
+import pytest
+
 from tests.support.dialects import DIALECTS, Responses, Speaker, every_dialect, streamed_or_not
 from tests.support.http import Exchange, bearer, fetch
 from tests.support.scene import RETRY
@@ -184,3 +186,26 @@ def test_counting_tokens_leaves_no_row_and_agrees_with_the_call(scene):
     call = agent.turn()
     [row] = agent.rows("?include=tokens").values()
     assert (row["id"], counted) == (call, {"input_tokens": len(row["prompt_token_ids"])})
+
+
+@pytest.mark.parametrize("meanwhile", ["cancel", "restore"])
+def test_a_count_is_refused_if_its_rollout_or_timeline_ends_while_it_waits(scene, meanwhile):
+    [agent], cluster = speakers(scene, DIALECTS[2], False, 1), scene.cluster
+    agent.turn()
+    earlier, checkpoint, timeline = (
+        scene.checkpoint().take(),
+        scene.checkpoint(),
+        cluster.status()["timeline"],
+    )
+    url = f"{cluster.next_worker()}/t/{{}}/r/{agent.rollout}/v1/messages/count_tokens"
+    request = {"model": "stub", **agent.dialect.body(agent.messages, TOOLS)}, bearer(cluster.token)
+    assert fetch("POST", url.format(timeline + 1), *request).status == 400
+    checkpoint.prepare().ok()
+    counting = Exchange("POST", url.format(timeline), *request)
+    assert not counting.has_bytes(0.5)
+    if meanwhile == "cancel":
+        agent.tell("cancel").ok()
+        checkpoint.commit().ok()
+    else:
+        earlier.restore().ok()
+    assert counting.answer().status == fetch("POST", url.format(timeline), *request).status == 410

@@ -85,8 +85,8 @@ class Worker:
     async def replies(self, rollout):
         return Replies([])
 
-    async def wait_out_pause(self):
-        pass
+    async def admit_count(self, rollout, timeline):
+        return await self.replies(rollout)
 
     async def send(self, caller):
         if not caller.write(now() + timing.SEND_LEASE):

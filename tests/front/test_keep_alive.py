@@ -186,11 +186,22 @@ async def test_a_node_sdk_that_states_its_timeout_gets_no_headers_while_it_can_r
     assert firsts[0] == pytest.approx(first_s, abs=30)
 
 
-@pytest.mark.xfail(strict=True, reason="Only a stream can be kept alive without fixing its status")
-async def test_a_call_that_is_not_streamed_is_kept_alive_too(front):
-    client = Client(front, Responses, stream=False, headers={"user-agent": "OpenAI/JS 7"})
+@pytest.mark.parametrize("headers", [{"user-agent": "OpenAI/JS 7"}, {"sec-fetch-mode": "cors"}])
+@pytest.mark.parametrize("status", [200, 503])
+async def test_a_call_that_is_not_streamed_is_kept_alive_too(front, headers, status):
+    interim = b"HTTP/1.1 102 Processing\r\n\r\n"
+    front.worker.late_error = ApiError(503, "x", "Why not.") if status == 503 else None
+    client = Client(front, Responses, stream=False, headers=headers)
     with client.sock:
-        await asyncio.wait_for(client.read_until(bool), 1)
+        async with asyncio.timeout(20):
+            await client.read_until(lambda got: got.count(interim) >= 2)
+            assert not client.got.replace(interim, b"")
+            front.worker.gate.set()
+            await client.read_until(lambda got: got.endswith(b"}"))
+            assert not await asyncio.get_running_loop().sock_recv(client.sock, 1)
+    head, body = client.got.replace(interim, b"").split(b"\r\n\r\n")
+    assert head.startswith(b"HTTP/1.1 %d" % status) and b"Connection: close" in head
+    assert ("output" if status == 200 else "error") in json.loads(body)
 
 
 SO_DETACH_FILTER = 27

@@ -35,7 +35,7 @@ class Server:
     def __init__(self, url):
         self.url, self.state, self.asked = url, "well", Counter()
         self.waited_on, self.replying, self.longest_s = True, False, 0.0
-        self.verdict, self.ever = None, set()
+        self.verdict, self.ever, self.has_metrics = None, set(), True
 
     async def _unless(self, *states, for_s):
         """Whether it is out of those states within that long."""
@@ -52,6 +52,12 @@ class Server:
 
     async def paused(self):
         return self.state == "paused" if await self._unless("frozen", for_s=2) else None
+
+    async def counting(self):
+        await asyncio.sleep(1)
+        return (
+            self.state == "well" and self.waited_on if self.has_metrics and self.state != "frozen" else None
+        )
 
     async def progress(self):
         self.asked["progress"] += 1
@@ -168,6 +174,17 @@ async def test_no_generation_is_asked_for_in_a_checkpoints_pause():
     cluster = Cluster()
     cluster.run.pause = object()
     assert await cluster.after(28, "frozen") == ["hung", "ok"]
+    assert not any(server.asked["progress"] for server in cluster.servers)
+
+
+@in_virtual_time
+async def test_a_server_that_generates_nothing_is_found_out_in_a_checkpoints_pause():
+    cluster = Cluster(servers=5)
+    cluster.run.pause, cluster.servers[3].has_metrics = object(), False
+    await cluster.after(2)
+    cluster.servers[4].waited_on = False
+    assert await cluster.after(12, "stuck", "well", "paused") == ["hung", "ok", "paused", "ok", "ok"]
+    assert await cluster.after(4, "well", "well", "well") == ["ok"] * 5
     assert not any(server.asked["progress"] for server in cluster.servers)
 
 

@@ -260,8 +260,10 @@ class ClientSocket:
         """The end of the reply, which the kernel has not been given."""
         self._trailer = b""
         self._probed_at = -math.inf
-        self.begun = False
+        self.preceded = False
         """Bytes that carry nothing of the reply have gone ahead of it."""
+        self.begun = False
+        """Those have fixed the response's status."""
 
     @property
     def written(self) -> bool:
@@ -287,7 +289,7 @@ class ClientSocket:
             self._probed_at = time.monotonic()
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
         # The kernel sends no probes while data is unacknowledged, so then the data is the probe.
-        return Presence.SILENT if info.probes or (self.begun and info.in_flight) else Presence.THERE
+        return Presence.SILENT if info.probes or (self.preceded and info.in_flight) else Presence.THERE
 
     def unprobed_s(self) -> float:
         """Data that is the probe is sent again ever more rarely, by a timer that may be an eighth late."""
@@ -296,14 +298,14 @@ class ClientSocket:
         info = _tcp_info(transport.get_extra_info("socket").fileno())
         return max(0.0, 1.125 * info.timeout_us / 1e6 - info.idle_ms / 1000) if info.timeouts else 0.0
 
-    def write_aside(self, data: bytes) -> None:
+    def write_aside(self, data: bytes, *, interim: bool = False) -> None:
         """Sends bytes that are no part of a reply, and whose fate therefore decides nothing."""
         ensure(not self.written, "Bytes were written after a reply")
         if self._transport is None or self._transport.is_closing():
             return
-        if not self.begun:  # Otherwise the kernel would retransmit to a vanished client for 15 minutes.
+        if not self.preceded:  # Otherwise the kernel would retransmit to a vanished client for 15 minutes.
             _give_up_after(self._transport.get_extra_info("socket"), _PROBES * 1000)
-        self.begun = True
+        self.preceded, self.begun = True, not interim
         if sealed := self._sealed(data):
             self._transport.write(sealed)
 

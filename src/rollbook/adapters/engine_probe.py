@@ -84,6 +84,12 @@ class EngineProbe:
                 return Sign.PROGRESS if status == 200 and not body else await self._one_token()
         return Sign.NONE
 
+    async def counting(self) -> bool | None:
+        if not (first := await self._token_counts()):
+            return None
+        await asyncio.sleep(_COUNT_EVERY_S)
+        return later != first if (later := await self._token_counts()) else None
+
     async def _one_token(self) -> Sign:
         """A full server keeps the request in its queue, but its counts of tokens go on rising."""
         path, request = self._smallest_request()

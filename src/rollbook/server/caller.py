@@ -31,6 +31,7 @@ from rollbook.wire.token_request import TokenRequest
 _JSON = b"Content-Type: application/json\r\n"
 _EVENTS = b"Content-Type: text/event-stream; charset=utf-8\r\nCache-Control: no-cache\r\n"
 _CHUNKED = b"HTTP/1.1 200 OK\r\nConnection: close\r\n%bTransfer-Encoding: chunked\r\n\r\n" % _EVENTS
+_PROCESSING = b"HTTP/1.1 102 Processing\r\n\r\n"
 _CHUNK_END = b"\r\n"
 _STREAM_END = _CHUNK_END + b"0\r\n\r\n"
 _SILENT_LOOK_S = 0.5
@@ -178,7 +179,7 @@ class HttpCaller:
         return self._dialect.stream and self._can_chunk
 
     def keep_alive(self, first_s: float, every_s: float) -> None:
-        """Until `quieten`, send an event whenever the stream has been silent for this long."""
+        """Until `quieten`, send an event or an interim response whenever it has been silent for this long."""
         self._timer = asyncio.get_running_loop().call_later(first_s, self._break_silence, every_s)
 
     def quieten(self) -> None:
@@ -192,7 +193,12 @@ class HttpCaller:
         """
         there = self.presence() is Presence.THERE
         self.keep_alive(every_s if there else min(every_s, _SILENT_LOOK_S), every_s)
-        if not self._call or not there:
+        if not self._call or not there or not self._can_chunk:
+            return
+        if not self._dialect.stream:
+            self.socket.write_aside(_PROCESSING, interim=True)
+            # nginx takes it for the final response, and passes on the rest as its body until this end closes.
+            self._head = self._head.replace(b"keep-alive", b"close")
             return
         event = _chunk(self._dialect.keep_alive(self._call, int(time.time()))) + _CHUNK_END
         self.socket.write_aside(event if self.socket.begun else _CHUNKED + event)

@@ -46,6 +46,8 @@ from rollbook.wire.transcript import Bookmarks, Place
 _NODE_SDKS = "OpenAI/JS", "Anthropic/JS"
 """A harness that is built on one has a name of its own, and may have limits that it does not state."""
 _FETCH_SILENCE_S = 300
+_INTERIM_AFTER = 9
+"""In keep-alives. A proxy may mishandle an interim response, so it waits until `fetch` nearly gives up."""
 KEEP_ALIVE_S = 30.0
 """No pause and no wait for admission lasts this long, so neither costs a call its HTTP status."""
 
@@ -73,7 +75,7 @@ class Worker(Protocol):
     async def serve(self, request: CallRequest, caller: Caller, waited_s: float) -> None:
         """Returns once `caller.write()` has succeeded. Cancelling it says that the client left."""
 
-    async def wait_out_pause(self) -> None: ...
+    async def admit_count(self, rollout: str, timeline: int | None) -> Replies: ...
 
     async def ancestry(self, rollout: str, call: str) -> list[bytes]: ...
 
@@ -196,22 +198,31 @@ def add_routes(
             caller = HttpCaller(http, request, dialect, chat, upstreams, seat, reached)
             if header is not None:
                 caller.give_receipt(present)
-            return await answer(http, request, caller, now() - reached)
+            return await answer(kind, http, request, caller, now() - reached)
 
-    async def answer(http: _Http, request: CallRequest, caller: HttpCaller, waited_s: float) -> bool:
+    async def answer(
+        kind: type[Dialect], http: _Http, request: CallRequest, caller: HttpCaller, waited_s: float
+    ) -> bool:
         if caller.kept_alive:
             caller.keep_alive(max(keep_alive_s, _patience_s(http.headers) - waited_s), keep_alive_s)
+        elif _is_fetch(http.headers):
+            caller.keep_alive(max(0, _INTERIM_AFTER * keep_alive_s - waited_s), keep_alive_s)
         try:
             await worker.serve(request, caller, waited_s)
         except ApiError as error:
             if error.status != _CLIENT_GONE and not caller.socket.written:
-                if not caller.socket.begun:
+                if not caller.socket.preceded:
                     raise
-                caller.fail(engine_error(error.status, error.body) if isinstance(error, Rejected) else error)
+                if caller.socket.begun:
+                    caller.fail(
+                        engine_error(error.status, error.body) if isinstance(error, Rejected) else error
+                    )
+                else:
+                    caller.socket.write_aside(_refusal(kind, error).spelled(keep_alive=False))
             return False
         finally:
             caller.forget()
-        return http.keep_alive and not caller.socket.begun
+        return http.keep_alive and not caller.socket.preceded
 
     async def routed_call(
         kind: type[Dialect], http: web.Request, rollout: str, timeline: int | None
@@ -250,9 +261,8 @@ def add_routes(
             async with parsing:
                 _, chat = _parse(Counting, text, [], None, {})
             assert chat
-            sent = await worker.replies(rollout)  # It is refused if the rollout has ended.
+            sent = await worker.admit_count(rollout, timeline)
             parent = _parent_in(sent, chat.fingerprint.quote) if upstreams.extends_parents else None
-            await worker.wait_out_pause()
             generation = await upstreams.generate(
                 rollout,
                 chat.for_engine,
@@ -340,6 +350,11 @@ def _worded(kind: type[Dialect], error: ApiError) -> Refusal:
     # Left alone, the SDKs would also retry a 409 or a 502, and spend all retries within 1.5 s.
     hint = {"Retry-After": "1"} if error.status == 503 else {"x-should-retry": "false"}
     return Refusal(error.status, hint | json, dumps(kind.error(error)))
+
+
+def _is_fetch(headers: Mapping[str, str]) -> bool:
+    """Node's sends that header whatever harness it is in. Some other clients fail on an interim response."""
+    return headers.get("sec-fetch-mode") == "cors" or headers.get("user-agent", "").startswith(_NODE_SDKS)
 
 
 def _patience_s(headers: Mapping[str, str]) -> float:

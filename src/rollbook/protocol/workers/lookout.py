@@ -52,6 +52,9 @@ class Probe(Protocol):
     async def progress(self) -> Sign:
         """Whether it is generating, or can."""
 
+    async def counting(self) -> bool | None:
+        """Whether its counts of tokens are rising. None if it shows none."""
+
     async def weight_version(self) -> str | None:
         """What it calls its weights, if it says so promptly."""
 
@@ -167,9 +170,10 @@ class Lookout:
                 self._unless_under_way("ping", case, self._ping(case, probes[case.url]))
             suspect = moment - case.owing_since >= quiet_s or case.examined_since < math.inf
             unproven = refuge_needed and moment - case.generated > STEADY_S / 2
-            # A checkpoint's pause lets nothing new reach the model.
-            if (suspect or unproven) and not case.refusal and not self._process.view.run.pause:
-                self._unless_under_way("examination", case, self._examine(case, probes[case.url]))
+            paused = self._process.view.run.pause  # That lets nothing new reach the model.
+            if (suspect or (unproven and not paused)) and not case.refusal:
+                examine = self._observe if paused else self._examine
+                self._unless_under_way("examination", case, examine(case, probes[case.url]))
         before = {case.url: case.state for case in cases}
         self._verdicts = self._judge.verdicts(cases, moment)
         for health in self._verdicts:
@@ -207,6 +211,18 @@ class Lookout:
         else:
             case.refusal = answer or None
             await asyncio.sleep(PING_S)
+
+    async def _observe(self, case: Case, probe: Probe) -> None:
+        """An examination that asks for no token. It tells only of a server that has calls to work on."""
+        began = now()
+        counting, doubted = await probe.counting(), case.examined_since < math.inf
+        if counting and doubted:  # Showing this of a sound one would only draw calls to it in the pause.
+            case.showed_progress(now())
+        elif counting is False and not doubted:
+            paused = await probe.paused()
+            if paused is not None and case.generated < began <= case.wanted:
+                case.examined_since, case.paused, case.failed = began, paused, False
+        await asyncio.sleep(PING_S)
 
     async def _examine(self, case: Case, probe: Probe) -> None:
         first = case.examined_since == math.inf

@@ -105,11 +105,14 @@ class Session:
             attempt.stop(error)
         self.orphans.drop_all()
 
-    def start(self, request: CallRequest, caller: Caller, arrived: float) -> Attempt:
-        if request.timeline is not None and request.timeline != self.timeline:
-            if request.timeline < self.timeline:
+    def require_timeline(self, named: int | None) -> None:
+        if named is not None and named != self.timeline:
+            if named < self.timeline:
                 raise TimelineEnded
             raise ApiError(400, "unknown_timeline", f"The run is in timeline {self.timeline}.")
+
+    def start(self, request: CallRequest, caller: Caller, arrived: float) -> Attempt:
+        self.require_timeline(request.timeline)
         self.ledger.require_room(request.rollout)
         if self.view.run.crowded:
             require_space(self.view.run, self.view.placements[self.ledger.shard_of(request.rollout)])

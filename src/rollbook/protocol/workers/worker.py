@@ -159,8 +159,16 @@ class Worker:
                 await self._require_enrolled(session)
             raise
 
-    async def wait_out_pause(self) -> None:
-        await (await self.enrolled()).wait_out_pause()
+    async def admit_count(self, rollout: str, timeline: int | None) -> Replies:
+        """Returns the rollout's replies once a count of its tokens may go to the model, as a call could."""
+        if (timeline or 0) > self.process.view.run.timeline:
+            await self._look_for_restore()
+        while True:
+            (session := await self.enrolled()).require_timeline(timeline)
+            sent = await self.replies(rollout)  # It is refused if the rollout has ended.
+            if session.gate.epoch >= session.gate.open_epoch:
+                return sent
+            await session.wait_out_pause()
 
     async def ancestry(self, rollout: str, call: str, *, from_parent: bool = False) -> list[bytes]:
         """The rows that hold a call's history, oldest first. Raises unless a client may go on from it."""
