@@ -8,12 +8,10 @@
 engine could say that it did not fit.
 
 **Fix.** Text of over half a MiB is first counted in pieces of 65,536 characters, and refused once it passes the model's context. Over 8 MiB is refused at once.
-Each rollout has one place in the thread's queue.
+Each rollout has one place in the queues. Texts under 128 KiB, under 1 MiB and longer have a thread each, which share one tokenizer, so nothing changes that tokenizer
+once it is loaded. Decoding lets go of the GIL, as encoding does.
 
-**Cost.** Long text that fits is tokenised twice. A prompt that fits still takes its turn in one piece, which is up to 8 s if the context has room for 8 MiB.
-
-**Still open.** Other rollouts wait for that turn. A second thread needs a second tokenizer, which would cost every worker its memory, or else be loaded with the
-event loop stopped. `test_a_long_prompt_that_fits_holds_up_no_other_rollout` is expected to fail.
+**Cost.** Long text that fits is tokenised twice. Prompts of over 1 MiB still wait for one another, which bounds their memory.
 
 **Test.** `tests/engines/test_chat_defaults.py`, `test_text_that_cannot_fit_is_refused_before_it_is_tokenised_whole` and
-`test_one_rollouts_calls_do_not_all_go_before_anothers_at_the_tokenizer`.
+`test_one_rollouts_calls_do_not_all_go_before_anothers_at_the_tokenizer`, and `test_a_long_prompt_that_fits_holds_up_no_other_rollout`.

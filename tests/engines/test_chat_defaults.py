@@ -9,14 +9,16 @@ import pytest
 from aiohttp import web
 from transformers import AutoTokenizer
 
-from rollbook.adapters.token_in import TokenIn
+from rollbook.adapters.token_in import _EMPTY, TokenIn, _Sequence
 from rollbook.adapters.upstream import Rejected
 from rollbook.config import Engine
 from rollbook.core.errors import ApiError
 from rollbook.doctor.engine import tokens
 from rollbook.wire import rows
+from rollbook.wire.engine import read_generation
+from rollbook.wire.jsontext import dumps
 from tests.engines.support import SMOL
-from tests.engines.test_formats import TOOLS
+from tests.engines.test_formats import MEDIA, TOOLS, talk, variant  # noqa: F401
 from tests.engines.test_setbacks import error
 from tests.support.threaded import serving
 from tests.wire.samples import answer, assistant, request, result, user
@@ -42,12 +44,19 @@ class Served:
         self.tokenizer, self.folder, self.sent = tokenizer, folder, []
         self.owner, self.template, self.defaults, self.info = "vllm", TEMPLATE, {}, None
         self.renders, self.status, self.says, self.listing = True, 200, "Yes.", 200
+        self.shows_tools = True
         tokenizer.save_pretrained(folder)
         self.config = folder / "generation_config.json"
         self.config.write_text(json.dumps(CONFIG))
 
     def prompt(self, body):
-        options = self.defaults | body.get("chat_template_kwargs", {}) | {"chat_template": self.template}
+        shown = body.get("tools") if body.get("tool_choice") != "none" or self.shows_tools else None
+        options = (
+            {"tools": shown}
+            | self.defaults
+            | body.get("chat_template_kwargs", {})
+            | {"chat_template": self.template}
+        )
         return self.tokenizer.encode(
             self.tokenizer.apply_chat_template(body["messages"], tokenize=False, **options)
         )
@@ -291,7 +300,6 @@ async def test_one_rollouts_calls_do_not_all_go_before_anothers_at_the_tokenizer
     assert order.index("other") == 1
 
 
-@pytest.mark.xfail(strict=True, reason="One thread tokenises for all rollouts, a whole prompt at a time")
 async def test_a_long_prompt_that_fits_holds_up_no_other_rollout(server):
     began, go = threading.Event(), threading.Event()
     async with server.running() as (url, settings), TokenIn([url], settings, lambda: None, None) as engine:
@@ -305,3 +313,72 @@ async def test_a_long_prompt_that_fits_holds_up_no_other_rollout(server):
         finally:
             go.set()
             await slow
+
+
+LEAD = "{% if tools %}Tools: {{ tools | length }}\n{% endif %}{% if mood %}Be {{ mood }}.\n{% endif %}"
+
+
+@pytest.mark.parametrize("remembered", [True, False])
+@pytest.mark.parametrize(
+    "first, later, shows_tools, extends",
+    [
+        ({"tool_choice": "none"}, {}, False, False),
+        ({"tool_choice": "none"}, {}, True, True),
+        ({"chat_template_kwargs": {"mood": "slow"}}, {"chat_template_kwargs": {"mood": "fast"}}, True, False),
+        ({"chat_template_kwargs": {"mood": "slow"}}, {}, True, False),
+        ({"chat_template_kwargs": {"unused": 1}}, {}, True, True),
+        ({"truncate_prompt_tokens": 400}, {}, True, False),
+    ],
+)
+async def test_a_parent_is_extended_only_if_its_prompt_starts_as_its_childs_would(
+    server, remembered, first, later, shows_tools, extends
+):
+    server.template, server.shows_tools, server.says = LEAD + TEMPLATE, shows_tools, "Sampled."
+    messages, basis, chain = [user("Hi")], None, []
+
+    async def ancestors(*_):
+        return chain
+
+    async with (
+        server.running() as (url, settings),
+        TokenIn([url], settings, lambda: None, ancestors) as engine,
+    ):
+        for fields in first, later:
+            chat = request(messages, tools=TOOLS, max_tokens=9, **fields)
+            basis, row = chat.row(b"{}", await engine.generate("r", chat.for_engine, "c", basis), basis)
+            chain.append(row)
+            messages = [*messages, assistant("Quoted."), user("Sure?")]
+            if not remembered:
+                engine._recent.clear()
+    whole = server.tokenizer.decode(server.prompt({"messages": messages[:3], "tools": TOOLS} | later))
+    sent = server.tokenizer.decode(server.sent[-1]["prompt"])
+    assert sent == (whole.replace("Quoted.", "Sampled.") if extends else whole)
+
+
+async def test_a_messages_parts_are_joined_as_the_servers_template_joins_them(server):
+    joined = "{{ m.content if m.content is string or not m.content else m.content | join('', 'text') }}"
+    server.template, messages, basis = TEMPLATE.replace("{{ m.content }}", joined), [user("Hi")], None
+    async with server.running() as (url, settings), TokenIn([url], settings, lambda: None, None) as engine:
+        for _ in range(2):
+            chat = request(messages)
+            basis, _ = chat.row(b"{}", await engine.generate("r", chat.for_engine, "c", basis), basis)
+            messages = [*messages, assistant("Yes."), user([{"type": "text", "text": text} for text in "AB"])]
+    assert "user\nAB<|im_end|>" in server.tokenizer.decode(server.sent[-1]["prompt"])
+
+
+async def test_a_stop_string_that_closes_a_call_leaves_it_a_call(variant):  # noqa: F811
+    format, tokenizer = variant(TEMPLATE, "qwen3.5", *MEDIA)
+    engine, stop = TokenIn([], Engine(), lambda: None, None), "</tool_call>"
+    asked, engine._format = talk(user("Hi"), tools=TOOLS, stop=[stop]), format
+    text = "Hm.\n</think>\n\n<tool_call>\n<function=run>\n<parameter=a>\nls\n</parameter>\n</function>\n"
+    prompt, reply = format.render(asked), tokenizer.encode(text + stop)
+    made = read_generation(dumps(answer(assistant(text), prompt, reply, text=text, stop_reason=stop)))
+    served = engine._as_chat(asked, made, _Sequence(_EMPTY.plus(prompt), reply, ""), "c")
+    [choice] = served.completion["choices"]
+    assert [each["function"]["name"] for each in choice["message"]["tool_calls"]] == ["run"]
+
+
+@pytest.mark.xfail(strict=True, reason="The text endpoint is given none of the chat endpoint's own grammars")
+async def test_a_reply_is_held_to_one_call_as_vllms_chat_endpoint_holds_it(server):
+    await server.talk(tools=TOOLS, parallel_tool_calls=False)
+    assert "messages" in server.sent[0] or "structured_outputs" in server.sent[0]

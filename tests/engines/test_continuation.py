@@ -452,3 +452,39 @@ def test_text_is_not_plain_if_the_server_may_yet_find_a_thought_in_it():
     assert plain_text({}, read_generation(dumps(aborted))) == "<think>Hm"
     aborted["usage"]["completion_tokens_details"] = {"reasoning_tokens": 0}
     assert plain_text({}, read_generation(dumps(aborted))) is None
+
+
+async def test_each_update_has_the_whole_patience_if_the_reply_has_grown(monkeypatch):
+    engine, pauses = Reciter("vllm", "Plain text, and some more of it."), itertools.cycle([503, 503, None])
+    engine.aborts = [1, 2, 3, 4, 5, 6]
+
+    async def paused_at_times(request):
+        return web.Response(status=503) if next(pauses) else await engine.complete(request)
+
+    engine.routes["/v1/completions"] = paused_at_times
+    monkeypatch.setattr("rollbook.adapters.upstream._BACK_OFF_S", 1)
+    monkeypatch.setattr("rollbook.adapters.upstream._LONGEST_BACK_OFF_S", 0.01)
+    monkeypatch.setattr("rollbook.adapters.upstream.now", lambda: 0)  # Generating takes no time.
+    async with asking(engine.serve(), update_patience_s=0.05) as upstreams:
+        assert (await ask(upstreams, "ids", {})).token_ids == engine.tokens
+
+
+async def test_plain_text_shows_no_special_token_that_vllms_parser_would():
+    engine = Reciter("vllm", "Go on, __and on.")
+    engine.special[18] = b"<tag>"
+
+    async def derender(request):
+        [choice] = (await request.json())["generate_response"]["choices"]
+        message = {"content": engine.decode(choice["token_ids"], special=True)}
+        return web.json_response({"choices": [{"message": message}]})
+
+    engine.routes["/v1/chat/completions/derender"] = derender
+    assert await text_after(engine, [2]) == await text_after(engine, [])
+
+
+async def test_reasoning_is_left_out_here_since_vllm_would_leave_out_the_tokens_too():
+    engine = Reciter("vllm", WORK)
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", {"include_reasoning": False})
+    assert engine.requests[0]["include_reasoning"] and made.token_ids == engine.tokens
+    assert made.completion["choices"][0]["message"].keys() == {"role", "content", "tool_calls"}

@@ -2,6 +2,8 @@
 
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 from transformers import AutoTokenizer
@@ -307,3 +309,31 @@ def test_a_family_keeps_the_gap_after_reasoning_if_its_own_parser_does(variant):
     formats = {"qwen3.5": variant(None, "qwen3.5", "vision_start", "vision_end", "image_pad", "video_pad")}
     fields = {"chat_template_kwargs": {"enable_thinking": True}}
     assert served(formats, "qwen3.5", "Hm.\n</think>\n\nYes. ", **fields) == Parsed("\n\nYes. ", "Hm.", [])
+
+
+@pytest.mark.parametrize("name", ["template", "family"])
+def test_with_ignore_eos_a_reply_counts_past_the_end_of_its_turn(formats, name):
+    format, tokenizer = formats[name]
+    cut, shows = {"finish_reason": "length"}, {"ignore_eos": True, "skip_special_tokens": False}
+    assert served(formats, name, "A<|im_end|>B<|im_end|>", cut, **shows).content == "A<|im_end|>B<|im_end|>"
+    late = 'A<|im_end|><tool_call>\n{"name": "run", "arguments": {}}\n</tool_call>'
+    assert [each.name for each in served(formats, name, late, cut, ignore_eos=True, tools=TOOLS).calls] == [
+        "run"
+    ]
+
+    prompt, reply = format.render(talk(user("Hi"))), tokenizer.encode("A<|im_end|>B")
+    joined = format.extend(prompt, reply, talk(user("Hi"), assistant("AB"), user("More")))
+    assert "A<|im_end|>B<|im_end|>\n<|im_start|>user\nMore" in tokenizer.decode(joined)
+
+
+def test_a_family_can_keep_special_tokens_as_text_while_other_threads_tokenise(formats):
+    format, tokenizer = formats["family"]
+    text = "A<|im_end|><think>B " * 2000
+    wanted = [tokenizer.encode(text, split_special_tokens=split) for split in (False, True)]
+
+    def tokenise(split):
+        encode = partial(format._tokenizer.encode, text, add_special_tokens=True, split_special_tokens=split)
+        return all(encode() == wanted[split] for _ in range(20))
+
+    with ThreadPoolExecutor(2) as pool:
+        assert all(pool.map(tokenise, (False, True), timeout=60))

@@ -90,7 +90,7 @@ class Splitting(Reciter):
         text, grammar = self.decode(token for token in ids if token not in PROMPT), None
         if "response_format" in body:
             grammar = {"json_object": True}
-        elif body.get("tools") == STRICT:
+        elif body.get("tools") == STRICT or body.get("parallel_tool_calls") is False:
             grammar = {"structural_tag": json.dumps(TAG)}
         settings = body | {"repetition_penalty": self.repetition, "structured_outputs": grammar}
         thinks = self.decode(self.tokens).startswith("<think>") and "</think>" not in text
@@ -180,3 +180,12 @@ async def test_a_reply_goes_on_just_if_its_grammar_has_nothing_to_remember(name,
     assert "<think>Let me se" in went_on and not engine.unconstrained
     free = text.index("<call>") if "tools" in fields and name == "vllm" else text.index("</think>") + 7
     assert free - 8 <= max(map(len, went_on)) <= free
+
+
+@pytest.mark.parametrize("at, restarts", [(2, 0), (8, 1)])
+async def test_a_grammar_that_vllm_adds_by_itself_counts_too(at, restarts):
+    engine = Splitting("vllm", "Run it.<call>sh{}</call>")
+    engine.aborts = [at]
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", {"tools": TOOLS, "parallel_tool_calls": False})
+    assert made.restarts == restarts and not engine.paths["/v1/completions"]

@@ -88,15 +88,15 @@ class ChatDefaults:
     async def joins_otherwise(self, rollout: str, conversation: Conversation, switches: Json) -> bool:
         """Whether the server's template writes a turn like the new ones in another way than the format."""
 
-        async def question(role: str, server: Server) -> bool:
-            probe = _probe(conversation, role)
+        async def question(role: str, in_parts: bool, server: Server) -> bool:
+            probe = _probe(conversation, role, in_parts=in_parts)
             tokens = _tokens(await questions.look_up(server, b"/tokenize", probe.to_render(), root=True))
             probe.options = switches | probe.options
             return bool(tokens and await self._off_loop(rollout, self._differs, probe, tokens))
 
-        for role in conversation.new_roles() & _ROLES:
-            if await self._remembered(
-                rollout, (role, dumps(conversation.rendering)), partial(question, role)
+        for kind in conversation.new_kinds():
+            if kind[0] in _ROLES and await self._remembered(
+                rollout, (kind, dumps(conversation.rendering)), partial(question, *kind)
             ):
                 return True
         return False
@@ -185,9 +185,11 @@ class ChatDefaults:
         return found
 
 
-def _probe(conversation: Conversation, role: str) -> Conversation:
+def _probe(conversation: Conversation, role: str, *, in_parts: bool) -> Conversation:
     """A stand-in with a turn of that role after its reply, or two results of tools."""
-    new: list[Json] = [{"role": role, "content": _SAID}]
+    new: list[Json] = [
+        {"role": role, "content": [{"type": "text", "text": _SAID}] * 2 if in_parts else _SAID}
+    ]
     reply: Json = {"role": "assistant"}
     if role == "tool":
         ids = "abcdefghi", "bcdefghij"

@@ -75,7 +75,11 @@ class Continuation:
         self._grammar = has_grammar(self._request)
         self._media = chat and any(map(has_media, self._request.get("messages", ())))
         self._unexpanded: list[int] | None = None
-        self._penalty_checked = self._text_is_parsed = False
+        self._penalty_checked = self._text_is_parsed = self._plain = False
+
+    @property
+    def tokens(self) -> int:
+        return len((self._reply or self._aborted).token_ids)
 
     async def finish(self, server: Server, generate: Generate) -> Generation:
         """Raises `CannotContinue`, or what `generate` does."""
@@ -128,6 +132,7 @@ class Continuation:
         if reply_parsers.may_call(request):
             request["skip_special_tokens"] = False  # As the chat endpoint has it: markup may be special.
         plain = reply_parsers.plain_text(request, aborted)
+        self._plain = bool(plain)
         if (text := plain or await self._text_of(server, aborted.token_ids)) is not None:
             self._parser = await (
                 reply_parsers.sglangs(server, request, aborted, text)
@@ -248,15 +253,17 @@ class Continuation:
         request = _given(self._request | reply.settings(most, stops=not self._stepped))
         if not self._chat:
             return with_prompt(dumps(request), reply.prompt), TEXT
-        if not self._keeps_tools and not reply.sglang:
-            return Conversation(dumps(request | {"messages": []})).completion_body(reply.prompt, {}), TEXT
         with suppress(Dropped, Failed):  # A gateway may fail on a path that it lacks.
             if reply.sglang:
                 return dumps(_given(request | await self._for_sglang(server, reply))), CHAT
-            if body := await self._for_vllm(server, reply, request):
+            # vLLM may make a grammar of any tools, as its parser and its options have it.
+            split = self._keeps_tools or reply_parsers.may_call(request)
+            if split and (body := await self._for_vllm(server, reply, request)):
                 body["sampling_params"]["routed_experts_prompt_start"] = skip_experts
                 return dumps(body), split_chat.GENERATE
-        raise CannotContinue("media" if self._media else "grammar")
+        if self._keeps_tools or reply.sglang:
+            raise CannotContinue("media" if self._media else "grammar")
+        return Conversation(dumps(request | {"messages": []})).completion_body(reply.prompt, {}), TEXT
 
     async def _for_vllm(self, server: Server, reply: Partial, request: Json) -> Json | None:
         prompt, media = rows.prompt_ids(reply.prompt), None
@@ -296,6 +303,8 @@ class Continuation:
     async def _as_chat(self, server: Server, reply: Partial) -> Generation:
         if not (parsed := await (self._parser or reply_parsers.unparsed)(server, reply)):
             raise CannotContinue("no_parser")
+        if self._plain and not parsed.reasoning and not parsed.calls:
+            parsed = parsed._replace(content=reply.text)  # vLLM's route for parsing shows special tokens.
         if parsed.calls and not reply.sglang:
             calls = await self._habits.ids.given(
                 server, self._request.get("model"), reply.token_ids, parsed.calls

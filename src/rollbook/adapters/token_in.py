@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+from bisect import bisect
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -20,8 +21,10 @@ from rollbook.config import Engine
 from rollbook.core.errors import ApiError
 from rollbook.core.limits import MIB, TOKENISED_BYTES
 from rollbook.wire import rows
-from rollbook.wire.engine import Generation
-from rollbook.wire.engine_tokens import Conversation, check_vocabulary
+from rollbook.wire.bounds import load_stored
+from rollbook.wire.engine import Generation, matched_stop
+from rollbook.wire.engine_tokens import MARKER, Conversation, check_vocabulary, framing_of
+from rollbook.wire.fields import Json
 from rollbook.wire.jsontext import dumps
 from rollbook.wire.setbacks import unusable
 
@@ -39,6 +42,8 @@ _TAIL_BYTES = 2048
 _PIECE_CHARACTERS = 2**16
 _UNCOUNTED_BYTES = MIB // 2
 """So much text takes half a second at the worst, so it is left to the engine to say whether it fits."""
+_LANE_BYTES = 2**17, 2**20
+"""Texts of each size have a thread of their own, so that none waits for one that is far longer."""
 _SEAM_TOKENS = 8
 """Cutting a text in two adds no more than this."""
 
@@ -64,9 +69,10 @@ _EMPTY = _Prompt(b"", 0)
 class _Sequence(NamedTuple):
     prompt: _Prompt
     reply: list[int]
+    framing: str | None
 
     def size(self) -> int:
-        return len(self.prompt.text) + 40 * len(self.reply)
+        return len(self.prompt.text) + 40 * len(self.reply) + len(self.framing or "")
 
 
 class TokenIn(Upstreams):
@@ -81,7 +87,7 @@ class TokenIn(Upstreams):
     ) -> None:
         super().__init__(urls, settings, weight_version)
         self._ancestors = ancestors
-        self._thread = ThreadPoolExecutor(1, "tokenizer")
+        self._lanes = [ThreadPoolExecutor(1, "tokenizer") for _ in (0, *_LANE_BYTES)]
         self._turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         # Keyed by a digest of the tokens themselves, so no retry or restore can make an entry wrong.
         self._recent = LRUCache[bytes, _Sequence](_CACHED_BYTES, _Sequence.size)
@@ -96,7 +102,8 @@ class TokenIn(Upstreams):
         return await super().__aenter__()
 
     async def __aexit__(self, *_: object) -> None:
-        self._thread.shutdown(wait=False, cancel_futures=True)
+        for lane in self._lanes:
+            lane.shutdown(wait=False, cancel_futures=True)
         await super().__aexit__()
 
     async def _chat(
@@ -120,7 +127,7 @@ class TokenIn(Upstreams):
         if generation.prompt != prompt.text:
             raise unusable("its prompt token ids are not the ones that it was sent")
         generation = generation._replace(added=dumps(added))
-        sequence = _Sequence(prompt, generation.token_ids)
+        sequence = _Sequence(prompt, generation.token_ids, conversation.framing)
         self._recent[rows.tokens_digest(generation)] = sequence
         return await self._off_loop(rollout, self._as_chat, conversation, generation, sequence, call)
 
@@ -133,15 +140,17 @@ class TokenIn(Upstreams):
             self._ancestors(rollout, parent, from_parent=False) if parent else self._ancestors(rollout, call)
         )
         text, tokens, reply = await asyncio.to_thread(rows.last_tokens, chain)
-        return _Sequence(_Prompt(text, tokens), reply)
+        return _Sequence(_Prompt(text, tokens), reply, framing_of(load_stored(rows.request_of(chain[-1]))))
 
     async def _prompt(
         self, rollout: str, conversation: Conversation, parent: _Sequence | None
     ) -> tuple[_Prompt, int]:
         """The tokens, and how many of them are the parent's: all of its tokens, or 0."""
-        off_loop = partial(self._off_loop, rollout)
-        await self._check_size(rollout, conversation, whole=not parent)
+        size = await self._checked_size(rollout, conversation, whole=not parent)
         switches = await self._defaults.switches(rollout, conversation)
+        if parent and not await self._starts_alike(rollout, conversation, parent, switches):
+            parent, size = None, await self._checked_size(rollout, conversation, whole=True)
+        off_loop = partial(self._off_loop, rollout, size=size)
         rendered = None
         if (
             parent
@@ -154,7 +163,7 @@ class TokenIn(Upstreams):
         if made := await off_loop(self._joined, conversation, parent, switches or {}, rendered):
             return made
         if parent:
-            await self._check_size(rollout, conversation, whole=True)
+            off_loop = partial(off_loop, size=await self._checked_size(rollout, conversation, whole=True))
         await off_loop(lambda: self._controls.mask(conversation, whole=True))
         if switches is None:
             ids = await off_loop(self._format.render, conversation)
@@ -162,13 +171,32 @@ class TokenIn(Upstreams):
             ids = await self._defaults.render(rollout, conversation)
         return await off_loop(lambda: _EMPTY.plus(self._controls.unmasked(ids, conversation))), 0
 
-    async def _check_size(self, rollout: str, conversation: Conversation, *, whole: bool) -> None:
+    async def _starts_alike(
+        self, rollout: str, conversation: Conversation, parent: _Sequence, switches: Json | None
+    ) -> bool:
+        """Whether the parent's prompt starts as this one's would, with the same tools and instructions."""
+        if parent.framing is None or parent.framing == conversation.framing:
+            return parent.framing is not None
+        opening = conversation.opening()
+        size = await self._checked_size(rollout, opening, whole=True)
+        if switches is None:
+            ids = await self._off_loop(rollout, self._format.render, opening, size=size)
+        else:
+            ids = await self._defaults.render(rollout, opening)
+
+        def compare() -> bool:
+            theirs = rows.prompt_ids(parent.prompt.text)[: 2 * len(ids)]
+            return self._format.decode(theirs).startswith(self._format.decode(ids).partition(MARKER)[0])
+
+        return await self._off_loop(rollout, compare, size=size)
+
+    async def _checked_size(self, rollout: str, conversation: Conversation, *, whole: bool) -> int:
         """Refuses text that cannot fit. It is counted in pieces, between which other rollouts get their turn.
 
         Tokenised whole, some text takes a second and 150 MiB for each MiB.
         """
         if (size := conversation.size(whole=whole)) < _UNCOUNTED_BYTES:
-            return
+            return size
         context = await self._defaults.context(rollout, conversation.model)
         if size > TOKENISED_BYTES:
             raise _too_long(context, f"{size} bytes of text to tokenise, and the limit is {TOKENISED_BYTES}")
@@ -177,6 +205,7 @@ class TokenIn(Upstreams):
             ids = await self._off_loop(rollout, self._format.encode, text[at : at + _PIECE_CHARACTERS])
             if context and (tokens := tokens + len(ids) - _SEAM_TOKENS) > context:
                 raise _too_long(context, f"at least {tokens} input tokens")
+        return size
 
     def _joined(
         self,
@@ -206,18 +235,26 @@ class TokenIn(Upstreams):
         self, conversation: Conversation, made: Generation, tokens: _Sequence, call: str
     ) -> Generation:
         check_vocabulary(made, self._format.decode)
-        reply = shown(self._format, tokens.reply, made.completion["choices"][0], conversation)
-        parsed = self._format.parse(tokens.prompt.tail(), reply, conversation)
+        choice, tail = made.completion["choices"][0], tokens.prompt.tail()
+        parsed = self._format.parse(
+            tail, shown(self._format, tokens.reply, choice, conversation), conversation
+        )
+        if conversation.may_call and not parsed.calls and str(matched_stop(choice)).lstrip().startswith("<"):
+            closed = self._format.parse(
+                tail, tokens.reply, conversation
+            )  # A harness may stop at a call's end.
+            parsed = closed if closed.calls else parsed
         return conversation.as_chat(made, parsed, call)
 
     async def _question(self, rollout: str, question: Question[T]) -> T:
         return await self._ask(rollout, lambda url: question(self.pool.informant(url)))
 
-    async def _off_loop(self, rollout: str, work: Callable[..., T], *arguments: Any) -> T:
-        """A rollout has one place in the thread's queue, however many calls it makes."""
+    async def _off_loop(self, rollout: str, work: Callable[..., T], *arguments: Any, size: int = 0) -> T:
+        """A rollout has one place in the queues, however many calls it makes. `size` is that of the text."""
+        lane = self._lanes[bisect(_LANE_BYTES, size)]
         async with self._turns.setdefault(rollout, asyncio.Lock()):
             with _rendering():
-                return await asyncio.get_running_loop().run_in_executor(self._thread, work, *arguments)
+                return await asyncio.get_running_loop().run_in_executor(lane, work, *arguments)
 
 
 def _too_long(context: int | None, has: str) -> Rejected:

@@ -25,6 +25,7 @@ from rollbook.core.errors import ApiError
 from rollbook.protocol.waiting import now
 from rollbook.protocol.workers.scheduler import Scheduler
 from rollbook.wire.engine import Generation, Interrupted, asking_for_experts, read_generation
+from rollbook.wire.jsontext import dumps, loads
 from rollbook.wire.partial import CannotContinue
 from rollbook.wire.pins import Pins, noting
 from rollbook.wire.setbacks import Aborted, Dropped, Setback, Unanswered, failure, is_refusal
@@ -103,7 +104,18 @@ class Upstreams:
         """
         probe = partial(self._chat, rollout)
         chat = partial(probe, call=call, basis=basis, parent=parent)
-        return await self._pinned(rollout, body, partial(self._template.generate, generate=chat, probe=probe))
+        generate = partial(self._template.generate, generate=chat, probe=probe)
+        if (
+            b'"include_reasoning"' not in body
+            or (request := loads(body)).get("include_reasoning") is not False
+        ):
+            return await self._pinned(rollout, body, generate)
+        body = dumps(request | {"include_reasoning": True})  # vLLM would withhold the token ids too.
+        del request
+        made = await self._pinned(rollout, body, generate)
+        for key in "reasoning", "reasoning_content":
+            made.completion["choices"][0]["message"].pop(key, None)
+        return made
 
     async def _chat(
         self, rollout: str, body: bytes, call: str = "", basis: bytes | None = None, parent: str = ""
@@ -165,7 +177,7 @@ class Upstreams:
                 return (await reply(url))._replace(restarts=tries.restarts)
 
         began_in, first_set = self.open_roll(), self._weight_version()
-        made = await self._ask(rollout, once)
+        made = await self._ask(rollout, once, lambda: aborted.tokens if aborted else 0)
         if not (roll := self.open_roll()):
             return made
         ranges, earlier = [*map(astuple, made.spans)], roll != began_in
@@ -200,9 +212,12 @@ class Upstreams:
             rollout, lambda url: _checked(self.pool.informant(url).exchange(b"/models", None))
         )
 
-    async def _ask(self, rollout: str, once: Callable[[str], Awaitable[T]]) -> T:
+    async def _ask(
+        self, rollout: str, once: Callable[[str], Awaitable[T]], progress: Callable[[], int] = int
+    ) -> T:
+        """A long reply may last through any number of updates, so `progress` renews the patience."""
         tries: Counter[str] = Counter()
-        failures = unreached = 0
+        failures = unreached = furthest = 0
         waited = 0.0  # Time spent generating is left out, or an abort would end any long generation.
         patience_s, ready = self._settings.update_patience_s, None
         while True:
@@ -221,7 +236,9 @@ class Upstreams:
             except Setback as setback:
                 problem, unreached = str(setback), 0
                 failures += not setback.passing
-                if isinstance(setback, Interrupted):  # A long reply may last through any number of updates.
+                if progress() > furthest:
+                    furthest, waited = progress(), 0.0
+                elif isinstance(setback, Interrupted):
                     waited = max(0.0, waited - (now() - began))
                 elif isinstance(setback, Unanswered):
                     waited += now() - began

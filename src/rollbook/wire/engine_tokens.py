@@ -5,6 +5,7 @@ import re
 import secrets
 from collections.abc import Callable, Iterator
 from copy import copy
+from itertools import takewhile
 from typing import Any, NamedTuple
 
 from msgspec import Raw
@@ -38,6 +39,7 @@ _ENGINE_ONLY = (
     "guided_grammar",
 )
 _ENGINE_ONLY_IF_OFF = ("add_generation_prompt", "separate_reasoning")
+_REWRITING = ("chat_template", "documents", "truncate_prompt_tokens")
 _WORD = re.compile(r"[A-Za-z]{3,}")
 MARKER = f"marker{secrets.token_hex(8)}"
 ASKED: Message = {"role": "user", "content": "?"}
@@ -55,6 +57,24 @@ class Parsed(NamedTuple):
     calls: list[ToolCall]
 
 
+def _options(body: dict[str, Any]) -> dict[str, Any]:
+    options = {
+        key: value for key, value in mapping(body, "chat_template_kwargs").items() if value is not None
+    }
+    if (effort := body.get("reasoning_effort")) is None:
+        return options
+    return {"enable_thinking": effort != "none"} | options | {"reasoning_effort": effort}
+
+
+def framing_of(request: dict[str, Any]) -> str | None:
+    """Names the settings that may change how its prompt starts. None if they may change any of it."""
+    if any(request.get(key) for key in _REWRITING):
+        return None
+    others = [request.get(key) for key in ("thinking", "reasoning", "task", "add_special_tokens")]
+    shown_tools = None if request.get("tool_choice") == "auto" else request.get("tool_choice")
+    return json.dumps([_options(request), shown_tools, others], sort_keys=True, default=str)
+
+
 class Conversation:
     """A chat completion's body, in the terms that a chat template takes."""
 
@@ -68,11 +88,10 @@ class Conversation:
         self.model = body.get("model")
         self.max_tokens = token_limit(body)
         self.keeps_stop = keeps_stop(body)
+        self.never_ends = bool(body.get("ignore_eos")) and not body.get("stop_token_ids")
         self.shows_special_tokens = body.get("skip_special_tokens") is False
-        given = mapping(body, "chat_template_kwargs")
-        self.options = {key: value for key, value in given.items() if value is not None}
-        if (effort := body.get("reasoning_effort")) is not None:
-            self.options = {"enable_thinking": effort != "none"} | self.options | {"reasoning_effort": effort}
+        self.options, effort = _options(body), body.get("reasoning_effort")
+        self.framing = framing_of(body)
         how = {"model": self.model, "reasoning_effort": effort, "chat_template_kwargs": self.options or None}
         self.rendering = {key: value for key, value in how.items() if value is not None}
         """The fields that say how to render it. vLLM's `/tokenize` takes an effort only among the options."""
@@ -138,8 +157,12 @@ class Conversation:
         """The last assistant turn, and all that follows it."""
         return [for_template(message) for message in self._messages[self._quoted - 1 :]]
 
-    def new_roles(self) -> set[str]:
-        return {message["role"] for message in self._messages[self._quoted :]}
+    def new_kinds(self) -> set[tuple[str, bool]]:
+        """The role of each message after the last reply, and whether it has several parts."""
+        new = self._messages[self._quoted :]
+        return {
+            (each["role"], isinstance(parts := each.get("content"), list) and len(parts) > 1) for each in new
+        }
 
     def stand_in(self, *, whole: bool = False) -> "Conversation":
         """The turns after the last reply, behind a reply of `MARKER` and a short history, or the `whole`."""
@@ -156,6 +179,13 @@ class Conversation:
             *self._messages[self._quoted :],
         ]
         other._quoted = len(before) + 1
+        return other
+
+    def opening(self) -> "Conversation":
+        """Its tools and the messages before the first turn, and then a user's turn of `MARKER`."""
+        other = copy(self)
+        lead = takewhile(lambda each: each["role"] in ("system", "developer"), self._messages)
+        other._messages, other._quoted = [*lead, {"role": "user", "content": MARKER}], 0
         return other
 
     def stopping(self, stop_ids: list[int]) -> dict[str, Any]:
@@ -177,7 +207,7 @@ class Conversation:
         choice.pop("text", None)
         content, reasoning, calls = parsed
         message: Message = {"role": "assistant", "content": content}
-        if reasoning and self._body.get("include_reasoning") is not False:
+        if reasoning:
             message["reasoning_content"] = reasoning
             if str(generation.completion.get("system_fingerprint")).startswith("vllm-"):
                 message["reasoning"] = reasoning

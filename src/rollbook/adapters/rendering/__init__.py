@@ -20,7 +20,7 @@ _QUIET = {
 
 
 class Format(Protocol):
-    """One thread at a time may use it. A conversation that it cannot render raises `ValueError`."""
+    """Several threads may use it at once. A conversation that it cannot render raises `ValueError`."""
 
     stop_ids: list[int]
 

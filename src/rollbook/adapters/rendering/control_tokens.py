@@ -33,8 +33,6 @@ _EVERY_TURN = {
 
 
 class ControlTokens:
-    """One thread at a time may use it, as it does its format."""
-
     def __init__(self, format: Format) -> None:
         self._format = format
         self._spellings, special_ids = format.added_tokens()

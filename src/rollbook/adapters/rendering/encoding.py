@@ -21,13 +21,15 @@ def spellings(added: dict[int, Any]) -> tuple[dict[int, str], set[int]]:
 
 
 class Encoder:
-    """One thread at a time may use it. It lets go of the GIL while it works."""
+    """It lets go of the GIL while it works. No tokenizer is changed once others may be using it."""
 
     def __init__(self, backend: Any) -> None:
         """`backend` is a `tokenizers.Tokenizer`."""
         backend.no_truncation()
         backend.no_padding()
+        backend.encode_special_tokens = False
         self._backend = backend
+        self._splitting: Any = None
         self._bare = tokenizers.Tokenizer(backend.model)  # It shares the vocabulary.
         self._bare.normalizer, self._bare.pre_tokenizer = backend.normalizer, backend.pre_tokenizer
         self._bare.add_special_tokens([_ANCHOR])
@@ -50,6 +52,23 @@ class Encoder:
         """After the anchor it is not the start of a prompt, which some tokenizers give a space."""
         return list(self._bare.encode_batch_fast([_ANCHOR + text], add_special_tokens=False)[0].ids[1:])
 
+    def decode(self, tokens: list[int]) -> str:
+        return str(self._backend.decode_batch([tokens], skip_special_tokens=False)[0])
+
+    def encode_with(self, text: str, *, add_special_tokens: bool, split: bool) -> list[int]:
+        """With `split`, the spelling of a special token is ordinary text."""
+        if split and not self._splitting:
+            twin = tokenizers.Tokenizer(self._backend.model)
+            for part in "normalizer", "pre_tokenizer", "post_processor":
+                setattr(twin, part, getattr(self._backend, part))
+            added = self._backend.get_added_tokens_decoder()
+            twin.add_tokens([added[id] for id in sorted(added)])
+            if spellings(twin.get_added_tokens_decoder()) != spellings(added):  # Their ids have gaps.
+                twin = tokenizers.Tokenizer.from_str(self._backend.to_str())
+            twin.encode_special_tokens = True
+            self._splitting = twin
+        tokenizer = self._splitting if split else self._backend
+        return list(tokenizer.encode_batch_fast([text], add_special_tokens=add_special_tokens)[0].ids)
+
     def _plainly(self, text: str) -> list[int]:
-        self._backend.encode_special_tokens = False
-        return list(self._backend.encode_batch_fast([text], add_special_tokens=False)[0].ids)
+        return self.encode_with(text, add_special_tokens=False, split=False)

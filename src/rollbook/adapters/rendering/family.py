@@ -2,6 +2,7 @@
 
 import json
 import re
+import threading
 from functools import lru_cache, partial
 from types import SimpleNamespace
 from typing import Any
@@ -29,8 +30,7 @@ class _Sharing(FastTokenizer):  # type: ignore[misc]
 
     def _encode(self, text: str, add_special_tokens: bool, split: bool) -> Any:
         if add_special_tokens or split:
-            self._backend.encode_special_tokens = split
-            ids = self._backend.encode_batch_fast([text], add_special_tokens=add_special_tokens)[0].ids
+            ids = self.encoder.encode_with(text, add_special_tokens=add_special_tokens, split=split)
         else:
             ids = self.encoder.encode(text)
         # Offsets only say which message each token belongs to, and nothing here asks that.
@@ -46,17 +46,18 @@ class Family:
         if isinstance(self._tokenizer, FastTokenizer):
             self._tokenizer.__class__ = _Sharing
             self._tokenizer.encoder = Encoder(self._tokenizer._backend)
-        self._with_options = lru_cache(16)(self._create)
-        self.stop_ids: list[int] = self._with_options("{}").get_stop_token_ids()
+        self._with_options = lru_cache(48)(self._create)
+        self.stop_ids: list[int] = self._create("{}").get_stop_token_ids()
 
-    def _create(self, options: str) -> Any:
+    def _create(self, options: str, thread: int = 0) -> Any:
+        """Each thread has renderers of its own."""
         return create_renderer(self._tokenizer, self._config, chat_template_kwargs=json.loads(options))
 
     def _renderer(self, conversation: Conversation) -> Any:
         """Like a template, it ignores the options that it does not know."""
         known = self._config.template_field_names()
         options = {key: value for key, value in conversation.options.items() if key in known}
-        return self._with_options(json.dumps(options, sort_keys=True))
+        return self._with_options(json.dumps(options, sort_keys=True), threading.get_ident())
 
     def check(self, conversation: Conversation) -> None:
         """It reads its own notation."""
@@ -67,7 +68,14 @@ class Family:
             self._renderer(conversation).render_ids(messages, tools=tools, add_generation_prompt=True)
         )
 
+    def _one_turn(self, reply: list[int]) -> list[int]:
+        """With `ignore_eos` a reply goes on past the end of its turn, where the library would cut it."""
+        return [id for id in reply[:-1] if id not in self.stop_ids] + reply[-1:]
+
     def extend(self, prompt: list[int], reply: list[int], conversation: Conversation) -> list[int] | None:
+        if (turn := self._one_turn(reply)) != reply:
+            longer, known = self.extend(prompt, turn, conversation) or [], prompt + turn
+            return prompt + reply + longer[len(known) :] if longer[: len(known)] == known else None
         quoted, *new = conversation.since_reply()
         # Some families name the tool in its result, and the bridge does not see the turn that called it.
         calls = quoted.get("tool_calls", ())
@@ -103,6 +111,10 @@ class Family:
         return turns if turns and other[: len(ids) - len(turns)] == ids[: -len(turns)] else None
 
     def parse(self, prompt: list[int], reply: list[int], conversation: Conversation) -> Parsed:
+        if (turn := self._one_turn(reply)) != reply:
+            whole = self.parse(prompt, turn, conversation)
+            if whole.calls or not conversation.shows_special_tokens:
+                return whole
         read = partial(
             self._renderer(conversation).parse_response, tools=conversation.tools, prompt_ids=prompt
         )
@@ -116,7 +128,7 @@ class Family:
         # The library trims the text and takes the calls out of it, so it only says where the text starts.
         marked = conversation.shows_special_tokens or (conversation.may_call and parsed.tool_calls)
         decode = partial(self._tokenizer.decode, skip_special_tokens=not marked)
-        body = reply[:-1] if reply and reply[-1] in self.stop_ids else reply
+        body = reply[:-1] if reply and reply[-1] in self.stop_ids and not conversation.never_ends else reply
         text = before = decode(body)
         lead = parsed.content
         if parsed.tool_calls:
@@ -142,6 +154,8 @@ class Family:
         return {id: text for text, id in self._tokenizer._special.items()}, set(self._tokenizer._skipped)
 
     def decode(self, tokens: list[int]) -> str:
+        if isinstance(self._tokenizer, _Sharing):
+            return self._tokenizer.encoder.decode(tokens)
         return str(self._tokenizer.decode(tokens))
 
 

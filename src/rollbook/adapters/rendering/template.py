@@ -110,7 +110,7 @@ class Template:
 
     def parse(self, prompt: list[int], reply: list[int], conversation: Conversation) -> Parsed:
         hidden = () if conversation.shows_special_tokens else self._hidden[conversation.may_call]
-        body = reply[:-1] if reply and reply[-1] in self.stop_ids else reply
+        body = reply[:-1] if reply and reply[-1] in self.stop_ids and not conversation.never_ends else reply
         text, reasoning = self.decode([id for id in body if id not in hidden]), None
         opened = self.decode(prompt[-_OPENER_TOKENS:]).rstrip().endswith("<think>")
         if opened or text.lstrip().startswith("<think>"):
@@ -120,6 +120,8 @@ class Template:
         return Parsed(content, reasoning, calls)
 
     def decode(self, tokens: list[int]) -> str:
+        if self._encoder:
+            return self._encoder.decode(tokens)
         return str(self._tokenizer.decode(tokens, clean_up_tokenization_spaces=False))
 
 

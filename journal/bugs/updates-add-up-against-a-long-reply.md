@@ -1,0 +1,13 @@
+# Weight updates add up against a long reply
+
+**Found by** a model testing clients from outside.
+
+**How it showed.** A reply that spanned several updates got a 503, though each was shorter than `update_patience_s`.
+
+**Cause.** Every wait counted, less only the time spent generating.
+
+**Fix.** The count starts again whenever the reply is longer than it has yet been.
+
+**Cost.** None.
+
+**Test.** `tests/engines/test_continuation.py`, `test_each_update_has_the_whole_patience_if_the_reply_has_grown`.
