@@ -10,7 +10,6 @@ the whole list fail after 12 s.
 **Fix.** Once every voter has answered without the bytes, the answer is final: 500 `calls_lost`, or `checkpoint_lost` for metadata. Settling a call that never arrived succeeds. Sweeps pass over that rollout.
 The status names the damage, and `/healthz` stays 200.
 
-**Cost.** None. A rollout whose record is lost still cannot be deleted, since the digests need its calls, and its shard's compaction waits at that segment until it is put back.
+**Cost.** None. [Deleting such a rollout](lost-rollout-cannot-be-deleted.md) came later.
 
 **Test.** `tests/sim/test_mishap_scripts.py`, `a_record_that_no_copy_has_fails_only_its_own_requests` and `metadata_that_no_copy_has_is_said_to_be_lost`.
-`test_a_rollout_whose_record_no_copy_has_can_be_deleted` is expected to fail.

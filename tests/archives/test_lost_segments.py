@@ -9,7 +9,7 @@ import pytest
 from rollbook.core.cluster.placement import shard_of
 from rollbook.core.facts import Shelved
 from rollbook.core.shard import frames
-from tests.archives.support import listing, load, loaded, save
+from tests.archives.support import listing, loaded, rollbook, save
 from tests.support.waiting import until
 
 ROWS = "/calls?include=reply,tokens"
@@ -40,24 +40,40 @@ def damaged(new_scene, location, what):
     return scene, checkpoint, rows
 
 
-@pytest.mark.parametrize(
-    "what",
-    [
-        "row",
-        pytest.param("record", marks=pytest.mark.xfail(strict=True, reason="A load replaces no record.")),
-    ],
-)
+@pytest.mark.parametrize("what", ["row", "record"])
 def test_a_load_makes_a_damaged_checkpoint_readable(new_scene, tmp_path, what):
     scene, checkpoint, rows = damaged(new_scene, tmp_path / "archive", what)
     scene.cluster.start()
     loaded(scene, checkpoint, tmp_path / "archive").restore().ok()
     assert listing(scene.cluster, checkpoint.path + ROWS) == rows
+    assert listing(scene.cluster, scene.checkpoint().take().path + "/calls")[0]["id"] == rows[0]["id"]
 
 
-def test_a_load_that_meets_a_lost_record_says_what_to_do_and_keeps_the_checkpoint(new_scene, tmp_path):
-    scene, checkpoint, _ = damaged(new_scene, tmp_path / "archive", "record")
-    scene.cluster.start()
-    answer = load(scene, checkpoint, tmp_path / "archive")
-    assert answer.error == (500, "ledger_damaged")
-    assert "into a new cluster" in answer.json["error"]["message"]
-    assert checkpoint.show()["state"] == "committed"
+def test_a_run_that_goes_on_beside_such_a_load_still_knows_what_it_has_lost(new_scene, tmp_path):
+    scene, checkpoint, [row] = damaged(new_scene, tmp_path / "archive", "record")
+    cluster, victim = scene.cluster, f"/v1/rollouts/{row['rollout']}"
+    cluster.start()
+    between = scene.checkpoint().take()
+    loaded(scene, checkpoint, tmp_path / "archive")
+    assert listing(cluster, checkpoint.path + ROWS) == [row]
+    assert cluster.get(f"{victim}/calls").error == (500, "calls_lost")
+    between.restore().ok()
+    assert cluster.post(f"{victim}/finish").error == (500, "calls_lost")
+    assert b"calls_lost" in cluster.get(f"{between.path}/calls").body
+    checkpoint.restore().ok()
+    assert [each["id"] for each in listing(cluster, f"{victim}/calls")] == [row["id"]]
+
+
+@pytest.mark.parametrize("after_a_load", [False, True])
+def test_deleting_a_lost_rollout_frees_its_segment(new_scene, tmp_path, after_a_load):
+    scene, checkpoint, [row] = damaged(new_scene, tmp_path / "archive", "record")
+    cluster = scene.cluster
+    cluster.start()
+    if after_a_load:
+        loaded(scene, checkpoint, tmp_path / "archive")
+    cluster.request("DELETE", f"/v1/rollouts/{row['rollout']}").ok()
+    rows = listing(cluster, scene.checkpoint().take().path + "/calls")
+    assert rows and row["rollout"] not in {each["rollout"] for each in rows}
+    cluster.request("DELETE", checkpoint.path).ok()
+    until(lambda: not (cluster.hosts[0].dir / "ledger/shard-0000.log").exists(), cluster.logs)
+    rollbook("verify", "--dir", cluster.dir)

@@ -12,8 +12,10 @@ from rollbook.core.cluster.run import set_weights
 from rollbook.core.errors import ApiError
 from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest
-from rollbook.core.shard import decoded, frames, graves, late, lookup, rolling
+from rollbook.core.shard import decoded, frames, graves, late, lookup, rolling, upkeep
 from rollbook.core.shard.rules import Decision
+from rollbook.core.shard.summary import Timeline
+from rollbook.core.tally import Tally
 from rollbook.protocol import timing
 from rollbook.protocol.control.status import health_problem
 from rollbook.protocol.keepers import janitor, mishaps
@@ -144,12 +146,56 @@ async def metadata_that_no_copy_has_is_said_to_be_lost(stage):
         restore_disks(stage)
 
 
-@pytest.mark.xfail(strict=True, reason="The checkpoints' digests need its calls, so compaction waits for it.")
-def test_a_rollout_whose_record_no_copy_has_can_be_deleted():
+async def calls_in(stage, scope):
+    """The rollouts of a checkpoint's calls, once those match its digest. Or else an error's code."""
+    page = await ask(stage, commands.ListCalls(scope, None, False))
+    if isinstance(page, str):
+        return page
+    cut = await ask(stage, commands.FindCut(scope))
+    assert Tally.of_all(page.items, held=False) == cut.tally, "The digest is wrong."
+    return {row.rollout for row in page.items}
+
+
+@script(Plant(Leader._answer_slowly, "copes=copes", ""), "It got", small_buffers=True)
+@script(Plant(Timeline.expunge, "self.add(Stamp(epoch), -fact.tally)", "pass"), "digest", small_buffers=True)
+@script(Plant(upkeep.keep_unread, "next(pins, None)", "None"), "earlier", small_buffers=True)
+async def a_rollout_whose_record_no_copy_has_can_be_deleted(stage):
+    async def late_call():
+        request = CallRequest(card.rollout, Fingerprint(b"late", None))
+        return await ask(stage, commands.Arrive("late", request, stage.cluster.store.run.epoch))
+
+    with patch.object(janitor, "WASTE", 1):
+        _, card = await shelved(stage)
+        earlier = await checkpoint(stage, "earlier")
+        await rot(stage, card.record)
+        flips, epoch = stage.cluster.drives[stage.leader].files[0].flips, stage.cluster.store.run.epoch
+        answer = await ask(stage, commands.Delete(card.rollout, epoch, epoch))
+        assert isinstance(answer, commands.Declared), f"It got {answer}."
+        assert await late_call() == "rollout_ended"
+        later = await checkpoint(stage, "later")
+        found = await calls_in(stage, later.committed.scope)
+        assert isinstance(found, set) and card.rollout not in found, found
+        found = await ask(stage, commands.ListCalls(earlier.committed.scope, None, False))
+        assert found == "calls_lost", "The earlier one passes for whole."
+        restore_disks(stage)
+        assert card.rollout in await calls_in(stage, earlier.committed.scope)
+        for drive in stage.cluster.drives.values():
+            drive.files[0].flips = dict(flips)
+        await stage.requests.delete_checkpoint(earlier)
+    await stage.requests.pad_logs(60)
+    await stage.until(lambda: all(log_on(stage, h).first > card.record.entry for h in stage.cluster.hosts))
+    assert await late_call() == "rollout_ended"
+    check_books(stage.world, stage.cluster)
+
+
+@pytest.mark.xfail(strict=True, reason="Its card does not say what the restored checkpoint has of it.")
+def test_a_lost_rollout_that_a_restore_has_cut_short_can_be_deleted():
     async def delete_it(stage):
         with patch.object(janitor, "WASTE", 1):
+            pause = await checkpoint(stage, "c")
             _, card = await shelved(stage)
             await rot(stage, card.record)
+            await stage.requests.restore(pause)
             epoch = stage.cluster.store.run.epoch
             answer = await ask(stage, commands.Delete(card.rollout, epoch, epoch))
             assert isinstance(answer, commands.Declared), answer

@@ -204,7 +204,7 @@ async def a_full_disk_stands_aside_until_it_has_room(stage):
 
 
 @script(Plant(Replica._follow, "request.starved and", "False and"), "never ended")
-async def a_full_disk_that_stands_aside_gains_by_deletions(stage):
+async def a_full_disk_that_stands_aside_gains_by_deletions(stage, kept=0):
     janitor.SEGMENT_BYTES = 100_000  # `play` puts it back.
     with ExitStack() as stack:
         with patch.object(janitor.Janitor, "_compact", lambda _: asyncio.sleep(0)):
@@ -213,10 +213,17 @@ async def a_full_disk_that_stands_aside_gains_by_deletions(stage):
             await store(stage, 50_000)
             stack.enter_context(small_disks(stage, {full: 150_000}))
             await stage.until(lambda: placements(stage)[0].learner == full)
-            await delete(stage, names)
+            spared = names[::kept] if kept else []
+            await delete(stage, [name for name in names if name not in spared])
             await stage.call(stage.workers[0])
         await stage.health()
         assert full in placements(stage)[0].voters
+
+
+@script(Plant(janitor.Janitor._crowded.fget, "learner and leader", "False and leader"), "never ended")
+async def a_disk_that_stands_aside_still_lowers_the_mark_for_compaction(stage):
+    with patch.object(janitor, "WASTE", 1):
+        await a_full_disk_that_stands_aside_gains_by_deletions(stage, kept=5)
 
 
 @contextmanager

@@ -102,6 +102,32 @@ async def compaction_rests_when_moving_rows_makes_as_much_waste_as_it_frees(stag
     assert log_on(stage, stage.leader).end == end, "The log grows without end."
 
 
+@script(Plant(Janitor._relocate, "if self._leader.deposed:", "if False:"), "after its term")
+async def a_leader_is_deposed_while_its_compaction_waits(stage):
+    relocate, tried, read = Janitor._relocate, [], []
+
+    async def deposed_meanwhile(chores, ids):
+        if tried or not (rows := (await chores._leader.decide(lambda d: upkeep.rows_of(d.book, ids)))[1]):
+            return await relocate(chores, ids)
+
+        async def depose():
+            chores._leader.depose()
+            tried.append(rows)
+            chores._log = copy(chores._log)
+            chores._log.rows = AsyncMock(side_effect=read.append)
+
+        with patch.object(chores._room, "await_others", depose):
+            return await relocate(chores, ids)
+
+    with patch.object(Janitor, "_relocate", deposed_meanwhile):
+        await some_calls(stage, 3)
+        while not tried:
+            await stage.requests.pad_logs(20)
+            await asyncio.sleep(0.5)
+    assert not read, "It read rows after its term."
+    await stage.health()
+
+
 @script(Plant(Janitor._snapshot_bytes.fget, "left < log.snapshot_rollouts", "False"), "keeps its waste")
 async def a_shard_that_was_busy_at_its_last_snapshot_gives_its_disk_back(stage):
     log = log_on(stage, stage.leader)

@@ -87,6 +87,8 @@ class Loader:
         if not whole and not found:
             return await self._load_live(manifest, begun, location)
         await self._import(begun, location, manifest.parts)
+        if lost:
+            await self._write_off(begun)
         return await self._seal(manifest, begun, location, lost)
 
     async def _require_room(self, archive: Archive, manifest: Manifest, begun: Checkpoint | None) -> None:
@@ -170,7 +172,29 @@ class Loader:
         errands: Errands | None = None,
     ) -> None:
         jobs = [LoadPart(location, (files.manifest_file(loaded.name),), loaded.scope, part) for part in parts]
-        await (errands or Errands(self._worker)).share(jobs, width)
+        errands = errands or Errands(self._worker)
+        try:
+            await errands.share(jobs, width)
+        except ApiError as error:
+            if (error.status, error.code) != (500, "ledger_damaged"):
+                raise
+            await self._write_off(loaded)
+            await errands.share(jobs, width)
+
+    async def _write_off(self, loaded: Checkpoint) -> None:
+        """All lost records go, since a listing of the checkpoint would look at each."""
+        ledger = (await self._worker.enrolled()).ledger
+
+        async def scan(shard: int) -> None:
+            after = None
+            while True:
+                page = await ledger.ask(shard, commands.WriteOff(loaded.scope.timeline, after), 0)
+                assert isinstance(page, commands.Scanned)
+                if (after := page.after) is None:
+                    return
+
+        logger.warning("The load of %s gives up any record that no copy has.", loaded.name)
+        await every(map(scan, ledger.shards))
 
     async def _seal(
         self, manifest: Manifest, loaded: Checkpoint, location: str, lost: Checkpoint | None = None

@@ -32,10 +32,6 @@ PACK_BYTES = 2**23
 COMMAND_BYTES = 2**20
 COMMAND_CALLS = 200
 PART_GRAVES = 10_000
-_NO_REPLACING = (
-    "A load cannot replace a rollout's record there, which the live run and other checkpoints need too. "
-    "Bring back a copy of that segment, or load the checkpoint into a new cluster."
-)
 
 Owned = tuple[str, SavedCall]
 """A call and its rollout."""
@@ -254,12 +250,7 @@ async def load_part(ledger: Ledger, view: View, job: LoadPart) -> Moved:
         for batch in batches(own, _weight, COMMAND_BYTES, COMMAND_CALLS):
             its_rows = {call.id: rows[call.id] for _, call in calls_of(batch)}
             require_space(view.run, view.placements[shard])
-            try:
-                await ledger.ask(shard, commands.Import(timeline, batch, its_rows), 0)
-            except ApiError as error:
-                if error.code != "ledger_damaged":
-                    raise
-                raise ApiError(500, error.code, f"{error.message} {_NO_REPLACING}") from error
+            await ledger.ask(shard, commands.Import(timeline, batch, its_rows), 0)
 
     for batch in batches(pieces, _weight, 2 * PACK_BYTES, len(pieces)):
         rows, shards = await archive.rows(job.part, (call for _, call in calls_of(batch))), defaultdict(list)

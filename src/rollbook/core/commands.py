@@ -590,6 +590,18 @@ class Import(Message):
     rows: dict[str, bytes]
 
 
+class WriteOff(Message):
+    """Give up the next records that no copy has, for the sake of a frozen timeline. Answered by `Scanned`."""
+
+    timeline: int
+    after: str | None = None
+
+
+class Scanned(Message):
+    after: str | None
+    """None at the end."""
+
+
 class Expect(Message):
     """A frozen timeline has all its live rollouts, and may be restored. These ended ones will follow."""
 
@@ -687,7 +699,7 @@ Query = (
 )
 Page = CallPage | RolloutPage | OutlinePage
 Change = Arrive | Record | Settle | Batch | Declare | Delete | Exclude | Seal | Import | Expect | Freeze
-Command = Change | Rolling | Query | Inquiry | Attach | ReadPiece
+Command = Change | WriteOff | Rolling | Query | Inquiry | Attach | ReadPiece
 Answer = (
     Done
     | Refused
@@ -707,6 +719,7 @@ Answer = (
     | Blocks
     | BlockPage
     | GravePage
+    | Scanned
     | CallTrace
     | RolloutTrace
 )

@@ -158,6 +158,23 @@ class Relocated(_Fact, frozen=True, tag=15):
     moves: dict[int, int]
 
 
+class Grave(Struct, frozen=True, array_like=True, gc=False):
+    rollout: str
+    deletions: tuple[tuple[int, Ending, int, int], ...]
+    """The timeline, the ending, the ending's epoch and the deletion's epoch of each."""
+    echoes: bytes
+
+
+class Share(Struct, frozen=True, array_like=True, gc=False):
+    """What it takes to delete a rollout from a timeline, should its record be lost."""
+
+    tally: Tally
+    ending: Ending | None
+    since: int
+    """The first epoch in which it may be deleted."""
+    deleted_in: int
+
+
 class Card(Struct, frozen=True, array_like=True, gc=False):
     """Where a rollout that is out of memory is, and enough about it to leave it unread."""
 
@@ -179,6 +196,10 @@ class Card(Struct, frozen=True, array_like=True, gc=False):
     """Unused. Frames of format 1 have it."""
     deletions: tuple[tuple[int, int], ...] = ()
     """The (timeline, epoch) of each that came after the record was written."""
+    share: Share | None = None
+    """In `timeline`. Frames before format 5 lack it."""
+    remains: Grave | None = None
+    """Its deletions from when no copy had the record."""
 
 
 class Shelved(_Fact, frozen=True, tag=16):
@@ -283,6 +304,25 @@ class Struck(_Fact, frozen=True, tag=25):
     """Of its delivered calls."""
 
 
+class Expunged(_Fact, frozen=True, tag=70):
+    """Like `Struck`, for a rollout whose record is lost. It may not have ended."""
+
+    rollout: str
+    number: int
+    epoch: int
+    tally: Tally
+
+
+class WrittenOff(_Fact, frozen=True, tag=71):
+    """A lost record is given up, and its rollout is forgotten."""
+
+    card: Card
+    until: dict[int, int]
+    """For each timeline that may have had it, the first epoch whose checkpoint does not."""
+    share: Share | None
+    """In the present timeline."""
+
+
 class Stowed(_Fact, frozen=True, tag=26):
     """Like `Imported`, for new rollouts that have ended. They go straight to the shelf."""
 
@@ -369,13 +409,6 @@ class Adopted(RolloutFact, frozen=True, tag=61):
 
     call: str
     source: str | None
-
-
-class Grave(Struct, frozen=True, array_like=True, gc=False):
-    rollout: str
-    deletions: tuple[tuple[int, Ending, int, int], ...]
-    """The timeline, the ending, the ending's epoch and the deletion's epoch of each."""
-    echoes: bytes
 
 
 class Buried(_Fact, frozen=True, tag=34):
@@ -491,6 +524,7 @@ Fact = (
     | (Arrived | Claimed | Recorded | Permitted | Moved | Acked | Withdrawn | Ended | Obeyed | Deleted)
     | (Began | Unconfirmed | LeftBehind | Used | Counted | Displaced | Overtaken | Excluded)
     | (Interrupted | Orphaned | Adopted)
+    | (Expunged | WrittenOff)
     | (Buried | Exhumed | Reburied)
     | (Attached | Detached)
     | (RollOpened | RollEnded | RollFact | ProofPostponed)

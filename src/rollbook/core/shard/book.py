@@ -3,6 +3,7 @@
 from typing import Literal
 
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from rollbook.core import epochs, facts
 from rollbook.core.call import (
@@ -30,7 +31,7 @@ from rollbook.core.shard.lookup import Lookup
 from rollbook.core.shard.roll import Hold, Roll
 from rollbook.core.shard.rollout import DISPLACED, Branch, Packed, Rollout, from_record
 from rollbook.core.shard.shelf import Shelf
-from rollbook.core.shard.summary import LOADING, NEVER, Block, Summary, Timeline
+from rollbook.core.shard.summary import LOADING, NEVER, Block, Loss, Summary, Timeline
 from rollbook.core.tally import Tally
 from rollbook.core.weights import interned
 
@@ -129,6 +130,13 @@ class Book(Lookup):
             case facts.Released():
                 shard.timelines[fact.timeline].release(fact.epoch)
                 shard.timelines[fact.timeline].expected = None
+                self._forget_losses(fact.timeline)
+            case facts.Expunged():
+                self.present.expunge(fact)
+                if known := shard.blocks.get(fact.number // summary.BLOCK_ROLLOUTS):
+                    known.changed_in = max(known.changed_in, fact.epoch)
+            case facts.WrittenOff():
+                self._write_off(fact, position)
             case facts.Swept():
                 shard.swept, shard.pinned = fact.released, fact.pinned
             case facts.Shelved():
@@ -185,9 +193,11 @@ class Book(Lookup):
         cancelled = {number: place for place, number in enumerate(sorted(without), shard.endings + 1)}
         shard.endings += len(cancelled)
         self.present.unended, self.present.unconfirmed = {}, {}
+        lost, left = base.lost_in(fact.base_epoch), shard.timeline
         shard.timeline, shard.pinned = fact.timeline, True
+        self._forget_losses(left)
         shard.timelines[fact.timeline] = Timeline(
-            fact, kept, unended=unended, unconfirmed=unconfirmed, cancelled=cancelled
+            fact, kept, unended=unended, unconfirmed=unconfirmed, cancelled=cancelled, lost=lost
         )
         shard.open_epoch = fact.first_epoch
         shard.lost_sends += sum(bool(call.sending) for call in self.unsettled.values())
@@ -211,6 +221,22 @@ class Book(Lookup):
             self._block(fact.number).rollouts -= 1
             if not self._block(fact.number).rollouts:
                 del shard.blocks[fact.number // summary.BLOCK_ROLLOUTS]
+
+    def _write_off(self, fact: facts.WrittenOff, position: int) -> None:
+        """Its number stays among the unended, so that no list of those passes for whole."""
+        shard, card = self.summary, fact.card
+        unended = [(each, each.unended.get(card.number)) for each in shard.timelines.values()]
+        self._shelve(facts.Shelved(card.rollout, card.number, card, None), position)
+        for timeline, ending in unended:
+            timeline.unended |= {card.number: ending} if ending else {}
+        for number, until in fact.until.items():
+            share = fact.share if number == shard.timeline else None
+            shard.timelines[number].lost.setdefault(card.rollout, Loss(replace(card, share=share), until))
+
+    def _forget_losses(self, number: int) -> None:
+        timeline = self.summary.timelines[number]
+        first = min(timeline.seals, default=NEVER - (number == self.summary.timeline))
+        timeline.lost = {id: loss for id, loss in timeline.lost.items() if loss.until > first}
 
     def _bury(self, fact: facts.Buried, position: int) -> None:
         shard, grown = self.summary, graves.size_of(fact.grave) - fact.replaced

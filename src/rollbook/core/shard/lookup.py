@@ -49,6 +49,8 @@ class Lookup:
         self._graves: dict[str, Grave | None] = {}
         self._borrowed: dict[str, Rollout] = {}
         self.decoded = Decoded()
+        self.focus: tuple[int, int | None] | None = None
+        """The timeline and the epoch that the present command is about. With no epoch, the present."""
 
     @property
     def present(self) -> Timeline:
@@ -68,9 +70,16 @@ class Lookup:
             (number for number, each in timelines if each.base and each.base.first_epoch <= epoch), default=1
         )
 
+    def source_of(self, timeline: int) -> int:
+        """The first timeline, or the frozen one, that it descends from."""
+        while (known := self.summary.timelines.get(timeline)) and known.base:
+            timeline = known.base.base_timeline
+        return timeline
+
     def lend(self, records: Mapping[Stored, bytes]) -> None:
         """Answer from these records, and forget the ones before."""
         self._records, self._cards, self._graves, self._borrowed = records, {}, {}, {}
+        self.focus = None
         self.decoded.trim()
 
     def card(self, id: str) -> Card | None:
@@ -86,7 +95,16 @@ class Lookup:
         return self._graves[id]
 
     def require(self, ids: Iterable[str]) -> None:
-        cards = filter(None, map(self.card, ids))
+        self._require(card for card in map(self.card, ids) if card and not self._stand_in(card))
+
+    def _stand_in(self, card: Card) -> Rollout | None:
+        """For a lost record, if its rollout was deleted before what is in `focus`."""
+        if not card.remains or not self.focus:
+            return None
+        remains, (timeline, epoch) = graves.exhumed(card.remains, card.number), self.focus
+        return remains if self.derived(remains, timeline).deleted_by(epoch) else None
+
+    def _require(self, cards: Iterable[Card]) -> None:
         unread = (card for card in cards if card.record not in self._records and not self.decoded.get(card))
         if missing := list(dict.fromkeys(card.record for card in unread)):
             raise Wanted(missing)
@@ -114,7 +132,9 @@ class Lookup:
         """Changing one that is out of memory has no effect, unless `revival` is applied first."""
         rollout = self.rollouts.get(id) or self._borrowed.get(id)
         if not rollout and (card := self.card(id)):
-            self.require([id])
+            if stand_in := self._stand_in(card):
+                return stand_in
+            self._require([card])
             rollout = self._borrowed[id] = self._decode(card)
         if not rollout and (grave := self.grave(id)):
             rollout = self._borrowed[id] = graves.exhumed(grave)
@@ -125,11 +145,15 @@ class Lookup:
         for timeline, epoch in card.deletions:
             self._branch(rollout, timeline).deleted_in = epoch
             rollout.changed_in, rollout.resting = card.changed_in, True
+        for timeline, gone in graves.exhumed(card.remains).branches.items() if card.remains else ():
+            branch = self._branch(rollout, timeline)
+            branch.ended, branch.deleted_in = branch.ended or gone.ended, gone.deleted_in
+            rollout.changed_in, rollout.resting = card.changed_in, True
         return rollout
 
     def revival(self, id: str) -> facts.Revived | facts.Exhumed | None:
-        self.require([id])
         if card := self.card(id):
+            self._require([card])
             return facts.Revived(card, self._record(card))
         return facts.Exhumed(grave) if id not in self.rollouts and (grave := self.grave(id)) else None
 

@@ -236,16 +236,9 @@ def _step(call: Call, scope: Scope | None, verdict: verdicts.Verdict | None) -> 
     )
 
 
-def _source(book: Book, timeline: int) -> int:
-    """The first timeline, or the frozen one, that it descends from. Their endings have different places."""
-    while (known := book.summary.timelines.get(timeline)) and known.base:
-        timeline = known.base.base_timeline
-    return timeline
-
-
 def _endings(book: Book, query: commands.ListEndings) -> Answer:
     count = book.summary.endings
-    if query.read_in and _source(book, query.read_in) != _source(book, book.summary.timeline):
+    if query.read_in and book.source_of(query.read_in) != book.source_of(book.summary.timeline):
         message = (
             "The run was restored from a loaded checkpoint, whose endings have new places. Follow with no "
             "cursor, and skip the rollouts that you have already read."

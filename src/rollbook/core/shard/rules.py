@@ -28,6 +28,7 @@ from rollbook.core.call import (
     Event,
     Incarnation,
     Stamp,
+    Stored,
     next_state,
 )
 from rollbook.core.cluster.run import Run
@@ -36,6 +37,7 @@ from rollbook.core.lineage import ENDING_BYTES
 from rollbook.core.shard import (
     adoption,
     evidence,
+    losses,
     parents,
     pieces,
     queries,
@@ -78,6 +80,8 @@ class Decision(Entry):
         self._witness = ""
         self.allowance: Callable[[], float] = _unbounded
         """The bytes that a rollout may have, and still make calls."""
+        self.lost: set[Stored] = set()
+        """The records that it wanted, and that no copy has."""
         self.evicted: list[tuple[str, str, Refused]] = []
         """Each request that lost its claim: its worker, attempt and answer. Telling it only saves time."""
 
@@ -99,14 +103,18 @@ class Decision(Entry):
 
     def answer(self, command: commands.Command, sender: Incarnation) -> Answer:
         """Raises `Wanted`, if it does, before changing anything."""
-        self._witness = sender.worker
+        self._witness, self.book.focus = sender.worker, _focus(self.book, command)
         if isinstance(command, commands.Batch):
             self.book.require([each.rollout for each in command.commands])
             return commands.Answers([self.answer(each, sender) for each in command.commands])
         if isinstance(command, commands.Attach | commands.ReadPiece):
             return pieces.answer(self, command)
+        if isinstance(command, commands.WriteOff):
+            return losses.write_off(self, command, self.lost)
         if (base := self.book.unfinished_base) and (early := transfer.too_early(self.book, base, command)):
             return early
+        if refusal := losses.refusal(self.book, command):
+            return refusal
         match command:
             case commands.Arrive():
                 return self._arrive(command, sender)
@@ -357,6 +365,10 @@ class Decision(Entry):
         return commands.Declared(ended.ending if ended else "live")
 
     def _delete(self, command: commands.Delete) -> Answer:
+        asked = rolling.epoch_of_deletion(roll) if (roll := self.book.summary.roll) else command.epoch
+        epoch = max(asked, self.book.summary.open_epoch)
+        if answer := losses.delete(self, command, self.lost, epoch):
+            return answer
         branch = self.book.branch(command.rollout)
         if branch.live:
             message = f"Rollout {command.rollout} has not ended. Finish or cancel it first."
@@ -364,10 +376,7 @@ class Decision(Entry):
         if any(call.claim for call in branch.calls.values()):
             return commands.Wait()
         if branch.ended and not branch.deleted_in:
-            # No checkpoint may hold a part of it, or owe one of its replies, and yet count it as deleted.
-            stamps = [call.stamp.epoch + call.stamp.held for call in branch.calls.values()]
-            asked = rolling.epoch_of_deletion(roll) if (roll := self.book.summary.roll) else command.epoch
-            epoch = max(asked, self.book.summary.open_epoch, branch.ended.epoch, *stamps)
+            epoch = max(epoch, upkeep.first_deletable(branch))
             if epoch <= command.decided and self.book.card(command.rollout):
                 upkeep.strike(self, command.rollout, epoch)
             else:
@@ -480,6 +489,14 @@ class Decision(Entry):
         sent = call.claim.permitted if call.claim and call.sending else call.delivery
         dated = event in (CUT, UNKNOWN, PROVEN) and call.state is not DELIVERED
         self.add(facts.Moved(call.rollout, call.id, event, cause, state, stamp, by, sent if dated else 0))
+
+
+def _focus(book: Book, command: commands.Command) -> tuple[int, int | None] | None:
+    if isinstance(command, commands.Import | commands.WriteOff | commands.TraceCall):
+        return None
+    if not (scope := getattr(command, "scope", None)):
+        return book.summary.timeline, None
+    return (scope.timeline, scope.epoch) if scope.timeline in book.summary.timelines else None
 
 
 def _unbounded() -> float:

@@ -7,6 +7,7 @@ from itertools import accumulate
 from operator import sub
 
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from rollbook.core import facts
 from rollbook.core.call import Call, Stamp, Stored
@@ -30,6 +31,13 @@ def pack_numbers(numbers: Iterable[int]) -> bytes:
 
 def _unpack_numbers(packed: bytes) -> list[int]:
     return list(accumulate(msgpack.decode(zlib.decompress(packed), type=list[int])))
+
+
+class Loss(Struct, frozen=True, array_like=True, gc=False):
+    card: facts.Card
+    """Its `share` is in this timeline, if that is known."""
+    until: int = NEVER
+    """The first epoch whose checkpoint omits it."""
 
 
 class Timeline(Struct, array_like=True):
@@ -58,6 +66,8 @@ class Timeline(Struct, array_like=True):
     """Those of the restored checkpoint, each with the place of the ending that the restore gave it."""
     bare_until: int = 0
     """The epoch of its last seal that did not have `lists_begun`."""
+    lost: dict[str, Loss] = {}
+    """The rollouts that it may have had, and whose records were given up."""
 
     @property
     def loading(self) -> bool:
@@ -115,6 +125,24 @@ class Timeline(Struct, array_like=True):
         """The two agree up to some unsealed epoch, and what came before has been summed."""
         self.count_unconfirmed(number, was, -1)
         self.count_unconfirmed(number, flag)
+
+    def expunge(self, fact: facts.Expunged) -> None:
+        number, epoch = fact.number, fact.epoch
+        self.add(Stamp(epoch), -fact.tally)
+        if number in self.unended:
+            self.unended[number] = min(self.unended[number], epoch)
+        if count := self.unconfirmed_in(NEVER)[number]:
+            self.unconfirmed[number, epoch] = self.unconfirmed.get((number, epoch), 0) - count
+        if loss := self.lost.get(fact.rollout):
+            self.lost[fact.rollout] = Loss(loss.card, epoch)
+
+    def lost_in(self, epoch: int) -> dict[str, Loss]:
+        """For a timeline that is restored from this checkpoint."""
+        cards = (loss.card for loss in self.lost.values() if loss.until > epoch)
+        return {
+            card.rollout: Loss(card if card.share and card.share.since < epoch else replace(card, share=None))
+            for card in cards
+        }
 
     def cut(self, epoch: int) -> Cut:
         unconfirmed, without = self.unconfirmed_in(epoch).total(), len(self.without_in(epoch))

@@ -19,13 +19,13 @@ from rollbook.core.shard import graves, thinning
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.entry import Entry
 from rollbook.core.shard.rollout import Branch, Rollout, record_of
-from rollbook.core.shard.summary import LOADING
+from rollbook.core.shard.summary import LOADING, NEVER
 from rollbook.core.shard.takeover import Terms
 from rollbook.core.tally import Tally
 
 TOMBSTONE_ROLLOUTS = 1000
 """That while lasts until the shard has seen this many more rollouts."""
-_CARD_BYTES = 160
+_CARD_BYTES = 220
 """With the id three times, what moving a record adds. If that were waste, moving might never end."""
 _GRAVES_READ = 32
 """At a time. The grave of the longest rollout has 400 KB."""
@@ -43,13 +43,17 @@ def seals(book: Book) -> Iterator[Seal]:
 
 def suspect(book: Book, card: Card) -> bool:
     """Whether the reason for keeping this rollout may have gone since it got its card."""
-    timelines = book.summary.timelines
     if card.pin:
-        return not timelines[card.pin[0]].keeps(card.pin[1])
-    timeline, seen = book.summary.timeline, True
+        return not book.summary.timelines[card.pin[0]].keeps(card.pin[1])
+    return not is_current(book, card)
+
+
+def is_current(book: Book, card: Card) -> bool:
+    """Whether the present timeline has just what the card's had of the rollout."""
+    timelines, timeline, seen = book.summary.timelines, book.summary.timeline, True
     while timeline != card.timeline and (base := timelines[timeline].base):
         timeline, seen = base.base_timeline, card.changed_in < base.base_epoch
-    return not seen or timeline != card.timeline
+    return seen and timeline == card.timeline
 
 
 def discarded_whole(book: Book, rollout: Rollout) -> bool:
@@ -72,7 +76,10 @@ def shelve(decision: Entry, ids: list[str], decided: int, moves: dict[int, int] 
     With `moves`, a record on the shelf is written afresh with its rows' new places.
     """
     book = decision.book
-    book.require(ids)
+    unread = [card for card in map(book.card, ids) if card and moves is None and _is_expunged(book, card)]
+    book.require(ids := [id for id in ids if all(id != card.rollout for card in unread)])
+    for card in unread:
+        keep_unread(decision, card, card)
     busy = {call.rollout for call in book.unsettled.values()}
     for id in ids:
         was = book.card(id)
@@ -85,6 +92,36 @@ def shelve(decision: Entry, ids: list[str], decided: int, moves: dict[int, int] 
             if not was or moves is not None:  # Its record is about to be written.
                 thinning.thin(book, rollout)
             _put(decision, rollout, was, _card(decision, rollout, None if moves is not None else was))
+
+
+def _is_expunged(book: Book, card: Card) -> bool:
+    return bool(card.remains and book.derived(graves.exhumed(card.remains), book.summary.timeline).deleted_in)
+
+
+def keep_unread(decision: Entry, was: Card, card: Card) -> None:
+    """For a deleted rollout whose record is lost. Any checkpoint that lacks the deletion may need it."""
+    book = decision.book
+    assert card.remains
+    remains = graves.exhumed(card.remains, card.number)
+    pins = (seal for seal in seals(book) if not book.derived(remains, seal[0]).deleted_by(seal[1]))
+    pin = next(pins, None)
+    kept = replace(card, timeline=book.summary.timeline, pin=pin, share=None) if pin else None
+    decision.add(facts.Shelved(card.rollout, card.number, was, kept))
+    if not kept:
+        bury_remains(decision, card)
+
+
+def bury_remains(decision: Entry, card: Card) -> None:
+    if grave := card.remains:
+        if old := decision.book.grave(card.rollout):
+            grave = replace(old, deletions=old.deletions + grave.deletions)
+        decision.add(facts.Buried(grave, graves.size_of(old)))
+
+
+def first_deletable(branch: Branch) -> int:
+    """No checkpoint may hold a part of it, or owe one of its replies, and yet count it as deleted."""
+    stamps = [call.stamp.epoch + call.stamp.held for call in branch.calls.values()]
+    return max([branch.ended.epoch if branch.ended else 0, *stamps])
 
 
 def _put(decision: Entry, rollout: Rollout, was: Card | None, card: Card | None) -> None:
@@ -172,8 +209,13 @@ def _card(decision: Entry, rollout: Rollout, unchanged: Card | None) -> Card | N
             rest.obeyed, rest.changed_in, rest.buried = rollout.obeyed, rollout.changed_in, shard.numbered
             rest.obeyed_in = rollout.obeyed_in
             rollout, unchanged = rest, None
+    tally, ending = (
+        Tally.of_all(present.calls_in(NEVER), held=False),
+        present.ended.ending if present.ended else None,
+    )
+    share = facts.Share(tally, ending, first_deletable(present), present.deleted_in)
     if unchanged:
-        return replace(unchanged, timeline=shard.timeline, pin=pin)
+        return replace(unchanged, timeline=shard.timeline, pin=pin, share=share)
     record = decision.attach(record_of(rollout))
     return Card(
         rollout.id,
@@ -186,6 +228,7 @@ def _card(decision: Entry, rollout: Rollout, unchanged: Card | None) -> Card | N
         timeline=shard.timeline,
         changed_in=rollout.changed_in,
         pin=pin,
+        share=share,
     )
 
 

@@ -79,7 +79,11 @@ class Janitor:
 
     @property
     def _crowded(self) -> bool:
-        return self._leader.crowded
+        """A copy that stands aside waits for room too."""
+        leader, learner = self._leader, self._leader.placement.learner
+        return leader.crowded or bool(
+            learner and leader.silence(learner) < timing.PEER and learner in self._process.view.run.crowded
+        )
 
     @property
     def _segment_bytes(self) -> int:
@@ -367,9 +371,10 @@ class Janitor:
             if self._lap and shard.start >= self._lap.end:
                 in_vain = shard.arrivals == self._lap.arrivals and shard.live_bytes >= self._lap.live_bytes
                 self._lap, self._residue = None, size - shard.live_bytes if in_vain else 0
-            if not (ids or graves or placed) or size - shard.live_bytes <= allowed + min(
-                self._residue, shard.live_bytes
-            ):
+            # No new copy can be made until the log has left damage behind.
+            damaged = log.unmended and log.unmended.position >= shard.start
+            thrifty = size - shard.live_bytes <= allowed + min(self._residue, shard.live_bytes)
+            if not (ids or graves or placed) or (thrifty and not damaged):
                 return
             if admitted != later[0]:
                 admitted = later[0] if await self._admit(later[0]) else 0
@@ -401,6 +406,8 @@ class Janitor:
         moves: dict[int, int] = {}
         for batch in batches(rows, lambda row: row.size, STEP_BYTES, STEP_CALLS):
             await self._room.await_others()
+            if self._leader.deposed:  # Its log may have other bytes there by now.
+                raise Deposed
             began = now()
             copies = await self._step(partial(_attach, await self._log.rows(batch)))
             await self._give_way(now() - began, sum(row.size for row in batch))

@@ -129,8 +129,9 @@ class Leader(Quorum):
         return self._carry_out(asked, decision, answer)
 
     async def _answer_slowly(self, asked: Ask) -> Reply:
+        copes = isinstance(asked.command, commands.Delete | commands.WriteOff)
         try:
-            decision, answer = await self.decide(partial(self._answer, asked))
+            decision, answer = await self.decide(partial(self._answer, asked), copes=copes)
         except (Lost, Mishap) as error:
             return self._failed(asked.command, error)
         except (Deposed, Unreadable):  # Rows may have moved meanwhile. Every command is safe to repeat.
@@ -259,12 +260,17 @@ class Leader(Quorum):
                 self._refold()
             raise Mishap(repr(error), half_made=bool(decision.facts)) from error
 
-    async def decide(self, work: Callable[[Decision], T]) -> tuple[Decision, T]:
-        """Run `work` once the records that it wants are at hand. `append` whatever it adds at once."""
+    async def decide(self, work: Callable[[Decision], T], *, copes: bool = False) -> tuple[Decision, T]:
+        """Run `work` once the records that it wants are at hand. `append` whatever it adds at once.
+
+        If it `copes`, it is told which are lost, and fails only if it still wants one.
+        """
+        lost: set[Stored] = set()
         records: dict[Stored, bytes] = {}
         while not self.deposed:
             book = self._log.book
             decision = Decision(book, self._log.end)
+            decision.lost = lost
             book.lend(records)
             try:
                 return decision, self._attempt(work, decision)
@@ -273,7 +279,16 @@ class Leader(Quorum):
                 missing = wanted.records
             finally:
                 book.lend({})
-            records |= await self._records(missing)
+            try:
+                records |= await self._records(missing)
+            except Lost:
+                if not copes or not lost.isdisjoint(missing):
+                    raise
+                for each in missing:
+                    try:
+                        records |= await self._records([each])
+                    except Lost:
+                        lost.add(each)
         raise Deposed
 
     async def _records(self, wanted: list[Stored]) -> dict[Stored, bytes]:
