@@ -6,11 +6,12 @@
 
 **Cause.** Only an unchanged history was compared with discarded and owed calls.
 
-**Fix.** A changed history is too. It gets 410 if only such a call gave its last reply, and the tool-call ids, the turn before or the earlier replies agree. A prompt of ids must have the whole reply, and no
+**Fix.** A changed history is too. It gets 410 if only such a call gave its last reply, and all the earlier replies agree. A prompt of ids must start with a present call and have the whole reply, and no
 present one may end much like it. Where such a call is only the likelier source, the request is served as `unresolved`, and its line is left behind unless `last_call` is in it.
 
 **Cost.** One more look into each earlier timeline's index, for an unresolved request after a restore. A grave or an archive keeps too little of a discarded reply to know it in a changed history.
 
-**What failed.** A 410 for any reply that only a discarded call gave would end a restored agent whose side call has "Yes." as an example.
+**What failed.** A 410 for any reply that only a discarded call gave would end a restored agent whose side call has "Yes." as an example. The first fix asked only that the last two
+replies agree, and a tester ended a restarted agent whose worked example ends as its discarded run did. Turns that a request had before any call gave them now count as the harness's.
 
-**Test.** `tests/core/test_changed_histories.py`, `test_an_old_agent_that_is_past_the_checkpoint_is_not_trained_on` and the four after it.
+**Test.** `tests/core/test_changed_histories.py`, `test_an_old_agent_that_is_past_the_checkpoint_is_not_trained_on` and those after it.

@@ -1,5 +1,6 @@
 """Loops that slide a window, prune or drop reasoning, whose replies recur or end alike, across restores."""
 
+from contextlib import nullcontext
 from itertools import count
 from random import Random
 
@@ -106,7 +107,7 @@ def test_an_old_agent_that_is_past_the_checkpoint_is_not_trained_on(run, lost, b
     scope, new = run.seal(), old.copy()
     old.turn("discarded", lost)
     run.restore(scope)
-    if not bodies and lost == "c":
+    if not bodies and lost == "c" and "window" not in changes:
         with pytest.raises(TurnedAway, match="discarded_history"):
             old.turn("old", "d")
         return
@@ -129,7 +130,7 @@ def test_pruned_ids_that_have_a_whole_discarded_reply_are_turned_away(run):
 
 
 def test_a_changed_history_that_has_an_owed_reply_is_turned_away(run, monkeypatch):
-    loop = Loop(run, window=1)
+    loop = Loop(run, prunes=True)
     loop.turn("a", "a")
     with monkeypatch.context() as patch:
         patch.setattr("tests.core.test_quotes.Stamp", lambda epoch: Stamp(epoch, held=True))
@@ -154,6 +155,47 @@ def test_a_restored_agent_that_gets_the_discarded_replies_again_loses_none(bodie
     assert run.left_out() == {}
 
 
+@pytest.mark.parametrize("kind", ["messages", "ids"])
+@pytest.mark.parametrize("window", [True, False], ids=["a window", "an old agent"])
+def test_a_discarded_history_is_served_only_if_this_timeline_had_one_that_ends_so(kind, window):
+    def ask(id, turns, reply):
+        if kind == "messages":
+            return chat(run, id, [(user, assistant)[at % 2](turn) for at, turn in enumerate(turns)], reply)
+        return tokens(run, id, [*"$".join([*turns, "model:"]).encode()], [*f"{reply}$".encode()])
+
+    scope, start = (run := Run("ledger")).seal(), "You are at the start."
+    ask("discarded", [start], "up")
+    run.restore(scope)
+    ask("a", [start], "left")
+    ask("b", [start, "model:left" if kind == "ids" else "left", start if window else "You hit a wall."], "up")
+    with nullcontext() if window else pytest.raises(TurnedAway):
+        assert ask("c", [start, "model:up" if kind == "ids" else "up", "On."], "right").link == "unresolved"
+        run.declare(ending="finished", ack="c")
+        assert not run.left_out()
+
+
+@pytest.mark.parametrize("bodies", [None, "differ"])
+def test_a_worked_example_that_ends_like_a_discarded_run_is_served_and_trained_on(bodies):
+    scope, example = (run := Run("ledger")).seal(), [(1, "e"), (2, "t"), (3, "s")]
+    old = Loop(run, bodies, turns=example)
+    for reply in "dts":
+        old.turn(f"old {reply}", reply)
+    run.restore(scope)
+    main, side = Loop(run, bodies, turns=example), Loop(run, bodies, turns=example)
+    for loop, id in (main, "a"), (side, "b"), (main, "c"), (main, "d"):
+        loop.turn(id, id)
+    run.declare(ending="finished", ack="d")
+    assert not run.left_out()
+
+
+def test_so_is_a_trimmed_reply_that_equals_a_discarded_one():
+    scope = (run := Run("ledger")).seal()
+    chat(run, "discarded", [user("q")], "pytest")
+    run.restore(scope)
+    chat(run, "redone", [user("q")], "pytest\n")
+    assert chat(run, "next", [user("q"), assistant("pytest"), user("1 failed")]).detail == "reply_edited"
+
+
 def test_an_example_that_equals_a_discarded_reply_is_served(run):
     chat(run, "a", [user("q")])
     scope = run.seal()
@@ -162,6 +204,38 @@ def test_an_example_that_equals_a_discarded_reply_is_served(run):
     assert (
         chat(run, "side", [user("Is water wet?"), assistant("Yes."), user("Is fire?")]).link == "unresolved"
     )
+
+
+@pytest.mark.parametrize("length", [1, 2, 3])
+def test_pruned_ids_with_very_short_replies_are_verified_to_no_ancestor(run, length):
+    past = []
+    for n in range(8):
+        if n == 7:
+            run.round_trip()
+        reply = [n + 20, 5, 2][:length]
+        link = tokens(run, f"c{n}", [*FIRST, *past, n + 50 if n else 0, 4], reply)
+        assert link.id == ("c0" if n == 1 else None)
+        past += [0, 4, *reply]
+    assert not run.left_out()
+
+
+@pytest.mark.parametrize("listed", [4096, 0])
+@pytest.mark.parametrize("searched", [4096, 10])
+def test_nor_are_those_that_go_on_from_the_first_of_many_samples(monkeypatch, listed, searched):
+    monkeypatch.setattr(limits, "TOKEN_PARENTS", listed)
+    monkeypatch.setattr(limits, "THREAD_CALLS", searched)
+    tokens(run := Run("ledger"), "a", FIRST, start := BODIES["differ"](1))
+    for n in range(2, 50):
+        tokens(run, f"sample {n}", [*FIRST, *start, 50], BODIES["differ"](n))
+    assert tokens(run, "next", [*FIRST, *start, 0, *BODIES["differ"](2), 51], [1]).link == "unresolved"
+    assert tokens(run, "fork", [*FIRST, *start, 52], [1]).id == ("a" if searched > 50 else None)
+
+
+def test_a_much_longer_first_prompt_of_ids_leaves_the_first_behind_too(run):
+    tokens(run, "unread", [*FIRST, 3, 7, 7, 7, 7], [*range(30)])
+    run.round_trip()
+    tokens(run, "rerun", [*FIRST, 4, *range(200, 240), 7, 7, 7, 7], [1])
+    assert run.left_out() == {"unread": "left_behind"}
 
 
 def shell(id, command):

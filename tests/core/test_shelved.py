@@ -226,7 +226,7 @@ def test_a_long_rollout_does_not_grow_with_the_timelines_whose_checkpoints_are_k
         story.call("r")
     story.finish("r")
     story.shelve()
-    assert story.book.card("r").calls < 3 * 110
+    assert story.book.card("r").calls < 3 * 100 + 4 * 10
     assert [calls_in(story, scope) for scope in story.checkpoints] == [*range(100, 110)]
     story.restore([*story.checkpoints][4])
     story.call("r")

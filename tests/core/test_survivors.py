@@ -116,6 +116,28 @@ def test_an_old_ack_or_a_side_calls_says_nothing_against_what_follows(run, acked
     assert run.left_out() == {}
 
 
+@pytest.mark.parametrize("ending", ["after an ack", "on another thread", "on its own edit", "on that reply"])
+def test_an_edited_reply_after_a_load_is_no_strangers_if_nothing_else_went_on_from_it(run, ending):
+    chat(run, "first", TASK)
+    chat(run, "sub", [user("Search.")])
+    run.round_trip()
+    messages = [user("Search."), assistant("sub"), user("Go on.")]
+    chat(run, "edited", messages)
+    two_turns(run, "rest", [*messages, assistant("With an edit."), user("Go on.")])
+    last = {"after an ack": None, "on that reply": "edited"}.get(ending, "last")
+    if ending == "after an ack":
+        run.declare(ack="edited")
+    elif ending == "on another thread":
+        chat(run, "last", [*TASK, assistant("first"), user("It is found.")])
+    elif ending == "on its own edit":
+        chat(run, "last", [*messages, assistant("Another edit."), user("Go on.")])
+        chat(run, "rest 3", [*messages, assistant("A third."), user("Go on.")])
+    run.declare(ending="finished", ack=last)
+    behind = {id for id, reason in run.left_out().items() if reason == "left_behind"}
+    expected = {"on its own edit": {"rest 3"}, "on that reply": {"rest 1", "rest 2"}}.get(ending, set())
+    assert behind == (expected if run.travel == "archive" else set())
+
+
 REPORT = "The bug is in parser.py, where a quote is never closed.\nFix line 12."
 
 

@@ -75,6 +75,7 @@ def test_a_side_call_stays_if_the_agent_read_a_later_reply(run):
 @pytest.mark.parametrize("replayed", [False, True])
 def test_a_side_call_stays_if_the_restored_agent_turns_out_to_have_a_later_reply(run, first, replayed):
     run.call("a")
+    run.arrive("unread")
     run.call("title")
     run.call("b", after="a")
     run.call("unread")
@@ -235,3 +236,42 @@ def test_a_doubt_does_not_refuse_a_checkpoint_whose_restore_will_cancel_the_roll
     run.ask(commands.Exclude(1, ["r"]))
     scope = run.seal()
     assert (run.cut.without, run.listed(scope)) == (1, [])
+
+
+@pytest.mark.parametrize("last", ["idle", "open"])
+def test_the_earlier_steps_of_an_agent_that_sends_one_prompt_stay(run, last):
+    for n in range(5):
+        run.call(f"step {n}")
+    if last == "open":
+        run.arrive("generating", "step 5")
+    for _ in range(2):
+        run.round_trip()
+    for n in 5, 6:
+        run.call(f"step {n}")
+    assert run.left_out() == ({"step 4": "left_behind"} if last == "idle" else {})
+
+
+@pytest.mark.parametrize("asked", ["in turn", "at once"])
+def test_so_do_the_leaves_of_a_node_that_was_expanded_again_after_them(run, asked):
+    run.call("node")
+    for id in ("a", "b") * (asked == "at once"):
+        run.arrive(id, after="node")
+    for id in "a", "b":
+        run.call(id, after="node")
+    run.round_trip()
+    run.call("c", after="node")
+    assert set(run.left_out()) == ({"b"} if asked == "in turn" else {"a", "b"})
+
+
+@pytest.mark.parametrize("goes_on", [False, True])
+def test_a_fixed_prompt_leaves_behind_no_thread_that_was_over_by_then(run, goes_on):
+    for thread in "abc":
+        run.call(f"{thread}1", "prompt", key=thread.encode())
+        run.call(f"{thread}2", after=f"{thread}1")
+    run.call("other")
+    run.round_trip()
+    if goes_on:
+        run.call("next", after="other")
+    run.call("d1", "prompt", key=b"d")
+    run.call("d2", after="d1")
+    assert set(run.left_out()) == (set() if goes_on else {"c1", "c2", "other"})

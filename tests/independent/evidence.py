@@ -20,6 +20,8 @@ class Call:
     acked: bool = False
     text: str | None = None
     diverged: bool = False  # It left others behind.
+    arrival: int = 0  # The last `order` by then.
+    gone_past: bool = False  # Once it was delivered, something else was asked at the same point.
     # These are about the time since the last restore.
     restored: bool = False
     any_count: bool = False  # It was restored as delivered, and not as owed.
@@ -82,7 +84,11 @@ class Evidence:
         waiting = {c.id for c in equal if c.fate in ("in doubt", "owed") or c.replayable}
         maybe = {call.id for call in equal if call.fate == "given up"}
         if key:
-            waiting = {call.id for call in equal if call.fate == "owed" or call.replayable}
+            waiting = {
+                call.id
+                for call in equal
+                if call.fate == "owed" or (call.replayable and not (call.acked and call.key))
+            }
             # A replay that was cut off leaves its call owed, and one that met silence does not.
             maybe = {call.id for call in equal if call.fate in ("in doubt", "given up") and call.restored}
         if own := [call for call in equal if key and call.key == key]:
@@ -123,13 +129,22 @@ class Evidence:
         repeated = [
             call
             for call in restored
-            if any(a.request == request and (a.proven or not a.replayed) for a in self.exposed_by(call))
+            for a in self.exposed_by(call)
+            if a.request == request and (a.proven or not a.replayed) and not self.is_over(a)
         ]
         unconfirmed = {(call.request, call.key) for call in self.having("unconfirmed")}
         if any(request == each for each, _ in self.unanswered | self.discarded | unconfirmed):
             return repeated, []
         same_reply = (call for call in restored if call.request[-2:-1] == request[-2:-1])
         return repeated, [call for call in same_reply if not (call.proven or call.went_on or call.replayed)]
+
+    def is_over(self, first):
+        """All of its thread came before a repeat in the checkpoint, or a reply that the snapshot has."""
+        restored, used = [call for call in self.calls.values() if call.restored], self.used()
+        later = [call.arrival for call in restored if call.request == first.request]
+        later += [call.order for call in restored if call.id in used and call.any_count and not call.replayed]
+        thread = [call for call in self.calls.values() if first in self.line(call)]
+        return first.quoted and all(call.order <= max(later) for call in thread)
 
     def exposed_by(self, call):
         """The calls whose repeats leave it behind. Once it is replayed, its ancestors' do not."""
@@ -147,10 +162,13 @@ class Evidence:
             call.passed_over = True
         for call in list(self.calls.values()):
             call.replayable &= call.id != parent
+            sibling = call.request[-2:-1] == request[-2:-1] and call.request != request
+            call.gone_past |= bool(sibling and call.order and not call.any_count)
             own = call.request == request and (not (key and call.key) or key == call.key)
             if call.fate == "unconfirmed" and own and (request, key) not in self.unanswered:
                 self.discard(call)
         self.calls[name] = Call(name, request, parent, count, key, highest=count, diverged=diverged)
+        self.calls[name].arrival = self.clock
         return self.calls[name]
 
     def replay(self, name, count, key):
@@ -241,6 +259,8 @@ class Evidence:
         for call in back.calls.values():
             side_call = call.parent == ROOT and call.fate == "delivered" and call.order < last_read
             call.went_on, call.replayed, call.diverged = side_call or (call.text,) in quotes, False, False
+            call.gone_past &= call.fate == "delivered"
+            call.went_on |= call.gone_past
             call.fate = "owed" if call.id in held else call.fate
             call.count, call.any_count, call.was_behind = 0, call.fate == "delivered", call.repeated
             call.restored, call.replayable = True, call.fate == "delivered" and call.id not in parents

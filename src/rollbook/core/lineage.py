@@ -22,6 +22,10 @@ def _quoted_size(steps: bytes) -> int:
     return (steps[::STEP_BYTES].rfind(_LETTERS["assistant"]) + 1) * STEP_BYTES
 
 
+def assistant_turns(steps: bytes) -> int:
+    return steps[::STEP_BYTES].count(_LETTERS["assistant"])
+
+
 def last_assistant_step(steps: bytes) -> bytes:
     return steps[: _quoted_size(steps)][-STEP_BYTES:]
 
@@ -135,12 +139,14 @@ class Results(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Clues(Struct, frozen=True, array_like=True, gc=False):
-    """What tells a restored agent's call from that of an agent that outlived the restore."""
+    """What a call's arrival shows of its agent, which matters only after a restore."""
 
     results: Results | None = None
     named_timeline: bool = False
     reports: tuple[str, ...] = ()
     """The calls of other threads whose replies its request has as turns."""
+    arrival: int = 0
+    """The shard's `ticks`. Its agent was running after the deliveries up to then."""
 
 
 class Fingerprint(Struct, frozen=True, array_like=True, gc=False):
@@ -170,10 +176,6 @@ class Fingerprint(Struct, frozen=True, array_like=True, gc=False):
     def quoted_size(self) -> int:
         """How much of `steps` the quote covers."""
         return _quoted_size(self.steps)
-
-    @property
-    def assistant_turns(self) -> int:
-        return self.steps[::STEP_BYTES].count(_LETTERS["assistant"])
 
     def without_prefill(self) -> "Fingerprint":
         return replace(self, quote=self.before_prefill, steps=self.steps[:-STEP_BYTES], before_prefill=None)

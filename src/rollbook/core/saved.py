@@ -51,9 +51,10 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
     superseded_by: str | None = None
     stranger: bool = False
     clues: Clues | None = None
+    went_on: bool = False
 
     @staticmethod
-    def of(call: Call, epoch: int) -> "SavedCall":
+    def of(call: Call, epoch: int, *, went_on: bool = False) -> "SavedCall":
         assert call.stored
         unconfirmed = flag_as_of(call.unconfirmed, epoch)
         return SavedCall(
@@ -80,6 +81,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             quote=call.quote,
             stranger=call.stranger,
             clues=call.clues,
+            went_on=went_on,
             resent=call.resent and call.held_in(epoch),
             superseded_by=call.superseded_in(epoch),
         )
@@ -112,6 +114,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             resent=self.resent,
             stranger=self.stranger,
             clues=self.clues,
+            went_on=self.went_on,
             superseded_by=self.superseded_by,
         )
 

@@ -10,23 +10,31 @@ from hashlib import sha256
 from itertools import islice
 from zlib import crc32
 
+from rollbook.core import limits
 from rollbook.core.commands import SentReply
 from rollbook.core.lineage import Gist
 from rollbook.wire import rows
 
 SOUGHT_REPLIES = 16
 _LAST_IDS, _LEAST_IDS = 12, 4
-"""They end in the end token, as only a whole turn does. Fewer than the least could be anything."""
+"""They end in the end token, as only a whole turn does. Fewer than the least could be anything's."""
 _OPENER_IDS = 4
 """A template may end a prompt with these, such as `<think>`, and leave them out of past turns."""
+_SEARCHED_BYTES = 2**27
 _ASKED_IDS, _ID_BYTES = 16, 12
 _SURE_BLOCKS = 4
 """Two replies that read the same can differ by fewer, if only one had reasoning."""
 _FIRST_BLOCK, _DIGEST_BYTES, _SIZE_BYTES = 24, 2, 4
 
 
-def last_ids(ids: list[int]) -> bytes:
-    return b"," + rows.ids_text(ids[-_LAST_IDS:]) if len(ids) >= _LEAST_IDS else b""
+class TooMany(Exception):
+    """The prompt may go on from one of more replies than can be looked for."""
+
+
+def last_ids(prompt: bytes, ids: list[int]) -> bytes:
+    """One id alone may be the end token, which every turn has, so it comes with the one before it."""
+    before = prompt[_before(prompt, len(prompt), 1) :] if len(ids) == 1 else b""
+    return b"," + before + rows.ids_text(ids[-_LAST_IDS:]) if ids else b""
 
 
 def sketch(reply: bytes) -> bytes:
@@ -62,7 +70,7 @@ def _before(text: bytes, stop: int, count: int) -> int:
 
 def with_stem_of(prompt: bytes, calls: list[SentReply]) -> tuple[SentReply | None, int]:
     """The call whose turns the prompt has and goes beyond, and where they end."""
-    stems = [(int.from_bytes(call.mark.stem[:_SIZE_BYTES]), call) for call in _latest(calls, discarded=False)]
+    stems = [(int.from_bytes(call.mark.stem[:_SIZE_BYTES]), call) for call in _latest(calls)]
     digests = rows.prefix_digests(prompt, [size for size, _ in stems if size])
     found = [
         (call, size)
@@ -73,20 +81,59 @@ def with_stem_of(prompt: bytes, calls: list[SentReply]) -> tuple[SentReply | Non
     return max(found, key=lambda each: each[1], default=(None, 0))
 
 
-def last_in(prompt: bytes, start: int, calls: list[SentReply], after: SentReply | None) -> SentReply | None:
+def last_in(
+    prompt: bytes, start: int, calls: list[SentReply], after: SentReply | None, asked: int
+) -> SentReply | None:
     """The reply that comes last in the rest of the prompt.
 
     With `after`, which the prompt starts with, it is one that descends from that. It then costs a link, so
-    the prompt must have all of its last ids.
+    the prompt must have all of its last ids. Some call had the prompt as far as `asked`, so what lies there
+    was no discarded reply, but at most an example like one.
     """
     thread, layout = _thread_from(after, calls)[1:] if after else calls, _Layout(prompt, calls)
-    found = [
-        call
-        for discarded in (False, True)
-        for call in reversed(_latest(thread, discarded=discarded))
-        if layout.end_of(call, start, len(prompt), wholly=bool(after) or discarded)
-    ]
+    rooted = set[str]()  # A thread that began after the checkpoint says little: the agent may begin it again.
+    for call in calls:
+        if not call.discarded or not rooted.isdisjoint(call.after):
+            rooted.add(call.id)
+    thread = thread if after else [call for call in thread if call.id in rooted]
+    found, whole = list[SentReply](), True
+    for discarded in False, True:
+        sought = [call for call in reversed(thread) if call.mark.last_ids and call.discarded == discarded]
+        most = max(SOUGHT_REPLIES, _SEARCHED_BYTES // (len(prompt) - start + 1))
+        whole &= len(sought) <= most and len(thread) < limits.THREAD_CALLS
+        there = (
+            call
+            for at, call in enumerate(sought[:most])
+            if at < SOUGHT_REPLIES or after or call.mark.last_ids.count(b",") > _LAST_IDS
+            if layout.end_of(
+                call,
+                max(start, asked) if discarded else start,
+                len(prompt),
+                wholly=bool(after) or discarded or at >= SOUGHT_REPLIES,
+            )
+        )
+        found += islice(there, SOUGHT_REPLIES)
+    if after and not found and not whole:
+        raise TooMany
     return layout.likeliest(found) if len(found) > 1 else next(iter(found), None)
+
+
+def begins_anew(prompt: bytes, calls: list[SentReply]) -> bool:
+    """Whether only first prompts have been answered, and this one goes on from the end of none of them."""
+    tail = _before(prompt, len(prompt), _OPENER_IDS + _LEAST_IDS)
+    present = (call for call in calls if not call.discarded)
+    return all(
+        call.root and call.mark.asked and prompt.find(call.mark.asked, 0, tail) < 0 for call in present
+    )
+
+
+def ending_like(discarded: SentReply, calls: list[SentReply]) -> SentReply | None:
+    """A call of this timeline's with a longer history, of which that call's may be what a window keeps."""
+    own, continued = discarded.mark, {id for call in calls for id in call.after}
+    ends = (call for call in _latest(calls) if not (call.inherited or call.id in continued))
+    alike = (call for call in ends if call.mark.sketch == own.sketch and call.mark.size > own.size)
+    turn = own.asked[_before(own.asked, len(own.asked), _ASKED_IDS // 2) :]
+    return next((call for call in alike if call.mark.asked.endswith(turn)), None)
 
 
 def surely_has(prompt: bytes, call: SentReply, calls: list[SentReply]) -> bool:
@@ -99,8 +146,8 @@ def surely_has(prompt: bytes, call: SentReply, calls: list[SentReply]) -> bool:
     return all(_depth(other, prompt, end) + _SURE_BLOCKS < depth for other in alike)
 
 
-def _latest(calls: list[SentReply], *, discarded: bool) -> list[SentReply]:
-    return [call for call in calls if call.mark.last_ids and call.discarded == discarded][-SOUGHT_REPLIES:]
+def _latest(calls: list[SentReply]) -> list[SentReply]:
+    return [call for call in calls if call.mark.stem and not call.discarded][-SOUGHT_REPLIES:]
 
 
 def _thread_from(first: SentReply, calls: list[SentReply]) -> list[SentReply]:

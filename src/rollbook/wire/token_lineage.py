@@ -34,7 +34,7 @@ def mark(generation: Generation) -> Mark:
         b"",
         b"",
         _size(generation),
-        last_ids=changed_ids.last_ids(generation.token_ids),
+        last_ids=changed_ids.last_ids(generation.prompt, generation.token_ids),
         sketch=changed_ids.sketch(rows.ids_text(generation.token_ids)),
         stem=changed_ids.stem(generation.prompt),
         asked=changed_ids.asked(generation.prompt),
@@ -88,9 +88,13 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
         begun, compared = (source.call, source.start) if source else (None, longest.end if longest else 0)
     else:
         begun, compared = changed_ids.with_stem_of(prompt, known.calls)
-    later = changed_ids.last_in(prompt, compared, known.calls, longest and longest.call)
+    asked = max((start for start, _ in found), default=0)
+    try:
+        later = changed_ids.last_in(prompt, compared, known.calls, longest and longest.call, asked)
+    except changed_ids.TooMany:
+        return Fingerprint(request, None, unresolved=_NO_MATCH)
     if later and later.discarded:
-        if changed_ids.surely_has(prompt, later, known.calls):
+        if longest and changed_ids.surely_has(prompt, later, known.calls):
             return Fingerprint(request, later.mark, follows=later.id)
         return Fingerprint(request, None, unresolved=_NO_MATCH, discarded=(later.id,))
     if later := later or begun:
@@ -99,8 +103,11 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
         again = any(c.root and start == len(prompt) for c, (start, _) in zip(known.calls, found, strict=True))
         if again or all(call.discarded for call in known.calls):
             return Fingerprint(request, None)
-        first = Quote() if not known.some and _too_short_to_quote(prompt, known.calls) else None
+        anew = _too_short_to_quote(prompt, known.calls) or changed_ids.begins_anew(prompt, known.calls)
+        first = Quote() if anew and not known.some else None
         return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=first)
+    if longest.call.discarded and (slid := changed_ids.ending_like(longest.call, known.calls)):
+        return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=Quote(slid.id))
     discarded = [match.call.id for match in matches if match.end > longest.start and match.call.discarded]
     return Fingerprint(request, longest.call.mark, follows=longest.call.id, discarded=tuple(discarded))
 

@@ -73,8 +73,7 @@ def _side_calls_before(book: Book, quoted: Call) -> list[Call]:
     """
     assert book.present.base
     restored_in = book.present.base.first_epoch
-    sent_again = any(sighting.epoch >= restored_in for sighting in quoted.trail)
-    if quoted.ever_proven or quoted.state is not DELIVERED or sent_again:
+    if quoted.ever_proven or not _is_as_restored(quoted, restored_in):
         return []
     calls = book.branch(quoted.rollout).calls.values()
     repeated = {quoted.request, *(call.request for call in calls if call.arrived_in >= restored_in)}
@@ -87,6 +86,31 @@ def _side_calls_before(book: Book, quoted: Call) -> list[Call]:
     ]
 
 
+def _is_as_restored(call: Call, restored_in: int) -> bool:
+    """The checkpoint had it as delivered, and it has not been sent again."""
+    sent_again = any(sighting.epoch >= restored_in for sighting in call.trail)
+    return call.state is DELIVERED and call.arrived_in < restored_in and not sent_again
+
+
+def _done_threads(book: Book, branch: Branch, equal: list[Call]) -> set[str]:
+    """Those of these calls whose threads the agent had finished, so that to repeat them is to begin another.
+
+    The checkpoint has a repeat that came after all of it, or the restored agent's snapshot has a later reply.
+    """
+    assert book.present.base
+    restored_in = book.present.base.first_epoch
+    had = (c for c in branch.calls.values() if not c.inherited and _is_as_restored(c, restored_in))
+    repeats = (call.clues.arrival for call in equal if call.clues and call.arrived_in < restored_in)
+    until = max([0, *repeats, *(call.delivery for call in had)])
+    roots = {call.id: call.id for call in equal if call.has_child}
+    done = set(roots)
+    for call in branch.calls.values():
+        if root := roots.get(call.id) or roots.get(call.parent.id or ""):
+            roots[call.id] = root
+            done -= {root} if call.delivery > until else set()
+    return done
+
+
 def note_new_call(entry: Entry, branch: Branch, new: Call, steps: bytes, equal: Sequence[Call]) -> None:
     """A restored agent that asks again where the checkpoint has an answer has gone another way.
 
@@ -96,6 +120,9 @@ def note_new_call(entry: Entry, branch: Branch, new: Call, steps: bytes, equal: 
         return
     # Of replies that were replayed, one that is unproven is ranked against its equals like any other.
     passed = [call for call in equal if not call.replayed_in or call.ever_proven]
+    if any(call.inherited and call.has_child for call in passed):
+        done = _done_threads(entry.book, branch, passed)
+        passed = [call for call in passed if call.id not in done]
     if new.request not in branch.unanswered and all(call.listed for call in equal):  # Nor was it unconfirmed.
         # A request from before its worker's gate closed can arrive later, and must find them too.
         passed += _passed_over(branch, new, steps, last=new.arrived_in <= entry.book.summary.open_epoch)

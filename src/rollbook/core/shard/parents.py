@@ -18,6 +18,7 @@ from rollbook.core.lineage import (
     Link,
     Quote,
     answers_same_turns,
+    assistant_turns,
     best_matches,
     ends_in_assistant_turn,
 )
@@ -47,7 +48,7 @@ def find(book: Book, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
 
 class Lost(NamedTuple):
     sure: bool = False
-    """No call that the restored agent may have had gave that reply."""
+    """It has all the replies of such a call's history, and no other call gave the last."""
     owed: bool = False
 
 
@@ -59,7 +60,7 @@ def lost_source(book: Book, rollout: str, fingerprint: Fingerprint, link: Link) 
     if not fingerprint.quote:
         owed = before and before.call in branch.calls and branch.calls[before.call].beyond_restored_client
         return Lost() if fingerprint.discarded or owed else None
-    replies = fingerprint.assistant_turns
+    replies = assistant_turns(fingerprint.steps)
     for at, gist in enumerate(quote.gist for quote in (fingerprint.quote, before) if quote and quote.gist):
         giving = branch.replying(gist[Gist.REPLY])
         held = [call for call in giving if call.beyond_restored_client]
@@ -69,11 +70,21 @@ def lost_source(book: Book, rollout: str, fingerprint: Fingerprint, link: Link) 
         # A lone turn may be the harness's example, and a prefill its own words.
         telling = best and (best.ids or (best.recent and replies - at > 1))
         if best and telling and best.outranks(max(present.values(), default=None)):
+            if _is_an_example(book, rollout, gist):
+                return None
             prefill = not at and ends_in_assistant_turn(fingerprint.steps)
-            return Lost(sure=not (present or prefill), owed=any(lost.get(call.id) == best for call in held))
+            sure = best.earlier and not (present or prefill)
+            return Lost(sure, owed=any(lost.get(call.id) == best for call in held))
         if present:
             break
     return None
+
+
+def _is_an_example(book: Book, rollout: str, gist: bytes) -> bool:
+    """Whether a request had these very turns when no call had given them, so that they are the harness's."""
+    unsourced, branches = Quote(gist=gist), (book.branch(rollout), *book.served_before(rollout))
+    calls = (call for branch in branches for call in branch.calls.values())
+    return any(call.quote == unsourced and not call.stranger for call in calls)
 
 
 def _link(book: Book, rollout: str, fingerprint: Fingerprint) -> Link | Refused:
@@ -149,16 +160,41 @@ def _quoted(book: Book, rollout: str, fingerprint: Fingerprint) -> Link | Refuse
     matches = best_matches(fingerprint.quote, candidates)
     if not matches:
         buried = not any(call.mark and call.mark.ends_in(chain) for call in candidates)
-        return DISCARDED_HISTORY if buried and book.echoes(rollout, chain) else explain(fingerprint, branch)
+        if buried and book.echoes(rollout, chain) and not _may_be_changed(branch, fingerprint):
+            return DISCARDED_HISTORY
+        return explain(fingerprint, branch)
     present = [call.id for call in matches if calls.get(call.id) is call]
     if len(present) > 1:
         return Link("unresolved", reason="ambiguous", candidates=tuple(present[-limits.CANDIDATES_SHOWN :]))
     if not present:
-        return DISCARDED_HISTORY
+        return explain(fingerprint, branch) if _may_be_changed(branch, fingerprint) else DISCARDED_HISTORY
     discarded = [*fingerprint.discarded, *(call.id for call in matches if call.id != present[0])]
     if discarded and _had_a_twin(book, calls[present[0]], discarded):
         return Link("unresolved", reason="ambiguous", candidates=(present[0],))
     return Link("verified", present[0])
+
+
+def _may_be_changed(branch: Branch, fingerprint: Fingerprint) -> bool:
+    """Whether a history that equals a discarded call's may be one of this timeline's with a change.
+
+    A window may have dropped its start, or the harness may have trimmed its reply.
+    """
+    assert fingerprint.quote
+    quoted = assistant_turns(fingerprint.steps)
+
+    def replies(call: Call | None) -> int:
+        """In its history and after it, as far as they need counting."""
+        count = 0
+        while call and count <= quoted:
+            count += 1 + assistant_turns(call.steps)
+            call = branch.calls.get(call.parent.id or "")
+        return count
+
+    gist = fingerprint.quote.gist
+    ends = [call for call in branch.replying(gist[Gist.REPLY]) if not (call.has_child or call.inherited)]
+    givers = (branch.calls[id] for id, like in _givers(ends, fingerprint, gist).items() if like.ids)
+    asked = fingerprint.steps[: fingerprint.quoted_size - STEP_BYTES][-STEP_BYTES:]
+    return any(call.steps.endswith(asked) or replies(call) > quoted for call in givers)
 
 
 def _had_a_twin(book: Book, call: Call, discarded: list[str]) -> bool:

@@ -71,12 +71,13 @@ class _Search:
                 prompts = (decode_basis(call.basis[1:]).prefixes[-2] for call in whole)
                 longest, start = whole, min(prompts, key=lambda prompt: prompt.size).digest
         roots = tuple(call.id for call in longest)
-        latest = self._latest(self._threads(roots) if roots else (b.calls.values() for b in self._branches))
-        calls, ends = {call.id: call for call in (*chosen, *latest)}, {call.id for call in latest}
+        thread = self._latest(self._threads(roots), limits.THREAD_CALLS)
+        latest = self._latest(branch.calls.values() for branch in self._branches)
+        calls, ends = {call.id: call for call in (*chosen, *thread, *latest)}, {call.id for call in thread}
 
         def after(call: Call) -> tuple[str, ...]:
             """Of a thread, the calls in between are missing."""
-            cut = roots and call.id in ends and not any(id in calls for id in call.sources)
+            cut = call.id in ends and not any(id in calls for id in call.sources)
             return roots if cut else call.sources
 
         return [_reply(c, self._is_discarded(c), after(c)) for c in sorted(calls.values(), key=self._place)]
@@ -92,12 +93,12 @@ class _Search:
                         waiting.append(call.id)
             yield sorted(found.values(), key=lambda call: index.places[call.id])
 
-    def _latest(self, lists: Iterable[Reversible[Call] | None]) -> list[Call]:
+    def _latest(self, lists: Iterable[Reversible[Call] | None], most: int = _FEW) -> list[Call]:
         """Of each branch's list, the last few that a client may have. A past one gives only its own."""
         found = list[Call]()
         for branch, calls in zip(self._branches, lists, strict=True):
             had = (call for call in reversed(calls or ()) if call.basis and call.maybe_received)
-            found += islice(had if branch is self._present else filter(self._is_discarded, had), _FEW)
+            found += islice(had if branch is self._present else filter(self._is_discarded, had), most)
         return found
 
     def _is_discarded(self, call: Call) -> bool:

@@ -211,6 +211,34 @@ class Branch:
             found.setdefault(request, []).append(key)
         return found
 
+    def gone_past_in(self, epoch: int) -> set[str]:
+        """The rows after whose delivery their agent asked something else at the same point, with no restore.
+
+        That is its habit, as when each step is one prompt with the history in it, and so a restored agent
+        that does it again says nothing against them. An earlier restore's finding stands.
+        """
+        asked = [call for call in self.calls.values() if call.arrived_in <= epoch]
+        firsts, rows = {call.id for call in first_calls(asked)}, self.calls_in(epoch)
+        fresh = [call for call in rows if call.arrived_in and call.cause != RESTORED]
+        latest: dict[str | bytes | None, list[Call]] = {}  # At each point, the last two different requests.
+
+        def point(call: Call) -> str | bytes | None:
+            return "root" if call.id in firsts else call.quoted_history
+
+        for call in reversed(asked):
+            found = latest.setdefault(point(call), [])
+            if len(found) < 2 and all(each.request != call.request for each in found):
+                found.append(call)
+        latest.pop(None, None)
+        return {call.id for call in rows if call.went_on} | {
+            call.id
+            for call in fresh
+            if any(
+                later.request != call.request and later.clues and later.clues.arrival >= call.delivery
+                for later in latest.get(point(call), ())
+            )
+        }
+
     def _outlasted(self, call: Call, epoch: int) -> bool:
         """It was still open at the checkpoint, or until its snapshot dropped the connection."""
         adoption = call.adoption or Adoption()
@@ -236,7 +264,8 @@ class Branch:
         named = {call.quote.call for call in rows if call.quote}
         parents = {call.parent.id for call in rows}
         parents |= {call.id for call in rows if call.id in named and 0 < call.quoted_in <= epoch}
-        went_on, beaten = _echoed(kept) | _side_calls(rows, epoch), verdicts.superseded(rows, epoch)
+        went_on = _echoed(kept) | _side_calls(rows, epoch) | (set() if ended else self.gone_past_in(epoch))
+        beaten = verdicts.superseded(rows, epoch)
 
         def state(call: Call) -> State:
             if call.unconfirmed_in(epoch):

@@ -10,7 +10,7 @@ from itertools import islice
 
 from rollbook.core import facts, limits
 from rollbook.core.call import DELIVERED, Call
-from rollbook.core.lineage import ROLES, Clues, Fingerprint, Link, Quote, step
+from rollbook.core.lineage import ROLES, STEP_BYTES, Clues, Fingerprint, Link, Quote, step
 from rollbook.core.request import CallRequest
 from rollbook.core.shard import parents
 from rollbook.core.shard.book import Book
@@ -37,10 +37,9 @@ def is_stranger(book: Book, request: CallRequest, parent: Link, quote: Quote | N
     return any(mark and step("assistant", mark.chain) in steps for mark in loaded)
 
 
-def clues(book: Book, request: CallRequest) -> Clues | None:
-    """What a new call shows of whose it is."""
-    results, reports = request.fingerprint.results, _reports(book, request.rollout, request.fingerprint)
-    return Clues(results, request.timeline is not None, reports) if results or reports else None
+def clues(book: Book, request: CallRequest) -> Clues:
+    reports = _reports(book, request.rollout, request.fingerprint)
+    return Clues(request.fingerprint.results, request.timeline is not None, reports, book.summary.ticks)
 
 
 def _reports(book: Book, rollout: str, fingerprint: Fingerprint) -> tuple[str, ...]:
@@ -72,6 +71,7 @@ def leave_behind(entry: Entry, rollout: str, named: str | None, epoch: int) -> N
         return  # A side call's ack contradicts nothing that goes on from the archive.
     own = {call.id for call in line}
     contradicting = _with_other_results(entry.book, line, restores) if named else set()
+    edits = _edits(calls, own, last if named else None)
     others: dict[str, None] = {}
     begun = False  # A stranger from before the line's first call may be its own harness's.
     for call in calls.values():
@@ -79,11 +79,30 @@ def leave_behind(entry: Entry, rollout: str, named: str | None, epoch: int) -> N
         if call is last and not (named or last.arrived_in):
             begun = False  # An ack that came with the archive is not about what followed it.
         if call.id not in own and (
-            _source(call) in others or (begun and call.stranger) or call.id in contradicting
+            _source(call) in others
+            or (begun and call.stranger and call.id not in edits)
+            or call.id in contradicting
         ):
             others[call.id] = None
     if others:
         entry.add(facts.LeftBehind(rollout, list(others), epoch))
+
+
+def _edits(calls: dict[str, Call], own: set[str], last: Call | None) -> set[str]:
+    """The strangers that may have one of these replies with an edit, as nothing else went on from it."""
+
+    def answered(call: Call) -> bytes:
+        """The step of the turn before the reply that nobody gave."""
+        edited = call.parent.detail == "reply_edited" and call.parent.turn
+        return b"".join(split_steps(call.steps)[edited - 1 : edited]) if edited else b""
+
+    if not (strangers := [call for call in calls.values() if call.stranger and answered(call)]):
+        return set()
+    continued = {_source(call) for call in calls.values()}
+    ends = (call for call in calls.values() if call.maybe_received and call.id not in continued)
+    loose = {call.steps[-STEP_BYTES:] for call in ends if call is not last}
+    loose -= {answered(calls[id]) for id in own}
+    return {call.id for call in strangers if answered(call) in loose}
 
 
 def _with_other_results(book: Book, line: list[Call], restores: list[int]) -> set[str]:

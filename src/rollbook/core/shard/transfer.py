@@ -47,8 +47,9 @@ def read_block(book: Book, query: commands.ReadBlock) -> commands.BlockPage:
         if size >= _PAGE_BYTES:
             return commands.BlockPage(found, number - first)
         branch = book.branch(rollout, query.scope.timeline)
-        calls = [SavedCall.of(call, epoch) for call in branch.kept_in(epoch)]
         ended, begun_in = branch.ended_by(epoch), book.begun_by(branch, query.scope)
+        gone_past = set() if ended else branch.gone_past_in(epoch)
+        calls = [SavedCall.of(call, epoch, went_on=call.id in gone_past) for call in branch.kept_in(epoch)]
         known = book.find(rollout)
         assert known
         saved = _remains(book, known, branch, epoch)

@@ -212,6 +212,12 @@ class _Rollout:
     def _surely_left_behind(self, call: str) -> bool:
         """For a call that is unproven."""
         made = self._made[call]
+        if any(
+            (each.timeline, each.parent) == (made.timeline, made.parent) and each.request != made.request
+            for each in self._attempts
+            if each.ended > made.sent
+        ):
+            return False  # Its agent may have asked something else there once it had come, with no restore.
         for new in self._linked:
             sibling = new.parent == made.parent and call in self._history.base(new.timeline)
             if sibling and not self._may_have_been_open(new):

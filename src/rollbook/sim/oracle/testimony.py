@@ -194,6 +194,29 @@ class Testimony:
             any(base.proven(each).may and not base.surely_before(each, call) for each in others),
         )
 
+    def _may_be_gone_past(self, call: str) -> bool:
+        """Before the restore, its agent may have asked something else at the same point once it was sent."""
+        own, sent_at = self._calls[call].exchange, min(each.ready_at for each in self.sends[call])
+        return any(
+            _chain(each) == _chain(own) and each.prompt.digest != own.prompt.digest
+            for past in (self.base.pasts() if self.base else ())
+            for each in past.exchanges
+            if not each.replay and each.generated_at >= sent_at
+        )
+
+    def _may_be_over(self, call: str) -> set[bytes]:
+        """The requests of its ancestry whose threads may have been over before a repeat in the checkpoint, or
+        before a reply that the restored agent has. To repeat one of those is to begin another thread."""
+        assert self.base
+        base, found = self.base, set[bytes]()
+        had = base.with_ancestors(c for c in self.sends if self._calls[c].mark.chain in self._may_quote)
+        for first in self.ancestry(call):
+            repeats = (each for each in self._restored if self.request(each) == self.request(first))
+            later = {*had, *repeats} & self._restored - {first}
+            if base.proven(first).may and any(not base.surely_before(each, call) for each in later):
+                found.add(self.request(first))
+        return found
+
     def counts(self, call: str) -> tuple[int, int]:
         """The least and the most that its retry count can be."""
         counts = [each.retry or 0 for each in self.sends[call] if each.ready_at < NEVER]
@@ -277,9 +300,10 @@ class Testimony:
             return Bounds(False, False)
         before, vouched, proven = self.base.left_behind(call), self.vouched_for(call), self.proven(call)
         requests, own = set(map(self.request, self.ancestry(call))), self._calls[call].exchange.prompt
-        went_on = self._went_on_after(call)
+        went_on, telling = self._went_on_after(call), requests - self._may_be_over(call)
+        went_on = Bounds(went_on.must, went_on.may or self._may_be_gone_past(call))
         must = before.must or any(
-            (each.prompt.digest in requests and (each.prompt.digest, each.prompt.key) not in self._unanswered)
+            (each.prompt.digest in telling and (each.prompt.digest, each.prompt.key) not in self._unanswered)
             or (
                 not (proven.may or went_on.may)
                 and self._has_parent_of(each, call)

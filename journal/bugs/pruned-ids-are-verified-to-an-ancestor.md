@@ -1,0 +1,13 @@
+# Pruned ids are verified to an ancestor if replies are short or many
+
+**Found by** a model testing the core from outside.
+
+**How it showed.** With replies of three ids, every link was `verified` to the first call, and a restore dropped nine of ten. With the first of 20 samples, it was verified to the grandparent.
+
+**Cause.** Only the latest 16 replies of four ids or more were looked for in the rest of a prompt. Where the search could not look, the longest prefix won.
+
+**Fix.** Every reply under the longest match is looked for, however short. If there are over 4,096, or the search would cover over 128 MiB, the link is `unresolved`.
+
+**Cost.** A fork loses its link if its new turn happens to have a short reply of the same thread, or if it forks from that far back.
+
+**Test.** `tests/core/test_changed_histories.py`, `test_pruned_ids_with_very_short_replies_are_verified_to_no_ancestor` and the one after it.
