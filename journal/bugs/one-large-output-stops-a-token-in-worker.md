@@ -9,7 +9,7 @@ engine could say that it did not fit.
 
 **Fix.** Text of over half a MiB is first counted in pieces of 65,536 characters, and refused once it passes the model's context. Over 8 MiB is refused at once.
 Each rollout has one place in the queues. Texts under 128 KiB, under 1 MiB and longer have a thread each, which share one tokenizer, so nothing changes that tokenizer
-once it is loaded. Decoding lets go of the GIL, as encoding does.
+once it is loaded. Decoding lets go of the GIL, as encoding does. Beside a prompt of 7 MiB on a real worker, the slowest small call took 0.5 s, where it had taken 8.0 s (one run each, on a busy machine).
 
 **Cost.** Long text that fits is tokenised twice. Prompts of over 1 MiB still wait for one another, which bounds their memory.
 

@@ -12,6 +12,7 @@ streamed fails at 300 s.
 
 A call that is not streamed gets `102 Processing` from 270 s on, if its headers are those of `fetch`. That restarts undici's timer and fixes no status. With the timer shortened, OpenAI's SDK
 got its reply directly, through HAProxy and through nginx 1.22. That nginx takes a 102 for the final response and passes the rest on as a body, so the connection is closed afterwards.
+On a real cluster, both SDKs got a reply after 320 s, on Node 20 and 24.
 
 **Cost.** A proxy before such a client must allow as long a silence.
 

@@ -488,3 +488,12 @@ async def test_reasoning_is_left_out_here_since_vllm_would_leave_out_the_tokens_
         made = await ask(upstreams, "chat", {"include_reasoning": False})
     assert engine.requests[0]["include_reasoning"] and made.token_ids == engine.tokens
     assert made.completion["choices"][0]["message"].keys() == {"role", "content", "tool_calls"}
+
+
+async def test_a_stop_string_that_min_tokens_let_pass_stays_in_the_thought():
+    engine = Reciter("vllm", "<think>One; two</think><call>sh{}</call>; x")
+    fields = {"tools": TOOLS, "stop": [";"], "min_tokens": 9}
+    engine.aborts = [2]
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", fields)
+    assert made.completion["choices"][0]["message"]["reasoning_content"] == "One; two"

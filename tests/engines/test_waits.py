@@ -1,11 +1,14 @@
 """No wait for one model server outlasts that server's health or its place on the list."""
 
 import asyncio
+import math
 from contextlib import ExitStack, asynccontextmanager
 
 import pytest
 
 from rollbook.adapters import engine_pauses, engine_pool
+from rollbook.adapters.engine_http import Answer
+from rollbook.adapters.engine_probe import EngineProbe
 from rollbook.adapters.upstream import Upstreams
 from rollbook.config import Engine
 from rollbook.core.errors import ApiError
@@ -128,7 +131,46 @@ async def test_a_pause_that_never_ends_uses_up_the_patience(monkeypatch):
             await ask(upstreams, "ids", {})
 
 
-@pytest.mark.xfail(strict=True, reason="A call on a hung rank is as silent as a long generation")
+class Ranks:
+    """vLLM with two data parallel ranks, of which the second shows a request and counts no tokens."""
+
+    def __init__(self, second):
+        self.second, self.tokens, self.asked = second, 0, []
+
+    async def exchange(self, path, body, *, root=False, headers=b""):
+        if path == b"/metrics":
+            self.tokens += self.second != "paused"
+            lines = ("num_requests_running", 0, 1), ("num_requests_running", 1, 1)
+            lines += ("generation_tokens_total", 0, self.tokens), ("generation_tokens_total", 1, 7)
+            text = "".join('vllm:%s{engine="%d",model_name="m"} %d.0\n' % line for line in lines)  # noqa: UP031
+            return Answer(200, {}, text.encode())
+        if body:
+            self.asked.append(headers)
+            await asyncio.sleep(0 if self.second == "idle" else 3600)
+        return Answer(200, {}, b"{}")
+
+
+@pytest.mark.parametrize("second, questions", [("hung", 1), ("idle", 1), ("paused", 0)])
+@in_virtual_time
+async def test_a_rank_is_hung_if_it_alone_counts_no_tokens_and_makes_none_on_request(second, questions):
+    probe = EngineProbe(server := Ranks(second), token_in=False)
+    assert [await probe.has_hung_rank() for _ in range(2)] == [False, second == "hung"]
+    assert server.asked == [b"X-data-parallel-rank: 1\r\n"] * questions
+    server.second = "idle"
+    assert not await probe.has_hung_rank()
+
+
+@in_virtual_time
+async def test_calls_leave_a_server_with_a_hung_rank_until_that_recovers():
+    cluster = Cluster()
+    cluster.servers[0].sighting = lambda: Sighting("s0", 0.01, 0.0, 0.0)
+    assert await cluster.after(50, "lame") == ["moved", "ok"]
+    cluster.servers[0].sighting = lambda: Sighting("s0", math.inf, math.inf, 0.0)
+    assert await cluster.after(100) in (["hung", "ok"], ["moved", "ok"])
+    assert await cluster.after(40, "well") == ["ok", "ok"]
+
+
+@pytest.mark.xfail(strict=True, reason="Where no counts tell, a hung call is as silent as a long generation")
 @in_virtual_time
 async def test_calls_leave_a_server_whose_other_ranks_go_on_replying():
     cluster = Cluster()

@@ -30,7 +30,10 @@ def in_virtual_time(test):
 
 
 class Server:
-    """`state` is well, frozen, stuck (it generates nothing), broken (and says so), paused or refusing."""
+    """`state` is well, frozen, stuck (it generates nothing), broken (and says so), paused or refusing.
+
+    A lame one has a rank that is stuck.
+    """
 
     def __init__(self, url):
         self.url, self.state, self.asked = url, "well", Counter()
@@ -52,6 +55,9 @@ class Server:
 
     async def paused(self):
         return self.state == "paused" if await self._unless("frozen", for_s=2) else None
+
+    async def has_hung_rank(self):
+        return self.state == "lame"
 
     async def counting(self):
         await asyncio.sleep(1)

@@ -11,6 +11,7 @@ from rollbook.wire.chat_dialect import Chat
 from rollbook.wire.engine import ASK_FOR
 from rollbook.wire.messages import Messages
 from rollbook.wire.responses import Responses
+from rollbook.wire.translation import effort
 from tests.support.dialects import DIALECTS
 from tests.wire.samples import answer, assistant, call, generation, result, understood, user
 from tests.wire.test_fingerprints import TOOLS, changes, conversations, respelled_value, seeded
@@ -301,3 +302,8 @@ def test_a_changed_history_verifies_in_no_dialect(messages, first, second):
         if not any("name" in message for message in changed):  # Only Chat Completions has speakers.
             quote = spoken(second, [*changed, user("Go on.")])[1].fingerprint.quote
             assert quote is None or quote.chain != chain, changed
+
+
+@pytest.mark.xfail(strict=True, reason="Some engines refuse the levels that they do not know")
+def test_an_effort_above_high_reaches_the_engine():
+    assert effort("xhigh") == "xhigh"

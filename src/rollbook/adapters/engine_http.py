@@ -189,20 +189,23 @@ class Server:
         body: bytes | None,
         *,
         root: bool = False,
+        headers: bytes = b"",
         sending: Callable[[], None] = lambda: None,
     ) -> Answer:
         """A POST of `body`, or a GET. Cancelling it closes the connection, which stops the engine.
 
         With `root`, the path lies beside `/v1` and not under it. `sending` is called once there is a
-        connection.
+        connection. Each line of `headers` has its ending.
         """
         base = self._base.removesuffix(b"/v1") if root else self._base
         start = b"%b %b%b HTTP/1.1" % (b"GET" if body is None else b"POST", base, path)
-        length = b"" if body is None else b"Content-Length: %d\r\n" % len(body)
+        headers += b"" if body is None else b"Content-Length: %d\r\n" % len(body)
         connection = self._take() or await self._connect()
         try:
             sending()
-            answer = await connection.ask(b"%b\r\n%b\r\n%b\r\n" % (start, self._headers, length), body or b"")
+            answer = await connection.ask(
+                b"%b\r\n%b\r\n%b\r\n" % (start, self._headers, headers), body or b""
+            )
         except BaseException:
             connection.abort()
             raise

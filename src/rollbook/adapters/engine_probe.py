@@ -3,7 +3,7 @@
 import asyncio
 import re
 from contextlib import suppress
-from typing import Any
+from typing import Any, NamedTuple
 
 from rollbook.adapters.engine_http import Answer, Server, Unfinished, Unreached
 from rollbook.adapters.engine_questions import parsed
@@ -23,8 +23,18 @@ PROGRESS_S = 25.0
 _VERSION_LENGTH = 200
 _COUNT_EVERY_S = 1.0
 _TOKENS = re.compile(rb"^(?:vllm:(?:generation|prompt)|sglang:realtime)_tokens_total\b.*", re.MULTILINE)
+_OF_A_RANK = re.compile(
+    rb"^vllm:(num_requests_running|(?:generation|prompt)_tokens_total)"
+    rb'\{[^}]*\bengine="(\d{1,6})"[^}]*\} (\S+)',
+    re.MULTILINE,
+)
 _SAYS_SO = re.compile(rb'"is_(?:paused|sleeping)"\s*:\s*true')
 _NO_ANSWER = (TimeoutError, Unreached, Unfinished, ApiError)
+
+
+class _Rank(NamedTuple):
+    running: bool
+    counts: tuple[bytes, ...]
 
 
 class EngineProbe:
@@ -34,6 +44,8 @@ class EngineProbe:
         self._server = server
         self._token_in = token_in
         self._model: str | None = None
+        self._ranks: dict[bytes, _Rank] = {}
+        self._hung_rank: bytes | None = None
 
     async def ping(self) -> tuple[State, str] | bool:
         try:
@@ -90,6 +102,43 @@ class EngineProbe:
         await asyncio.sleep(_COUNT_EVERY_S)
         return later != first if (later := await self._token_counts()) else None
 
+    async def has_hung_rank(self) -> bool:
+        """Of vLLM's. Its counts must have stood still since the last time, unlike another's."""
+        before, self._ranks = self._ranks, await self._read_ranks()
+        still = [rank for rank, state in self._ranks.items() if state.running and state == before.get(rank)]
+        if self._hung_rank not in still:
+            working = any(
+                before.get(rank, state).counts != state.counts for rank, state in self._ranks.items()
+            )
+            self._hung_rank = next(iter(still), None) if working else None
+        if (rank := self._hung_rank) and not await self._is_hung(rank):
+            self._hung_rank = None
+        return bool(self._hung_rank)
+
+    async def _is_hung(self, rank: bytes) -> bool:
+        """An idle one may go on showing the requests that it last had, so it is asked for a token."""
+        path, request = self._smallest_request()
+        try:
+            async with asyncio.timeout(PROGRESS_S):
+                await self._server.exchange(
+                    path, dumps(request), headers=b"X-data-parallel-rank: %b\r\n" % rank
+                )
+        except TimeoutError:
+            return (await self._read_ranks()).get(rank) == self._ranks[rank] and await self.paused() is False
+        except _NO_ANSWER:
+            pass
+        return False
+
+    async def _read_ranks(self) -> dict[bytes, _Rank]:
+        ranks: dict[bytes, _Rank] = {}
+        for name, rank, value in _OF_A_RANK.findall(await self._metrics()):
+            running, counts = ranks.get(rank, (False, ()))
+            if name == b"num_requests_running":
+                ranks[rank] = _Rank(value not in (b"0", b"0.0"), counts)
+            else:
+                ranks[rank] = _Rank(running, (*counts, value))
+        return ranks
+
     async def _one_token(self) -> Sign:
         """A full server keeps the request in its queue, but its counts of tokens go on rising."""
         path, request = self._smallest_request()
@@ -111,10 +160,13 @@ class EngineProbe:
         return b"/chat/completions", request | {"messages": [{"role": "user", "content": "Hi"}]}
 
     async def _token_counts(self) -> list[bytes]:
+        return sorted(_TOKENS.findall(await self._metrics()))
+
+    async def _metrics(self) -> bytes:
         with suppress(*_NO_ANSWER):
             async with asyncio.timeout(QUESTION_S):
-                return sorted(_TOKENS.findall((await self._get(b"/metrics")).body))
-        return []
+                return (await self._get(b"/metrics")).body
+        return b""
 
     async def _get(self, path: bytes) -> Answer:
         return await self._server.exchange(path, None, root=True)

@@ -75,7 +75,8 @@ def _cut(parsed: Parsed, stop: str, reply: Partial) -> Parsed:
 
     if parsed.content or not parsed.reasoning:
         return parsed._replace(content=cut(parsed.content, parsed.reasoning or ""))
-    return parsed._replace(reasoning=cut(parsed.reasoning, ""))
+    thought = cut(parsed.reasoning, "")  # Unless the reply stopped later, in a tool call.
+    return parsed._replace(reasoning=thought) if reply.text.rstrip().endswith(thought.rstrip()) else parsed
 
 
 async def sglangs(server: Server, request: Json, aborted: Generation, text: str) -> Parser | None:

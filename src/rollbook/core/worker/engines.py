@@ -64,6 +64,8 @@ class Case:
     refusal: tuple[State, str] | None = None
     """How the last ping failed, unless by silence."""
     examined_since: float = math.inf
+    rank_hung_since: float = math.inf
+    """Its other ranks may go on replying."""
     paused: bool = False
     failed: bool = False
     """These two are by its own account."""
@@ -86,12 +88,17 @@ class Case:
 
     def doubted(self, now: float) -> bool:
         silent = now - self.pinged_since > SILENT_S and not self.refusal
-        return silent or (now - self.examined_since > STALLED_S and not self.paused)
+        stalled = now - self.examined_since > STALLED_S and not self.paused
+        return silent or stalled or self.rank_hung_since <= now
+
+    @property
+    def owes_answer_since(self) -> float:
+        return min(self.pinged_since, self.examined_since, self.rank_hung_since)
 
     def is_refuge_from(self, other: "Case", now: float) -> bool:
         """Whether it has gone on generating while `other` has not, as it would not in an update of both."""
         steady = self.state == "ok" and self.state_since <= now - STEADY_S <= self.generated
-        return steady and self.generated > min(other.pinged_since, other.examined_since) + SILENT_S
+        return steady and self.generated > other.owes_answer_since + SILENT_S
 
 
 class Judge:
@@ -111,7 +118,7 @@ class Judge:
     def verdicts(self, cases: Collection[Case], now: float) -> list[Health]:
         found = []
         for case in cases:
-            asked = min(case.pinged_since, case.examined_since) < now - SILENT_S
+            asked = case.owes_answer_since < now - SILENT_S
             refuge = asked and any(other.is_refuge_from(case, now) for other in cases)
             state, detail, move = self._verdict(case, now, refuge=refuge)
             if state != case.state:
@@ -130,6 +137,8 @@ class Judge:
         patient = stalled_s < self._update_patience_s
         if case.paused and patient:
             return "paused", "is paused", False
+        if case.rank_hung_since <= now:
+            return "hung", "has a rank that generates nothing", True
         if stalled_s <= STALLED_S:
             return "ok" if case.heard > -math.inf else "unknown", None, False
         if patient and self.weights_changed > case.generated and not refuge:

@@ -26,6 +26,8 @@ QUIET_S = 2.0
 """A server that has kept calls waiting for this long, with no reply to any worker, is examined."""
 QUIET_ALONE_S = 30.0
 """The same for a cluster's only server, where nothing but the status depends on it."""
+RANKS_S = 30.0
+"""Between looks at the ranks of a server that has calls."""
 REPORTS_PER_S = 200
 """From all the workers together. In a smaller cluster, each reports about once a second."""
 STALE_S = 15.0
@@ -51,6 +53,9 @@ class Probe(Protocol):
 
     async def progress(self) -> Sign:
         """Whether it is generating, or can."""
+
+    async def has_hung_rank(self) -> bool:
+        """One that has generated nothing since this was last asked, and does not when it is asked to."""
 
     async def counting(self) -> bool | None:
         """Whether its counts of tokens are rising. None if it shows none."""
@@ -174,6 +179,8 @@ class Lookout:
             if (suspect or (unproven and not paused)) and not case.refusal:
                 examine = self._observe if paused else self._examine
                 self._unless_under_way("examination", case, examine(case, probes[case.url]))
+            if moment - case.wanted < RANKS_S or case.rank_hung_since < math.inf:
+                self._unless_under_way("ranks", case, self._check_ranks(case, probes[case.url]))
         before = {case.url: case.state for case in cases}
         self._verdicts = self._judge.verdicts(cases, moment)
         for health in self._verdicts:
@@ -211,6 +218,13 @@ class Lookout:
         else:
             case.refusal = answer or None
             await asyncio.sleep(PING_S)
+
+    async def _check_ranks(self, case: Case, probe: Probe) -> None:
+        await asyncio.sleep(RANKS_S)
+        if not self._process.view.run.pause:
+            case.rank_hung_since = (
+                min(case.rank_hung_since, now()) if await probe.has_hung_rank() else math.inf
+            )
 
     async def _observe(self, case: Case, probe: Probe) -> None:
         """An examination that asks for no token. It tells only of a server that has calls to work on."""
