@@ -9,4 +9,7 @@ The others served 97 to 148. The rest got their 503 before generating, and no re
 
 **Still open.** Shrinking the quota by 0.75 for each row, and not by 0.5, left two of the twelve seeds short. [A floor for the quota](../flow-control.md) did not help either.
 
+In 16 further seeds the shard delivered 50 to 63 replies in every 5 s, so it never idled, and admitted almost none from 20 to 30 s. Admitting more then means refusing sooner at first,
+when a jam still looks like a burst, which must get no 503.
+
 **Test.** `tests/sim/test_overload.py`, `test_a_standing_jam_admits_calls_at_its_pace_again_after_30_s`. `test_a_standing_jam` measures from 40 s.

@@ -10,7 +10,7 @@ acknowledged either. A quote then made the call a row, of kind `held`. After a r
 **Fix, for the part that shows.** A replay whose end never left the worker's machine no longer changes the stamp.
 
 **Still open, with no fix possible.** If instead the first send is lost and the replay is read, the cluster sees the very same, and `held` is right.
-Answering `delivered` would then train on a reply that no snapshot has. Answering `unconfirmed` would leave out, in both runs, a call that must be a row.
+That is so whether or not the replay is acknowledged, and on real processes it was. Answering `delivered` would then train on a reply that no snapshot has. Answering `unconfirmed` would leave out, in both runs, a call that must be a row.
 
 **Test.** `tests/sim/test_known_bugs.py`, `test_a_reply_that_was_sent_twice_has_the_kind_of_the_send_that_arrived`, has both runs, in a pause and in a roll.
 `tests/core/test_verdicts.py`, `test_a_replay_that_never_left_does_not_make_a_quoted_reply_held`, has the part that is fixed.
