@@ -42,3 +42,6 @@ The ids are never made into Python integers. Each earlier call adds 10 to 20 µs
 There the shard first answers with the places at which its calls' prompts and replies end. The worker takes its prompt's digest at each, and asks again. The shard looks those up, the longest
 first, and sends the longest match, its rivals, any later call whose prompt is there, and the latest of its thread. The worker's rule is the same for either list, and a test compares the two on random rollouts.
 It is still only a read, so it needs no new kind of arrival.
+
+In one process on a busy machine, with threads of 50 calls and a prompt of 5,000 ids, the shard took 0.6 ms and the worker 7 ms at 50,000 calls, against 6 and 23 ms for the whole list of 4,000.
+Building the index took 97 ms at 20,000 calls and 290 ms at 50,000, once each time that such a rollout comes into a leader's memory.

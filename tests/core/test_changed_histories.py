@@ -6,13 +6,16 @@ from random import Random
 
 import pytest
 
-from rollbook.core import limits
-from rollbook.core.call import Stamp
+from rollbook.core import commands, limits
+from rollbook.core.call import TAKEN, Stamp
+from rollbook.core.request import CallRequest
 from rollbook.core.shard import rollout
+from rollbook.wire.chat import ChatRequest
 from tests.core.test_evidence import Run, run
-from tests.core.test_quotes import FIRST, TurnedAway, chat, tokens
+from tests.core.test_quotes import FIRST, TurnedAway, chat, serve, tokens
+from tests.core.test_receipts import read
 from tests.habits.parrot import system
-from tests.wire.samples import assistant, call, user
+from tests.wire.samples import assistant, call, generation, user
 
 __all__ = ["run"]
 
@@ -80,6 +83,14 @@ def test_ids_with_no_reasoning_lose_just_the_unread_replies(bodies, prunes, open
 @pytest.mark.parametrize("bodies", [None, "end alike"])
 def test_so_does_a_window_whose_replies_recur(run, bodies, window, replies):
     assert play(Loop(run, bodies, window=window), replies) == unread(replies)
+
+
+@pytest.mark.parametrize("replies", ["aa", "aA", "aaa", "abcC", "abbB"])
+@pytest.mark.parametrize("window", [1, 2])
+def test_and_one_whose_observations_end_alike_too(monkeypatch, window, replies):
+    asked = Loop.asked
+    monkeypatch.setattr(Loop, "asked", staticmethod(lambda seen: [*asked(seen), *range(300, 340), 2, 1, 4]))
+    assert play(Loop(Run("ledger"), "differ", window=window), replies) == unread(replies)
 
 
 @pytest.mark.parametrize("bodies", [None, "end alike"])
@@ -236,6 +247,20 @@ def test_a_much_longer_first_prompt_of_ids_leaves_the_first_behind_too(run):
     run.round_trip()
     tokens(run, "rerun", [*FIRST, 4, *range(200, 240), 7, 7, 7, 7], [1])
     assert run.left_out() == {"unread": "left_behind"}
+
+
+def test_a_replay_counts_though_the_next_request_overtakes_its_acknowledgement(run):
+    request = ChatRequest({"messages": [user("q")]})
+    for id in "read", "rival":
+        mark = request.mark(generation(assistant(id)))
+        serve(run, id, request.fingerprint, mark, key=id.encode())
+    read(run, "rival")
+    run.round_trip()
+    run.ask(commands.Arrive("again", CallRequest("r", request.fingerprint, b"read"), run.epoch))
+    run.ask(commands.Record("r", "again", None, Stamp(run.epoch)))
+    chat(run, "next", [user("(omitted)"), assistant("read"), user("Go on.")])
+    run.settle("again", TAKEN)
+    assert run.book.branch("r").calls["read"].superseded_in(None) is None
 
 
 def shell(id, command):

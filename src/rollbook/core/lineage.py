@@ -101,6 +101,8 @@ class Mark(Struct, frozen=True, array_like=True, gc=False):
 
     tidied: bytes = b""
     """The chain with its tool calls as Claude Code sends them back, if that differs. Their ids must match."""
+    asked_sketch: bytes = b""
+    """Like `sketch`, from the end of `asked` back, since turns may end alike too."""
 
     @property
     def replies(self) -> list[bytes]:

@@ -7,7 +7,7 @@ from the back, and the line that agrees with the most of it wins. This is eviden
 
 from collections.abc import Iterator
 from hashlib import sha256
-from itertools import islice
+from itertools import islice, takewhile
 from zlib import crc32
 
 from rollbook.core import limits
@@ -21,7 +21,7 @@ _LAST_IDS, _LEAST_IDS = 12, 4
 _OPENER_IDS = 4
 """A template may end a prompt with these, such as `<think>`, and leave them out of past turns."""
 _SEARCHED_BYTES = 2**27
-_ASKED_IDS, _ID_BYTES = 16, 12
+_ASKED_IDS, _ASKED_BYTES, _ID_BYTES = 16, 2**13, 12
 _SURE_BLOCKS = 4
 """Two replies that read the same can differ by fewer, if only one had reasoning."""
 _FIRST_BLOCK, _DIGEST_BYTES, _SIZE_BYTES = 24, 2, 4
@@ -60,6 +60,11 @@ def asked(prompt: bytes) -> bytes:
     """The last ids before its opener, which are those of the turn that is to be answered."""
     stop = _before(prompt, len(prompt), _OPENER_IDS)
     return prompt[_before(prompt, stop, _ASKED_IDS) : stop]
+
+
+def asked_sketch(prompt: bytes) -> bytes:
+    stop = _before(prompt, len(prompt), _OPENER_IDS)
+    return b"".join(_blocks(prompt, stop, min(stop, _ASKED_BYTES)))
 
 
 def _before(text: bytes, stop: int, count: int) -> int:
@@ -184,7 +189,10 @@ class _Layout:
         """Of these, the latest first."""
         lines = [list(islice(self._line(call), SOUGHT_REPLIES)) for call in calls]
         horizon = sorted({end for line in lines for _, end in line})[-SOUGHT_REPLIES:][0]
-        scores = [self._agreement(line, horizon) + self._follows_its_turn(line) for line in lines]
+        scores = []
+        for line in lines:
+            near, far = self._follows_its_turn(line)
+            scores.append((self._agreement(line, horizon) + near, far))
         latest, *tied = (call for call, score in zip(calls, scores, strict=True) if score == max(scores))
         # The replies all read the same. A prompt with one for each call but the last is that of a restored
         # agent which lacks the last. With no restore, it is more likely a window that has just filled.
@@ -202,15 +210,21 @@ class _Layout:
                 stop = end - 1 if end else stop
             call = self._calls.get(call.after[-1]) if call.after else None
 
-    def _follows_its_turn(self, line: list[tuple[SentReply, int]]) -> int:
-        """How much of the turn that its first call answered lies between that reply and the one before."""
+    def _follows_its_turn(self, line: list[tuple[SentReply, int]]) -> tuple[int, int]:
+        """How much of the turn that its first call answered lies between that reply and the one before.
+
+        First of its last ids, and then of all that came before, which only breaks a tie.
+        """
         (call, end), earlier = line[0], next((end for _, end in line[1:] if end), 0)
         farthest = end - rows.reply_size(call.basis) - _ID_BYTES * _OPENER_IDS
         start, asked = max(earlier, farthest), call.mark.asked
         parts = (
             asked[_before(asked, len(asked), count) :] for count in (_LEAST_IDS, _ASKED_IDS // 2, _ASKED_IDS)
         )
-        return sum(bool(part and self._end(part, start - len(part) + 1, end)) for part in parts)
+        stop = _before(self._prompt, end, _LEAST_IDS)
+        ends = [self._end(part, start - len(part) + 1, stop) if part else 0 for part in parts]
+        far = _agreeing(call.mark.asked_sketch, _blocks(self._prompt, ends[-1], min(ends[-1], _ASKED_BYTES)))
+        return sum(map(bool, ends)), far
 
     def _has_all(self, call: SentReply) -> bool:
         return all(end for _, end in self._line(call))
@@ -235,5 +249,9 @@ def _depth(call: SentReply, prompt: bytes, stop: int) -> int:
     if not own:  # Earlier releases kept a digest of the whole.
         whole = sha256(prompt[max(0, stop - size) : stop]).digest()[: Gist.BYTES] == call.mark.all_ids
         return whole * len(list(blocks))
-    differing = (at for at, block in enumerate(blocks) if not own.startswith(block, at * _DIGEST_BYTES))
-    return next(differing, len(own) // _DIGEST_BYTES)
+    return _agreeing(own, blocks)
+
+
+def _agreeing(sketch: bytes, blocks: Iterator[bytes]) -> int:
+    same = (sketch.startswith(block, at * _DIGEST_BYTES) for at, block in enumerate(blocks))
+    return sum(takewhile(bool, same))

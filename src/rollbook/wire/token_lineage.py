@@ -38,6 +38,7 @@ def mark(generation: Generation) -> Mark:
         sketch=changed_ids.sketch(rows.ids_text(generation.token_ids)),
         stem=changed_ids.stem(generation.prompt),
         asked=changed_ids.asked(generation.prompt),
+        asked_sketch=changed_ids.asked_sketch(generation.prompt),
     )
 
 

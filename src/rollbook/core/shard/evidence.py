@@ -59,11 +59,15 @@ def note_known(entry: Entry, call: Call, epoch: int) -> None:
 
 def note_use(entry: Entry, call: Call, epoch: int, *, replayed: bool = False) -> None:
     """The agent quoted this reply or took a replay of it, so it has not left it or its ancestors behind."""
+    base = entry.book.present.base
     if call.inherited:
         epoch = _unsealed(entry, epoch)
         for side in _side_calls_before(entry.book, call):
             entry.add(facts.Used(call.rollout, side.id, epoch, replayed=False))
         entry.add(facts.Used(call.rollout, call.id, epoch, replayed))
+    elif replayed and not call.replayed_in and base and call.arrived_in < base.first_epoch:
+        # The agent's next request came before the acknowledgement.
+        entry.add(facts.Used(call.rollout, call.id, _unsealed(entry, epoch), replayed))
 
 
 def _side_calls_before(book: Book, quoted: Call) -> list[Call]:
