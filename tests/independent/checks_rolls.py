@@ -391,6 +391,34 @@ def joined(h):
         yield fine and a["text"] == made.removesuffix(END).removesuffix(STOP), (a, made, length, len(parts))
 
 
+def restored_rolls(h, timeline, call):
+    """The rolling checkpoints that have the call, and whose restores led to that timeline."""
+    while source := h.numbered[timeline]["from"]:
+        c = h.named[source]
+        if c["rolling"] and (call in h.inherited(timeline) or call in c["unconfirmed"]):
+            yield c
+        timeline = c["timeline"]
+
+
+def after_restore(h, roll, asked, allowed):
+    """A version from after the opening gives way to a bound: one that was in force from `asked` to then.
+
+    So may one that came and went between the two.
+    """
+    changes = [(0, 0, None), *h.weights, (NEVER, NEVER, None)]
+    lives = [(version, began, after[1]) for (began, _, version), after in pairwise(changes)]
+    kept = [life for life in lives if life[1] < roll["p1"]]
+    bounds = [life for life in kept if life[2] > min(asked, roll["p0"])]
+    found = []
+    for label in allowed:
+        name = label[0] or label[1]
+        since = min((began for version, began, _ in kept if version == name), default=NEVER)
+        found += [label] * (since < NEVER)
+        if not any(version == name and done < min(asked, roll["p0"]) for _, done, version in changes):
+            found += [(None, version) for version, began, _ in bounds if began < since]
+    return found
+
+
 @check("aborts: no generation starts again, and each piece has the weight version that lasted through it")
 def went_on(h):
     by_tag = grouped(h.attempts, lambda a: a["tag"])
@@ -398,11 +426,13 @@ def went_on(h):
         tries = by_tag[a["tag"]]
         if len(tries) == 1 and not h.faults_in(a["began"] - 10, a["at"]):
             yield sum(not piece["before"] for piece in h.made[a["tag"]]) == 1, (a, h.made[a["tag"]])
-        since = min(b["began"] for b in tries)
+        asked = since = min(b["began"] for b in tries)
         for piece, answered in zip(
             parts, [*(later["start"] for later in parts[1:]), a["ended"]], strict=True
         ):
             allowed = labels_allowed(h, since, piece, answered)
+            for roll in restored_rolls(h, a["timeline"], a["id"]):
+                allowed = after_restore(h, roll, asked, allowed)
             yield label_at(row, piece["before"]) in allowed, (allowed, row["weight_versions"], piece)
             since = piece["end"]
 
