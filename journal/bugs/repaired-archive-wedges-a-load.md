@@ -12,9 +12,6 @@ have skipped some.
 load that names another archive goes on from there. The rows are counted before the seal, so a shortfall starts it again too. Saves list no empty
 parts.
 
-**Cost.** None. A restored run still takes no checkpoint until the load has ended: a checkpoint's digest is per shard, and each shard's share of the
-missing rollouts is unknown until they are read. With no sound copy of a file anywhere, the only way on is another checkpoint. `"whole": true` finds
-the damage before any restore.
+**Cost.** None. [Checkpoints during a load](no-checkpoint-until-a-load-ends.md) came later.
 
-**Test.** `tests/archives/test_done.py`, `test_a_load_that_met_damage_ends_with_any_sound_copy`. What is left is
-`test_a_run_can_checkpoint_while_its_past_is_still_being_loaded`, which is expected to fail.
+**Test.** `tests/archives/test_done.py`, `test_a_load_that_met_damage_ends_with_any_sound_copy`.

@@ -5,8 +5,9 @@ import shutil
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
-from rollbook.archive import parts
+from rollbook.archive import forecast, parts
 from rollbook.archive.files import Archive
 from rollbook.core.shard.summary import BLOCK_ROLLOUTS
 from tests.archives.support import files, listing, load, loaded, rollbook, rot, save
@@ -192,9 +193,9 @@ def metrics(cluster):
     return cluster.get("/metrics").body.decode()
 
 
-def half_loaded(new_scene, location, before=lambda cluster: None):
+def half_loaded(new_scene, location, before=lambda cluster: None, hosts=1):
     """A checkpoint whose load waits for a rotted pack, the first cluster's, and that pack."""
-    old, new = new_scene(), new_scene()
+    old, new = new_scene(), new_scene(hosts=hosts)
     for agent in old.agents(3 * BLOCK_ROLLOUTS):  # One of the two shards has a whole block of them.
         agent.tell("finish", last_call=agent.ask().id).ok()
     old.agent().turn()
@@ -230,13 +231,43 @@ def test_a_load_that_met_damage_ends_with_any_sound_copy(new_scene, tmp_path, ho
     arrived.scene.checkpoint().take()
 
 
-@pytest.mark.xfail(
-    strict=True, reason="A checkpoint's digests need each shard's share of the missing rollouts."
-)
-def test_a_run_can_checkpoint_while_its_past_is_still_being_loaded(new_scene, tmp_path):
-    arrived, _, _ = half_loaded(new_scene, tmp_path / "archive")
+@pytest.mark.parametrize("hosts", [1, 3])
+def test_a_run_can_checkpoint_while_its_past_is_still_being_loaded(new_scene, tmp_path, hosts):
+    arrived, original, _ = half_loaded(new_scene, tmp_path / "archive", hosts=hosts)
+    scene, cluster = arrived.scene, arrived.cluster
     arrived.restore().ok()
-    assert arrived.scene.checkpoint().prepare().json["reason"] is None
+    first = (agent := scene.agent()).turn()
+    paused = scene.checkpoint().take()
+    assert paused.show()["counts"]["delivered"] == original.show()["counts"]["delivered"] + 1
+    agent.turn()
+    paused.restore().ok()
+    assert agent.rollout in {each["rollout"] for each in listing(cluster, f"{paused.path}/rollouts")}
+
+    rolled = Checkpoint(scene, "rolled")
+    epoch = cluster.post(f"{rolled.path}/open").ok()["epoch"]
+    live = [each["rollout"] for each in listing(cluster, f"{rolled.path}/uncut?epoch={epoch}")]
+    [hold] = cluster.post(f"{rolled.path}/hold", epoch=epoch, rollouts=live[:1]).ok()["rollouts"]
+    cut = {"rollout": hold["rollout"], "token": hold["token"]}
+    cluster.post(f"{rolled.path}/release", epoch=epoch, rollouts=[cut]).ok()
+    assert cluster.post(f"{rolled.path}/commit", epoch=epoch, without=live[1:]).ok()["state"] == "committed"
+    assert cluster.request("DELETE", arrived.path).error == (409, "still_loading")
+    rollbook("verify", "--dir", cluster.dir)
+
+    save(original, tmp_path / "archive").ok()
+    until(lambda: not arrived.show()["loading"], arrived.show)
+    wanted = {first, *(row["id"] for row in listing(original.cluster, f"{original.path}/calls"))}
+    for each in paused, rolled:
+        assert {row["id"] for row in listing(cluster, f"{each.path}/calls")} == wanted
+        save(each, tmp_path / "archive").ok()
+    rollbook("verify", "--dir", cluster.dir)
+
+
+@pytest.mark.xfail(strict=True, reason="Its manifest does not say what each of the new shards will have.")
+async def test_an_earlier_releases_archive_says_what_is_to_come_in_a_larger_cluster(new_scene, tmp_path):
+    _, original, _ = half_loaded(new_scene, tmp_path / "archive")
+    manifest = await (archive := Archive(str(tmp_path / "archive"))).manifest(original.name)
+    earlier = replace(manifest, parts=[replace(part, shares=None) for part in manifest.parts])
+    assert await forecast.by_shard(archive, earlier, 6)
 
 
 def test_a_load_brings_back_a_checkpoint_that_the_ledger_has_lost(new_scene, tmp_path):

@@ -41,7 +41,9 @@ def test_live_rollouts_are_served_while_the_ended_ones_wait_for_a_damaged_pack(n
     for path in "/v1/calls", f"{arrived.path}/calls", f"{arrived.path}/samples":
         answer = fetch("GET", new.cluster.next_worker() + path, None, bearer(new.cluster.token))
         assert answer.error == (503, "still_loading")
-    assert new.checkpoint().prepare().json["reason"] == "still_loading"
+    early = new.checkpoint().take()
+    answer = fetch("GET", f"{new.cluster.next_worker()}{early.path}/calls", None, bearer(new.cluster.token))
+    assert answer.error == (503, "still_loading")
     assert new.cluster.request("DELETE", arrived.path).error == (409, "still_loading")
 
     new.cluster.stop()
@@ -49,5 +51,6 @@ def test_live_rollouts_are_served_while_the_ended_ones_wait_for_a_damaged_pack(n
     new.cluster.start()
     until(lambda: not arrived.show()["loading"], "the load to end")
     assert listing(new.cluster, f"{arrived.path}/calls?include=reply,tokens") == rows
-    following = listing(new.cluster, f"{new.checkpoint().take().path}/calls")
-    assert {row["id"] for row in following} == {row["id"] for row in rows} | {later}
+    for each in early, new.checkpoint().take():
+        following = listing(new.cluster, f"{each.path}/calls")
+        assert {row["id"] for row in following} == {row["id"] for row in rows} | {later}

@@ -216,12 +216,14 @@ def live_first(b):
     for path in ("calls", "samples", *paths[:2]):
         b.equal(once("GET", path), (503, "still_loading"), path)
     feed = Exchange(cluster.urls[0], "GET", "/v1/endings", cluster.token).done()
-    b.equal(once("POST", "checkpoints/next/prepare")[1], "still_loading", "a checkpoint")
+    early = b.checkpoint()
+    b.equal(once("GET", f"checkpoints/{early}/calls"), (503, "still_loading"), "a checkpoint meanwhile")
     b.equal(once("DELETE", "checkpoints/big")[1], "still_loading", "deleting it")
     gone = {r for r in ended[::20] if once("DELETE", f"rollouts/{r}")[0] == 200}
     damaged.write_bytes(sound)
     until(lambda: not b.get("checkpoints/big").json["loading"], "the rest", 60)
     b.equal(contents() == before, True, "the checkpoint, once whole")
+    b.equal(rollouts(b, f"checkpoints/{early}/calls"), {"live", *ended}, "the one that was taken meanwhile")
     b.equal(rollouts(b, "calls") ^ {"live", *ended}, gone, "the ledger, less what was deleted meanwhile")
     followed, page = set(), feed if feed.status == 200 else b.get("endings")
     while page.lines:

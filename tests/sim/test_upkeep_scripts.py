@@ -2,9 +2,12 @@
 
 import asyncio
 from functools import partial
+from unittest.mock import AsyncMock
 
 from msgspec import msgpack, structs
+from msgspec.structs import replace
 
+from rollbook.archive import forecast
 from rollbook.archive.files import Archive
 from rollbook.archive.loader import Loader
 from rollbook.core.cluster import retention, run
@@ -14,6 +17,7 @@ from rollbook.core.errors import ApiError
 from rollbook.core.facts import Card, SavedRollout
 from rollbook.core.lineage import Link
 from rollbook.core.shard import transfer, upkeep
+from rollbook.core.shard.book import Book
 from rollbook.core.shard.census import Recount, Roll
 from rollbook.core.shard.lookup import Lookup
 from rollbook.core.shard.rollout import Branch
@@ -21,6 +25,7 @@ from rollbook.core.tally import Tally
 from rollbook.protocol import timing
 from rollbook.protocol.control import coordinator, restoring
 from rollbook.protocol.control.harvest import Harvest
+from rollbook.protocol.control.records import checkpoint_calls
 from rollbook.protocol.control.retention import CheckpointDeleter
 from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.control.verification import Verification
@@ -184,7 +189,7 @@ async def a_rollout_is_tidied_away_before_its_ending_is_loaded(stage):
     assert {"x", "y"} <= set(stage.world.history.endings[2]), "Their endings are hidden."
 
 
-@script(Plant(retention.judge, "if run.base_is_loading and", "if False and"), "Rows are missing", **ARCHIVING)
+@script(Plant(retention.judge, "if name in run.loading and", "if False and"), "digest", **ARCHIVING)
 async def the_restored_checkpoint_is_deleted_while_it_is_loaded(stage):
     _, finish = await restore_half_loaded(stage)
     deleter = partial(CheckpointDeleter, dry_run=False)
@@ -194,10 +199,38 @@ async def the_restored_checkpoint_is_deleted_while_it_is_loaded(stage):
 
 
 @script(Plant(run.begin, "if run.base_is_loading:", "if False:"), "began", **ARCHIVING)
-async def a_prepare_comes_while_the_restored_checkpoint_is_loaded(stage):
+@script(Plant(Book._count_imported, "if base and stamp", "if False and stamp"), "digest", **ARCHIVING)
+async def a_prepare_comes_while_a_checkpoint_with_unknown_digests_is_loaded(stage):
+    stage.patch(forecast, "by_shard", AsyncMock(return_value=None))
     _, finish = await restore_half_loaded(stage)
     assert (await stage.prepare(stage.workers[0], "early")).reason == "still_loading", "A pause began."
     await finish()
+
+
+@script(Plant(Book._restore, "kept[last] =", "_ ="), "digest", **ARCHIVING)
+@script(Plant(Lookup.unfinished_source, "self.source_of(timeline)", "timeline"), "passes for", **ARCHIVING)
+@script(Plant(run.Run.needs_load, "self.leaning.values()", "()"), "deleted", **ARCHIVING)
+async def a_checkpoint_is_taken_and_restored_while_its_past_is_loaded(stage):
+    async def listed(worker, session):
+        try:
+            return [
+                len(page)
+                async for page in checkpoint_calls(Shards(session), early.committed, with_data=False)
+            ]
+        except ApiError as error:
+            return error.code
+
+    _, finish = await restore_half_loaded(stage)
+    early = await checkpoint(stage, "early")
+    assert await stage.requests.ask("list", listed) == "still_loading", "It passes for whole."
+    store = stage.cluster.store
+    elsewhere = replace(store.run, origins=())
+    assert retention.judge(elsewhere, None, Target("c")).reason == "still_loading", "Its past can be deleted."
+    stage.fleet.timeline = await stage.requests.restore("early")
+    stage.world.history.starts[3] = Start(early, stage.world.now)
+    await finish()
+    await stage.requests.read_checkpoint(early)
+    assert len(early.rows) == 4 and not store.run.leaning
 
 
 def verify(stage, bytes_per_s=1e9, at=0):

@@ -10,7 +10,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from rollbook.archive import files, fitting
+from rollbook.archive import files, fitting, forecast
 from rollbook.archive.errands import Errands
 from rollbook.archive.files import Archive, Damaged, Manifest, Part
 from rollbook.archive.parts import FinishLoad, Load, LoadPart, Moved
@@ -32,7 +32,6 @@ logger = logging.getLogger(__name__)
 
 WAITED_CALLS = 50_000
 """By default, a load with no more ended calls than this answers only once it has them all."""
-_DIGEST_BYTES = 8
 _RETRY_S = 5
 _ROUNDS_NOTED = 8
 
@@ -120,9 +119,13 @@ class Loader:
         await self._import(loaded, location, [part for part in manifest.parts if part.ended is None])
         ledger, ended = (await self._worker.enrolled()).ledger, _ended(manifest)
         digests = await asyncio.to_thread(_by_shard, ended, len(ledger.shards))
-        expected = [commands.Expect(loaded.scope.timeline, bytes(digests[shard])) for shard in ledger.shards]
+        totals = await forecast.by_shard(Archive(location), manifest, len(ledger.shards))
+        expected = [
+            commands.Expect(loaded.scope.timeline, bytes(digests[shard]), totals[shard] if totals else None)
+            for shard in ledger.shards
+        ]
         await every(ledger.ask(shard, command, 0) for shard, command in enumerate(expected))
-        rest = Rest(location, len(ended), division=manifest.division)
+        rest = Rest(location, len(ended), division=manifest.division, foreseen=bool(totals))
         return await self._note(manifest, replace(loaded, cuts=(), rest=rest))
 
     async def _load_rest(self, loaded: Checkpoint) -> Checkpoint:
@@ -160,7 +163,7 @@ class Loader:
 
     async def _start_again(self, manifest: Manifest, loaded: Checkpoint, rest: Rest) -> Checkpoint:
         """The shards pass over what they have."""
-        again = Rest(rest.location, len(manifest.parts), 0, rest.problem, manifest.division, all_parts=True)
+        again = replace(rest, parts=len(manifest.parts), loaded=0, division=manifest.division, all_parts=True)
         return await self._note(manifest, replace(loaded, rest=again), loaded)
 
     async def _import(
@@ -290,8 +293,7 @@ def _ended(manifest: Manifest) -> list[Part]:
 
 def _by_shard(parts: list[Part], shards: int) -> dict[int, bytearray]:
     found: dict[int, bytearray] = defaultdict(bytearray)
-    for digests in (part.ended or b"" for part in parts):
-        for at in range(0, len(digests), _DIGEST_BYTES):
-            digest = digests[at : at + _DIGEST_BYTES]
+    for part in parts:
+        for digest in forecast.digests_in(part):
             found[shard_with(digest, shards)] += digest
     return found

@@ -9,7 +9,7 @@ from contextlib import suppress
 from msgspec import Struct
 from msgspec.structs import replace
 
-from rollbook.archive import files
+from rollbook.archive import files, forecast
 from rollbook.archive.files import DAMAGE, Archive, Part
 from rollbook.core import commands
 from rollbook.core.batches import batches
@@ -146,7 +146,10 @@ async def save_part(ledger: Ledger, job: SavePart) -> Moved:
     index = await asyncio.to_thread(files.encode_index, placed, job.doomed)
     written += await _put(archive, name := files.index_file(index), index)
     ended = b"".join(rollout_digest(r.id) for r in rollouts) if all(r.ended for r in rollouts) else None
-    return Moved([Part(job.shard, job.block, name, sizes | {name: len(index)}, tally, ended)], written)
+    shares = None if ended is None else forecast.shares_of(rollouts)
+    return Moved(
+        [Part(job.shard, job.block, name, sizes | {name: len(index)}, tally, ended, shares)], written
+    )
 
 
 async def save_graves(ledger: Ledger, job: SaveGraves) -> Moved:

@@ -608,6 +608,8 @@ class Expect(Message):
     timeline: int
     rollouts: bytes
     """Their digests, end to end."""
+    total: Tally | None = None
+    """Of the calls that a restore will have once they are in, if the archive says. Checkpoints need it."""
 
 
 class CountLoaded(Message):

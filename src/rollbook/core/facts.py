@@ -285,6 +285,7 @@ class Expected(_Fact, frozen=True, tag=23):
 
     timeline: int
     rollouts: bytes
+    total: Tally | None = None
 
 
 class Swept(_Fact, frozen=True, tag=24):

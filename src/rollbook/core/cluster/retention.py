@@ -38,8 +38,8 @@ def judge(run: Run, stored: Checkpoint | None, target: Target, unsaved: str = ""
     if latest and latest.is_open:
         why = f"Checkpoint {name} is {latest.state}. Commit or abort it first."
         return Outcome(name, "kept", "checkpoint_open", why)
-    if run.base_is_loading and run.loading.get(name) == run.origins[-1].base:
-        why = f"The run was restored from {name}, which is still being loaded."
+    if name in run.loading and run.needs_load(run.loading[name]):
+        why = f"The run, or a later checkpoint, goes on from {name}, which is still being loaded."
         return Outcome(name, "kept", "still_loading", why)
     if unsaved:
         return Outcome(name, "kept", "not_saved", f"{unsaved} To lose it instead, delete it with `force`.")
@@ -68,7 +68,8 @@ def note_saved(run: Run, checkpoint: Checkpoint, *, given_up: bool) -> Run:
 def delete(run: Run, name: str) -> Change:
     loading = _other_loads(run, name)
     unsaved = _but(run.unsaved, name)
-    run = replace(run, deletions=run.deletions + 1, loading=loading, unsaved=unsaved)
+    leaning = {other: scope for other, scope in run.leaning.items() if other != name}
+    run = replace(run, deletions=run.deletions + 1, loading=loading, unsaved=unsaved, leaning=leaning)
     return Change(replace(run, loaded_unsaved=_but(run.loaded_unsaved, name)), deleted=name)
 
 
@@ -99,6 +100,7 @@ def note_load(run: Run, loaded: Checkpoint, *, replacing: bool = False) -> Chang
     if run.loading.get(name) != loaded.scope:  # The shards may be freeing its calls.
         raise ApiError(404, "checkpoint_deleted", f"Checkpoint {name} was deleted as it was loaded.")
     if not loaded.rest:
+        run = replace(run, leaning={other: on for other, on in run.leaning.items() if on != loaded.scope})
         run = replace(
             run, loading=_other_loads(run, name), loaded_unsaved=(*_but(run.loaded_unsaved, name), name)
         )

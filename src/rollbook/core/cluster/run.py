@@ -90,6 +90,8 @@ class Rest(Struct, frozen=True):
     """Of the manifest whose parts these count. Saving a checkpoint again may divide it otherwise."""
     all_parts: bool = False
     """It counts the parts with live rollouts too, since the load has had to start again."""
+    foreseen: bool = False
+    """The shards know the digests of what is to come, so a restored run can take checkpoints."""
 
 
 class Attachment(Struct, frozen=True):
@@ -200,6 +202,8 @@ class Origin(Struct, frozen=True):
     request_id: str | None = None
     at: float | None = None
     """Seconds since 1970, by the clock of the worker that restored."""
+    source: Scope | None = None
+    """The load that it descends from, if that had a `foreseen` rest at the time."""
 
 
 class EngineList(Struct, frozen=True):
@@ -267,6 +271,8 @@ class Run(Struct, frozen=True):
     """Digests of the latest deletions and host changes that had a `request_id`."""
     restored_rolls: tuple[str, ...] = ()
     """The ids of the rolling checkpoints whose restores led to this timeline. See `core/weights.py`."""
+    leaning: dict[str, Scope] = {}
+    """The checkpoints whose ended rollouts are still to come, each with the load that is to bring them."""
 
     @property
     def stamp(self) -> int:
@@ -289,7 +295,13 @@ class Run(Struct, frozen=True):
 
     @property
     def base_is_loading(self) -> bool:
-        return bool(self.origins) and self.origins[-1].base in self.loading.values()
+        """And its digests are unknown, so that no checkpoint can be taken."""
+        last = self.origins[-1:]
+        return any(not each.source and each.base in self.loading.values() for each in last)
+
+    def needs_load(self, scope: Scope) -> bool:
+        last = self.origins[-1:]
+        return scope in (*self.leaning.values(), *(each.source or each.base for each in last))
 
     def restore_of(self, name: str, from_timeline: int) -> Origin | None:
         return next((each for each in self.origins if (each.name, each.left) == (name, from_timeline)), None)
@@ -482,8 +494,10 @@ def restore(
     # Earlier releases, which dated no checkpoint, saved no deleted ids.
     own = checkpoint.loaded_from == run.cluster and checkpoint.committed_at is None
     taken_in = checkpoint.timeline if own else 0
+    foreseen = checkpoint.rest and checkpoint.rest.foreseen
+    source = checkpoint.scope if foreseen else run.leaning.get(checkpoint.name)
     origin = Origin(
-        timeline, epoch, checkpoint.name, checkpoint.scope, run.timeline, taken_in, request_id, at
+        timeline, epoch, checkpoint.name, checkpoint.scope, run.timeline, taken_in, request_id, at, source
     )
     origins = (*run.origins, origin)[-_ORIGINS_KEPT:]
     what = f"Checkpoint {checkpoint.name} was restored during the {'roll' if run.rolling else 'pause'}."
@@ -508,4 +522,7 @@ def _end_epoch(run: Run, outcome: Checkpoint) -> Change:
     if outcome.state == "committed" and outcome.committed_at is not None:
         at = max(outcome.committed_at, run.committed_at + _TICK_S)
         run, outcome = replace(run, committed_at=at), replace(outcome, committed_at=at)
+    source = run.origins[-1].source if run.origins else None
+    if outcome.state == "committed" and source and source in run.loading.values():
+        run = replace(run, leaning=run.leaning | {outcome.name: source})
     return Change(replace(run, epoch=run.epoch + 1, pause=None, rolling=None), outcome)

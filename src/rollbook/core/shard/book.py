@@ -123,6 +123,7 @@ class Book(Lookup):
                 self._stow(fact, position)
             case facts.Expected():
                 self._frozen(fact.timeline).expected = fact.rollouts
+                self._frozen(fact.timeline).foreseen = fact.total
             case facts.Frozen():
                 frozen = self._frozen(fact.timeline)
                 frozen.seal(fact.epoch, position)
@@ -185,6 +186,9 @@ class Book(Lookup):
         base.dormant = False
         owed = Stamp(fact.base_epoch, held=True)
         kept = {s: tally for s, tally in base.tallies.items() if s.epoch <= fact.base_epoch and s != owed}
+        if base.expected is not None and base.foreseen is not None:
+            to_come, last = base.foreseen + -sum(kept.values(), Tally()), Stamp(fact.base_epoch)
+            kept[last] = kept.get(last, Tally()) + Tally(to_come.rows, 0, to_come.digest)
         without = base.without_in(fact.base_epoch)
         unended = {number: NEVER for number in base.resumable_in(fact.base_epoch) if number not in without}
         counted = base.unconfirmed_in(fact.base_epoch).items()
@@ -327,7 +331,7 @@ class Book(Lookup):
 
     def _count_imported(self, timeline: Timeline, tallies: dict[Stamp, Tally], delivery: int) -> None:
         ensure(not timeline.seals, "An import would change a sealed checkpoint")
-        base = self.present.base if self.unfinished_base is timeline else None
+        base = self.present.base if self.unfinished_base is timeline and timeline.foreseen is None else None
         for stamp, tally in tallies.items():
             timeline.add(stamp, tally)
             if base and stamp != Stamp(base.base_epoch, held=True):  # As the restore would have counted it.

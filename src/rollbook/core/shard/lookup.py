@@ -58,10 +58,12 @@ class Lookup:
 
     @property
     def unfinished_base(self) -> Timeline | None:
-        """The frozen timeline that the present one was restored from, while some of it is still to come."""
-        restored = self.present.base
-        base = self.summary.timelines[restored.base_timeline] if restored else None
-        return base if base and base.expected is not None else None
+        return self.unfinished_source(self.summary.timeline)
+
+    def unfinished_source(self, timeline: int) -> Timeline | None:
+        """The frozen timeline that this one descends from, while some of it is still to come."""
+        source = self.summary.timelines[self.source_of(timeline)]
+        return source if source.expected is not None else None
 
     def timeline_of(self, epoch: int) -> int:
         """The one that was the present in this epoch."""

@@ -32,7 +32,9 @@ def answer(book: Book, query: commands.Query) -> Answer:
         gone = missing_seal(book, query.scope) if frozen.released else None
         return gone or commands.Cut(0, frozen.tally(query.scope.epoch))
     refusal = missing_seal(book, query.scope) if query.scope else None
-    if refusal and not (refusal is commands.LOADING and isinstance(query, commands.ListRollouts)):
+    if refusal is commands.LOADING and _needs_no_ended(book, query):
+        refusal = None
+    if refusal:
         return refusal
     match query:
         case commands.FindCut(Scope(timeline, epoch)):
@@ -52,6 +54,12 @@ def answer(book: Book, query: commands.Query) -> Answer:
         case commands.ReadCalls():
             return _read_calls(book, query)
     raise AssertionError(query)
+
+
+def _needs_no_ended(book: Book, query: commands.Query) -> bool:
+    if isinstance(query, commands.FindCut):
+        return query.scope.epoch in book.summary.timelines[query.scope.timeline].seals
+    return isinstance(query, commands.ListRollouts)
 
 
 def in_doubt(book: Book) -> dict[str, tuple[str, bool]]:
@@ -115,7 +123,7 @@ def _ancestry(book: Book, query: commands.ReadAncestry) -> Answer:
 def missing_seal(book: Book, scope: Scope) -> commands.Refused | None:
     timeline = book.summary.timelines.get(scope.timeline)
     if timeline and scope.epoch in timeline.seals:
-        return None
+        return commands.LOADING if book.unfinished_source(scope.timeline) else None
     if timeline and timeline.released & {scope.epoch, LOADING}:
         return commands.Refused(404, "checkpoint_deleted", "This checkpoint was deleted.")
     if timeline and timeline.expected is not None:

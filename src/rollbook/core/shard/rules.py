@@ -61,6 +61,7 @@ from rollbook.core.shard.repeats import (
     unseen_tries,
 )
 from rollbook.core.shard.rollout import DISPLACED, OVERTAKEN, Branch
+from rollbook.core.shard.summary import Timeline
 from rollbook.core.tally import Tally
 
 # Worth retrying, because a loop around the SDK starts counting afresh and its client may well be waiting.
@@ -111,7 +112,7 @@ class Decision(Entry):
             return pieces.answer(self, command)
         if isinstance(command, commands.WriteOff):
             return losses.write_off(self, command, self.lost)
-        if (base := self.book.unfinished_base) and (early := transfer.too_early(self.book, base, command)):
+        if (base := self.book.unfinished_base) and (early := _too_early(self.book, base, command)):
             return early
         if refusal := losses.refusal(self.book, command):
             return refusal
@@ -422,7 +423,7 @@ class Decision(Entry):
     def _expect(self, command: commands.Expect) -> Answer:
         known = self.book.summary.timelines.get(command.timeline)
         if not self._is_frozen(command.timeline) and not (known and known.expected is not None):
-            self.add(facts.Expected(command.timeline, command.rollouts))
+            self.add(facts.Expected(command.timeline, command.rollouts, command.total))
         return Done()
 
     def _freeze(self, scope: commands.Scope) -> Answer:
@@ -489,6 +490,16 @@ class Decision(Entry):
         sent = call.claim.permitted if call.claim and call.sending else call.delivery
         dated = event in (CUT, UNKNOWN, PROVEN) and call.state is not DELIVERED
         self.add(facts.Moved(call.rollout, call.id, event, cause, state, stamp, by, sent if dated else 0))
+
+
+def _too_early(book: Book, base: Timeline, command: commands.Command) -> Answer | None:
+    """If the tallies have the calls to come, a checkpoint depends only on the rollouts that it names."""
+    if base.foreseen is not None:
+        if isinstance(command, commands.Hold | commands.Exclude) and command.rollouts:
+            command = commands.ListOutlines(None, chosen=command.rollouts)
+        elif isinstance(command, commands.Seal | commands.Exclude | commands.Rolling):
+            return None
+    return transfer.too_early(book, base, command)
 
 
 def _focus(book: Book, command: commands.Command) -> tuple[int, int | None] | None:

@@ -68,6 +68,8 @@ class Timeline(Struct, array_like=True):
     """The epoch of its last seal that did not have `lists_begun`."""
     lost: dict[str, Loss] = {}
     """The rollouts that it may have had, and whose records were given up."""
+    foreseen: Tally | None = None
+    """From `Expected`. A timeline that is restored meanwhile counts the calls to come from its start."""
 
     @property
     def loading(self) -> bool:

@@ -1,0 +1,56 @@
+"""What each shard will hold of a checkpoint, worked out before its ended rollouts are read."""
+
+import asyncio
+import struct
+from collections.abc import Iterator
+
+from rollbook.archive import files
+from rollbook.archive.files import Archive, Manifest, Part
+from rollbook.core.call import Stamp
+from rollbook.core.cluster.placement import shard_of, shard_with
+from rollbook.core.facts import SavedRollout
+from rollbook.core.saved import totals
+from rollbook.core.tally import Tally
+
+DIGEST_BYTES = 8
+_SHARE = struct.Struct("<IQ")
+
+
+def shares_of(rollouts: list[SavedRollout]) -> bytes:
+    tallies = (sum(totals(each.calls)[0].values(), Tally()) for each in rollouts)
+    return b"".join(_SHARE.pack(tally.rows, tally.digest) for tally in tallies)
+
+
+def digests_in(part: Part) -> Iterator[bytes]:
+    digests = part.ended or b""
+    return (digests[at : at + DIGEST_BYTES] for at in range(0, len(digests), DIGEST_BYTES))
+
+
+async def by_shard(archive: Archive, manifest: Manifest, shards: int) -> list[Tally] | None:
+    """The calls that a restore keeps, which are all but the owed. None if the manifest does not say."""
+    found = await asyncio.to_thread(_ended_by_shard, manifest, shards)
+    if found is None:
+        return None
+    owed, held = Stamp(manifest.checkpoint.epoch, held=True), 0
+    for part in manifest.parts:
+        if part.ended is None and part.tally.rows:
+            for rollout in await archive.rollouts(part):
+                tallies, _ = totals(rollout.calls)
+                held += tallies.pop(owed, Tally()).rows
+                found[shard_of(rollout.id, shards)] += sum(tallies.values(), Tally())
+    return found if held == files.total(manifest.checkpoint.cuts).held else None
+
+
+def _ended_by_shard(manifest: Manifest, shards: int) -> list[Tally] | None:
+    found = [Tally()] * shards
+    for part in manifest.parts:
+        if part.ended is None:
+            continue
+        if len(manifest.checkpoint.cuts) % shards == 0:
+            found[part.shard % shards] += part.tally
+        elif part.shares is None:  # Formats before 4 lack them.
+            return None
+        else:
+            for digest, (rows, total) in zip(digests_in(part), _SHARE.iter_unpack(part.shares), strict=False):
+                found[shard_with(digest, shards)] += Tally(rows, 0, total)
+    return found
