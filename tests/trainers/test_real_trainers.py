@@ -270,6 +270,13 @@ def test_verl_stops_if_its_reward_function_raises(new_job, model):
     assert "The grader is gone." in job.log()
 
 
+@pytest.mark.parametrize("scorer", ["teacher", "colocated reward model"])
+def test_verls_other_scorers_cover_a_whole_rollout_or_stop_the_job(new_job, scorer):
+    job = new_job("verl", 1)
+    job.start("python", PROGRAMS / "verl_scoring.py", scorer)
+    job.wait()
+
+
 def test_verl_runs_the_agent_on_every_row_and_rewards_each_rollout_for_its_last_answer(new_job, model):
     job = new_job("verl", 10, agent_name="single_turn_agent")
     command = verl(job, model, f"reward.custom_reward_function.path={PROGRAMS / 'watched_agent.py'}")

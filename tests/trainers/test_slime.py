@@ -111,6 +111,17 @@ async def test_the_jobs_reward_function_rewards_a_rollout_as_a_whole(slime, func
     assert rewards == ([] if label else [made[-1].response_length] * 2)
 
 
+async def test_an_evaluations_own_reward_function_comes_before_the_jobs(slime):
+    async def own(_, sample):
+        return -sample.response_length
+
+    adapter, args, _ = slime
+    args.custom_rm_path, asked = reward_several, prompt(label=None)
+    asked.custom_rm_path = own
+    made = await adapter.generate(args, asked, {}, evaluation=True)
+    assert await adapter.reward(args, made) == [-made[0].response_length]
+
+
 async def test_an_abort_stops_the_agent(slime):
     adapter, args, state = slime
     state.aborted = True

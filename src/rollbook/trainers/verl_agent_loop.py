@@ -40,6 +40,20 @@ class Worker(_VerlsWorker):
             await asyncio.Event().wait()
             raise
 
+    async def _agent_loop_postprocess(
+        self, outputs: list[AgentLoopOutput], validate: bool, **row: Any
+    ) -> None:
+        # A reward model on the trainer's GPUs scores each sample alone. Only GRPO then goes by the last.
+        apart = len(outputs) > 1 and not validate and self.config.algorithm.adv_estimator != "grpo"
+        if self.reward_loop_worker_handles is None and (apart or outputs[-1].reward_score is not None):
+            harm = "score a rollout's samples apart" if apart else "replace the agent's reward"
+            raise ValueError(
+                f"A colocated reward model would {harm}. Set `reward.reward_model.enable_resource_pool`."
+            )
+        for each in outputs[:-1]:  # verl asks its teacher only about the last.
+            await self._compute_teacher_logprobs(each, each.prompt_ids, each.response_ids, validate, row)
+        await super()._agent_loop_postprocess(outputs, validate, **row)
+
     async def _compute_score(self, outputs: list[AgentLoopOutput], kwargs: dict[str, Any]) -> None:
         """verl scores the last for all. Beside a longer one it is padded, and then cut in the wrong place."""
         await super()._compute_score(outputs[-1:], kwargs)
