@@ -8,6 +8,8 @@
 
 **Fix.** Every reply under the longest match is looked for, however short. If there are over 4,096, or the search would cover over 128 MiB, the link is `unresolved`.
 
-**Cost.** A fork loses its link if its new turn happens to have a short reply of the same thread, or if it forks from that far back.
+**Cost.** A fork loses its link if it forks from that far back, or if its prompts end in no fixed header and its new turn happens to have a short reply of the same thread.
+
+**What failed.** At first a short reply counted anywhere, and a tester's die that showed "4" cost a restored agent its link. It must now follow the header that ends the prompts.
 
 **Test.** `tests/core/test_changed_histories.py`, `test_pruned_ids_with_very_short_replies_are_verified_to_no_ancestor` and the one after it.

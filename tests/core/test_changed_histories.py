@@ -207,6 +207,31 @@ def test_so_is_a_trimmed_reply_that_equals_a_discarded_one():
     assert chat(run, "next", [user("q"), assistant("pytest"), user("1 failed")]).detail == "reply_edited"
 
 
+def test_and_one_that_was_cut_to_equal_it_under_a_clock():
+    scope = (run := Run("ledger")).seal()
+    chat(run, "discarded", [system("10:01"), user("q")], "look")
+    run.restore(scope)
+    chat(run, "redone", [system("10:07"), user("q")], "look, and I see a key")
+    chat(run, "next", [system("10:08"), user("q"), assistant("look"), user("A table.")])
+    run.declare(ending="finished", ack="next")
+    assert not run.left_out()
+
+
+@pytest.mark.parametrize("whose", ["unread", "discarded"])
+def test_an_observation_that_ends_like_a_short_reply_costs_no_link(whose):
+    def ask(id, text, reply):
+        return tokens(run, id, [*f"{text}$<model>".encode()], [*f"{reply}$".encode()])
+
+    run, start = Run("ledger"), "Roll.$<model>I roll.$<user>"
+    ask("first", "Roll.", "I roll.")
+    ask("unread", f"{start}2", "4" if whose == "unread" else "Again.")
+    scope = run.seal()
+    ask("discarded", f"{start}3", "4" if whose == "discarded" else "9")
+    run.restore(scope)
+    assert ask("again", f"{start}4", "1").id == "first"
+    assert run.left_out() == {"unread": "left_behind"}
+
+
 def test_an_example_that_equals_a_discarded_reply_is_served(run):
     chat(run, "a", [user("q")])
     scope = run.seal()
@@ -247,6 +272,16 @@ def test_a_much_longer_first_prompt_of_ids_leaves_the_first_behind_too(run):
     run.round_trip()
     tokens(run, "rerun", [*FIRST, 4, *range(200, 240), 7, 7, 7, 7], [1])
     assert run.left_out() == {"unread": "left_behind"}
+
+
+@pytest.mark.parametrize("prefill, left_out", [("Okay,", ["unread"]), ("Hmm, the bug", [])])
+def test_so_does_another_prefill_unless_it_begins_like_the_reply(run, prefill, left_out):
+    chat(run, "a", [user("q")])
+    history = [user("q"), assistant("a"), user("output")]
+    chat(run, "unread", history, " the cause is", prefill="Hmm,")
+    run.round_trip()
+    chat(run, "rerun", history, prefill=prefill)
+    assert list(run.left_out()) == left_out
 
 
 def test_a_replay_counts_though_the_next_request_overtakes_its_acknowledgement(run):

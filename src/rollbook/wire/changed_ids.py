@@ -11,6 +11,7 @@ from itertools import islice, takewhile
 from zlib import crc32
 
 from rollbook.core import limits
+from rollbook.core.basis import decode_basis
 from rollbook.core.commands import SentReply
 from rollbook.core.lineage import Gist
 from rollbook.wire import rows
@@ -20,6 +21,7 @@ _LAST_IDS, _LEAST_IDS = 12, 4
 """They end in the end token, as only a whole turn does. Fewer than the least could be anything's."""
 _OPENER_IDS = 4
 """A template may end a prompt with these, such as `<think>`, and leave them out of past turns."""
+_HEADER_IDS = 2
 _SEARCHED_BYTES = 2**27
 _ASKED_IDS, _ASKED_BYTES, _ID_BYTES = 16, 2**13, 12
 _SURE_BLOCKS = 4
@@ -101,26 +103,34 @@ def last_in(
         if not call.discarded or not rooted.isdisjoint(call.after):
             rooted.add(call.id)
     thread = thread if after else [call for call in thread if call.id in rooted]
+    header = _header(prompt, after) if after else b""
+
+    def is_there(call: SentReply, at: int) -> bool:
+        begin = max(start, asked) if call.discarded else start
+        is_short = call.mark.last_ids.count(b",") <= _LAST_IDS
+        if is_short and header:  # An observation may end like it, but comes after no such header.
+            return prompt.find(header + call.mark.last_ids[-rows.reply_size(call.basis) :], begin - 1) >= 0
+        if is_short and not after and at >= SOUGHT_REPLIES:
+            return False
+        wholly = bool(after) or call.discarded or at >= SOUGHT_REPLIES
+        return bool(layout.end_of(call, begin, len(prompt), wholly=wholly))
+
     found, whole = list[SentReply](), True
     for discarded in False, True:
         sought = [call for call in reversed(thread) if call.mark.last_ids and call.discarded == discarded]
         most = max(SOUGHT_REPLIES, _SEARCHED_BYTES // (len(prompt) - start + 1))
         whole &= len(sought) <= most and len(thread) < limits.THREAD_CALLS
-        there = (
-            call
-            for at, call in enumerate(sought[:most])
-            if at < SOUGHT_REPLIES or after or call.mark.last_ids.count(b",") > _LAST_IDS
-            if layout.end_of(
-                call,
-                max(start, asked) if discarded else start,
-                len(prompt),
-                wholly=bool(after) or discarded or at >= SOUGHT_REPLIES,
-            )
-        )
-        found += islice(there, SOUGHT_REPLIES)
+        found += islice((call for at, call in enumerate(sought[:most]) if is_there(call, at)), SOUGHT_REPLIES)
     if after and not found and not whole:
         raise TooMany
     return layout.likeliest(found) if len(found) > 1 else next(iter(found), None)
+
+
+def _header(prompt: bytes, first: SentReply) -> bytes:
+    """The ids that end both this prompt and that of a call that it starts with. They open a reply."""
+    end = decode_basis(first.basis[1:]).prefixes[-2].size
+    tails = (b"," + prompt[_before(prompt, end, count) : end] for count in range(_HEADER_IDS, 0, -1))
+    return next((tail for tail in tails if prompt.endswith(tail)), b"")
 
 
 def begins_anew(prompt: bytes, calls: list[SentReply]) -> bool:

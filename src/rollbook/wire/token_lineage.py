@@ -97,7 +97,9 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
     if later and later.discarded:
         if longest and changed_ids.surely_has(prompt, later, known.calls):
             return Fingerprint(request, later.mark, follows=later.id)
-        return Fingerprint(request, None, unresolved=_NO_MATCH, discarded=(later.id,))
+        before = begun or (longest and longest.call)
+        quote = Quote(before.id) if before else None
+        return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=quote, discarded=(later.id,))
     if later := later or begun:
         return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=Quote(later.id))
     if not longest:

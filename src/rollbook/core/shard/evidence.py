@@ -17,10 +17,18 @@ from collections.abc import Sequence
 from rollbook.core import facts
 from rollbook.core.call import CUT, DELIVERED, NO_ROOM, TAKEN, UNKNOWN, Call, Event
 from rollbook.core.epochs import count_in, is_set
-from rollbook.core.lineage import answers_same_turns, ends_in_assistant_turn, last_assistant_step
+from rollbook.core.lineage import (
+    Fingerprint,
+    Mark,
+    answers_same_turns,
+    ends_in_assistant_turn,
+    last_assistant_step,
+)
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.entry import Entry
 from rollbook.core.shard.rollout import Branch, first_calls
+
+_ALIKE_BYTES = 4
 
 
 def note_outcome(entry: Entry, call: Call, event: Event, cause: str) -> None:
@@ -115,10 +123,10 @@ def _done_threads(book: Book, branch: Branch, equal: list[Call]) -> set[str]:
     return done
 
 
-def note_new_call(entry: Entry, branch: Branch, new: Call, steps: bytes, equal: Sequence[Call]) -> None:
+def note_new_call(entry: Entry, branch: Branch, new: Call, asked: Fingerprint, equal: Sequence[Call]) -> None:
     """A restored agent that asks again where the checkpoint has an answer has gone another way.
 
-    `steps` are all of its request's, and `equal` are the earlier calls with the same request.
+    `equal` are the earlier calls with the same request.
     """
     if not entry.book.present.base or branch.was_open(new.request, new.key):
         return
@@ -129,13 +137,13 @@ def note_new_call(entry: Entry, branch: Branch, new: Call, steps: bytes, equal: 
         passed = [call for call in passed if call.id not in done]
     if new.request not in branch.unanswered and all(call.listed for call in equal):  # Nor was it unconfirmed.
         # A request from before its worker's gate closed can arrive later, and must find them too.
-        passed += _passed_over(branch, new, steps, last=new.arrived_in <= entry.book.summary.open_epoch)
+        passed += _passed_over(branch, new, asked, last=new.arrived_in <= entry.book.summary.open_epoch)
     _leave_behind(entry, branch, passed, new.arrived_in, new.id)
 
 
-def _passed_over(branch: Branch, new: Call, steps: bytes, *, last: bool) -> list[Call]:
+def _passed_over(branch: Branch, new: Call, asked: Fingerprint, *, last: bool) -> list[Call]:
     """The checkpoint's calls that quote the same reply as `new`, and that nothing shows the agent to have."""
-    histories = [new.quoted_history]
+    histories, steps = [new.quoted_history], asked.steps
     if new.quote:
         histories.append(last_assistant_step(steps))  # That is how the calls of earlier releases are known.
     prefilled = ends_in_assistant_turn(steps)  # Its prefill may then be one of their replies, with an edit.
@@ -144,8 +152,14 @@ def _passed_over(branch: Branch, new: Call, steps: bytes, *, last: bool) -> list
         for history in filter(None, histories)
         for call in branch.inherited_after(history, forget=last)
         if not (call.ever_proven or call.went_on or call.replayed_in)
-        and not (prefilled and answers_same_turns(call.steps, steps))
+        and not (prefilled and answers_same_turns(call.steps, steps) and _begin_alike(call.mark, asked.quote))
     ]
+
+
+def _begin_alike(reply: Mark | None, prefill: Mark | None) -> bool:
+    """Or nothing says how one of them begins."""
+    ours, theirs = (mark.opening[:_ALIKE_BYTES] if mark else b"" for mark in (reply, prefill))
+    return ours.startswith(theirs) or theirs.startswith(ours)
 
 
 def note_replay(entry: Entry, branch: Branch, replayed: Call, equal: Sequence[Call], epoch: int) -> None:

@@ -73,11 +73,20 @@ def lost_source(book: Book, rollout: str, fingerprint: Fingerprint, link: Link) 
             if _is_an_example(book, rollout, gist):
                 return None
             prefill = not at and ends_in_assistant_turn(fingerprint.steps)
-            sure = best.earlier and not (present or prefill)
+            sure = best.earlier and not (present or prefill or _may_be_an_edit(branch, gist))
             return Lost(sure, owed=any(lost.get(call.id) == best for call in held))
         if present:
             break
     return None
+
+
+def _may_be_an_edit(branch: Branch, gist: bytes) -> bool:
+    """Whether the client may have had another reply after the same earlier ones, and changed it into this."""
+    return any(
+        call.mark and call.mark.gist[Gist.EARLIER] == gist[Gist.EARLIER] and not call.has_child
+        for call in branch.calls.values()
+        if call.maybe_received and not call.beyond_restored_client
+    )
 
 
 def _is_an_example(book: Book, rollout: str, gist: bytes) -> bool:

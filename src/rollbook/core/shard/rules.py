@@ -238,7 +238,7 @@ class Decision(Entry):
             )
         )
         branch = self.book.branch(request.rollout)  # A new rollout has only now got one.
-        evidence.note_new_call(self, branch, branch.calls[attempt], fingerprint.steps, equal)
+        evidence.note_new_call(self, branch, branch.calls[attempt], fingerprint, equal)
         if command.in_pause:
             self.add(facts.Interrupted(request.rollout, attempt))
         if equal and (orphan := adoption.choose(equal, parent, replaces, evicted=evicted)):
