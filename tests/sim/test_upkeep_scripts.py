@@ -160,7 +160,7 @@ async def a_call_comes_for_an_ended_rollout_that_is_not_loaded_yet(stage):
     await finish()
 
 
-@script(Plant(transfer._rollouts_of, "return command.chosen", "return []"), "still_loading", **ARCHIVING)
+@script(Plant(transfer.rollouts_of, "return command.chosen", "return []"), "still_loading", **ARCHIVING)
 async def samples_are_asked_for_while_other_rollouts_are_still_to_come(stage):
     prompt, finish = await restore_half_loaded(stage)
     live = next(iter(stage.world.history.starts[2].base.rollouts))

@@ -71,7 +71,7 @@ def refusal(book: Book, command: Command) -> Answer | None:
     if not timeline or not timeline.lost or isinstance(command, commands.Delete):
         return None
     epoch = scope.epoch if scope else NEVER - 1
-    if ids := transfer._rollouts_of(command):
+    if ids := transfer.rollouts_of(command):
         needed = [timeline.lost[id] for id in ids if id in timeline.lost]
     elif isinstance(command, commands.ListRollouts):
         numbers = {*timeline.resumable_in(epoch), *timeline.unconfirmed_in(epoch)}

@@ -145,14 +145,14 @@ def too_early(book: Book, base: Timeline, command: commands.Command) -> commands
     of_a_checkpoint = getattr(command, "scope", None) and not isinstance(command, commands.TraceCall)
     if of_a_checkpoint or isinstance(command, _UNAFFECTED):
         return None
-    if (rollouts := _rollouts_of(command)) and not any(_to_come(book, base, each) for each in rollouts):
+    if (rollouts := rollouts_of(command)) and not any(_to_come(book, base, each) for each in rollouts):
         return None
     if isinstance(command, commands.Arrive):
         return commands.Refused(410, "rollout_ended", "This rollout has ended.")
     return commands.Done() if isinstance(command, commands.Settle) else commands.LOADING
 
 
-def _rollouts_of(command: commands.Command) -> list[str]:
+def rollouts_of(command: commands.Command) -> list[str]:
     """With none, it is about them all."""
     if isinstance(command, commands.Arrive):
         return [command.request.rollout]
