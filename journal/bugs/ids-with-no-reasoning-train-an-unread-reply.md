@@ -14,6 +14,7 @@ against the prompt, and the one that agrees with the most wins (`wire/changed_id
 **Cost.** Up to about 300 bytes for each call of token ids, and one more pass of BLAKE3 over its prompt.
 
 **What failed.** Counting the endings in the prompt takes a window that has just filled for a lost reply, so it now only breaks a tie, and only after a restore. Comparing two lines turn by turn, with the
-first difference deciding, was rejected on paper: a reply with no reasoning at all would beat an equal later one.
+first difference deciding, was rejected on paper: a reply with no reasoning at all would beat an equal later one. A tester then showed that a cut reply was taken for any other
+that ends like it. So in the place where a known prompt's reply belongs, another counts only if it accounts for all of that turn.
 
 **Test.** `tests/core/test_changed_histories.py`, `test_ids_with_no_reasoning_lose_just_the_unread_replies`.

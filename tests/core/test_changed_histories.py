@@ -232,6 +232,53 @@ def test_an_observation_that_ends_like_a_short_reply_costs_no_link(whose):
     assert run.left_out() == {"unread": "left_behind"}
 
 
+def said(run, kind, id, turns, reply):
+    if kind == "messages":
+        return chat(run, id, [(user, assistant)[at % 2](turn) for at, turn in enumerate(turns)], reply)
+    text = "".join(f"<{('user', 'model')[at % 2]}>{turn}$" for at, turn in enumerate(turns))
+    return tokens(run, id, [*f"{text}<model>".encode()], [*f"{reply}$".encode()])
+
+
+@pytest.mark.parametrize("kind", ["messages", "ids"])
+def test_a_whole_discarded_history_is_turned_away_though_its_last_turns_recur(kind):
+    def go(name, replies):
+        turns = ["Fix it."]
+        for at, reply in enumerate(replies):
+            said(run, kind, f"{name} {at}", turns, reply)
+            turns += [reply, "The file was saved."]
+        return turns
+
+    scope = (run := Run("ledger")).seal()
+    old = go("old", ["edit a", "pytest"])
+    run.restore(scope)
+    go("new", ["cat b", "edit b", "pytest"])
+    with pytest.raises(TurnedAway):
+        said(run, kind, "stale", old, "rm")
+
+
+@pytest.mark.parametrize("other", ["<a>walk right through</a>", "<a>open the red door</a>"])
+def test_a_cut_reply_of_ids_is_not_taken_for_one_that_it_resembles(other):
+    run, turns = Run("ledger"), ["Go.", "<a>open the red door</a>"]
+    said(run, "ids", "cut", turns[:1], f"{turns[1]} Observation: made up")
+    said(run, "ids", "unread", [*turns, "It opened at 10:01."], "<a>walk right through</a>")
+    scope = run.seal()
+    said(run, "ids", "discarded", [*turns, "It opened at 10:02."], other)
+    run.restore(scope)
+    said(run, "ids", "again", [*turns, "It opened at 10:07."], "Look.")
+    assert run.left_out() == {"unread": "left_behind"}
+
+
+@pytest.mark.parametrize("thought", ["", "Hmm, let me think. "])
+def test_but_a_window_that_keeps_the_task_has_its_last_reply_there(thought):
+    run, turns = Run("ledger"), []
+    for id in "first", "second", "unread", "again":
+        if id == "again":
+            run.round_trip()
+        said(run, "ids", id, ["Go.", *turns], f"{thought}I take the {id} step on the long way.")
+        turns = [turns[0] if id == "unread" else f"I take the {id} step on the long way.", f"Room of {id}."]
+    assert run.left_out() == {"unread": "left_behind"}
+
+
 def test_an_example_that_equals_a_discarded_reply_is_served(run):
     chat(run, "a", [user("q")])
     scope = run.seal()

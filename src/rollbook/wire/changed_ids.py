@@ -103,7 +103,17 @@ def last_in(
         if not call.discarded or not rooted.isdisjoint(call.after):
             rooted.add(call.id)
     thread = thread if after else [call for call in thread if call.id in rooted]
-    header = _header(prompt, after) if after else b""
+    asked_to, whole_to = (p.size for p in decode_basis(after.basis[1:]).prefixes[-2:]) if after else (0, 0)
+    header = _header(prompt, asked_to)
+    # If a call's prompt ends at `start`, its reply belongs between there and the next header.
+    opening = _header(prompt, start) if start > whole_to else b""
+    next_turn = prompt.find(opening, start) if opening else 0
+
+    def is_only_alike(call: SentReply) -> bool:
+        """What lies there is more likely that call's reply with an edit, unless it is all this one's."""
+        if (end := layout.end_of(call, start, len(prompt))) > next_turn:
+            return False
+        return call.discarded or _depth(call, prompt, end) < len(list(_blocks(prompt, end, end - start))) - 1
 
     def is_there(call: SentReply, at: int) -> bool:
         begin = max(start, asked) if call.discarded else start
@@ -120,16 +130,18 @@ def last_in(
         sought = [call for call in reversed(thread) if call.mark.last_ids and call.discarded == discarded]
         most = max(SOUGHT_REPLIES, _SEARCHED_BYTES // (len(prompt) - start + 1))
         whole &= len(sought) <= most and len(thread) < limits.THREAD_CALLS
-        found += islice((call for at, call in enumerate(sought[:most]) if is_there(call, at)), SOUGHT_REPLIES)
+        found += islice(
+            (call for at, call in enumerate(sought[:most]) if is_there(call, at) and not is_only_alike(call)),
+            SOUGHT_REPLIES,
+        )
     if after and not found and not whole:
         raise TooMany
     return layout.likeliest(found) if len(found) > 1 else next(iter(found), None)
 
 
-def _header(prompt: bytes, first: SentReply) -> bytes:
-    """The ids that end both this prompt and that of a call that it starts with. They open a reply."""
-    end = decode_basis(first.basis[1:]).prefixes[-2].size
-    tails = (b"," + prompt[_before(prompt, end, count) : end] for count in range(_HEADER_IDS, 0, -1))
+def _header(prompt: bytes, end: int) -> bytes:
+    """The ids that end both this prompt and an earlier one that it has up to `end`. They open a reply."""
+    tails = (b"," + prompt[_before(prompt, end, count) : end] for count in range(_HEADER_IDS, 0, -1) if end)
     return next((tail for tail in tails if prompt.endswith(tail)), b"")
 
 
@@ -144,11 +156,20 @@ def begins_anew(prompt: bytes, calls: list[SentReply]) -> bool:
 
 def ending_like(discarded: SentReply, calls: list[SentReply]) -> SentReply | None:
     """A call of this timeline's with a longer history, of which that call's may be what a window keeps."""
-    own, continued = discarded.mark, {id for call in calls for id in call.after}
-    ends = (call for call in _latest(calls) if not (call.inherited or call.id in continued))
-    alike = (call for call in ends if call.mark.sketch == own.sketch and call.mark.size > own.size)
-    turn = own.asked[_before(own.asked, len(own.asked), _ASKED_IDS // 2) :]
-    return next((call for call in alike if call.mark.asked.endswith(turn)), None)
+    known, continued = {call.id: call for call in calls}, {id for call in calls for id in call.after}
+
+    def turns(call: SentReply) -> list[tuple[bytes, bytes]]:
+        marks = (each.mark for each in islice(_ancestry(call, known), SOUGHT_REPLIES))
+        return [(m.asked[_before(m.asked, len(m.asked), _ASKED_IDS // 2) :], m.sketch) for m in marks]
+
+    own, ends = turns(discarded), (c for c in _latest(calls) if not (c.inherited or c.id in continued))
+    return next((c for c in ends if c.mark.size > discarded.mark.size and turns(c)[: len(own)] == own), None)
+
+
+def _ancestry(call: SentReply | None, known: dict[str, SentReply]) -> Iterator[SentReply]:
+    while call:
+        yield call
+        call = known.get(call.after[-1]) if call.after else None
 
 
 def surely_has(prompt: bytes, call: SentReply, calls: list[SentReply]) -> bool:
@@ -211,14 +232,13 @@ class _Layout:
             return before
         return latest
 
-    def _line(self, call: SentReply | None) -> Iterator[tuple[SentReply, int]]:
+    def _line(self, last: SentReply) -> Iterator[tuple[SentReply, int]]:
         """It and its ancestors, each with where it ends, or with 0."""
         stop = len(self._prompt)
-        while call:
+        for call in _ancestry(last, self._calls):
             if call.mark.last_ids:
                 yield call, (end := self.end_of(call, 0, stop))
                 stop = end - 1 if end else stop
-            call = self._calls.get(call.after[-1]) if call.after else None
 
     def _follows_its_turn(self, line: list[tuple[SentReply, int]]) -> tuple[int, int]:
         """How much of the turn that its first call answered lies between that reply and the one before.

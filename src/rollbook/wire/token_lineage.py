@@ -110,7 +110,10 @@ def fingerprint(request: bytes, prompt: bytes, known: Replies) -> Fingerprint:
         first = Quote() if anew and not known.some else None
         return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=first)
     if longest.call.discarded and (slid := changed_ids.ending_like(longest.call, known.calls)):
-        return Fingerprint(request, None, unresolved=_NO_MATCH, goes_on_from=Quote(slid.id))
+        quote = Quote(slid.id)
+        return Fingerprint(
+            request, None, unresolved=_NO_MATCH, goes_on_from=quote, discarded=(longest.call.id,)
+        )
     discarded = [match.call.id for match in matches if match.end > longest.start and match.call.discarded]
     return Fingerprint(request, longest.call.mark, follows=longest.call.id, discarded=tuple(discarded))
 

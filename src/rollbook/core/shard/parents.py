@@ -201,7 +201,8 @@ def _may_be_changed(branch: Branch, fingerprint: Fingerprint) -> bool:
 
     gist = fingerprint.quote.gist
     ends = [call for call in branch.replying(gist[Gist.REPLY]) if not (call.has_child or call.inherited)]
-    givers = (branch.calls[id] for id, like in _givers(ends, fingerprint, gist).items() if like.ids)
+    alike = _givers(ends, fingerprint, gist).items()
+    givers = (branch.calls[id] for id, like in alike if like.ids and (like.recent or quoted == 1))
     asked = fingerprint.steps[: fingerprint.quoted_size - STEP_BYTES][-STEP_BYTES:]
     return any(call.steps.endswith(asked) or replies(call) > quoted for call in givers)
 
