@@ -1,5 +1,6 @@
 """Loading into a cluster whose only copy of an old segment is damaged."""
 
+import shutil
 from base64 import b64encode
 from contextlib import suppress
 from random import Random
@@ -9,7 +10,7 @@ import pytest
 from rollbook.core.cluster.placement import shard_of
 from rollbook.core.facts import Shelved
 from rollbook.core.shard import frames
-from tests.archives.support import listing, loaded, rollbook, save
+from tests.archives.support import files, listing, loaded, rollbook, save
 from tests.support.waiting import until
 
 ROWS = "/calls?include=reply,tokens"
@@ -34,7 +35,7 @@ def damaged(new_scene, location, what):
         (agent := next(agents)).messages[0]["content"] = b64encode(random.randbytes(600_000)).decode()
         agent.turn()
     scene.cluster.stop()
-    data = bytearray(first.read_bytes())
+    data = bytearray(shutil.copy(first, scene.cluster.dir.with_name("backup")).read_bytes())
     data[frames.HEADER_SIZE + (card.record.entry if what == "record" else card.oldest)] ^= 1
     first.write_bytes(data)
     return scene, checkpoint, rows
@@ -77,3 +78,24 @@ def test_deleting_a_lost_rollout_frees_its_segment(new_scene, tmp_path, after_a_
     cluster.request("DELETE", checkpoint.path).ok()
     until(lambda: not (cluster.hosts[0].dir / "ledger/shard-0000.log").exists(), cluster.logs)
     rollbook("verify", "--dir", cluster.dir)
+
+
+def test_a_checkpoint_that_was_given_up_is_saved_once_its_rows_are_back(new_scene, tmp_path):
+    scene, checkpoint, [row] = damaged(new_scene, tmp_path / "former", "row")
+    cluster, location = scene.cluster, tmp_path / "archive"
+    segment = cluster.dir / "h0/ledger/shard-0000.log"
+
+    def wait_for(each):
+        until((location / f"checkpoints/{each.name}.manifest").exists, cluster.logs)
+
+    cluster.add_options("--archive", location)
+    cluster.start()
+    cluster.request("DELETE", f"/v1/rollouts/{row['rollout']}").ok()
+    wait_for(scene.checkpoint().take())
+    assert not files(location, f"checkpoints/{checkpoint.name}.*")
+    cluster.stop()
+    shutil.copy(cluster.dir.with_name("backup"), segment)
+    cluster.start()
+    scene.checkpoint().take()
+    wait_for(checkpoint)
+    rollbook("archive", "verify", location)

@@ -87,15 +87,19 @@ def test_a_full_host_that_stands_aside_stops_no_load(new_scene, tmp_path):
     assert loaded(new, checkpoint, tmp_path / "archive").kinds() == {call: "delivered"}
 
 
-async def test_a_slow_link_to_a_bucket_gets_the_time_that_it_needs(aws, monkeypatch, tmp_path):
+@pytest.mark.parametrize("delay_s", [2.5, 9])
+async def test_a_slow_link_to_a_bucket_gets_the_time_that_it_needs(aws, monkeypatch, tmp_path, delay_s):
     """Each large body is held up for longer than the first limit, and small requests pass."""
     bucket, data, writers = urlsplit(aws["AWS_ENDPOINT_URL"]), bytes(2**18), []
+    large = []
 
     async def pass_on(reader, writer):
         size = 0
         with suppress(OSError), closing(writer):
             while chunk := await reader.read(2**16):
-                await asyncio.sleep(2.5 * (size < 2**17 <= (size := size + len(chunk))))
+                if size < 2**17 <= (size := size + len(chunk)):
+                    large.append(writer)
+                    await asyncio.sleep(delay_s)
                 writer.write(chunk)
 
     async def connect(reader, writer):
@@ -108,6 +112,7 @@ async def test_a_slow_link_to_a_bucket_gets_the_time_that_it_needs(aws, monkeypa
         monkeypatch.setattr(stores, "REQUEST_S", 2)
         monkeypatch.setattr(stores, "RETRY_S", 1)
         await stores.Bucket("runs", tmp_path.name).write("data/a.pack", data)
+        assert len(large) <= 2  # Only the first try was cut off.
         assert await stores.Bucket("runs", tmp_path.name).read("data/a.pack") == data
         for writer in writers:
             writer.close()

@@ -6,11 +6,12 @@ import os
 import shutil
 from contextlib import suppress
 from itertools import count, permutations
+from unittest.mock import Mock
 
 import pytest
 
 from rollbook.archive import upkeep
-from rollbook.archive.files import Archive, Manifest, oldest_first
+from rollbook.archive.files import Archive, Manifest, manifest_file, oldest_first
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.errors import ApiError
 from tests.archives.support import files, listing, loaded, rollbook, save
@@ -175,3 +176,50 @@ def test_a_prune_deletes_nothing_while_the_manifests_seem_to_be_absent(new_scene
     with pytest.raises(ApiError, match="Cannot use"):
         asyncio.run(upkeep.prune(archive, 3, ()))
     assert files(location, "data/*") == before
+
+
+def fill_up(archive, location):
+    """Its disk takes no more bytes until a data file has gone."""
+    write, before = archive.store.write, files(location, "data/*")
+
+    async def if_there_is_room(name, data, **options):
+        with pytest.MonkeyPatch.context() as patch:
+            if data and before <= files(location, "data/*"):
+                patch.setattr(os, "fsync", Mock(side_effect=OSError(errno.ENOSPC, "No space left")))
+            return await write(name, data, **options)
+
+    archive.store.write = if_there_is_room
+
+
+def test_a_prune_frees_a_full_disk(new_scene, tmp_path):
+    location, scene = tmp_path / "archive", new_scene()
+    *dropped, kept = taken = three_checkpoints(scene)
+    for checkpoint in taken:
+        save(checkpoint, location).ok()
+    for number in range(20):
+        (location / f"data/{number:032}.pack").write_bytes(b"of an unfinished save")
+    fill_up(archive := Archive(str(location)), location)
+    asyncio.run(upkeep.prune(archive, 1, ()))
+    needed = asyncio.run(archive.manifest(kept.name)).files
+    notes = [f"pruned/{checkpoint.name}.note" for checkpoint in dropped]
+    assert files(location) == {location / file for file in (*needed, *notes, manifest_file(kept.name))}
+    verify(location, kept.name)
+
+
+def test_a_prune_of_a_full_disk_deletes_nothing_that_was_saved_meanwhile(new_scene, tmp_path):
+    location, scene = tmp_path / "archive", new_scene()
+    scene.agent().turn()
+    save(checkpoint := scene.checkpoint().take(), location).ok()
+    fill_up(archive := Archive(str(location)), location)
+    delete, saves = archive.store.delete, []
+
+    async def after_a_save(name):
+        if name.startswith("data/") and not saves:
+            shutil.rmtree(location / "busy")  # As if the prune's marker had lapsed.
+            saves.append(save(checkpoint, location).ok())
+        return await delete(name)
+
+    archive.store.delete = after_a_save
+    asyncio.run(upkeep.prune(archive, None, [checkpoint.name]))
+    assert saves
+    verify(location, checkpoint.name)

@@ -168,6 +168,16 @@ def test_a_late_copy_of_a_deletion_spares_the_next_use_of_the_name(scene, batch,
     assert scene.cluster.get(checkpoint.path).status == 404
 
 
+def test_a_late_copy_of_a_refused_deletion_deletes_nothing(scene):
+    (checkpoint := scene.checkpoint()).prepare().ok()
+    body = {"request_id": checkpoint.name}
+    for _ in range(2):
+        assert scene.cluster.request("DELETE", checkpoint.path, body).error == (409, "checkpoint_open")
+    checkpoint.commit().ok()
+    assert scene.cluster.request("DELETE", checkpoint.path, body).error == (409, "request_spent")
+    assert checkpoint.show()["state"] == "committed"
+
+
 @pytest.fixture
 def four_hosts(upstream, tmp_path):
     with running_cluster(tmp_path / "run", hosts=4, workers=1, upstreams=[upstream.url]) as cluster:
@@ -186,6 +196,19 @@ def test_a_late_copy_of_a_host_change_undoes_no_later_one(four_hosts):
     assert state_after("add", "needless") != "active"
     assert state_after("add", "second") == "active"
     assert state_after("drain", "first") == "active"
+
+
+def test_a_late_copy_of_a_refused_host_change_changes_nothing(four_hosts):
+    def ask(host, verb, request_id):
+        return four_hosts.post(f"/v1/hosts/{host}/{verb}", request_id=request_id)
+
+    ask("h3", "drain", "first").ok()
+    for _ in range(2):
+        assert ask("h2", "drain", "refused").error == (409, "too_few_hosts")
+    ask("h3", "add", "second").ok()
+    assert ask("h2", "drain", "refused").error == (409, "request_spent")
+    assert {host["state"] for host in four_hosts.get("/v1/hosts").ok()["hosts"]} == {"active"}
+    ask("h2", "drain", "third").ok()
 
 
 @pytest.mark.parametrize("block", ["checkpoint", "rolling"])

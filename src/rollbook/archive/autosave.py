@@ -70,12 +70,12 @@ async def save_every_checkpoint(process: Process, archivist: Archivist, location
 
 
 async def _unsaved(view: View, location: str, pruned: set[Scope]) -> AsyncIterator[Checkpoint]:
-    """The new ones, and then any that the archive has lost. It adds to `pruned`, to look for those once."""
+    """The new ones, and then any that the archive lacks. It adds to `pruned`, to look for those once."""
     archive, older = Archive(location), []
     for each in await view.checkpoints():
         if retention.awaits_saving(view.run, each, location):
             yield each
-        elif each.state == "committed" and not each.rest and each.name not in view.run.unsaved:
+        elif each.state == "committed" and not each.rest:
             older.append(each)
     pruned &= {each.scope for each in older}
     names = set(await archive.names()) if older else set()

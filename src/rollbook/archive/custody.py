@@ -3,17 +3,22 @@
 import asyncio
 
 from rollbook.archive.errands import Errands
-from rollbook.archive.files import Archive, manifest_file
+from rollbook.archive.files import DAMAGE, Archive, Manifest, manifest_file
 from rollbook.archive.parts import FindSaved, Moved
+from rollbook.archive.readback import UNREAD, read_back
+from rollbook.archive.upkeep import survey
 from rollbook.core import commands
 from rollbook.core.cluster import retention
 from rollbook.core.cluster.metadata import slim
 from rollbook.core.cluster.run import Checkpoint, Run
 from rollbook.core.errors import ApiError
 from rollbook.protocol.messages import Ran
+from rollbook.protocol.waiting import now
 from rollbook.protocol.workers.worker import Worker
 
 _LOOK_S = 3
+_REQUEST_S, _ERRAND_S = 20, 8
+"""How long a request, and another host that helps it, wait for readings. A client waits 35 s."""
 _OUTAGE = "archive_unavailable"
 
 
@@ -25,6 +30,7 @@ class Custody:
         self._location = location
         self._outage: ApiError | None = None
         self._others_fail = False
+        self._began = now()
 
     async def why_unsaved(self, run: Run, checkpoint: Checkpoint) -> str:
         """It looks in the archive, which may have been lost since the run's record was written.
@@ -36,49 +42,59 @@ class Custody:
         job, error = FindSaved(self._location, (), slim(checkpoint)), self._outage
         if not error:
             try:
-                await find_saved(run, job)
+                await find_saved(run, job, self._began)
                 return ""
             except ApiError as failure:
                 error = failure
                 self._outage = error if error.code == _OUTAGE else None
-        if not self._others_fail:
+        if not self._others_fail and error.code != UNREAD and now() < self._began + _REQUEST_S:
             replies = (await self._errands.ask_others(job)).values()
             if any(isinstance(reply, Ran) for reply in replies):
                 return ""
             if any(not isinstance(each, commands.Refused) or each.code == _OUTAGE for each in replies):
                 self._others_fail = True
-        if error.code == "not_saved":
+            refusals = (each for each in replies if isinstance(each, commands.Refused))
+            error = next((each.error() for each in refusals if each.code == UNREAD), error)
+        if error.code in ("not_saved", UNREAD):
             return error.message
         return f"Checkpoint {checkpoint.name} cannot be found whole in the cluster's archive. {error.message}"
 
 
-async def find_saved(run: Run, job: FindSaved) -> Moved:
-    """Raises the reason why it does not count as saved."""
+async def find_saved(run: Run, job: FindSaved, began: float | None = None) -> Moved:
+    """Raises the reason why it does not count as saved. `began` is when this host got the request."""
+    archive, errors = Archive(job.location), list[ApiError]()
+    since, wait_s = (now(), _ERRAND_S) if began is None else (began, _REQUEST_S)
     try:
-        why = await _look(run, job.checkpoint, Archive(job.location))
+        async with asyncio.timeout(_LOOK_S):  # Unlike the rest, it takes no longer in a large archive.
+            await archive.store.size(manifest_file(job.checkpoint.name))
     except TimeoutError as error:
         raise ApiError(424, _OUTAGE, f"It has not answered in {_LOOK_S} s.") from error
-    if why:
-        raise ApiError(409, "not_saved", why)
-    return Moved()
+    for manifest in await _stand_ins(run, job.checkpoint, archive):
+        try:
+            await read_back(archive, manifest, since, since + wait_s)
+            return Moved()
+        except DAMAGE as error:
+            errors.append(error)
+    what = f"Checkpoint {job.checkpoint.name} cannot be found whole in the cluster's archive."
+    raise ApiError(409, "not_saved", f"{what} {errors[0].message} Save it again.")
 
 
-async def _look(run: Run, checkpoint: Checkpoint, archive: Archive) -> str:
-    what = f"Checkpoint {checkpoint.name}"
-    async with asyncio.timeout(_LOOK_S):  # Unlike the rest, it takes no longer in a large archive.
-        await archive.store.size(manifest_file(checkpoint.name))
+async def _stand_ins(run: Run, checkpoint: Checkpoint, archive: Archive) -> list[Manifest]:
+    """Its own manifest, or else those for which it was pruned, the newest first."""
     if (manifest := await archive.find(checkpoint.name)) and manifest.describes(checkpoint, run.cluster):
-        await archive.require_files(manifest)
-        return ""
+        return [manifest]
     if retention.awaits_saving(run, checkpoint, archive.location):
-        return f"{what} is not in the cluster's archive yet. Ask again once it is."
-    if checkpoint.name in run.unsaved:
-        return f"{what} could not be saved to the cluster's archive: a log says why."
-    if not await archive.was_pruned(checkpoint, run.cluster):
-        return f"{what} has gone from the cluster's archive. Save it, or the next commit will."
-    if any(_date(each.checkpoint) > _date(checkpoint) for each in await archive.manifests()):
-        return ""
-    return f"{what} is no longer in the cluster's archive, nor is a newer one. Save it again."
+        why = "is not in the cluster's archive yet. Ask again once it is."
+    elif checkpoint.name in run.unsaved:
+        why = "could not be saved to the cluster's archive: a log says why."
+    elif not await archive.was_pruned(checkpoint, run.cluster):
+        why = "has gone from the cluster's archive. Save it, or the next commit will."
+    else:
+        manifests, _ = await survey(archive)
+        if newer := [each for each in reversed(manifests) if _date(each.checkpoint) > _date(checkpoint)]:
+            return newer
+        why = "is no longer in the cluster's archive, nor is a newer one. Save it again."
+    raise ApiError(409, "not_saved", f"Checkpoint {checkpoint.name} {why}")
 
 
 def _date(checkpoint: Checkpoint) -> tuple[float, int]:

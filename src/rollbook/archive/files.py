@@ -236,13 +236,6 @@ class Archive:
                 return self.decode(file, data, Manifest).describes(checkpoint, holder)
         return False
 
-    async def note_pruned(self, name: str) -> None:
-        """A prune must get past a damaged manifest or a full disk. With no note, a cluster saves it again."""
-        with suppress(ApiError):
-            manifest = await self.manifest(name)
-            bare = replace(manifest, checkpoint=slim(manifest.checkpoint), parts=[], metadata=None)
-            await self.store.write(note_file(name), encode(bare))
-
     async def manifests(self, leaving_out: Iterable[str] = ()) -> list[Manifest]:
         """The oldest first."""
         return await self.manifests_of(set(await self.names()).difference(leaving_out))

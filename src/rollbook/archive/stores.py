@@ -1,6 +1,7 @@
 """Where an archive's files are kept: a directory that every host has mounted, or an S3 bucket."""
 
 import asyncio
+import errno
 import os
 import random
 import re
@@ -27,7 +28,7 @@ T = TypeVar("T")
 RETRY_S = 20
 """How long one request to a bucket is tried again, and how long a directory has to show that it works."""
 REQUEST_S, _SLOWEST_S = 30, 480
-"""The first limit on one request to a bucket, and the most that a slow link raises it to."""
+"""The first limit on one request to a bucket, and that on a transfer once the link has shown itself slow."""
 _SMALL_BYTES = 2**16
 _FIRST_BACKOFF_S, _LONGEST_BACKOFF_S = 0.1, 2
 _FAILURES = exceptions.BaseError, OSError, ValueError
@@ -82,6 +83,13 @@ class BadBlock(ApiError):
     """The file may be damaged. A mount that has failed can say the same."""
 
 
+class NoRoom(ApiError):
+    """The directory's disk or quota is full."""
+
+
+_KINDS = dict.fromkeys(BAD_BLOCK, BadBlock) | {errno.ENOSPC: NoRoom, errno.EDQUOT: NoRoom}
+
+
 def unusable(where: object, why: object, kind: type[ApiError] = ApiError) -> ApiError:
     # Not a 503: the bucket's client has retried already, and the usual causes need an operator.
     return kind(424, "archive_unavailable", f"Cannot use {where}: {why}.")
@@ -103,7 +111,7 @@ class Directory:
         try:
             return await asyncio.wrap_future(_threads_of(self._root).submit(work, self._root / name))
         except OSError as error:
-            kind = BadBlock if error.errno in BAD_BLOCK else ApiError
+            kind = _KINDS.get(error.errno or 0, ApiError)
             raise unusable(self._root / name, error.strerror, kind) from error
 
     async def read(self, name: str) -> bytes | None:
@@ -259,8 +267,8 @@ class Bucket:
                 if time.monotonic() - began < limit_s or limit_s >= _SLOWEST_S:
                     raise
             await self.size(name)  # It fails if the bucket is not just slow.
-            if self._limit_s == limit_s:
-                self._limit_s *= 4
+            if self._limit_s == limit_s:  # In one step, since each try that is cut off takes up the link.
+                self._limit_s = _SLOWEST_S
                 self._patient = self._client()
 
     def _get(self, name: str) -> bytes | None:

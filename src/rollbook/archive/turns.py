@@ -35,15 +35,18 @@ async def turn(store: Store, kind: Literal["save", "prune"], id: str = "") -> As
     mine, other = f"{_FOLDER}/{id or uuid.uuid4().hex}.{kind}", "prune" if kind == "save" else "save"
     over, marking = asyncio.Event(), Trouble(logger, f"Renewing or removing the marker of a {kind}")
 
+    # A host shows that it sees a save's marker by its size. A prune's must fit on a full disk.
+    text = b"save" if kind == "save" else b""
+
     async def renew() -> None:
         while not over.is_set():
             try:
                 await asyncio.wait_for(over.wait(), _RENEW_S)
             except TimeoutError:
                 with marking.catching(ApiError):
-                    await store.write(mine, kind.encode())
+                    await store.write(mine, text)
 
-    await store.write(mine, kind.encode())
+    await store.write(mine, text)
     renewing = asyncio.create_task(renew())
     try:
         if await _is_under_way(store, other):

@@ -3,11 +3,25 @@
 import re
 import uuid
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from rollbook.archive.doomed import dooming
-from rollbook.archive.files import MANIFESTS, Archive, Manifest, manifest_file
+from rollbook.archive.files import (
+    DAMAGE,
+    MANIFESTS,
+    Archive,
+    Manifest,
+    encode,
+    manifest_file,
+    note_file,
+    oldest_first,
+)
 from rollbook.archive.turns import Busy, turn
+from rollbook.core.cluster.metadata import slim
+from rollbook.core.errors import ApiError
 
 _OURS = re.compile(r"data/[0-9a-f]{32}\.(index|pack|metadata|partial)")
 
@@ -20,6 +34,17 @@ class Pruned(NamedTuple):
     """A save may be using the spare files, so they are left to the next prune."""
     unsure: Sequence[str] = ()
     """The dropped checkpoints of which a first try at the deletion may still be on its way."""
+
+
+async def survey(archive: Archive) -> tuple[list[Manifest], list[ApiError]]:
+    """The sound manifests, the oldest first, and what is wrong with each of the others."""
+    sound, damage = list[Manifest](), list[ApiError]()
+    for name in sorted(await archive.names()):
+        try:
+            sound += await archive.manifests_of([name])
+        except DAMAGE as error:
+            damage.append(error)
+    return oldest_first(sound), damage
 
 
 async def verify(archive: Archive, *manifests: Manifest) -> None:
@@ -49,18 +74,44 @@ async def prune(archive: Archive, keep: int | None, drop: Sequence[str], *, dry_
     spare = _unneeded(ours, kept)
     if dry_run:
         return Pruned(dropped, spare)
+    notes = {}
     for name in dropped:
-        await archive.note_pruned(name)
+        with suppress(ApiError):  # A prune must get past a damaged manifest.
+            whole = await archive.manifest(name)
+            bare = replace(whole, checkpoint=slim(whole.checkpoint), parts=[], metadata=None)
+            notes[note_file(name)] = encode(bare)
+    await _leave_notes(archive, notes)
     unsure = [name for name in dropped if not await archive.store.delete(manifest_file(name))]
+    await _leave_notes(archive, notes)
     if not spare:
         return Pruned(dropped, spare, unsure=unsure)
     try:
-        async with turn(archive.store, "prune"), dooming(archive, spare) as for_good:
-            spare = _unneeded(spare, await _every_manifest(archive))  # A save may have ended meanwhile.
-            for_good += [file for file in spare if not await archive.store.delete(file)]
+        async with turn(archive.store, "prune"):
+            spare = await _sweep(archive, spare)
+            await _leave_notes(archive, notes)
     except Busy:
         return Pruned(dropped, {}, put_off=True, unsure=unsure)
     return Pruned(dropped, spare, unsure=unsure)
+
+
+async def _leave_notes(archive: Archive, notes: dict[str, bytes]) -> None:
+    """Those that find no room stay in `notes`. With no note, a cluster saves the checkpoint again."""
+    for file, note in list(notes.items()):
+        with suppress(ApiError):
+            await archive.store.write(file, note)
+            del notes[file]
+
+
+async def _sweep(archive: Archive, spare: dict[str, int]) -> dict[str, int]:
+    """Returns those that it deleted."""
+    left, gone = dict(spare), dict[str, int]()
+    while left:
+        async with dooming(archive, left) as doomed:
+            chosen = {file: left.pop(file) for file in doomed.files}
+            chosen = _unneeded(chosen, await _every_manifest(archive))  # A save may have ended meanwhile.
+            doomed.for_good.extend([file for file in chosen if not await archive.store.delete(file)])
+            gone |= chosen
+    return gone
 
 
 async def _every_manifest(archive: Archive) -> list[Manifest]:

@@ -98,10 +98,12 @@ def list_saved(location: Location, as_json: Json = False) -> None:
 
     from msgspec import json
 
+    from rollbook.archive.files import DAMAGE
+    from rollbook.archive.upkeep import survey
     from rollbook.server.control_api.forms import checkpoint_json
 
     with opened(location) as archive:
-        manifests = asyncio.run(archive.manifests())
+        manifests, damage = asyncio.run(survey(archive))
     rows = []
     for manifest in manifests:
         checkpoint, size = manifest.checkpoint, sum(manifest.files.values())
@@ -111,14 +113,20 @@ def list_saved(location: Location, as_json: Json = False) -> None:
         rows[-1] += ["rolling" if checkpoint.rolling else "pause", checkpoint.counts.without]
         if as_json:
             with opened(location, None) as archive:
-                checkpoint = asyncio.run(archive.checkpoint(manifest))
+                try:
+                    checkpoint = asyncio.run(archive.checkpoint(manifest))
+                except DAMAGE as error:
+                    damage.append(error)
+                    continue
             print_json(
                 json.decode(json.encode(checkpoint_json(checkpoint))) | {"saved_at": saved, "bytes": size}
             )
     if rows and not as_json:
         print_table(["NAME", "SAVED", "TIMELINE", "EPOCH", "CALLS", "SIZE", "KIND", "WITHOUT"], rows)
-    elif not as_json:
+    elif not as_json and not damage:
         print(f"There are no checkpoints in {plain(archive.location)}.")
+    if damage:
+        fail("\n".join(map(str, damage)), Exit.FAILED)
 
 
 @app.command()
@@ -136,7 +144,7 @@ def verify(
     import asyncio
 
     from rollbook.archive import upkeep
-    from rollbook.archive.files import Damaged
+    from rollbook.archive.files import DAMAGE
 
     async def check(archive: "Archive") -> list[str]:
         problems = []
@@ -146,7 +154,7 @@ def verify(
             try:
                 await upkeep.verify(archive, await archive.manifest(name))
                 damage = None
-            except Damaged as error:
+            except DAMAGE as error:
                 damage = str(error)
                 problems.append(f"{name}: {error}")
             if as_json:

@@ -58,10 +58,26 @@ async def _change(
     # A shard with no record yet has its place from the list of hosts.
     if not view.placements or not all(placement.serial for placement in view.placements):
         raise ApiError(503, "ledger_unavailable", "The ledger is being created. Try again.")
-    await view.update(
-        lambda run, _: None if was_obeyed(run, request) else obeying(run, request, decide(run)),
-        timeline=timeline,
-    )
+    refused, refusal = request and f"refused {request}", None
+
+    def once(run: Run, _: object) -> Change | None:
+        """A refusal is noted apart, since a repeat of that request must not be told that it was obeyed."""
+        nonlocal refusal
+        refusal = None
+        if was_obeyed(run, request):
+            return None
+        try:
+            change = decide(run)
+        except ApiError as error:
+            refusal = error
+            return obeying(run, refused)
+        if change and was_obeyed(run, refused):
+            raise ApiError(409, "request_spent", "A request with this `request_id` has been refused.")
+        return obeying(run, request, change)
+
+    await view.update(once, timeline=timeline)
+    if refusal:
+        raise refusal
 
 
 def describe(view: View) -> dict[str, Any]:

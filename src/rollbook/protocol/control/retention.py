@@ -59,7 +59,7 @@ class CheckpointDeleter:
             changed = self._why_unsaved and stored and stored.state == "committed" and stored != sought
             why = f"Checkpoint {target.name} has only just been recorded. Ask again." if changed else unsaved
             found = retention.judge(run, stored, target, why)
-            if found.state != "absent" and was_obeyed(run, self._request):
+            if found.state == "deleted" and was_obeyed(run, self._request):
                 spent = f"A request with this `request_id` has been answered, so {target.name} stays."
                 found = Outcome(target.name, "kept", "request_spent", spent)
             if not (tried and found.state == "absent"):  # That may be our own change, whose answer was lost.

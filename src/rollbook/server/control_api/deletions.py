@@ -14,8 +14,9 @@ from rollbook.server.control_api.request import Request
 async def checkpoint(request: Request) -> dict[str, Any]:
     body = await request.body_or_query(forms.DeleteCheckpoint)
     deleter = await _checkpoint_deleter(request, body)
-    outcome = _unless_kept(await deleter.delete(Target(request.checkpoint, body.epoch)))
+    outcome = await deleter.delete(Target(request.checkpoint, body.epoch))
     await deleter.conclude()
+    _unless_kept(outcome)
     return {"name": outcome.name, "state": outcome.state, "dry_run": body.dry_run}
 
 

@@ -1,0 +1,102 @@
+"""A checkpoint is deleted only once its copy in the archive has been read."""
+
+import asyncio
+import json
+import subprocess
+
+import pytest
+
+from rollbook.archive.files import Archive
+from rollbook.archive.readback import read_back
+from rollbook.core.errors import ApiError
+from rollbook.protocol.waiting import now
+from tests.archives.support import files, rollbook, rot, save
+from tests.support.cluster import ROLLBOOK
+from tests.support.waiting import until
+
+
+def saved(scene, location):
+    scene.agent().turn()
+    (checkpoint := scene.checkpoint()).prepare().ok()
+    checkpoint.commit(metadata={"bulky": checkpoint.name + "x" * 2000}).ok()
+    until(lambda: b"_checkpoints_unsaved 0" in scene.cluster.get("/metrics").body, scene.cluster.logs)
+    until(lambda: (location / f"checkpoints/{checkpoint.name}.manifest").exists(), scene.cluster.logs)
+    until(lambda: not files(location, "busy/*"), scene.cluster.logs)
+    return checkpoint
+
+
+def delete(checkpoint, **options):
+    return checkpoint.cluster.request("DELETE", checkpoint.path, options)
+
+
+@pytest.mark.parametrize("kind", ["pack", "index", "metadata"])
+def test_a_rotted_archive_does_not_count_as_saved(new_scene, tmp_path, kind):
+    location = tmp_path / "archive"
+    checkpoint = saved(new_scene(options=["--archive", location]), location)
+    delete(checkpoint, dry_run=True).ok()
+    [file] = files(location, f"data/*.{kind}")
+    rot(file)
+    assert (refused := delete(checkpoint)).error == (409, "not_saved")
+    assert file.name in refused.json["error"]["message"]
+    save(checkpoint, location).ok()
+    delete(checkpoint).ok()
+
+
+def test_a_pruned_checkpoint_goes_only_for_a_newer_one_that_is_sound(new_scene, tmp_path):
+    location = tmp_path / "archive"
+    scene = new_scene(options=["--archive", location])
+    first, second, third = (saved(scene, location) for _ in range(3))
+    rollbook("archive", "prune", location, "--drop", first.name)
+    rot(location / f"checkpoints/{third.name}.manifest")
+    delete(first, dry_run=True).ok()
+    for file in files(location, "data/*.pack"):
+        rot(file)
+    assert delete(first).error == (409, "not_saved")
+    save(second, location).ok()
+    delete(first).ok()
+
+
+@pytest.mark.parametrize("what", ["checkpoints/*", "data/*.metadata"])
+def test_a_listing_goes_past_a_damaged_checkpoint_and_names_it(new_scene, tmp_path, what):
+    location = tmp_path / "archive"
+    scene = new_scene(options=["--archive", location])
+    saved(scene, location)
+    [file], second = files(location, what), saved(scene, location)
+    rot(file)
+    words = [ROLLBOOK, "archive", "list", location, "--json"]
+    done = subprocess.run(words, capture_output=True, text=True, check=False, timeout=60)
+    assert [json.loads(line)["name"] for line in done.stdout.splitlines()] == [second.name]
+    assert done.returncode == 1 and file.name in done.stderr
+
+
+@pytest.mark.parametrize("sound", [True, False])
+async def test_a_reading_that_outlasts_its_request_serves_a_later_one(new_scene, tmp_path, sound):
+    scene, location = new_scene(), tmp_path / "archive"
+    scene.agent().turn()
+    save(checkpoint := scene.checkpoint().take(), location).ok()
+    archive, go, reads = Archive(str(location)), asyncio.Event(), []
+    manifest, [pack], check = (
+        await archive.manifest(checkpoint.name),
+        files(location, "data/*.pack"),
+        archive.check,
+    )
+
+    async def slowly(part):
+        reads.append(part)
+        await go.wait()
+        await check(part)
+
+    archive.check = slowly
+    for _ in range(2):
+        with pytest.raises(ApiError, match="Ask again"):
+            await read_back(archive, manifest, now(), now())
+    if not sound:
+        rot(pack)
+    go.set()
+    if not sound:
+        with pytest.raises(ApiError, match=pack.name):
+            await read_back(archive, manifest, now(), now() + 60)
+        save(checkpoint, location).ok()
+    for _ in range(2 if sound else 1):  # A dry run comes first.
+        await read_back(archive, manifest, now(), now() + 60)
+    assert len(reads) == (1 if sound else 2)
