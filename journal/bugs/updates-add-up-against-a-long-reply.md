@@ -6,7 +6,7 @@
 
 **Cause.** Every wait counted, less only the time spent generating.
 
-**Fix.** The count starts again whenever the reply is longer than it has yet been.
+**Fix.** That count, and the count of failed tries, start again whenever the reply is longer than it has yet been.
 
 **Cost.** None.
 

@@ -1,5 +1,6 @@
 """Aborted replies with a penalty, an image or a grammar, on engines that have the routes for them."""
 
+import itertools
 import json
 
 import pytest
@@ -189,3 +190,15 @@ async def test_a_grammar_that_vllm_adds_by_itself_counts_too(at, restarts):
     async with asking(engine.serve()) as upstreams:
         made = await ask(upstreams, "chat", {"tools": TOOLS, "parallel_tool_calls": False})
     assert made.restarts == restarts and not engine.paths["/v1/completions"]
+
+
+async def test_a_reply_that_takes_a_request_a_token_outlasts_scattered_failures():
+    engine, fails = Penalised("vllm", "aabbccdd"), itertools.cycle([False, True])
+
+    async def flaky(request):
+        return web.Response(status=500) if next(fails) else await engine.complete(request)
+
+    engine.aborts, engine.routes["/v1/completions"] = [1], flaky
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", {"presence_penalty": 1.5, "max_tokens": 12})
+    assert len(made.token_ids) == engine.generated == 12

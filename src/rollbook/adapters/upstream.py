@@ -215,7 +215,7 @@ class Upstreams:
     async def _ask(
         self, rollout: str, once: Callable[[str], Awaitable[T]], progress: Callable[[], int] = int
     ) -> T:
-        """A long reply may last through any number of updates, so `progress` renews the patience."""
+        """A long reply may last through many updates, so `progress` renews the patience and the tries."""
         tries: Counter[str] = Counter()
         failures = unreached = furthest = 0
         waited = 0.0  # Time spent generating is left out, or an abort would end any long generation.
@@ -235,13 +235,13 @@ class Upstreams:
                 unreached += 1
             except Setback as setback:
                 problem, unreached = str(setback), 0
-                failures += not setback.passing
                 if progress() > furthest:
-                    furthest, waited = progress(), 0.0
+                    furthest, failures, waited = progress(), 0, 0.0
                 elif isinstance(setback, Interrupted):
                     waited = max(0.0, waited - (now() - began))
                 elif isinstance(setback, Unanswered):
                     waited += now() - began
+                failures += not setback.passing
                 may_be_paused = isinstance(setback, Aborted) and not setback.named_version
             if failures > _RETRIES or unreached >= len(self.pool.members) + _RETRIES or waited >= patience_s:
                 what = f"No model server gave a reply in {sum(tries.values())} tries."
