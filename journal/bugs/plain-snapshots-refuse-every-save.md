@@ -6,9 +6,11 @@
 
 **Cause.** They ran in turn on the agents' loop, where their limit could not fire.
 
-**Fix.** Once they have taken 2 s in all, they run together in threads, while the loop waits. That save then took 3 s and kept all 40. A second try runs on the loop, for a
-function that needs its thread. Threads beside running agents would have been simpler, but a function could then see an agent half way through a change.
+**Fix.** Once they have used up a pause's 20 s, the rest are not called and that checkpoint is aborted. This save and all later ones then roll, one snapshot at a time.
 
-**Cost.** Such functions now run beside one another. The agents stand still for as long as the slowest takes, up to 20 s.
+**Cost.** The first such save wastes a pause of 20 s. Each takes as long as its snapshots do in all, which `async` functions avoid.
 
-**Test.** `tests/trainers/test_saving.py`, `test_plain_snapshots_that_block_run_together_and_no_agent_runs_meanwhile` and the one after it.
+**What failed.** Running them together in threads, with the agents stopped, saved all 40 in 3 s. But a tester's functions that were not thread-safe then saved
+another agent's state, for 29 of 32 agents and with no error.
+
+**Test.** `tests/trainers/test_saving.py`, `test_plain_snapshots_that_outlast_a_pause_are_saved_in_a_roll`.

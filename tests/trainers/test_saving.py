@@ -1,14 +1,11 @@
 """What a runner has saved must outlast faults, and its saves must go on."""
 
 import asyncio
-import itertools
 import json
 import shutil
-import sqlite3
 import sys
 import threading
 import time
-from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -351,46 +348,25 @@ def test_the_first_steps_rollouts_go_on_under_the_same_weights(launch, tmp_path,
     assert len(list(tmp_path.iterdir())) == 1
 
 
-def test_plain_snapshots_that_block_run_together_and_no_agent_runs_meanwhile(launch, tmp_path, monkeypatch):
-    monkeypatch.setattr("rollbook.trainers.plain_snapshots.IN_TURN_S", 0)
-    called, together, ticks = itertools.count(), threading.Barrier(7), []
+def test_plain_snapshots_that_outlast_a_pause_are_saved_in_a_roll(launch, book, tmp_path, monkeypatch):
+    monkeypatch.setattr("rollbook.trainers.cuts.SNAPSHOT_LIMIT_S", 3)
+    began, scratch = [], {}
 
     async def agent(episode):
         def snapshot(_):
-            before = len(ticks)
-            if next(called):  # The first shows that they block.
-                together.wait(10)
-            time.sleep(0.05)
-            return [before, len(ticks)]
+            scratch["shared"] = episode.task["prompt"], threading.get_ident() == own_thread
+            time.sleep(0.5)
+            return scratch["shared"]
 
-        episode.snapshot = snapshot
-        await ask(episode, [{"role": "user", "content": "Hi"}])
-        while True:
-            ticks.append(episode.rollout)
-            await asyncio.sleep(0.001)
+        episode.snapshot, own_thread = snapshot, threading.get_ident()
+        began.append(await ask(episode, [{"role": "user", "content": "Hi"}]))
+        await asyncio.Event().wait()
 
-    runner = launch(agent)
-    for name in "abcdefgh":
+    runner, names = launch(agent), "abcdefgh"
+    for name in names:
         start(runner, name)
-    until(lambda: len(set(ticks)) == 8, "the agents")
+    until(lambda: len(began) == len(names), "the agents")
     runner.save(tmp_path / "1", 1)
-    seen = [each["snapshot"] for each in saved(tmp_path / "1")["tasks"].values()]
-    assert len(seen) == 8 and all(before == after for before, after in seen)
-
-
-def test_a_plain_snapshot_that_needs_the_agents_thread_gets_it(launch, tmp_path, monkeypatch):
-    monkeypatch.setattr("rollbook.trainers.plain_snapshots.IN_TURN_S", 0)
-    began = []
-
-    async def agent(episode):
-        with closing(sqlite3.connect(":memory:")) as disk:
-            episode.snapshot = lambda _: disk.execute("select 7").fetchone()
-            began.append(episode)
-            await asyncio.Event().wait()
-
-    runner = launch(agent)
-    for name in "abc":
-        start(runner, name)
-    until(lambda: len(began) == 3, "the agents")
-    runner.save(tmp_path / "1", 1)
-    assert [each["snapshot"] for each in saved(tmp_path / "1")["tasks"].values()] == [[7]] * 3
+    file = saved(tmp_path / "1")
+    assert {key: each["snapshot"] for key, each in file["tasks"].items()} == {n: [n, True] for n in names}
+    assert book().get_checkpoint(file["checkpoint"]).rolling

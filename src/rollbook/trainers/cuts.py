@@ -5,19 +5,25 @@ import asyncio
 from rollbook.client import AsyncRollbook, TimelineEnded
 from rollbook.client.records import Checkpoint
 from rollbook.trainers.saved import Progress
-from rollbook.trainers.tasks import Task
+from rollbook.trainers.tasks import SharedPause, Task
 
 SNAPSHOT_LIMIT_S = 20.0
 """A slower snapshot is given up, so that it cannot take a pause or a hold to its limit."""
 ROLL_LIMIT_S = 3600.0
 
 
+class TooManyForAPause(Exception):
+    """The snapshot functions that are not async need longer in all than a pause has."""
+
+
 async def in_one_pause(book: AsyncRollbook, name: str, tasks: dict[str, Task]) -> dict[str, Progress]:
     timeline = await book.timeline()
     async with book.checkpoint(name, on_doubt="keep") as attempt:
         _check(attempt.prepared, timeline)
-        tasks = dict(tasks)
-        cuts = await asyncio.gather(*(task.cut(name, SNAPSHOT_LIMIT_S) for task in tasks.values()))
+        tasks, pause = dict(tasks), SharedPause(SNAPSHOT_LIMIT_S)
+        cuts = await asyncio.gather(*(task.cut(name, SNAPSHOT_LIMIT_S, pause) for task in tasks.values()))
+        if pause.left_s < 0:
+            raise TooManyForAPause
     return {key: cut for key, cut in zip(tasks, cuts, strict=True) if cut}
 
 

@@ -192,7 +192,12 @@ class Saver:
         if self._at_once:
             tasks = await cuts.rolling(book, name, self._tasks, self._at_once)
         else:
-            tasks = await cuts.in_one_pause(book, name, self._tasks)
+            try:
+                tasks = await cuts.in_one_pause(book, name, self._tasks)
+            except cuts.TooManyForAPause:
+                log.warning("Snapshot functions that are not async outlast a pause, so saves now roll.")
+                self._at_once = 1
+                return await self._cut(step)
         live = await self._live(name)
         for key, progress in list(tasks.items()):
             begun = progress.taken_in and self._tasks[key].running

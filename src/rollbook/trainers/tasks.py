@@ -7,7 +7,7 @@ import math
 import time
 from collections.abc import Callable
 from copy import copy
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any
 from uuid import uuid4
 
@@ -16,7 +16,6 @@ import msgspec
 from rollbook.client import AsyncRollbook, RequestRejected, TimelineEnded
 from rollbook.trainers import saved
 from rollbook.trainers.episode import Agent, AgentFailed, Episode, Outcome, Result
-from rollbook.trainers.plain_snapshots import PlainSnapshots
 from rollbook.trainers.saved import Progress
 
 log = logging.getLogger(__name__)
@@ -39,7 +38,6 @@ class Job:
     requests: asyncio.Semaphore
     keep_rollouts: bool
     check: Callable[[Result], object] | None
-    plain_snapshots: PlainSnapshots = field(default_factory=PlainSnapshots)
 
     def new_name(self) -> str:
         return f"{self.prefix}{uuid4().hex[:16]}"
@@ -52,6 +50,12 @@ class Job:
         await asyncio.gather(*map(cancel, live))
         if not self.keep_rollouts and (live or ended):
             await self.book.delete_rollouts(live | ended)
+
+
+@dataclass
+class SharedPause:
+    left_s: float
+    """For the snapshot functions that are not async. They run in turn, and no timeout can end one."""
 
 
 class Task:
@@ -119,7 +123,7 @@ class Task:
         self.progress.outcome = Outcome(reward, outcome.last_call)
         return self.progress.outcome
 
-    async def cut(self, checkpoint: str, limit_s: float) -> Progress | None:
+    async def cut(self, checkpoint: str, limit_s: float, pause: SharedPause | None = None) -> Progress | None:
         """Call it while the rollout can get no reply. None if it could not go on from this checkpoint.
 
         Without a new snapshot it has the restored one, which is good only until the rollout's next call.
@@ -128,7 +132,7 @@ class Task:
         self.snapshot_failed = False
         try:
             async with asyncio.timeout(limit_s):
-                snapshot = await self._snapshot(checkpoint, time.monotonic() + limit_s)
+                snapshot = await self._snapshot(checkpoint, pause)
         except (TimeoutError, _FailedTry):
             self.snapshot_failed = True
             log.warning("There is no snapshot of %s in %s.", progress.rollout, checkpoint, exc_info=True)
@@ -141,19 +145,18 @@ class Task:
         progress.snapshot = progress.taken_in = None  # Its checkpoint may now be deleted.
         return Progress(progress.digest, progress.rollout, snapshot=snapshot)
 
-    async def _snapshot(self, checkpoint: str, deadline: float) -> Any:
+    async def _snapshot(self, checkpoint: str, pause: SharedPause | None) -> Any:
         episode, failures = self._episode, 0
 
         async def take(snapshot: Callable[[str], Any]) -> Any:
-            def begin() -> Any:
-                returned = snapshot(checkpoint)
-                return returned if inspect.isawaitable(returned) else saved.as_json(returned)
-
-            if inspect.iscoroutinefunction(snapshot):
-                begun = begin()
-            else:
-                begun = await self._job.plain_snapshots.call(begin, deadline, in_turn=bool(failures))
-            return msgspec.json.decode(saved.as_json(await begun) if inspect.isawaitable(begun) else begun)
+            if pause and pause.left_s < 0:
+                return None
+            began, returned = time.monotonic(), snapshot(checkpoint)
+            if inspect.isawaitable(returned):
+                returned = await returned
+            elif pause:
+                pause.left_s -= time.monotonic() - began
+            return msgspec.json.decode(saved.as_json(returned))
 
         while episode and episode is self._episode and episode.snapshot:
             try:
