@@ -1,10 +1,13 @@
-"""Calls that outlast the real keep-alive interval. They share one wait of 30 s."""
+"""Calls that outlast the real keep-alive interval. Each test waits 30 s for that."""
 
 import time
 
+import pytest
+
 from tests.front.test_client_socket import deafen
 from tests.support.dialects import DIALECTS, Speaker, events_in
-from tests.support.waiting import PATIENCE_S
+from tests.support.scene import RETRY
+from tests.support.waiting import PATIENCE_S, until
 
 PROBED_S = 2.5
 """A worker probes a quiet client every second. One that vanishes later than that is in doubt instead."""
@@ -36,3 +39,21 @@ def test_calls_that_were_kept_alive_are_held_abandoned_and_failed_like_any_other
         assert agent.link(agent.turn()) == ("verified", call)
     for agent in (*vanish, *cancelled):
         assert list(agent.fates().values()) == ["abandoned"]
+
+
+LATEST = pytest.mark.xfail(strict=True, reason="The shard does not know that the latest has begun.")
+
+
+@pytest.mark.parametrize("spared", [3, pytest.param(4, marks=LATEST)])
+def test_another_clients_retry_spares_the_streams_that_no_sdk_would_retry(scene, spared):
+    agent = Speaker(scene, DIALECTS[0], True)
+    streams = [agent.generating() for _ in range(4)]
+    for stream in streams:
+        assert stream.has_bytes(2 * PATIENCE_S)
+    retry = agent.send(RETRY)
+    until(lambda: len(agent.rows()) == 5, "the retry to arrive")
+    scene.checkpoint().take()  # The shard has told the workers by then.
+    agent.let_generate()
+    retry.answer()
+    for stream in streams[:spared]:
+        assert not any("error" in event for event in events_in(stream.read()))

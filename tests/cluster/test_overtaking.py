@@ -171,6 +171,7 @@ def test_a_retry_among_equal_requests_leaves_no_unseen_row_and_draws_nothing_aga
         scene.cluster.wait_for_calls("held", 3)
     retries = [agent.send(again)]
     until(given_up.has_bytes, "the try that was given up to end")
+    agent.wait_for_fates(*["abandoned"] * 3, "open")
     for other in others:
         assert other.answer().error == (503, "call_replaced")
         retries.append(agent.send(again))

@@ -1,6 +1,7 @@
 """Equal requests with no key: a retry of one client's earlier try, or another client's sample."""
 
 from random import Random
+from unittest.mock import patch
 
 import pytest
 
@@ -10,7 +11,20 @@ from rollbook.core.commands import ABANDONED, DISPLACED, Done
 from rollbook.core.request import Receipt
 from rollbook.core.shard.call_index import SCANNED_CALLS
 from rollbook.core.shard.rollout import record_of
-from tests.core.test_races import Shard
+from rollbook.core.shard.rules import Decision
+from tests.core import test_races
+
+
+class Shard(test_races.Shard):
+    """With workers that end a retry's rivals when they are told to."""
+
+    def arrive(self, *args, **options):
+        with patch.object(Decision, "answer", autospec=True, side_effect=Decision.answer) as asked:
+            answer = super().arrive(*args, **options)
+        for _, attempt, refusal in asked.call_args.args[0].evicted:
+            if refusal == commands.RIVALLED:
+                self.ask(commands.Settle("r", attempt, UNSENT, refusal.code, "roll"))
+        return answer
 
 
 @pytest.fixture
@@ -121,7 +135,8 @@ def test_eight_clients_with_two_retries_all_keep_a_call_whatever_a_blip_cost_the
         shard.arrive(id, retry=count)
         for lost in sorted(claims.keys() - open_calls(shard)):
             client, count = claims.pop(lost)
-            assert shard.arrive(lost, retry=count).status == 503
+            told = (call := shard.book.branch("r").calls.get(lost)) and call.cause == DISPLACED.code
+            assert told or shard.arrive(lost, retry=count).status == 503
             waiting.append((client, count + 1))
     assert len(open_calls(shard)) == 8
 
@@ -268,7 +283,7 @@ def test_a_retry_ends_every_try_that_may_be_its_own_and_loses_no_generation(
     if another_is_answered:
         answered(shard, "d", 0)
     adopted = [shard.arrive("retry", retry=1).adopts.call]
-    assert [shard.record(id, Stamp(1)) for id in "abc"] == [DISPLACED] * 3
+    assert open_calls(shard) == {"retry"}
     adopted += [shard.arrive(f"{id} again", retry=1).adopts.call for id in "abc" if id != given_up]
     assert (sorted(adopted), len(open_calls(shard))) == (list("abc"), 3)
 

@@ -51,6 +51,8 @@ DISPLACED = Refused(
     "Another try of an equal request took this call's place. If you are still waiting, try again.",
     made_call=True,
 )
+RIVALLED = Refused(503, DISPLACED.code, "A retry may be this request's.", made_call=True)
+"""Its worker ends it as `DISPLACED`, unless it is a stream that has begun. No SDK would retry that."""
 UNWANTED = Refused(410, "unwanted", "No request can adopt this call's generation any more.")
 DISCARDED_HISTORY = Refused(
     410,

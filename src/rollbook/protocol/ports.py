@@ -218,6 +218,9 @@ class Caller(Protocol):
     def recall(self, row: bytes) -> None:
         """Keep a recorded reply for `write`, instead of generating one."""
 
+    def has_begun(self) -> bool:
+        """Whether a keep-alive event has fixed the status, so that an error would not be retried."""
+
     def presence(self) -> Presence:
         """What the kernel knows of the client now."""
 

@@ -218,6 +218,9 @@ class HttpCaller:
             self._chat.forget()
             self._reply, self._logprobs, self._body = b"", b"", []
 
+    def has_begun(self) -> bool:
+        return self.socket.begun
+
     def presence(self) -> Presence:
         return self.socket.presence()
 

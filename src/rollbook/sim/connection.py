@@ -258,6 +258,9 @@ class Connection:
             if self.exchange.call in session.gate.withheld and not self.exchange.replay:
                 live.check_hold(self._world, self.exchange, self._life.loop.time_awake() - self._generated)
 
+    def has_begun(self) -> bool:
+        return False
+
     def presence(self) -> Presence:
         world, exchange = self._world, self.exchange
         if self._gone:

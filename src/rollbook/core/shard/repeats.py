@@ -33,8 +33,8 @@ class Repeat(NamedTuple):
     rivals: tuple[Call, ...] = ()
     """The other tries that the request may as well be the retry of, if `earlier` is an open one.
 
-    Only a 503 shows which still have a client. So the open ones end too, and every generation is kept for
-    the retries to adopt. Drawing them again would favour short replies.
+    Only a 503 shows which still have a client. So their workers end the open ones, and keep the generations
+    for the retries to adopt. Drawing them again would favour short replies.
     """
 
 

@@ -188,8 +188,7 @@ class Decision(Entry):
                 ABANDONED if earlier.count < request.gave_up_before else commands.DISPLACED,
             )
             for rival in filter(is_unsent, rivals):
-                self._evict(rival, "retried", commands.DISPLACED)
-                self.add(facts.Orphaned(request.rollout, rival.id))
+                self.evicted.append((rival.worker, rival.id, commands.RIVALLED))
             if action is Action.REPLACE:
                 replaces = earlier.id
 

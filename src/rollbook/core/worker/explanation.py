@@ -50,6 +50,7 @@ _CAUSES = {
     NO_ROOM: "its client stopped reading, and had no room for the end of the reply",
     "asked_again": "the restored client asked again",
     "retried": "a retry of its request took its place",
+    "call_replaced": "a retry came that may have been its client's",
     "cancelled": "the trainer cancelled its rollout",
     "finished": "the trainer finished its rollout",
     "abandoned_by_trainer": "the trainer abandoned it",

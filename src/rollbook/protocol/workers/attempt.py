@@ -95,6 +95,12 @@ class Attempt:
     def retry(self) -> int:
         return self._request.retry or 0
 
+    def evict(self, answer: commands.Refused) -> None:
+        if answer != commands.RIVALLED:
+            self.stop(answer.error())
+        elif not self._caller.has_begun():
+            self.stop(commands.DISPLACED.error())
+
     def stop(self, error: ApiError) -> None:
         """Give up. A send under way runs to its outcome instead, as long as that can be recorded."""
         if self._error or (self._written and not isinstance(error, Fenced | TimelineEnded)):
