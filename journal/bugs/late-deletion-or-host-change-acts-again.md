@@ -7,7 +7,7 @@
 **Cause.** These requests accepted a `request_id` and ignored it.
 
 **Fix.** The run's record keeps digests of the last 64, even of those that changed nothing. A deletion is noted just before its answer, so a repeat can finish
-a batch. The Python client sends an id. Deleting a rollout needs none, since its id cannot be used again in that timeline.
+a batch. The Python client sends an id. Deleting a rollout needs one only [if it is refused](refused-request-acts-late.md), since its id cannot be used again in that timeline.
 
 **Cost.** One more write to the control store for each deletion with an id, and up to 640 bytes in the run's record.
 

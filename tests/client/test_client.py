@@ -12,6 +12,7 @@ import struct
 import subprocess
 import sys
 from contextlib import ExitStack
+from unittest.mock import ANY
 from urllib.parse import parse_qs, urlsplit
 
 import msgspec
@@ -586,7 +587,10 @@ def test_the_command_starts_without_loading_the_client():
             {"last_call": "c1", "metadata": 1, "timeline": 2},
         ),
         ("rollout ack r c1 --timeline 2", {"call": "c1", "timeline": 2}),
-        ("rollout delete r --timeline 2", {"rollouts": ["r"], "timeline": 2, "dry_run": False}),
+        (
+            "rollout delete r --timeline 2",
+            {"rollouts": ["r"], "timeline": 2, "dry_run": False, "request_id": ANY},
+        ),
     ],
 )
 def test_commands_send_their_options(worker, arguments, body):

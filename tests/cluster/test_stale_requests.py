@@ -178,6 +178,23 @@ def test_a_late_copy_of_a_refused_deletion_deletes_nothing(scene):
     assert checkpoint.show()["state"] == "committed"
 
 
+def test_a_late_copy_of_a_refused_deletion_spares_a_rollout_that_has_ended_since(scene):
+    (live, ended), worker = scene.agents(2), scene.cluster.workers[0]
+    call = live.turn()
+    ended.tell("finish", last_call=ended.turn()).ok()
+
+    def delete(request_id):
+        body = {"rollouts": [live.rollout, ended.rollout], "request_id": f"{live.rollout} {request_id}"}
+        results = scene.cluster.post("/v1/rollouts/delete", at=worker, **body).ok()["results"]
+        return [each["reason"] or each["state"] for each in results]
+
+    assert delete("first") == delete("first") == ["rollout_live", "deleted"]
+    live.tell("finish", last_call=call).ok()
+    assert delete("first") == ["request_spent", "deleted"]
+    assert call.encode() in scene.cluster.get(f"/v1/rollouts/{live.rollout}/calls").body
+    assert delete("second") == delete("first") == ["deleted", "deleted"]
+
+
 @pytest.fixture
 def four_hosts(upstream, tmp_path):
     with running_cluster(tmp_path / "run", hosts=4, workers=1, upstreams=[upstream.url]) as cluster:

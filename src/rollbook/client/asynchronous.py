@@ -424,7 +424,9 @@ class AsyncRollbook(ClientBase):
         """Delete an ended rollout. Earlier checkpoints keep it, and later ones omit it."""
         path = _rollout(rollout)
         async with self._in(timeline) as timeline:
-            await self._transport.request("DELETE", path + query(timeline=timeline))
+            await self._transport.request(
+                "DELETE", path + query(timeline=timeline, request_id=uuid.uuid4().hex)
+            )
 
     async def delete_rollouts(
         self, rollouts: Iterable[str], *, timeline: int | None = None, dry_run: bool = False
@@ -464,7 +466,7 @@ class AsyncRollbook(ClientBase):
             options | {"names": batch, "epochs": {name: epochs[name] for name in batch if name in epochs}}
             for batch in batches
         ]
-        return await self._delete("checkpoints", [body | {"request_id": uuid.uuid4().hex} for body in bodies])
+        return await self._delete("checkpoints", bodies)
 
     async def keep_last(
         self, count: int, *, prefix: str = "", force: bool = False, dry_run: bool = False
@@ -481,6 +483,7 @@ class AsyncRollbook(ClientBase):
         return [outcomes[each.name] for each in planned if each.name in outcomes]
 
     async def _delete(self, kind: str, bodies: Iterable[dict[str, Any]]) -> list[Deletion]:
+        bodies = (body | {"request_id": uuid.uuid4().hex} for body in bodies)
         answers = [await self._transport.request("POST", f"/v1/{kind}/delete", body) for body in bodies]
         return [parse(Deletion, each) for _, answer in answers for each in answer["results"]]
 

@@ -6,6 +6,7 @@ A deletion only changes what is listed. The shards give the disk back afterwards
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 
 from rollbook.core import commands
 from rollbook.core.cluster import retention
@@ -15,6 +16,7 @@ from rollbook.core.cluster.run import Change, Checkpoint, Run
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
 from rollbook.protocol.control.shards import Shards
+from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.view import View
 from rollbook.protocol.waiting import every, now
 
@@ -60,8 +62,7 @@ class CheckpointDeleter:
             why = f"Checkpoint {target.name} has only just been recorded. Ask again." if changed else unsaved
             found = retention.judge(run, stored, target, why)
             if found.state == "deleted" and was_obeyed(run, self._request):
-                spent = f"A request with this `request_id` has been answered, so {target.name} stays."
-                found = Outcome(target.name, "kept", "request_spent", spent)
+                found = _spent(target.name)
             if not (tried and found.state == "absent"):  # That may be our own change, whose answer was lost.
                 outcome = found
             if found.state != "deleted" or self._dry_run:
@@ -94,14 +95,24 @@ class CheckpointDeleter:
 
 
 class RolloutDeleter:
-    def __init__(self, shards: Shards) -> None:
-        self._shards = shards
+    def __init__(self, shards: Shards, request: str | None = None) -> None:
+        """`request` is the same for the copies of one request."""
+        self._shards, self._view = shards, shards.session.view
+        self._request = request
 
     async def delete(self, rollouts: Sequence[str], *, dry_run: bool) -> list[Outcome]:
-        act, outcomes = self._foresee if dry_run else self._delete, []
+        """An id is noted only if a rollout was live, since a deleted one cannot come back."""
+        act, outcomes = self._foresee if dry_run or self._spent else self._delete, []
         for start in range(0, len(rollouts), _AT_ONCE):
             outcomes += await every(map(act, rollouts[start : start + _AT_ONCE]))
+        if self._request and not dry_run and any(each.reason == "rollout_live" for each in outcomes):
+            with suppress(ControlUnavailable):  # Rollouts can be deleted while the control store is down.
+                await self._view.update(lambda run, _: obeying(run, self._request))
         return outcomes
+
+    @property
+    def _spent(self) -> bool:
+        return was_obeyed(self._view.run, self._request)
 
     async def _delete(self, rollout: str) -> Outcome:
         """In a pause it acts at once, but belongs to the next epoch."""
@@ -124,8 +135,16 @@ class RolloutDeleter:
         query = commands.ListOutlines(None, chosen=[rollout])
         page = await self._shards.ask_about(rollout, query)
         assert isinstance(page, commands.OutlinePage)
-        live = any(outline.live for outline in page.items)
-        return _live(rollout) if live else Outcome(rollout, "deleted")
+        if any(outline.live for outline in page.items):
+            return _live(rollout)
+        if self._spent and any(outline.ended and not outline.deleted for outline in page.items):
+            return _spent(rollout)
+        return Outcome(rollout, "deleted")
+
+
+def _spent(name: str) -> Outcome:
+    why = f"A request with this `request_id` has been answered, so {name} stays."
+    return Outcome(name, "kept", "request_spent", why)
 
 
 def _live(rollout: str) -> Outcome:

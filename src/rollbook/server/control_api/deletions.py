@@ -60,7 +60,8 @@ async def _checkpoint_deleter(
 
 
 async def _delete_rollouts(request: Request, ids: list[str], body: forms.Deletion) -> list[Outcome]:
-    return await RolloutDeleter(await request.shards_in(body.timeline)).delete(ids, dry_run=body.dry_run)
+    deleter = RolloutDeleter(await request.shards_in(body.timeline), request.identity(body))
+    return await deleter.delete(ids, dry_run=body.dry_run)
 
 
 def _distinct(kind: str, names: list[str]) -> list[str]:
