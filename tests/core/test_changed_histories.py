@@ -211,9 +211,12 @@ def test_and_one_that_was_cut_to_equal_it_under_a_clock():
     scope = (run := Run("ledger")).seal()
     chat(run, "discarded", [system("10:01"), user("q")], "look")
     run.restore(scope)
+    chat(run, "title", [user("Give it a title.")], "take")
     chat(run, "redone", [system("10:07"), user("q")], "look, and I see a key")
-    chat(run, "next", [system("10:08"), user("q"), assistant("look"), user("A table.")])
-    run.declare(ending="finished", ack="next")
+    history = [user("q"), assistant("look"), user("A table.")]
+    chat(run, "next", [system("10:08"), *history], "take, and I have it")
+    chat(run, "last", [system("10:09"), *history, assistant("take"), user("Taken.")])
+    run.declare(ending="finished", ack="last")
     assert not run.left_out()
 
 

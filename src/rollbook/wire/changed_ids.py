@@ -160,7 +160,7 @@ def ending_like(discarded: SentReply, calls: list[SentReply]) -> SentReply | Non
 
     def turns(call: SentReply) -> list[tuple[bytes, bytes]]:
         marks = (each.mark for each in islice(_ancestry(call, known), SOUGHT_REPLIES))
-        return [(m.asked[_before(m.asked, len(m.asked), _ASKED_IDS // 2) :], m.sketch) for m in marks]
+        return [(mark.asked, mark.sketch) for mark in marks]
 
     own, ends = turns(discarded), (c for c in _latest(calls) if not (c.inherited or c.id in continued))
     return next((c for c in ends if c.mark.size > discarded.mark.size and turns(c)[: len(own)] == own), None)

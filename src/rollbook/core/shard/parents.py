@@ -70,23 +70,27 @@ def lost_source(book: Book, rollout: str, fingerprint: Fingerprint, link: Link) 
         # A lone turn may be the harness's example, and a prefill its own words.
         telling = best and (best.ids or (best.recent and replies - at > 1))
         if best and telling and best.outranks(max(present.values(), default=None)):
-            if _is_an_example(book, rollout, gist):
+            edited = _edited_from(branch, gist)
+            if any(each[Gist.IDS] == gist[Gist.IDS] for each in edited) or _is_an_example(
+                book, rollout, gist
+            ):
                 return None
             prefill = not at and ends_in_assistant_turn(fingerprint.steps)
-            sure = best.earlier and not (present or prefill or _may_be_an_edit(branch, gist))
+            sure = best.earlier and not (present or prefill or edited)
             return Lost(sure, owed=any(lost.get(call.id) == best for call in held))
         if present:
             break
     return None
 
 
-def _may_be_an_edit(branch: Branch, gist: bytes) -> bool:
-    """Whether the client may have had another reply after the same earlier ones, and changed it into this."""
-    return any(
-        call.mark and call.mark.gist[Gist.EARLIER] == gist[Gist.EARLIER] and not call.has_child
+def _edited_from(branch: Branch, gist: bytes) -> list[bytes]:
+    """The gists of replies after the same earlier ones, which the client may have made into this."""
+    return [
+        call.mark.gist
         for call in branch.calls.values()
+        if call.mark and call.mark.gist[Gist.EARLIER] == gist[Gist.EARLIER] and not call.has_child
         if call.maybe_received and not call.beyond_restored_client
-    )
+    ]
 
 
 def _is_an_example(book: Book, rollout: str, gist: bytes) -> bool:
