@@ -12,7 +12,7 @@ Samples compare tokens, so one still splits there unless token-in mode is on.
 
 Past 4,096 calls, the shard [indexes the calls by their tokens' digests](../token-ids.md#long-rollouts), and sends only those that bear on the link.
 
-**Cost.** 40 bytes for a reply that would be tidied. A `previous_response_id` that descends from one stands for the reply as the model wrote it. A prompt of ids in a long rollout takes a second round to its shard.
+**Cost.** 40 bytes for a reply that would be tidied. A `previous_response_id` that descends from one stands for the reply as the model wrote it, so replies in Responses, which Claude Code does not use, have no such chain. A prompt of ids in a long rollout takes a second round to its shard.
 
 **What failed.** On paper only. Comparing with the latest replies alone could verify a link whose equal rival is older. Verifying any edit by its tool-call ids would have token-in mode
 show the model what a harness took out on purpose, and some models' ids are only a count. So other edits stay `reply_edited`, as the definition of a link has it.

@@ -8,6 +8,6 @@
 
 **Fix.** A call keeps the epoch of its latest replay through restores, as far as the checkpoint has it. Only a twin from that timeline or a later one makes a quote ambiguous.
 
-**Cost.** One field on a call. An archive does not carry it, so the link is `ambiguous` again if the cluster that has the twin loads its own checkpoint.
+**Cost.** One field on a call. Archives carry it.
 
 **Test.** `tests/core/test_restored_agents.py`, `test_a_link_that_a_replay_settled_stays_settled_after_another_restore`.

@@ -324,5 +324,9 @@ class Call(Struct, array_like=True, gc=False):
     def superseded_in(self, epoch: int | None) -> str | None:
         return None if 0 < self.replayed_in <= (epoch or self.replayed_in) else self.superseded_by
 
+    def replayed_by(self, epoch: int) -> int:
+        """The latest replay that this checkpoint has, in its own timeline or an earlier one."""
+        return self.replayed_in if 0 < self.replayed_in <= epoch else self.replayed_before
+
     def held_in(self, epoch: int) -> bool:
         return self.stamp.held and self.stamp.epoch == epoch

@@ -52,6 +52,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
     stranger: bool = False
     clues: Clues | None = None
     went_on: bool = False
+    replayed_before: int = 0
 
     @staticmethod
     def of(call: Call, epoch: int, *, went_on: bool = False) -> "SavedCall":
@@ -82,6 +83,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             stranger=call.stranger,
             clues=call.clues,
             went_on=went_on,
+            replayed_before=call.replayed_by(epoch),
             resent=call.resent and call.held_in(epoch),
             superseded_by=call.superseded_in(epoch),
         )
@@ -115,6 +117,7 @@ class SavedCall(Struct, frozen=True, array_like=True, gc=False):
             stranger=self.stranger,
             clues=self.clues,
             went_on=self.went_on,
+            replayed_before=self.replayed_before,
             superseded_by=self.superseded_by,
         )
 

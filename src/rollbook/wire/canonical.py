@@ -188,7 +188,7 @@ class History:
         request, before = sha256(digests + settings).digest(), Quote(gist=self._gist) if self._open else None
         return Fingerprint(request, end._quote(), bytes(end._steps), follows, goes_on_from=before)
 
-    def mark(self, reply: Turn, stop: str = "") -> Mark:
+    def mark(self, reply: Turn, stop: str = "", *, may_tidy: bool = True) -> Mark:
         """What a later request quotes if it goes on from the turns so far and `reply`.
 
         `stop` is a stop string that the engine trimmed from the reply, and that a harness may put back.
@@ -197,7 +197,7 @@ class History:
         assert mark is not None
         if not stop:
             calls = tuple(replace(call, arguments=tidied(call.arguments)) for call in reply.calls)
-            if calls == reply.calls or not all(call.id for call in calls):
+            if not may_tidy or calls == reply.calls or not all(call.id for call in calls):
                 return mark
             edited = self._ending_with(replace(reply, calls=calls))._quote()
             assert edited is not None

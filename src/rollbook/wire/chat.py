@@ -48,12 +48,14 @@ class ChatRequest:
         follows: str | None = None,
         instructed: bool = False,
         shown: list[Json] | None = None,
+        may_tidy: bool = True,
     ) -> None:
         """Raises a 400 for what cannot be recorded faithfully.
 
         `follows` is the call that the client named as its parent. `instructed` says that the first message
         is for this call alone, so that a call which names this one does not inherit it. `shown` is the
-        messages that the model is to see, if they are not all of them.
+        messages that the model is to see, if they are not all of them. With `may_tidy`, the client may
+        send the reply's tool calls back as Claude Code does.
         """
         body = {key: value for key, value in body.items() if key not in _NOT_FOR_ENGINE}
         if body.get("top_logprobs", 0) is None:
@@ -69,7 +71,7 @@ class ChatRequest:
         prefilled = bool(body.get("continue_final_message"))
         read = transcript.read(body.pop("messages", None), _tools(body), place, prefilled=prefilled)
         self._keeps_stop = keeps_stop(body)
-        self._history = read.history
+        self._history, self._may_tidy = read.history, may_tidy
         self._instructed = instructed and read.has_first
 
         settings = {key: value for key, value in body.items() if key not in _IN_HISTORY}
@@ -110,7 +112,8 @@ class ChatRequest:
         choice = generation.completion["choices"][0]
         stop = None if self._keeps_stop else matched_stop(choice)
         try:
-            return self._history.mark(turn_of(choice["message"]), stop if isinstance(stop, str) else "")
+            reply = turn_of(choice["message"])
+            return self._history.mark(reply, stop if isinstance(stop, str) else "", may_tidy=self._may_tidy)
         except Malformed as error:
             raise unusable(f"its message {error}") from None
 

@@ -51,7 +51,10 @@ class Responses(Dialect):
         self.completions = {}
         # With an assistant turn of its own, the request goes on from that turn, not from the named call.
         follows = references.follows if quotes else self.follows
-        return ChatRequest(chat, place, follows=follows, instructed=bool(body.get("instructions")))
+        # A `previous_response_id` stands for the replies as they were stored, so none may differ from that.
+        return ChatRequest(
+            chat, place, follows=follows, instructed=bool(body.get("instructions")), may_tidy=False
+        )
 
     def reply(self, completion: bytes) -> bytes:
         return dumps(self._response(reply_of(loads(completion))))

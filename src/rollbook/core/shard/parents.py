@@ -71,7 +71,7 @@ def lost_source(book: Book, rollout: str, fingerprint: Fingerprint, link: Link) 
         telling = best and (best.ids or (best.recent and replies - at > 1))
         if best and telling and best.outranks(max(present.values(), default=None)):
             edited = _edited_from(branch, gist)
-            if any(each[Gist.IDS] == gist[Gist.IDS] for each in edited) or _is_an_example(
+            if any(not best.ids or each[Gist.IDS] == gist[Gist.IDS] for each in edited) or _is_an_example(
                 book, rollout, gist
             ):
                 return None

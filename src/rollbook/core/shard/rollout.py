@@ -299,7 +299,7 @@ class Branch:
                 inherited=True,
                 resent=call.resent and call.held_in(epoch),
                 replayed_in=0,
-                replayed_before=call.replayed_in if 0 < call.replayed_in <= epoch else call.replayed_before,
+                replayed_before=call.replayed_by(epoch),
                 diverged=False,
                 went_on=call.id in went_on,
                 superseded_by=beaten.get(call.id),
