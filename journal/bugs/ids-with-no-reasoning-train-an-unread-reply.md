@@ -11,9 +11,6 @@ and neither was a call's prompt once the template had dropped its opener.
 against the prompt, and the one that agrees with the most wins (`wire/changed_ids.py`). Of 3,000 random loops that prune, slide a window or drop reasoning, with replies that often recur,
 881 got a wrong verdict before and 13 after. Those that are left all both slide a window and prune or have a clock: see [the window](window-with-recurring-replies-is-judged-wrongly.md).
 
-A tester compared 900 random stories on real processes with the release before. Unread replies were trained on in 11 of them where they had been in 23, but five of those are new. In the three that were looked at, a reply that the
-harness had cut, or an old agent's, read or ended like the unread one. Asking that a short match fill its whole turn would lose the templates that put an empty thought there, and was not built.
-
 **Cost.** Up to about 300 bytes for each call of token ids, and one more pass of BLAKE3 over its prompt.
 
 **What failed.** Counting the endings in the prompt takes a window that has just filled for a lost reply, so it now only breaks a tie, and only after a restore. Comparing two lines turn by turn, with the

@@ -282,6 +282,17 @@ def test_but_a_window_that_keeps_the_task_has_its_last_reply_there(thought):
     assert run.left_out() == {"unread": "left_behind"}
 
 
+@pytest.mark.xfail(strict=True, reason="All that is left of the cut reply ends like the unread one.")
+def test_a_cut_reply_of_ids_under_a_clock_brings_back_no_unread_one():
+    run, turns = Run("ledger"), ["Do step 1 now", "Result 1"]
+    said(run, "ids", "first", ["It is 10:00."], turns[0])
+    said(run, "ids", "unread", ["It is 10:01.", *turns], "Do step 2 now")
+    run.round_trip()
+    said(run, "ids", "again", ["It is 10:07.", turns[0], "Result 2"], "Do step 3 now Observation: made up")
+    said(run, "ids", "next", ["It is 10:08.", turns[0], "Result 2", "Do step 3 now", "Result 3"], "Done.")
+    assert run.left_out() == {"unread": "left_behind"}
+
+
 def test_an_example_that_equals_a_discarded_reply_is_served(run):
     chat(run, "a", [user("q")])
     scope = run.seal()
