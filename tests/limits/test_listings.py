@@ -47,7 +47,7 @@ class Tree:
 
     async def lines(self):
         include = {"tokens", "routed_experts"}
-        async for page in rows_json(self.calls(), partial(self.rows, None), include, {}, with_kind=False):
+        async for page in rows_json(self.calls(), partial(self.rows, None), include, (), {}, with_kind=False):
             for line in page:
                 yield line
 

@@ -22,7 +22,7 @@ SOUND = record(generation())[1]
 class Source:
     """Three rollouts of three calls each."""
 
-    timeline = 1
+    timeline, restored_rolls = 1, ()
 
     def __init__(self, odd):
         self.data = {f"{name}{at}": SOUND for name in "abc" for at in range(3)} | {"b1": odd}
@@ -58,7 +58,7 @@ async def test_the_samples_of_other_rollouts_are_listed():
 async def test_the_other_calls_are_listed_with_their_tokens():
     source, end = Source(SOUND[:20]), {}
     lines = await listed(
-        rows_json(source.calls(), partial(source.rows, None), {"reply", "tokens"}, end, with_kind=False)
+        rows_json(source.calls(), partial(source.rows, None), {"reply", "tokens"}, (), end, with_kind=False)
     )
     assert {line["id"]: line["token_ids"] for line in lines} == {c: [4, 5] for c in source.data} | {"b1": []}
     assert end == {"unreadable": ["b"]}

@@ -215,9 +215,12 @@ class Upstreams:
     async def _ask(
         self, rollout: str, once: Callable[[str], Awaitable[T]], progress: Callable[[], int] = int
     ) -> T:
-        """A long reply may last through many updates, so `progress` renews the patience and the tries."""
+        """A long reply may last through many updates, so `progress` renews the patience and the tries.
+
+        It renews no patience between two aborts in a row, since a server may do nothing but abort.
+        """
         tries: Counter[str] = Counter()
-        failures = unreached = furthest = 0
+        failures = unreached = furthest = aborts_in_a_row = 0
         waited = 0.0  # Time spent generating is left out, or an abort would end any long generation.
         patience_s, ready = self._settings.update_patience_s, None
         while True:
@@ -235,8 +238,11 @@ class Upstreams:
                 unreached += 1
             except Setback as setback:
                 problem, unreached = str(setback), 0
-                if progress() > furthest:
-                    furthest, failures, waited = progress(), 0, 0.0
+                aborts_in_a_row = aborts_in_a_row + 1 if isinstance(setback, Interrupted) else 0
+                if grew := progress() > furthest:
+                    furthest, failures = progress(), 0
+                if grew and aborts_in_a_row < 2:
+                    waited = 0.0
                 elif isinstance(setback, Interrupted):
                     waited = max(0.0, waited - (now() - began))
                 elif isinstance(setback, Unanswered):
