@@ -11,7 +11,8 @@ and neither was a call's prompt once the template had dropped its opener.
 against the prompt, and the one that agrees with the most wins (`wire/changed_ids.py`). Of 3,000 random loops that prune, slide a window or drop reasoning, with replies that often recur,
 881 got a wrong verdict before and 13 after. Those that are left all both slide a window and prune or have a clock: see [the window](window-with-recurring-replies-is-judged-wrongly.md).
 
-**Cost.** Up to about 300 bytes for each call of token ids, and one more pass of BLAKE3 over its prompt.
+**Cost.** Up to about 300 bytes for each call of token ids, and one more pass of BLAKE3 over its prompt. Calls from before an upgrade have none of these digests: in 2 of 900 stories
+that were upgraded before their restore, a read reply was dropped that either release alone keeps.
 
 **What failed.** Counting the endings in the prompt takes a window that has just filled for a lost reply, so it now only breaks a tie, and only after a restore. Comparing two lines turn by turn, with the
 first difference deciding, was rejected on paper: a reply with no reasoning at all would beat an equal later one. A tester then showed that a cut reply was taken for any other
