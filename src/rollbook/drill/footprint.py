@@ -26,11 +26,17 @@ class Gauge(NamedTuple):
     pid: int = 0
 
 
-def measure(cluster: LocalCluster) -> Iterator[Gauge]:
+def kept_for_good(replies: int, turns: int) -> float:
+    """What a deleted rollout leaves in log and index: 64 bytes for id and ending, and 16 a reply."""
+    return 2 * replies * (16 + 64 / turns)
+
+
+def measure(cluster: LocalCluster, kept: float) -> Iterator[Gauge]:
+    """Each disk counts without the `kept` bytes."""
     yield from _process("drill", os.getpid())
     running = list(processes.running())
     for host in cluster.hosts:
-        yield Gauge(host.name, "disk_mib", round(stored_under(Path(host.dir)) / 2**20, 1))
+        yield Gauge(host.name, "disk_mib", round((stored_under(Path(host.dir)) - kept) / 2**20, 1))
         numbers: dict[str, int] = defaultdict(int)
         for process in sorted((each for each in running if each.group == host.pid), key=lambda p: p.pid):
             role = "node" if process.pid == host.pid else _role(process.command)

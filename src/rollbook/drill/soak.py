@@ -110,7 +110,9 @@ class _Soak:
         with (self._directory / SAMPLES_FILE).open("xb", buffering=0) as file:
             while (at_s := self._elapsed_s) < self._duration_s:
                 line: dict[str, Any] = {"at_s": round(at_s, 1)}
-                for gauge in await asyncio.to_thread(list, footprint.measure(self._cluster)):
+                kept = footprint.kept_for_good(self._result.replies, self._settings.profile.turns)
+                kept *= min(1, 3 / self._settings.hosts)  # Each host's share of the three copies.
+                for gauge in await asyncio.to_thread(list, footprint.measure(self._cluster, kept)):
                     series = self._series.setdefault((gauge.of, gauge.quantity), Series(gauge))
                     series.add(at_s / self._duration_s, gauge)
                     line.setdefault(gauge.quantity, {})[gauge.of] = gauge.value
