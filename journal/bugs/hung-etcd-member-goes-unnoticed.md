@@ -6,8 +6,11 @@
 
 **Cause.** A node only waited for its member to exit, and the status asked only whether some member answered.
 
-**Fix.** A node kills a member that fails ten checks in a row while the others have a quorum, and it then joins afresh. The status names each host whose member does not vote yet.
+**Fix.** A node kills a member that gives no answer to ten checks in a row while the others have a quorum, and it then joins afresh. The status names each host whose member does not vote yet.
 
-**Cost.** One more read of etcd a second on three hosts. Nothing shows during those checks, which take about 20 s.
+**Cost.** One more request to etcd a second on three hosts. Nothing shows during those checks, which take about 20 s.
 
-**Test.** `tests/cluster/test_hosts.py`, `test_an_etcd_member_that_hangs_is_replaced_and_the_status_says_so_meanwhile`.
+**What failed.** At first a member was killed for being out of the quorum. One cut link to the leader then made a sound host give up its vote, which it could not get back, and
+the loss of the leader's host stopped etcd. A member that answers and has no leader is now left alone, and the status does not name it.
+
+**Test.** `tests/host/test_etcd_member.py`, `test_a_member_that_answers_keeps_its_vote_though_it_cannot_reach_the_leader`; `tests/cluster/test_hosts.py`, `test_an_etcd_member_that_hangs_is_replaced_and_the_status_says_so_meanwhile`.

@@ -16,6 +16,7 @@ from rollbook.adapters.etcd import EtcdStore
 from rollbook.adapters.etcd_peers import Peer, Peers
 from rollbook.adapters.etcd_seen import keep_note, last_seen
 from rollbook.core.cluster.run import Run, set_weights
+from rollbook.host import etcd_member
 from rollbook.host.etcd_member import Member, has_data
 from rollbook.host.etcd_recovery import recover_etcd
 from rollbook.protocol.ports import ControlUnavailable
@@ -255,3 +256,26 @@ async def test_a_survivor_that_is_killed_as_it_starts_still_recovers(cluster, sa
     cluster.start("h0")
     await eventually(lambda: "etcd has pid" in cluster.log("h0"))
     assert "forgets" not in cluster.log("h0")
+
+
+async def test_a_member_that_answers_keeps_its_vote_though_it_cannot_reach_the_leader(cluster, monkeypatch):
+    monkeypatch.setattr(etcd_member, "LOOK_S", 0)
+    monkeypatch.setattr(etcd_member, "send", lambda *_: killed.append(True))
+    member, killed, looks = Member(cluster.config, "h0", "etcd", -1), [], []
+
+    class OthersInQuorum(Peers):
+        async def those_in_quorum(self, urls):
+            return urls
+
+        async def answers(self, url):
+            looks.append(url)
+            return await super().answers(url)
+
+    cluster.kill("h1", "h2")
+    async with aclosing(OthersInQuorum(cluster.tls)) as peers, asyncio.timeout(60):
+        with pytest.raises(ControlUnavailable, match="no leader"):
+            while True:
+                await cluster.ask("h0", "maintenance/status")
+        with beside(member._kill_if_hung(peers, None)):
+            await eventually(lambda: killed or len(looks) > 2 * etcd_member.MOST_MISSES)
+    assert not killed

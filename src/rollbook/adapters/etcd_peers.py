@@ -40,6 +40,14 @@ class Peers:
             return False
         return True
 
+    async def answers(self, url: str) -> bool:
+        """An error of its own, such as that it has no leader, is an answer too."""
+        try:
+            await self.post(url, "maintenance/status", {}, ASK_LIMIT_S)
+        except ControlUnavailable as error:
+            return error.__cause__ is None
+        return True
+
     async def those_in_quorum(self, urls: list[str]) -> list[str]:
         answers = await asyncio.gather(*map(self.in_quorum, urls))
         return [url for url, answer in zip(urls, answers, strict=True) if answer]

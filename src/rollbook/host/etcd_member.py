@@ -136,7 +136,7 @@ class Member:
                         etcd.kill()
                 space, trouble = Space(peers, self._client_url), Trouble(log, "Looking after etcd")
                 audit = Audit(self._config, peers, self._client_url)
-                with beside(self._freeze_while_narrow(etcd)), beside(self._kill_if_left_out(peers, etcd)):
+                with beside(self._freeze_while_narrow(etcd)), beside(self._kill_if_hung(peers, etcd)):
                     while etcd.returncode is None:  # It exits when it is removed.
                         with suppress(TimeoutError):
                             await asyncio.wait_for(etcd.wait(), LOOK_S)
@@ -176,14 +176,14 @@ class Member:
             survivor_marker(self._config, self._host).unlink()
             sync_directory(self._data)
 
-    async def _kill_if_left_out(self, peers: Peers, etcd: asyncio.subprocess.Process) -> None:
-        """A member that hangs, or that the others cannot reach, would go unmissed until another stopped."""
+    async def _kill_if_hung(self, peers: Peers, etcd: asyncio.subprocess.Process) -> None:
+        """One that only lacks a leader keeps its vote, which it could not get back over the same cut link."""
         misses = 0  # Not a time, since this process may have been frozen too.
         while misses < MOST_MISSES:
             await asyncio.sleep(LOOK_S)
-            out = not self._frozen and not await peers.in_quorum(self._client_url)
+            out = not self._frozen and not await peers.answers(self._client_url)
             misses = misses + 1 if out and await peers.those_in_quorum(list(self._seats.others)) else 0
-        log.warning("etcd is out of the others' quorum, and will be replaced")
+        log.warning("etcd does not answer, and will be replaced")
         send(etcd, signal.SIGKILL)
 
     async def _freeze_while_narrow(self, etcd: asyncio.subprocess.Process) -> NoReturn:
