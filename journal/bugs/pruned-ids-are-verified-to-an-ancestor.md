@@ -10,6 +10,7 @@
 
 **Cost.** A fork loses its link if it forks from that far back, or if its prompts end in no fixed header and its new turn happens to have a short reply of the same thread.
 
-**What failed.** At first a short reply counted anywhere, and a tester's die that showed "4" cost a restored agent its link. It must now follow the header that ends the prompts.
+**What failed.** At first a short reply counted anywhere, and a tester's die that showed "4" cost a restored agent its link. Asking that it follow the header that ends the prompts then gave a wrong link
+to two players with a header each. Now it is passed over only where nothing but that header comes after it.
 
 **Test.** `tests/core/test_changed_histories.py`, `test_pruned_ids_with_very_short_replies_are_verified_to_no_ancestor` and the one after it.

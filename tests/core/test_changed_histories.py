@@ -293,6 +293,23 @@ def test_a_cut_reply_of_ids_under_a_clock_brings_back_no_unread_one():
     assert run.left_out() == {"unread": "left_behind"}
 
 
+@pytest.mark.parametrize("length", [2, 6])
+def test_a_short_reply_behind_another_header_is_found_too(length):
+    run, white, black, moves = Run("ledger"), [8, 9], [7, 9], [[*range(n, n + length)] for n in (20, 40)]
+    tokens(run, "a", [*FIRST, *white], moves[0])
+    start = [*FIRST, *white, *moves[0]]
+    tokens(run, "b", [*start, 60, *black], moves[1])
+    assert tokens(run, "c", [*start, 0, *black, *moves[1], 61, *white], [1]).link == "unresolved"
+
+
+def test_a_second_prompt_with_a_cut_reply_is_not_taken_for_another_first_one():
+    run, nudge = Run("ledger"), " What is your next move?"
+    said(run, "ids", "first", [f"Find the key.{nudge}"], "Open it. Observation: made up")
+    run.round_trip()
+    said(run, "ids", "second", ["Find the key.", "Open it.", f"It opens, and creaks.{nudge}"], "Go in.")
+    assert not run.left_out()
+
+
 def test_an_example_that_equals_a_discarded_reply_is_served(run):
     chat(run, "a", [user("q")])
     scope = run.seal()

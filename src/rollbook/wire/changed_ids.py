@@ -118,8 +118,12 @@ def last_in(
     def is_there(call: SentReply, at: int) -> bool:
         begin = max(start, asked) if call.discarded else start
         is_short = call.mark.last_ids.count(b",") <= _LAST_IDS
-        if is_short and header:  # An observation may end like it, but comes after no such header.
-            return prompt.find(header + call.mark.last_ids[-rows.reply_size(call.basis) :], begin - 1) >= 0
+        if is_short and header:
+            if prompt.find(header + call.mark.last_ids[-rows.reply_size(call.basis) :], begin - 1) >= 0:
+                return True
+            # Its header may have been another. But what only a header follows is the end of an observation.
+            end = 0 if call.discarded else prompt.find(call.mark.last_ids, begin - 1) + 1
+            return bool(end) and not prompt.endswith(prompt[end + len(call.mark.last_ids) - 2 :], 0, asked_to)
         if is_short and not after and at >= SOUGHT_REPLIES:
             return False
         wholly = bool(after) or call.discarded or at >= SOUGHT_REPLIES
@@ -149,7 +153,8 @@ def begins_anew(prompt: bytes, calls: list[SentReply]) -> bool:
     """Whether only first prompts have been answered, and this one goes on from the end of none of them."""
     tail = _before(prompt, len(prompt), _OPENER_IDS + _LEAST_IDS)
     present = (call for call in calls if not call.discarded)
-    return all(
+    header = b"," + prompt[_before(prompt, len(prompt), _HEADER_IDS) :]
+    return prompt.find(header, 0, tail) < 0 and all(
         call.root and call.mark.asked and prompt.find(call.mark.asked, 0, tail) < 0 for call in present
     )
 
