@@ -78,7 +78,7 @@ groups:
         expr: max by (job, host) (rollbook_cluster_disk_full) == 1
         labels: {severity: critical}
         annotations:
-          summary: "The disk of {{ $labels.host }} is full, so new calls are refused."
+          summary: "The disk of {{ $labels.host }} is full, so its copies stand aside or new calls are refused."
           description: "Delete ended rollouts and old checkpoints, or add space."
 
       - alert: RollbookCheckpointRefused

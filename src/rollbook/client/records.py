@@ -338,7 +338,7 @@ class Status(Record):
         found += self._cuts()
         found += [f"the etcd member of host {host} is catching up" for host in self.etcd_catching_up]
         found += [f"the keeper of host {host} does not answer" for host in self.silent_hosts]
-        found += self._disks("full", "is full, so new calls are refused")
+        found += self._disks("full", "is full, so its copies stand aside or new calls are refused")
         ailing = [engine for engine in self.engines if engine.state in ("hung", "unreachable", "failing")]
         if len(ailing) == len(self.engines) > 1:
             found.append("no model server works")
