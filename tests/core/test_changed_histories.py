@@ -310,6 +310,18 @@ def test_a_second_prompt_with_a_cut_reply_is_not_taken_for_another_first_one():
     assert not run.left_out()
 
 
+def test_an_old_agent_is_turned_away_though_its_copy_has_come_further():
+    old = Loop(run := Run("ledger"), prunes=True)
+    old.turn("a", "a")
+    scope, new = run.seal(), old.copy()
+    old.turn("discarded", "b")
+    run.restore(scope)
+    for reply in "cd":
+        new.turn(reply, reply)
+    with pytest.raises(TurnedAway):
+        old.turn("old", "e")
+
+
 def test_an_example_that_equals_a_discarded_reply_is_served(run):
     chat(run, "a", [user("q")])
     scope = run.seal()

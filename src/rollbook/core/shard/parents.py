@@ -85,10 +85,11 @@ def lost_source(book: Book, rollout: str, fingerprint: Fingerprint, link: Link) 
 
 def _edited_from(branch: Branch, gist: bytes) -> list[bytes]:
     """The gists of replies after the same earlier ones, which the client may have made into this."""
+    continued = {id for call in branch.calls.values() for id in call.sources}
     return [
         call.mark.gist
         for call in branch.calls.values()
-        if call.mark and call.mark.gist[Gist.EARLIER] == gist[Gist.EARLIER] and not call.has_child
+        if call.mark and call.mark.gist[Gist.EARLIER] == gist[Gist.EARLIER] and call.id not in continued
         if call.maybe_received and not call.beyond_restored_client
     ]
 
