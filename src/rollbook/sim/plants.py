@@ -317,7 +317,7 @@ PLANTS = {
     # An agent repeats an older request, and what had followed it is still trained on.
     "old_snapshot_not_noticed": Plant(evidence._leave_behind, "if call.parent.id in passed:", "if False:"),
     # A call is left behind though the restored agent used it.
-    "used_call_left_behind": Plant(evidence.note_use, "if call.inherited:", "if False:"),
+    "used_call_left_behind": Plant(evidence.note_use, "base = entry.book.present.base", "return"),
     # A second restore forgets which calls were left behind.
     "left_behind_not_restored": Plant(
         Branch.restored, "left_behind=call.left_behind and", "left_behind=() and"

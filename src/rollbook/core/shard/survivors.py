@@ -37,7 +37,9 @@ def is_stranger(book: Book, request: CallRequest, parent: Link, quote: Quote | N
     return any(mark and step("assistant", mark.chain) in steps for mark in loaded)
 
 
-def clues(book: Book, request: CallRequest) -> Clues:
+def clues(book: Book, request: CallRequest) -> Clues | None:
+    if not book.branch(request.rollout).calls:
+        return None  # A rollout's first call says nothing of any other.
     reports = _reports(book, request.rollout, request.fingerprint)
     return Clues(request.fingerprint.results, request.timeline is not None, reports, book.summary.ticks)
 
