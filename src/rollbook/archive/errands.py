@@ -15,6 +15,7 @@ from rollbook.core.cluster.placement import host_of
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Errand, Ran, Reply
+from rollbook.protocol.ports import ControlUnavailable
 from rollbook.protocol.waiting import ask, every, now
 from rollbook.protocol.workers.worker import Worker
 
@@ -40,7 +41,8 @@ class Errands:
             moved = await self._do(
                 msgpack.decode(packed, type=Look | CheckPart | SavePart | SaveGraves | LoadPart | Whole)
             )
-        except ApiError as error:
+        except (ApiError, ControlUnavailable) as failure:
+            error = failure.for_client() if isinstance(failure, ControlUnavailable) else failure
             where = f" That was on host {self._worker.process.host}." * (error.status == 424)
             return commands.Refused(error.status, error.code, error.message + where)
         except Exception:  # A transfer holds no state of the gate's, so it must not take calls down with it.
