@@ -81,9 +81,11 @@ class Requests:
                 if result.code in _GONE and gone():
                     world.counts[f"gone.{result.code}"] += 1
                     raise Gone
-                live.check_control_error(world, what, result, asked_at)
-                if result.status != 503:
-                    raise result
+                destroyed = live.destroyed_shards(world, result, self._cluster.drives.values())
+                if not any(result.message.startswith(f"Shard {shard} ") for shard in destroyed):
+                    live.check_control_error(world, what, result, asked_at)
+                    if result.status != 503:
+                        raise result
                 await asyncio.sleep(0.2)
             elif result is not _UNKNOWN:
                 return result  # type: ignore[no-any-return]

@@ -60,10 +60,8 @@ def check_replay(world: World, exchange: Exchange, row: bytes) -> None:
 
 def check_error(world: World, exchange: Exchange, error: ApiError, drives: Collection[Drive]) -> None:
     world.counts[f"error.{error.code}"] += 1
-    if error.code == "calls_lost" and world.counts["fault.disaster"]:
-        shard = shard_of(exchange.prompt.rollout, world.shape.shards)
-        if _is_rotten_everywhere([drive.files[shard] for drive in drives if shard in drive.files]):
-            return
+    if shard_of(exchange.prompt.rollout, world.shape.shards) in destroyed_shards(world, error, drives):
+        return
     if error.code == "call_abandoned" and not _was_called_off(world, exchange):
         world.fail("error", f"{exchange} got 410, and nobody had called it off.")
     if error.code in _CLIENTS_OWN_DOING or (error.code == "client_silent" and exchange.silent_at < NEVER):
@@ -75,6 +73,17 @@ def check_error(world: World, exchange: Exchange, error: ApiError, drives: Colle
         explained = _was_replaced(world, exchange)
     if not explained or error.status not in (499, 503):
         world.fail("error", f"{exchange} got {error.status} {error.code}: {error.message}")
+
+
+def destroyed_shards(world: World, error: ApiError, drives: Collection[Drive]) -> list[int]:
+    """Those that may rightly give this error, because a disaster has left them no copy of an entry."""
+    if error.code != "calls_lost" or not world.counts["fault.disaster"]:
+        return []
+    return [
+        shard
+        for shard in range(world.shape.shards)
+        if _is_rotten_everywhere([drive.files[shard] for drive in drives if shard in drive.files])
+    ]
 
 
 def _is_rotten_everywhere(files: list[File]) -> bool:
