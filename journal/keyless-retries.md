@@ -94,3 +94,30 @@ With faults in 10% of tries, eight at once have 446 / 738 / 180 where they had 7
 gains nothing but that replies are 1.9% short where they were 21%. 100 in a row have 729 / 620 / 468 where they had 680 / 596 / 217. Such clients need keys.
 
 The last row was not taken. Nearly every abandoned try is followed by its own retry, so it doubles the clients with no reply and spares almost no row.
+
+## Sparing the other clients' retries
+
+**Decision:** the rule stays. Each rule that leaves far fewer clients with no reply pays for it in rows that nobody saw.
+
+The same program sent 19,200 samples for each cell. The first column has the traffic of `measure_repeats 0.08 lost`. A cell has unseen rows / shared replies / clients with no reply.
+
+| Rule | 32 at once, 8% lost | Eight at once, 1% faults | 64 at once, 1% | 32 at once, 10% |
+| --- | --- | --- | --- | --- |
+| **End all** | 0 / 737 / 933 | 12 / 39 / 0 | 23 / 69 / 2 | 501 / 405 / 474 |
+| 1. End only the latest, and adopt its generation | 0 / 428 / 425 | 16 / 57 / 0 | 34 / 66 / 0 | 538 / 299 / 198 |
+| 2. A first retry ends all, and a later one the latest | 0 / 875 / 619 | 12 / 39 / 0 | 25 / 71 / 1 | 513 / 439 / 309 |
+| 3. A first retry ends all, and a later one none of several | 0 / 362 / 188 | 12 / 37 / 0 | 27 / 58 / 0 | 518 / 236 / 105 |
+| 4. An abandoned try of any lower count comes before the open ones | 0 / 599 / 888 | 12 / 39 / 0 | 23 / 68 / 2 | 499 / 365 / 452 |
+| 5. The retry of a try that was turned away ends none | 0 / 741 / 932 | 12 / 39 / 0 | 23 / 69 / 2 | 508 / 410 / 445 |
+| 4 and 5 | 0 / 599 / 794 | 12 / 39 / 0 | 23 / 68 / 2 | 501 / 369 / 404 |
+| 2, 4 and 5 | 0 / 725 / 454 | 12 / 39 / 0 | 25 / 70 / 1 | 512 / 413 / 250 |
+
+Replies in the first column were 5.5% short under the present rule, and 3.2% to 5.5% under the others.
+
+Rule 3 looks best only because these faults are independent. When eight clients all time out twice with their sockets open, as behind a proxy with a slow model, it leaves
+all eight second tries to become rows. The present rule leaves none.
+
+Rules 4 and 5 together spare 15% of those clients, and added no unseen row here. They were left out because each is one more way for a retry to miss its own open try:
+after a client has left for good, and after a try that really was late.
+
+Not built: a 307 to the same route would show which tries still have a client, and spend no retry. It needs a mark in the URL, and clients that follow redirects.

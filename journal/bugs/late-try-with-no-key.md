@@ -15,8 +15,8 @@ At first the watch ended after eight more equal calls. A model reviewing the ora
 and past those eight calls it lets through only the retry of a try that it has turned away.
 
 **Cost.** After a try that never came, or a replay, each later equal sample spends a retry, and so has one fewer to spare.
-[The rules compared](../keyless-retries.md#a-retry-among-several-open-tries). A refusal is now a fact in the log. A client that states no count is not helped. Nor is a late
-retry, if more than eight calls have passed and a try that counts one less has been turned away and has not come back.
+[The rules compared](../keyless-retries.md#a-retry-among-several-open-tries). A refusal is now a fact in the log. A client that states no count is not helped. Nor is
+[one kind of late retry](late-retry-passes-for-a-sample-that-was-turned-away.md).
 
 **What failed.** Turning away every lower count needs no state, but a request that is sampled again and again climbs to its last retry and stays there.
 

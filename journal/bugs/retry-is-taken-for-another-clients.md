@@ -12,7 +12,7 @@ The first run needs a new call and the second a replay, and the server sees the 
 Among delivered replies it gets the one that was delivered last. A reply with a receipt or an ack is not replayed to a retry with no key, and no delivered reply is replayed to the
 retry of a try that was turned away.
 
-**Cost.** Each other open sample spends a retry. [The rules compared](../keyless-retries.md#a-retry-among-several-open-tries).
+**Cost.** Each other open sample spends a retry, so [more run out of them](lost-tries-spend-other-clients-retries.md). [The rules compared](../keyless-retries.md#a-retry-among-several-open-tries).
 
 **Still open.** In both cases the other run sends the same bytes.
 

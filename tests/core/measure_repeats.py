@@ -1,4 +1,4 @@
-"""What the rules for retries with no key cost: `python -m tests.core.measure_repeats [FAULT_ODDS]`.
+"""What the rules for retries with no key cost: `python -m tests.core.measure_repeats [ODDS [FAULT...]]`.
 
 SDKs with two retries send equal requests to one shard. The traffic depends on the seed alone, so two commits
 can be compared.
@@ -22,6 +22,7 @@ FAULTS = ("lost", "late", "fails", "closes", "hides", "unread", "begins again", 
 SHAPES = {
     "one": (1, 1),
     "8 at once": (8, 1),
+    "32 at once": (32, 1),
     "64 at once": (64, 1),
     "8 in a row": (1, 8),
     "100 in a row": (1, 100),
@@ -29,8 +30,9 @@ SHAPES = {
 
 
 class Rollout:
-    def __init__(self, seed, odds, totals):
+    def __init__(self, seed, odds, faults, totals):
         self.shard, self.seed, self.odds, self.totals = Shard(), seed, odds, totals
+        self.faults = faults
         self.now, self.events, self.numbers = 0.0, [], counter()
         self.open, self.lengths, self.ready_at, self.read, self.taken = {}, {}, {}, [], set()
 
@@ -50,7 +52,7 @@ class Rollout:
 
     def attempt(self, sample, left, tried=0, count=0):
         random, id, waiting = Random(f"{self.seed}/{sample}/{left}/{tried}"), f"c{next(self.numbers)}", [True]
-        fault = random.choice(FAULTS) if random.random() < self.odds else None
+        fault = random.choice(self.faults) if random.random() < self.odds else None
         length = random.expovariate(1 / MEAN_S)
 
         def end(call, next_count=count + 1):
@@ -118,11 +120,11 @@ class Rollout:
         self.totals["length"] += sum(self.lengths[call] for call in self.read)
 
 
-def main(odds=0.01):
+def main(odds=0.01, *faults):
     for name, (at_once, in_a_row) in SHAPES.items():
         totals = Counter()
         for seed in range(SAMPLES // (at_once * in_a_row)):
-            Rollout(seed, odds, totals).play(at_once, in_a_row)
+            Rollout(seed, float(odds), faults or FAULTS, totals).play(at_once, in_a_row)
         print(
             f"{name}: {totals['unseen']} unseen, {totals['shared']} shared,",
             f"{totals['no reply']} with no reply,",
@@ -132,4 +134,4 @@ def main(odds=0.01):
 
 
 if __name__ == "__main__":
-    main(*map(float, sys.argv[1:]))
+    main(*sys.argv[1:])

@@ -318,3 +318,29 @@ def test_a_retry_ends_its_own_try_though_another_client_has_left_for_good(shard)
     shard.settle("another client's", UNSENT)
     shard.arrive("retry", retry=1)
     assert open_calls(shard) == {"retry"}
+
+
+@pytest.mark.xfail(strict=True, reason="The retry of the sample that was turned away is the same request.")
+def test_a_late_retry_makes_no_call_while_a_sample_that_was_turned_away_has_yet_to_come_back(shard):
+    answered(shard, "last retry", 2)
+    for n in range(limits.LATE_TRY_SAMPLES):
+        sample(shard, n)
+    shard.arrive("turned away", retry=0)
+    assert isinstance(shard.arrive("late", retry=1), commands.Refused)
+
+
+UNTOLD = pytest.mark.xfail(strict=True, reason="A client that gave up one of the open tries sends the same.")
+
+
+@pytest.mark.parametrize("others_lose", [1, pytest.param(2, marks=UNTOLD)])
+def test_tries_that_other_clients_lose_leave_a_client_a_retry_for_a_fault_of_its_own(shard, others_lose):
+    counts = dict.fromkeys("abc", 0)
+    for client in counts:
+        shard.arrive(f"{client}/0", retry=0)
+    for lost in range(1, others_lose + 1):
+        shard.arrive(f"after losing {lost}", retry=lost)
+        for client, count in counts.items():
+            if f"{client}/{count}" not in open_calls(shard):
+                counts[client] += 1
+                shard.arrive(f"{client}/{count + 1}", retry=count + 1)
+    assert min(counts.values()) < 2, "Every client is on its last try."

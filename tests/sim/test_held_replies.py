@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.shard import evidence
 from rollbook.core.worker.gate import Gate
@@ -13,6 +15,7 @@ from rollbook.protocol.workers.hold import Hold
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform
+from tests.sim.test_known_bugs import KnownBug, play
 from tests.sim.test_rolling import committed, opened, state_of_hold, with_a_held_reply
 
 script = Scripts()
@@ -199,3 +202,23 @@ def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
         assert perform(function, seed, pause_limit_s=28, clock_skew=0) is None, f"seed {seed}"
     failures = (perform(function, seed, undone, pause_limit_s=28, clock_skew=0) for seed in range(1, 6))
     assert any(failure and symptom in failure.message for failure in failures)
+
+
+async def every_keeper_restarts_before_the_retry(stage):
+    _, first = await with_a_held_reply(stage, stage.workers[0])
+    kept_since = stage.world.now
+    await asyncio.sleep(12)
+    stage.faults.crash(*(keeper_name(host) for host in stage.cluster.store.run.hosts))()
+    await asyncio.sleep(8)
+    first.leave("close")
+    await asyncio.sleep(0.5)
+    retry = stage.fleet.send(first.exchange.prompt, 1, stage.workers[1], marked=True, pinned=False)
+    await retry.over
+    assert retry.exchange.read
+    if stage.world.now >= kept_since + 30:
+        stage.world.fail("started_again", f"The reply came after {stage.world.now - kept_since:.0f} s.")
+
+
+@pytest.mark.xfail(raises=KnownBug, strict=True, reason="The log has no dates.")
+def test_a_leader_that_has_just_restarted_goes_on_with_a_holds_time():
+    play(every_keeper_restarts_before_the_retry, "started_again")
