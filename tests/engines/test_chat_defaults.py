@@ -378,7 +378,20 @@ async def test_a_stop_string_that_closes_a_call_leaves_it_a_call(variant):  # no
     assert [each["function"]["name"] for each in choice["message"]["tool_calls"]] == ["run"]
 
 
-@pytest.mark.xfail(strict=True, reason="The text endpoint is given none of the chat endpoint's own grammars")
-async def test_a_reply_is_held_to_one_call_as_vllms_chat_endpoint_holds_it(server):
-    await server.talk(tools=TOOLS, parallel_tool_calls=False)
-    assert "messages" in server.sent[0] or "structured_outputs" in server.sent[0]
+async def test_a_reply_that_may_make_one_call_is_recorded_up_to_the_end_of_its_first(server):
+    first, second = (f'<tool_call>{{"name": "run", "arguments": {{"n": {n}}}}}</tool_call>' for n in (1, 2))
+    server.says, messages, basis, made = f"{first}\n{second}", [user("Hi")], None, []
+    async with server.running() as (url, settings), TokenIn([url], settings, lambda: "7", None) as engine:
+        for parallel in False, True:
+            chat = request(messages, tools=TOOLS, parallel_tool_calls=parallel)
+            made.append(await engine.generate("r", chat.for_engine, "c", basis))
+            basis, _ = chat.row(b"{}", made[-1], basis)
+            said = made[-1].completion["choices"][0]["message"]
+            messages = [*messages, said, result(said["tool_calls"][0]["id"], "ok")]
+    one, both = made
+    assert [len(each.completion["choices"][0]["message"]["tool_calls"]) for each in made] == [1, 2]
+    assert server.tokenizer.decode(one.token_ids) == first
+    counts = len(one.logprobs), one.spans[-1].end, one.completion["usage"]["completion_tokens"]
+    assert set(counts) == {len(one.token_ids)}
+    assert one.completion["choices"][0]["finish_reason"] == "tool_calls"
+    assert f"{first}<|im_end|>" in server.tokenizer.decode(rows.prompt_ids(both.prompt))

@@ -319,6 +319,19 @@ async def test_on_sglang_the_models_own_penalty_keeps_a_reply_from_going_on(pena
     assert (made.token_ids, made.restarts) == (engine.tokens, restarts)
 
 
+DROPS_CALLS = pytest.mark.xfail(strict=True, reason="Only vLLM's parser knows where a call ends")
+
+
+@pytest.mark.parametrize("name", ["sglang", pytest.param("vllm", marks=DROPS_CALLS)])
+async def test_a_chat_reply_that_may_make_one_call_has_none_that_its_agent_lacks(name):
+    engine = Reciter(name, "<call>sh{}</call><call>sh{}</call>")
+    engine.aborts = [3]
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", {"tools": TOOLS, "parallel_tool_calls": False})
+    served = made.completion["choices"][0]["message"]["tool_calls"]
+    assert len(served) == engine.decode(made.token_ids).count("<call>")
+
+
 async def test_an_abort_behind_a_tool_call_goes_on_too():
     engine = Reciter("vllm", "<call>sh{}</call><call>sh{}</call>")
     engine.aborts, engine.release = [12], "vllm-0.32.0"

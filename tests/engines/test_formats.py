@@ -151,12 +151,41 @@ def test_a_family_joins_a_users_text_after_results(variant, said):
     assert joined == prompt + reply + whole[whole.index(reply[-1]) + 1 :]
 
 
+DEEPSEEK = [
+    f"<\uff5c{name}\uff5c>"
+    for name in (
+        *("User", "Assistant", "begin▁of▁sentence", "end▁of▁sentence", "tool▁sep"),
+        *(f"tool▁{n}▁{end}" for n in ("calls", "call", "outputs", "output") for end in ("begin", "end")),
+    )
+]
+
+
+@pytest.mark.parametrize(
+    "template, family, tags",
+    [(WITH_TOOLS.replace("CALL", HERMES), None, ()), (None, "qwen3", ()), (None, "deepseek-v3", DEEPSEEK)],
+    ids=["template", "qwen3", "deepseek-v3"],
+)
+def test_a_reply_that_is_cut_after_its_first_call_is_joined_as_one_with_no_other(
+    variant, template, family, tags
+):
+    format, _ = variant(template, family, tags=tags)
+    asked, calls = talk(user("Hi"), tools=TOOLS), [call(id, arguments=f'{{"a": "{id}"}}') for id in "ab"]
+    one, two = (
+        talk(user("Hi"), assistant(None, *made), *(result(each["id"], "x") for each in made), tools=TOOLS)
+        for made in (calls[:1], calls)
+    )
+    prompt = format.render(asked)
+    rest = format.render(two)[len(prompt) :]
+    reply = rest[: next(at for at, id in enumerate(rest) if id in format.stop_ids) + 1]
+    cut = reply[: format.first_call_end(prompt, reply, asked)]
+    assert format.parse(prompt, cut, asked).calls == [ToolCall("run", {"a": "a"})]
+    assert format.extend(prompt, cut, one) == format.render(one)
+
+
 @pytest.fixture(scope="module")
 def deepseek(variant):
     """Its join of a later system message, which its template moves to the front."""
-    names = "User", "Assistant", "begin▁of▁sentence", "end▁of▁sentence", "tool▁sep"
-    parts = [f"tool▁{n}▁{end}" for n in ("calls", "call", "outputs", "output") for end in ("begin", "end")]
-    format, tokenizer = variant(None, "deepseek-v3", tags=[f"<\uff5c{n}\uff5c>" for n in (*names, *parts)])
+    format, tokenizer = variant(None, "deepseek-v3", tags=DEEPSEEK)
     prompt, reply = format.render(talk(user("Hi"))), tokenizer.encode("Yes.") + format.stop_ids[:1]
     return format, format.extend(prompt, reply, talk(user("Hi"), assistant("Yes."), SYSTEM, user("So?")))
 

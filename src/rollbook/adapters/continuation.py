@@ -305,14 +305,15 @@ class Continuation:
             raise CannotContinue("no_parser")
         if self._plain and not parsed.reasoning and not parsed.calls:
             parsed = parsed._replace(content=reply.text)  # vLLM's route for parsing shows special tokens.
-        if parsed.calls and not reply.sglang:
+        conversation = Conversation(self._body)
+        if parsed.calls and not reply.sglang:  # SGLang serves every call, whatever the request says.
             calls = await self._habits.ids.given(
                 server, self._request.get("model"), reply.token_ids, parsed.calls
             )
-            parsed = parsed._replace(calls=calls)
+            parsed = parsed._replace(calls=calls[:1] if conversation.one_call else calls)
         whole = reply.whole()
         logprobs = whole.completion["choices"][0].pop("logprobs")
-        made = Conversation(self._body).as_chat(whole, parsed, secrets.token_hex(8))
+        made = conversation.as_chat(whole, parsed, secrets.token_hex(8))
         made.completion["choices"][0]["logprobs"] = logprobs
         if isinstance(self._request.get("tool_choice"), dict):  # vLLM says `stop` for a call that was named.
             made.completion["choices"][0]["finish_reason"] = reply.choice["finish_reason"]

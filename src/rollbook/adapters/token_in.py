@@ -23,9 +23,10 @@ from rollbook.core.limits import MIB, TOKENISED_BYTES
 from rollbook.wire import rows
 from rollbook.wire.bounds import load_stored
 from rollbook.wire.engine import Generation, matched_stop
-from rollbook.wire.engine_tokens import MARKER, Conversation, check_vocabulary, framing_of
+from rollbook.wire.engine_tokens import MARKER, Conversation, Parsed, check_vocabulary, framing_of
 from rollbook.wire.fields import Json
 from rollbook.wire.jsontext import dumps
+from rollbook.wire.partial import Partial
 from rollbook.wire.setbacks import unusable
 
 T = TypeVar("T")
@@ -128,8 +129,9 @@ class TokenIn(Upstreams):
             raise unusable("its prompt token ids are not the ones that it was sent")
         generation = generation._replace(added=dumps(added))
         sequence = _Sequence(prompt, generation.token_ids, conversation.framing)
-        self._recent[rows.tokens_digest(generation)] = sequence
-        return await self._off_loop(rollout, self._as_chat, conversation, generation, sequence, call)
+        served = await self._off_loop(rollout, self._as_chat, conversation, generation, sequence, call)
+        self._recent[rows.tokens_digest(served)] = sequence._replace(reply=served.token_ids)
+        return served
 
     async def _parent(self, rollout: str, call: str, basis: bytes, parent: str) -> _Sequence:
         if known := self._recent.get(digest := rows.tokens_digest_of(basis)):
@@ -244,7 +246,23 @@ class TokenIn(Upstreams):
                 tail, tokens.reply, conversation
             )  # A harness may stop at a call's end.
             parsed = closed if closed.calls else parsed
+        if conversation.one_call and len(parsed.calls) > 1:
+            made, parsed = self._to_first_call(conversation, made, tail, parsed)
         return conversation.as_chat(made, parsed, call)
+
+    def _to_first_call(
+        self, conversation: Conversation, made: Generation, tail: list[int], parsed: Parsed
+    ) -> tuple[Generation, Parsed]:
+        """As if the engine had stopped there, so that no call is trained on that the agent did not get."""
+        if not (end := self._format.first_call_end(tail, made.token_ids, conversation)):
+            return made, parsed
+        kept, reply = made.token_ids[:end], Partial({}, made, "")
+        reply.end(end, self._format.decode(kept), kept[-1])
+        if (first := self._format.parse(tail, kept, conversation)).calls != parsed.calls[:1]:
+            first = parsed._replace(calls=parsed.calls[:1])
+        return reply.whole()._replace(
+            restarts=made.restarts, added=made.added, provisional=made.provisional
+        ), first
 
     async def _question(self, rollout: str, question: Question[T]) -> T:
         return await self._ask(rollout, lambda url: question(self.pool.informant(url)))

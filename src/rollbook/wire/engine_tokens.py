@@ -85,6 +85,7 @@ class Conversation:
         self._messages: list[Message] = body["messages"]
         self.tools: list[dict[str, Any]] | None = body.get("tools") or None
         self.may_call = bool(self.tools) and body.get("tool_choice") != "none"
+        self.one_call = body.get("parallel_tool_calls") is False
         self.model = body.get("model")
         self.max_tokens = token_limit(body)
         self.keeps_stop = keeps_stop(body)
@@ -212,7 +213,6 @@ class Conversation:
             if str(generation.completion.get("system_fingerprint")).startswith("vllm-"):
                 message["reasoning"] = reasoning
         if calls:
-            calls = calls[:1] if self._body.get("parallel_tool_calls") is False else calls
             message["content"] = content or None
             message["tool_calls"] = [_wire_call(each, call, index) for index, each in enumerate(calls)]
             if choice.get("finish_reason") == "stop":

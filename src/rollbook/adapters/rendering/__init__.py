@@ -39,6 +39,9 @@ class Format(Protocol):
     def parse(self, prompt: list[int], reply: list[int], conversation: Conversation) -> Parsed:
         """If any tool call cannot be served, all of them stay in the text."""
 
+    def first_call_end(self, prompt: list[int], reply: list[int], conversation: Conversation) -> int | None:
+        """How many tokens of a reply with several calls reach to the end of the first, if it can tell."""
+
     def encode(self, text: str) -> list[int]: ...
 
     def encode_as_text(self, text: str) -> list[int]:

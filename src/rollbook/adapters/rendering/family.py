@@ -13,9 +13,24 @@ from renderers.tokenizer import FastTokenizer, load_tokenizer
 
 from rollbook.adapters.rendering.encoding import Encoder, spellings
 from rollbook.adapters.rendering.text import after_stand_in, closed_by, json_call
-from rollbook.wire.engine_tokens import MARKER, Conversation, Parsed, ToolCall
+from rollbook.wire.engine_tokens import (
+    ASKED,
+    MARKER,
+    Conversation,
+    Parsed,
+    ToolCall,
+    for_template,
+    marked_reply,
+)
 
 _THOUGHT_ENDS = re.compile(r"\s*(?:<think>\s*)?</think>(\n*)")
+
+_CALL = {"id": "abcdefghi", "type": "function", "function": {"name": "f"}}
+_ONE_CALL = [
+    ASKED,
+    for_template(marked_reply([_CALL])),
+    {"role": "tool", "tool_call_id": _CALL["id"], "name": "f", "content": "?"},
+]
 
 
 def family_of(tokenizer: str) -> str | None:
@@ -83,6 +98,8 @@ class Family:
         for message in new:
             if message["role"] == "tool" and (name := names.get(message.get("tool_call_id"))):
                 message.setdefault("name", name)
+        if calls and reply and reply[-1] not in self.stop_ids:
+            reply = reply + self._end_of_calls(prompt, reply, conversation)
         renderer = self._renderer(conversation)
         bridge = partial(renderer.bridge_to_next_turn, prompt, new_messages=new, tools=conversation.tools)
         if getattr(renderer, "supports_previous_tool_call_ids", False):  # Its template sorts the results.
@@ -97,6 +114,34 @@ class Family:
                 return prompt + closed_by(reply, ids[closer:])
         turns = self._rendered_turns(conversation)
         return prompt + closed_by(reply, turns) if turns and turns[:1] == reply[-1:] else None
+
+    def _end_of_calls(self, prompt: list[int], reply: list[int], conversation: Conversation) -> list[int]:
+        """What closes the list of calls, in a family that has one, if the reply ends with a call in it."""
+        spans = self._call_spans(prompt, reply, conversation)
+        if not spans or spans[-1][1] != len(reply):
+            return []
+        renderer = self._renderer(conversation)
+        ids = list(renderer.render_ids(_ONE_CALL, tools=conversation.tools, add_generation_prompt=True))
+        if not (turns := after_stand_in(self, ids)):
+            return []
+        written = ids[: -len(turns)]
+        written = written[max((at + 1 for at, id in enumerate(written) if id in self.stop_ids), default=0) :]
+        spans = self._call_spans([], written, conversation)
+        return written[spans[-1][1] :] if spans and written[spans[-1][1] - 1] == reply[-1] else []
+
+    def first_call_end(self, prompt: list[int], reply: list[int], conversation: Conversation) -> int | None:
+        spans = self._call_spans(prompt, reply, conversation)
+        return spans[0][1] if len(spans) > 1 and spans[0][1] <= spans[1][0] else None
+
+    def _call_spans(
+        self, prompt: list[int], reply: list[int], conversation: Conversation
+    ) -> list[tuple[int, int]]:
+        """Empty unless the library can place every call."""
+        parsed = self._renderer(conversation).parse_response(
+            reply, tools=conversation.tools, prompt_ids=prompt
+        )
+        spans = [call.token_span for call in parsed.tool_calls]
+        return spans if all(spans) else []
 
     def _rendered_turns(self, conversation: Conversation) -> list[int] | None:
         """The new turns as in a full render, unless that puts any of their text before the reply's end."""

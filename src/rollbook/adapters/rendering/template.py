@@ -6,6 +6,8 @@ and the wrapping of tool results are the template's own, and the history is neit
 """
 
 import re
+from bisect import bisect_left
+from copy import copy
 from typing import Any
 
 from jinja2 import TemplateError
@@ -118,6 +120,15 @@ class Template:
             reasoning, text = reasoning.strip("\n"), text.lstrip("\n")
         content, calls = _split_calls(text) if conversation.may_call else (text, [])
         return Parsed(content, reasoning, calls)
+
+    def first_call_end(self, prompt: list[int], reply: list[int], conversation: Conversation) -> int | None:
+        def closes_one(count: int) -> bool:
+            return _CALLING[1] in self.parse(prompt, reply[:count], without_calls).content
+
+        without_calls = copy(conversation)
+        without_calls.may_call, without_calls.shows_special_tokens = False, True
+        end = bisect_left(range(len(reply)), True, key=closes_one)
+        return end if end < len(reply) else None
 
     def decode(self, tokens: list[int]) -> str:
         if self._encoder:
