@@ -10,6 +10,7 @@ from rollbook.wire.jsontext import dumps, loads
 from rollbook.wire.system_messages import Shape, without
 from tests.engines.support import samples
 from tests.habits.parrot import assistant, call, system, user
+from tests.wire.samples import generation
 
 
 def strict(roles):
@@ -83,3 +84,87 @@ async def test_what_one_template_refuses_changes_no_prompt_of_another(own):
     limits, asked = TemplateLimits(), {"messages": [system("One."), user("Go."), system("Two.")]}
     assert await limits.generate(dumps(asked | {own: "picky"}), engine, engine) == ["system", "user"]
     assert await limits.generate(dumps(asked), engine, engine) == ["system", "user", "system"]
+
+
+def developer(content):
+    return {"role": "developer", "content": content}
+
+
+def like_vllm(template):
+    """For a template without the role `developer`, which is given as a function of the messages."""
+
+    async def engine(body):
+        messages = loads(body)["messages"]
+        if any(each["role"] == "developer" for each in messages):
+            texts = [each["content"] for each in messages if each["role"] in ("system", "developer")]
+            messages = [
+                system("\n\n".join(texts)),
+                *(each for each in messages if each["content"] not in texts),
+            ]
+        return generation()._replace(prompt=dumps(template(messages)))
+
+    return engine
+
+
+def refusing(messages):
+    if strict([each["role"] for each in messages]):
+        raise ApiError(400, "refused", "No.")
+    return messages
+
+
+def dropping(messages):
+    return [each for at, each in enumerate(messages) if not at or each["role"] != "system"]
+
+
+@pytest.mark.parametrize(
+    "template, first, last",
+    [
+        (list, "One.\n\nTwo.", [system("Three.")]),
+        (refusing, "One.\n\nTwo.", [user("Three.")]),
+        (dropping, "One.\n\nTwo.\n\nThree.", []),
+    ],
+)
+@pytest.mark.parametrize("later", [system, developer])
+async def test_a_developer_message_moves_no_later_one_that_can_stay_in_its_place(
+    template, first, last, later
+):
+    engine, turn = like_vllm(template), [user("Go."), assistant("Fine.")]
+    body = dumps({"messages": [developer("One."), system("Two."), *turn, later("Three.")]})
+    made = await TemplateLimits().generate(body, engine, engine)
+    assert loads(made.prompt) == [system(first), *turn, *last]
+
+
+async def test_a_template_that_has_the_role_gets_its_developer_messages():
+    async def engine(body):
+        return generation()._replace(prompt=dumps(loads(body)["messages"]))
+
+    asked = [developer("One."), user("Go."), system("Two.")]
+    assert (
+        loads((await TemplateLimits().generate(dumps({"messages": asked}), engine, engine)).prompt) == asked
+    )
+
+
+def knowing(*levels):
+    async def engine(body):
+        if (level := loads(body)["reasoning_effort"]) not in levels:
+            raise ApiError(400, "refused", f"Not {level}.")
+        if b"Long" in body:
+            raise ApiError(400, "refused", "Too long.")
+        return generation()._replace(prompt=level)
+
+    return engine
+
+
+@pytest.mark.parametrize(
+    "asked, known, got",
+    [("xhigh", ["xhigh"], "xhigh"), ("xhigh", ["high"], "high"), ("max", ["high", "xhigh"], "xhigh")],
+)
+async def test_an_effort_is_lowered_only_as_far_as_the_server_needs(asked, known, got):
+    limits, engine = TemplateLimits(), knowing(*known)
+    with pytest.raises(ApiError, match="Too long"):
+        await limits.generate(dumps({"messages": [user("Long.")], "reasoning_effort": asked}), engine, engine)
+    made = await limits.generate(
+        dumps({"messages": [user("Go.")], "reasoning_effort": asked}), engine, engine
+    )
+    assert made.prompt == got
+    assert loads(made.added or b"{}").get("reasoning_effort", asked) == got

@@ -82,7 +82,7 @@ def test_a_messages_request_with_everything():
         "parallel_tool_calls": False,
         "stop": ["END"],
         "chat_template_kwargs": {"enable_thinking": True},
-        "reasoning_effort": "high",
+        "reasoning_effort": "max",
         "response_format": {"type": "json_schema", "json_schema": {"name": "output", "schema": SCHEMA}},
     }
 
@@ -304,6 +304,5 @@ def test_a_changed_history_verifies_in_no_dialect(messages, first, second):
             assert quote is None or quote.chain != chain, changed
 
 
-@pytest.mark.xfail(strict=True, reason="Some engines refuse the levels that they do not know")
 def test_an_effort_above_high_reaches_the_engine():
     assert effort("xhigh") == "xhigh"

@@ -22,6 +22,17 @@ class Shape(Enum):
     DEVELOPER = (_SYSTEM | {"role": "developer"}, _USER)
 
 
+_LATER = {"role": "system", "content": "Be kind."}
+MOVING_PROBES = (
+    (*Shape.DEVELOPER.value, _LATER),
+    (_SYSTEM | {"content": f"{_SYSTEM['content']}{_BREAK}{_LATER['content']}"}, _USER),
+    (_SYSTEM, _USER, _LATER),
+    (_SYSTEM, _USER),
+)
+"""The first two have one prompt if a developer message makes the server move later ones to the front. The
+last two have one if the template would leave those out."""
+
+
 def shapes_in(messages: list[Json]) -> set[Shape]:
     first = len(list(takewhile(_is_system, messages)))
     found = {
@@ -52,6 +63,13 @@ def without(shapes: Collection[Shape], messages: list[Json]) -> list[Json]:
         else:
             made.append((role, [message]))
     return [_joined(run) | {"role": role} for role, run in made]
+
+
+def without_developer(messages: list[Json]) -> list[Json]:
+    """As vLLM has them for a template without that role, except that the later ones stay in their places."""
+    first = list(takewhile(_is_system, messages))
+    joins = {Shape.SEVERAL_FIRST} if Shape.DEVELOPER in shapes_in(first) else set()
+    return without({Shape.DEVELOPER, *joins}, messages)
 
 
 def _is_system(message: Json) -> bool:

@@ -8,9 +8,6 @@ from rollbook.wire.chat_turns import turn_of
 from rollbook.wire.fields import Json, without_blanks
 from rollbook.wire.jsontext import Text
 
-# Engines refuse the levels that they do not know.
-_NEAREST_EFFORT = {"minimal": "low", "xhigh": "high", "max": "high"}
-
 
 class Conversation:
     """Chat messages in the making. The pieces of an assistant's turn become one message, as generated."""
@@ -82,7 +79,8 @@ def named_choice(name: str) -> Json:
 
 
 def effort(level: str) -> str:
-    return _NEAREST_EFFORT.get(level, level)
+    """A template that does not know `minimal` may think at its default length."""
+    return "low" if level == "minimal" else level
 
 
 def chat_body(body: Json, own_fields: frozenset[str], translated: Json, stored: int = 0) -> Json:
