@@ -69,6 +69,42 @@ async def test_a_penalty_still_counts_the_tokens_before_an_abort(name, route, pe
             assert (engine.aborts, engine.generated) == ([], 12)
 
 
+async def test_a_reply_that_is_too_slow_a_token_at_a_time_starts_again_and_the_next_does_at_once(monkeypatch):
+    monkeypatch.setattr("rollbook.adapters.continuation._STEPPING_S", 0)
+    engine, fields = Penalised("vllm", "aabbccdd"), {"presence_penalty": 1.5, "max_tokens": 12}
+    async with asking(engine.serve()) as upstreams:
+        for steps in 2, 0:
+            engine.aborts, engine.generated = [3], 0
+            made = await ask(upstreams, "chat", fields)
+            assert (made.restarts, engine.generated) == (1, 3 + steps + 12)
+
+
+class LengthFirst(Reciter):
+    """As SGLang 0.5.15, which looks at the limit before it looks for an end token."""
+
+    def sample(self, body, start):
+        made, *ending = super().sample(body, start)
+        return (
+            (made, self.decode(made), "length", None)
+            if len(made) == body.get("max_tokens")
+            else (made, *ending)
+        )
+
+
+@pytest.mark.parametrize("route", ["chat", "ids"])
+@pytest.mark.parametrize(
+    "fields",
+    [{"presence_penalty": 1.5}, {"presence_penalty": 1.5, "stop_token_ids": [14]}, {"stop": ["\nObs:"]}],
+)
+async def test_a_reply_that_goes_on_a_token_at_a_time_ends_where_sglang_says_length(route, fields):
+    engine = LengthFirst("sglang", "Plain text.\n")
+    async with asking(engine.serve()) as upstreams:
+        whole = await ask(upstreams, route, fields)
+        for at in range(len(whole.token_ids)):
+            engine.aborts = [at]
+            assert seen(await ask(upstreams, route, fields)) == seen(whole), at
+
+
 class Splitting(Reciter):
     """It has vLLM's chat endpoint in halves, and SGLang's way with an assistant's last turn."""
 
@@ -190,6 +226,16 @@ async def test_a_grammar_that_vllm_adds_by_itself_counts_too(at, restarts):
     async with asking(engine.serve()) as upstreams:
         made = await ask(upstreams, "chat", {"tools": TOOLS, "parallel_tool_calls": False})
     assert made.restarts == restarts and not engine.paths["/v1/completions"]
+
+
+@pytest.mark.parametrize("parallel, restarts", [(True, 0), (False, 1)])
+async def test_tokens_that_are_to_be_named_by_id_avoid_the_route_that_names_them_by_text(parallel, restarts):
+    engine = Splitting("vllm", "Run it.<call>sh{}</call>")
+    engine.aborts = [2]
+    fields = {"tools": TOOLS, "parallel_tool_calls": parallel, "return_tokens_as_token_ids": True}
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", fields)
+    assert made.restarts == restarts and not engine.paths["/inference/v1/generate"]
 
 
 async def test_a_reply_that_takes_a_request_a_token_outlasts_scattered_failures():

@@ -3,6 +3,7 @@
 Starting again would waste them, and would favour the replies that are short enough to fit between updates.
 """
 
+import math
 import re
 import secrets
 from collections.abc import Awaitable, Callable
@@ -15,6 +16,7 @@ from rollbook.adapters.default_penalty import DefaultPenalty
 from rollbook.adapters.engine_questions import Server
 from rollbook.adapters.last_step import LastSteps
 from rollbook.core.errors import ApiError
+from rollbook.protocol.waiting import now
 from rollbook.wire import rows
 from rollbook.wire.engine import Generation, Interrupted, token_limit, with_prompt
 from rollbook.wire.engine_tokens import Conversation
@@ -40,6 +42,10 @@ CHAT, TEXT = b"/chat/completions", b"/completions"
 _TEXT_LIMIT = 16
 """Both engines' default for a text completion."""
 _TAIL_TOKENS = 8
+_STEPPING_S = 30.0
+"""How long a reply may go on one token at a time. On a full server each token waits in the queue."""
+_NO_STEPPING_S = 600.0
+"""So long afterwards none tries, or each would lose that time between any two updates."""
 _HALF_A_TAG = re.compile(r"(<|\[/)[^>\]\s]{0,32}\Z")
 
 
@@ -48,6 +54,7 @@ class Habits:
 
     def __init__(self) -> None:
         self.steps, self.ids, self.penalty = LastSteps(), CallIds(), DefaultPenalty()
+        self.no_stepping_until = -math.inf
 
     def learn(self, server: Server, body: bytes, made: Generation) -> None:
         """From the answer to `body`."""
@@ -76,6 +83,7 @@ class Continuation:
         self._media = chat and any(map(has_media, self._request.get("messages", ())))
         self._unexpanded: list[int] | None = None
         self._penalty_checked = self._text_is_parsed = self._plain = False
+        self._steps_s = self._longest_step_s = 0.0
 
     @property
     def tokens(self) -> int:
@@ -91,28 +99,44 @@ class Continuation:
         reply = self._reply
         await self._retell(server, reply)
         while not self._ended:
+            began = now()
             await self._mend(server, reply)
             if reply.sglang and reply.aborted:
                 if await self._habits.steps.settle(server, self._request, reply, self._limit):
                     break
-            elif self._unsearched and reply.find_stop():
+            elif self._unsearched and await self._ends_at_step(server, reply):
                 break
             if (left := None if self._limit is None else self._limit - len(reply.token_ids)) == 0:
                 break
             # One token at a time, for as long as the join may lie inside a stop string or a character.
             # So too with a presence penalty, which a token that came again would get on top of its bias.
-            self._stepped = (
-                self._torn or reply.may_be_in_stop() or bool(self._request.get("presence_penalty"))
-            )
+            if to_the_end := bool(self._request.get("presence_penalty")):
+                self._check_pace()
+            self._stepped = self._torn or reply.may_be_in_stop() or to_the_end
             await self._check_penalty(server, reply)
             await self._extend(server, reply, generate, 1 if self._stepped else left)
             await self._retell(server, reply)
+            took = now() - began
+            self._steps_s, self._longest_step_s = self._steps_s + took, max(self._longest_step_s, took)
         self._ended = True
         if reply.aborted:  # Its very last token came with an abort.
             reply.end(len(reply.token_ids), reply.text, None)
         if self._experts and not reply.has_experts:
             raise CannotContinue("unsupported")
         return await self._as_chat(server, reply) if self._chat else reply.whole()
+
+    async def _ends_at_step(self, server: Server, reply: Partial) -> bool:
+        """Some releases of SGLang say `length` for an end token at the limit, which is one token here."""
+        return reply.find_stop() or (
+            reply.sglang and await self._habits.steps.settle(server, self._request, reply, self._limit)
+        )
+
+    def _check_pace(self) -> None:
+        """The longest step is left out, since the server may have held it through an update."""
+        if self._steps_s - self._longest_step_s > _STEPPING_S:
+            self._habits.no_stepping_until = now() + _NO_STEPPING_S
+        if now() < self._habits.no_stepping_until:
+            raise CannotContinue("sampling")
 
     async def _begin(self, server: Server) -> Partial:
         request, aborted = self._request, self._aborted
@@ -278,6 +302,10 @@ class Continuation:
             return None
         if not split_chat.grammar_is_at_rest(body, reply.text):
             raise CannotContinue("grammar")
+        if request.get("return_tokens_as_token_ids"):  # That route does not know it.
+            if body["sampling_params"].get("structured_outputs"):
+                raise CannotContinue("grammar")
+            return None
         return body | {"content_parts": media}
 
     async def _for_sglang(self, server: Server, reply: Partial) -> Json:
