@@ -105,3 +105,9 @@ def test_a_reply_from_before_the_opening_is_never_said_to_be_newer(opening, firs
     assert [(each[0], each[3]) for each in standing(ranges, label, ["roll"])] == after
     assert first_version(label, ["roll"]) == after[0][0]
     assert standing(ranges, label, ["another"]) == ranges
+
+
+def test_weights_get_no_bound_if_a_server_did_not_say_at_the_opening_which_it_had():
+    ranges = [("3", 0, 9, None)]
+    label = Opening("roll", "5", ("", "5")).label(ranges, earlier=False, first_set="5")
+    assert standing(ranges, label, {"roll"}) == [(None, 0, 9, None)]

@@ -42,7 +42,7 @@ CHAT, TEXT = b"/chat/completions", b"/completions"
 _TEXT_LIMIT = 16
 """Both engines' default for a text completion."""
 _TAIL_TOKENS = 8
-_STEPPING_S = 30.0
+_STEPPING_S = 10.0
 """How long a reply may go on one token at a time. On a full server each token waits in the queue."""
 _NO_STEPPING_S = 600.0
 """So long afterwards none tries, or each would lose that time between any two updates."""

@@ -11,6 +11,8 @@ from msgspec import Struct
 
 Range = tuple[str | None, int, int, str | None]
 """A version, the start and end of the reply's tokens that it generated, and a bound if it is None."""
+UNTOLD = ""
+"""Among the engines' versions, that of a server which gave none though others did."""
 
 
 class Provisional(Struct, frozen=True, array_like=True, gc=False):
@@ -43,6 +45,8 @@ class Opening(Struct, frozen=True):
         names = [version or since for version, _, _, since in ranges]
         kept = {None, self.trainers, *self.engines}
         since = self.trainers or (self.engines[0] if len(self.engines) == 1 else None)
+        if UNTOLD in self.engines:
+            since = None  # That server may have missed updates, so a name may be of older weights.
         if earlier:
             reached = next((at for at, name in enumerate(names) if name and name in kept), 0)
             kept |= {first_set, *names[:reached]}

@@ -12,6 +12,7 @@ from collections.abc import Coroutine
 from enum import Enum, auto
 from typing import Any, Protocol
 
+from rollbook.core.weights import UNTOLD
 from rollbook.core.worker.engines import AILING, STALLED_S, STEADY_S, Case, Health, Judge, Sighting, State
 from rollbook.protocol import timing
 from rollbook.protocol.messages import Declined, Sighted, Verdicts
@@ -115,7 +116,7 @@ class Lookout:
 
     async def weight_versions(self) -> tuple[str, ...]:
         said = await every(probe.weight_version() for probe in self._servers.probes().values())
-        return tuple(sorted({version for version in said if version}))
+        return tuple(sorted({version or UNTOLD for version in said})) if any(said) else ()
 
     async def _tell(self, watcher: str, sightings: list[Sighting], within_s: float) -> object:
         if watcher == self._process.name:
