@@ -13,3 +13,4 @@
 **Still open.** The latest try is ended even if it has begun. Telling the shard of each stream that begins would spare it, and was not built.
 
 **Test.** `tests/cluster/test_long_calls.py`, `test_another_clients_retry_spares_the_streams_that_no_sdk_would_retry`.
+The lost message is in `tests/core/test_repeats.py`, `test_a_try_that_was_given_up_is_not_sent_though_its_worker_missed_the_word_to_end_it`, which is expected to fail.

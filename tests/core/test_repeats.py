@@ -344,3 +344,12 @@ def test_tries_that_other_clients_lose_leave_a_client_a_retry_for_a_fault_of_its
                 counts[client] += 1
                 shard.arrive(f"{client}/{count + 1}", retry=count + 1)
     assert min(counts.values()) < 2, "Every client is on its last try."
+
+
+@pytest.mark.xfail(strict=True, reason="The log does not say which tries the workers were told to end.")
+def test_a_try_that_was_given_up_is_not_sent_though_its_worker_missed_the_word_to_end_it():
+    shard = test_races.Shard()
+    for id in "given up", "another client's":
+        shard.arrive(id, retry=0)
+    shard.arrive("retry", retry=1)
+    assert shard.record("given up", Stamp(1)) == DISPLACED
