@@ -49,10 +49,16 @@ def _had_rivals(evidence: Evidence, source: Exchange) -> bool:
         for each in evidence.history.exchanges
         if each.prompt[:3] == (*source.prompt[:2], None) and each.arrived_at <= source.orphaned_at
     ]
-    count = max((each.retry or 0 for each in tries if each.timeline == source.timeline), default=0)
-    # A restore resets the counts.
-    lower = [each.number for each in tries if (each.retry or 0) < count or each.timeline < source.timeline]
-    return source.number in lower and len(lower) > 1
+    own = source.retry or 0
+    retries = {each.retry or 0 for each in tries if each.timeline == source.timeline}
+    # The tries that count one less than a retry shut out those before them. A restore resets the counts.
+    return any(
+        each.timeline < source.timeline or (each.retry or 0) == own or max(each.retry or 0, own) < count - 1
+        for count in retries
+        if count > own
+        for each in tries
+        if each is not source
+    )
 
 
 def _equals(evidence: Evidence, exchange: Exchange) -> list[Exchange]:
