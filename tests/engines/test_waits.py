@@ -135,15 +135,17 @@ class Ranks:
     """vLLM with two data parallel ranks, of which the second shows a request and counts no tokens."""
 
     def __init__(self, second):
-        self.second, self.tokens, self.asked = second, 0, []
+        self.second, self.tokens, self.step, self.asked = second, 0, 1, []
 
     async def exchange(self, path, body, *, root=False, headers=b""):
         if path == b"/metrics":
-            self.tokens += self.second != "paused"
+            self.tokens += self.step * (self.second != "paused")
             lines = ("num_requests_running", 0, 1), ("num_requests_running", 1, 1)
             lines += ("generation_tokens_total", 0, self.tokens), ("generation_tokens_total", 1, 7)
             text = "".join('vllm:%s{engine="%d",model_name="m"} %d.0\n' % line for line in lines)  # noqa: UP031
             return Answer(200, {}, text.encode())
+        if path == b"/is_paused" and self.second == "frozen":  # vLLM puts that question to every rank.
+            await asyncio.sleep(3600)
         if body:
             self.asked.append(headers)
             await asyncio.sleep(0 if self.second == "idle" else 3600)
@@ -158,6 +160,14 @@ async def test_a_rank_is_hung_if_it_alone_counts_no_tokens_and_makes_none_on_req
     assert server.asked == [b"X-data-parallel-rank: 1\r\n"] * questions
     server.second = "idle"
     assert not await probe.has_hung_rank()
+
+
+@in_virtual_time
+async def test_a_rank_is_hung_though_it_keeps_the_server_from_saying_whether_it_is_paused():
+    probe = EngineProbe(server := Ranks("frozen"), token_in=False)
+    assert [await probe.has_hung_rank() for _ in range(2)] == [False, True]
+    server.step = 0  # The other gets no more calls.
+    assert [await probe.has_hung_rank() for _ in range(2)] == [True, True]
 
 
 @in_virtual_time

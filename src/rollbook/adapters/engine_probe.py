@@ -37,6 +37,10 @@ class _Rank(NamedTuple):
     counts: tuple[bytes, ...]
 
 
+def _any_works(before: dict[bytes, _Rank], after: dict[bytes, _Rank]) -> bool:
+    return any(before.get(rank, state).counts != state.counts for rank, state in after.items())
+
+
 class EngineProbe:
     """The methods are those of `lookout.Probe`."""
 
@@ -106,16 +110,13 @@ class EngineProbe:
         """Of vLLM's. Its counts must have stood still since the last time, unlike another's."""
         before, self._ranks = self._ranks, await self._read_ranks()
         still = [rank for rank, state in self._ranks.items() if state.running and state == before.get(rank)]
-        if self._hung_rank not in still:
-            working = any(
-                before.get(rank, state).counts != state.counts for rank, state in self._ranks.items()
-            )
-            self._hung_rank = next(iter(still), None) if working else None
-        if (rank := self._hung_rank) and not await self._is_hung(rank):
+        if not (again := self._hung_rank in still):
+            self._hung_rank = next(iter(still), None) if _any_works(before, self._ranks) else None
+        if (rank := self._hung_rank) and not await self._is_hung(rank, again=again):
             self._hung_rank = None
         return bool(self._hung_rank)
 
-    async def _is_hung(self, rank: bytes) -> bool:
+    async def _is_hung(self, rank: bytes, *, again: bool) -> bool:
         """An idle one may go on showing the requests that it last had, so it is asked for a token."""
         path, request = self._smallest_request()
         try:
@@ -124,7 +125,11 @@ class EngineProbe:
                     path, dumps(request), headers=b"X-data-parallel-rank: %b\r\n" % rank
                 )
         except TimeoutError:
-            return (await self._read_ranks()).get(rank) == self._ranks[rank] and await self.paused() is False
+            paused, later = await self.paused(), await self._read_ranks()
+            if paused or later.get(rank) != self._ranks[rank]:
+                return False
+            # vLLM asks every rank whether it is paused, so a hung one leaves that unanswered.
+            return paused is False or again or _any_works(self._ranks, later)
         except _NO_ANSWER:
             pass
         return False
