@@ -8,7 +8,7 @@
 
 **Fix.** In part.
 
-- A frequency penalty becomes a `logit_bias`. A presence penalty would count twice for a token that came again, so that reply goes on one token at a time.
+- A frequency penalty becomes a `logit_bias`. A presence penalty would count twice for a token that came again, so that reply goes on one token at a time, [for a while](a-reply-that-goes-on-token-by-token-never-ends.md).
   vLLM applies its repetition penalty after a bias, so this needs that to be 1.
 - On vLLM, images go to `/inference/v1/generate` with the prompt's ids before expansion. SGLang gets the text so far as an assistant's turn. Either way, the
   prompt's ids in the answer must be the right ones.
