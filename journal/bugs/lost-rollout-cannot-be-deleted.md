@@ -12,6 +12,7 @@ may need it, so a routine deletion never stops a backup from mending those. A le
 **Cost.** About 20 bytes a card, in frames of format 5 and in the index, and a hash of each call when its rollout leaves memory.
 
 **What is left.** The card speaks for one timeline. It does not say what a checkpoint from before the rollout's last change has of it, and an earlier release's card says nothing.
+It dates a change only by its epoch, so the first checkpoint after the change counts as one from before it, as a model found by restoring that one.
 A recount of all other rollouts would give only the sum of the lost ones. A load and a restore get past these.
 
 **Test.** `tests/sim/test_mishap_scripts.py`, `a_rollout_whose_record_no_copy_has_can_be_deleted`, and `tests/archives/test_lost_segments.py`.

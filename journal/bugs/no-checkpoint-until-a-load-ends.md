@@ -11,8 +11,9 @@ So pauses and rolls commit with their final digests, and can be restored. Their 
 
 **Cost.** 12 bytes for each ended rollout in a manifest, which had 8. A live-first load reads the live rollouts' indexes twice. New fields in format 4 of the archives and the control store, and 5 of frames and snapshots.
 
-**What is left.** An earlier release's parts have only their totals, which serve if the new number of shards divides the old. Otherwise checkpoints are refused as before, and so they are if
-an ended rollout has a reply that the checkpoint holds. With no sound copy of a file anywhere, new checkpoints can be restored, but never listed whole or saved.
+**What is left.** An earlier release's parts have only their totals, which serve if the new number of shards divides the old. Otherwise checkpoints are refused as before. They would be too if
+an ended rollout had a reply that the checkpoint holds, but no way to make one is known: an ending before the close abandons the call, and a later one is not in the checkpoint.
+Finishing before the pause, in it and after a restore were tried, and so was `without`. With no sound copy of a file anywhere, new checkpoints can be restored, but never listed whole or saved.
 
 **Test.** `tests/archives/test_done.py`, `test_a_run_can_checkpoint_while_its_past_is_still_being_loaded`, and `tests/sim/test_upkeep_scripts.py`, `a_checkpoint_is_taken_and_restored_while_its_past_is_loaded`.
 `test_an_earlier_releases_archive_says_what_is_to_come_in_a_larger_cluster` is expected to fail.

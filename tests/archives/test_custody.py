@@ -1,13 +1,17 @@
 """A checkpoint is deleted only once its copy in the archive has been read."""
 
 import asyncio
+import fcntl
 import json
+import os
+import signal
 import subprocess
 
 import pytest
 
 from rollbook.archive.files import Archive
 from rollbook.archive.readback import read_back
+from rollbook.client import AsyncRollbook
 from rollbook.core.errors import ApiError
 from rollbook.protocol.waiting import now
 from tests.archives.support import files, rollbook, rot, save
@@ -100,3 +104,33 @@ async def test_a_reading_that_outlasts_its_request_serves_a_later_one(new_scene,
     for _ in range(2 if sound else 1):  # A dry run comes first.
         await read_back(archive, manifest, now(), now() + 60)
     assert len(reads) == (1 if sound else 2)
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("batch", [False, True])
+async def test_the_client_waits_for_a_slow_reading_of_what_it_deletes(new_scene, tmp_path, batch):
+    """The first reading cannot end before the client has been told to ask again."""
+    location = tmp_path / "archive"
+    checkpoint = saved(scene := new_scene(options=["--archive", location]), location)
+    [index], told = files(location, "data/*.index"), []
+    lease = os.open(index, os.O_RDONLY)
+    fcntl.fcntl(lease, fcntl.F_SETSIG, signal.SIGURG)  # Which is ignored.
+    fcntl.fcntl(lease, fcntl.F_SETLEASE, fcntl.F_WRLCK)  # Whoever opens the file waits.
+    book = AsyncRollbook(scene.cluster.workers, token=scene.cluster.token)
+    request = book._transport.request
+
+    async def noting(method, path, *rest, **options):
+        try:
+            return await request(method, path, *rest, **options)
+        finally:
+            if method == "DELETE" or path.endswith("/delete"):
+                told.append(path)
+                if len(told) == 1:
+                    os.close(lease)
+
+    book._transport.request = noting
+    if batch:
+        assert [each.state for each in await book.delete_checkpoints([checkpoint.name])] == ["deleted"]
+    else:
+        await book.delete_checkpoint(checkpoint.name)
+    assert len(told) == 2 and scene.cluster.get(checkpoint.path).status == 404

@@ -262,6 +262,26 @@ def test_a_run_can_checkpoint_while_its_past_is_still_being_loaded(new_scene, tm
     rollbook("verify", "--dir", cluster.dir)
 
 
+def test_a_checkpoint_that_waits_for_a_load_holds_up_the_saving_of_no_other(new_scene, tmp_path):
+    own = tmp_path / "own"
+    scene = new_scene(options=["--archive", own])
+    scene.agent().turn()
+    before, scenes = scene.checkpoint().take(), iter([new_scene(), scene])
+    arrived, original, _ = half_loaded(lambda **_: next(scenes), tmp_path / "archive")
+
+    def is_saved(checkpoint):
+        return (own / f"checkpoints/{checkpoint.name}.manifest").exists()
+
+    arrived.restore().ok()
+    early = scene.checkpoint().take()
+    before.restore().ok()
+    later = scene.checkpoint().take()
+    until(lambda: is_saved(later), scene.cluster.logs)
+    assert scene.cluster.request("DELETE", early.path).error == (409, "not_saved")
+    save(original, tmp_path / "archive").ok()
+    until(lambda: is_saved(early), scene.cluster.logs)
+
+
 @pytest.mark.xfail(strict=True, reason="Its manifest does not say what each of the new shards will have.")
 async def test_an_earlier_releases_archive_says_what_is_to_come_in_a_larger_cluster(new_scene, tmp_path):
     _, original, _ = half_loaded(new_scene, tmp_path / "archive")

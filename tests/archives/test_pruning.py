@@ -11,10 +11,10 @@ from unittest.mock import Mock
 import pytest
 
 from rollbook.archive import upkeep
-from rollbook.archive.files import Archive, Manifest, manifest_file, oldest_first
+from rollbook.archive.files import Archive, Manifest, encode, manifest_file, oldest_first
 from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.errors import ApiError
-from tests.archives.support import files, listing, loaded, rollbook, save
+from tests.archives.support import files, listing, loaded, rollbook, rot, save
 
 
 def three_checkpoints(scene):
@@ -223,3 +223,27 @@ def test_a_prune_of_a_full_disk_deletes_nothing_that_was_saved_meanwhile(new_sce
     asyncio.run(upkeep.prune(archive, None, [checkpoint.name]))
     assert saves
     verify(location, checkpoint.name)
+
+
+@pytest.mark.parametrize("gone", [False, True])
+def test_a_save_gets_past_a_rotted_list_and_uses_no_name_that_was_on_it(new_scene, tmp_path, gone):
+    scene, location = new_scene(), tmp_path / "archive"
+    scene.agent().turn()
+    (checkpoint := scene.checkpoint()).prepare().ok()
+    checkpoint.commit(metadata={"bulky": "x" * 2000}).ok()
+    save(checkpoint, location).ok()
+    doomed = files(location, "data/*")
+    (location / "doomed").mkdir()
+    (location / "doomed/0.list").write_bytes(encode([f"data/{file.name}" for file in doomed]))
+    rot(location / "doomed/0.list")
+    if gone:
+        rollbook("archive", "prune", location, "--drop", checkpoint.name)
+    assert save(checkpoint, location).ok()["new_bytes"]
+    assert not save(checkpoint, location).ok()["new_bytes"]
+    for file in doomed:  # The prune wakes.
+        file.unlink(missing_ok=True)
+    verify(location, checkpoint.name)
+    [stand_in] = set(files(location, "doomed/*")) - {location / "doomed/0.list"}
+    rot(stand_in)
+    save(checkpoint, location).ok()
+    loaded(new_scene(), checkpoint, location).restore().ok()

@@ -9,6 +9,7 @@ import socket
 import subprocess
 import threading
 from contextlib import contextmanager
+from unittest.mock import MagicMock, Mock
 from urllib.parse import urlsplit
 
 import msgspec
@@ -17,6 +18,7 @@ import pytest
 from rollbook import Rollbook
 from rollbook.adapters.control import joining_marker
 from rollbook.config import load
+from rollbook.protocol.workers.worker import Worker
 from tests.support.cluster import CONTROL_STORES, ROLLBOOK, Host, health, running_cluster
 from tests.support.http import bearer, fetch
 from tests.support.waiting import PATIENCE_S, until
@@ -315,3 +317,18 @@ def test_an_etcd_member_that_hangs_is_replaced_and_the_status_says_so_meanwhile(
         until(lambda: not book.status().problems(), cluster.logs)
         cluster.hosts[0].kill()
         checkpoint(cluster, "one-lost", host.workers[0])
+
+
+@pytest.mark.parametrize(
+    "restarts", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="It is in memory."))]
+)
+def test_a_worker_knows_that_its_host_came_empty_until_every_shard_is_whole(restarts):
+    short, whole, process = ("h1", "h2"), ("h1", "h2", "h3"), MagicMock(host="h3")
+    process.view.run.hosts, process.view.run.timeline = whole, 1
+    process.crew.spawn = lambda task, *_, **__: task.close()
+    worker = Worker(process)
+    for voters in (short, short), (whole, short):
+        worker = Worker(process) if restarts else worker
+        process.view.placements = [Mock(voters=each) for each in voters]
+        worker._observe()
+    assert worker.filling

@@ -3,9 +3,11 @@
 import subprocess
 import sys
 import time
+from urllib.parse import urlsplit
 
 import pytest
 
+from rollbook.client.records import Status
 from tests.network.rig import BRIDGE, FAULTS, PORT, running_rig
 from tests.support.cluster import health
 from tests.support.http import fetch
@@ -83,3 +85,18 @@ def test_a_host_whose_port_is_closed_to_agents_tells_its_own_prober(rig):
         time.sleep(10)  # Twice as long as a host takes to notice other cuts.
         asked = subprocess.run([*victim.inside, sys.executable, "-c", probe], capture_output=True, timeout=60)
     assert b"503" in asked.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="The status asks only whether some member has a quorum.")
+def test_the_status_names_an_etcd_member_that_answers_and_has_no_leader(namespaces, tmp_path):
+    with running_rig(tmp_path) as rig:
+        leader = rig.etcd_leader()
+        victim = next(host for host in rig.hosts if host is not leader)
+        port = urlsplit(rig.config.etcd_urls(victim.name)[1]).port
+
+        def is_named():
+            problems = Status.from_json(rig.status(leader)).problems()
+            return any("etcd" in each and victim.name in each for each in problems)
+
+        with rig.rule("input", f"tcp dport {port} drop\ntcp sport {port} drop", victim):
+            until(is_named, "the status to name it", 20)

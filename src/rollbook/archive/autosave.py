@@ -34,8 +34,8 @@ async def save_every_checkpoint(process: Process, archivist: Archivist, location
 
     Its host may be cut off from the archive, so a worker of the next hosts steps in if it saves nothing.
     """
-    view, seen, trouble = process.view, 0, Trouble(logger, "Saving a checkpoint")
-    pruned = set[Scope]()
+    view, trouble = process.view, Trouble(logger, "Saving a checkpoint")
+    seen, put_off, pruned = 0, set[str](), set[Scope]()
 
     def due() -> bool:
         """Until the records have been upgraded, they are costly to read."""
@@ -44,7 +44,7 @@ async def save_every_checkpoint(process: Process, archivist: Archivist, location
             return False
         if run.autosaved_to != location:
             return process.name == acting[0]
-        return run.epoch > seen or bool(run.loaded_unsaved)
+        return run.epoch > seen or bool(run.loaded_unsaved or put_off.difference(run.leaning))
 
     while True:
         await view.changed.until(due)
@@ -52,27 +52,34 @@ async def save_every_checkpoint(process: Process, archivist: Archivist, location
             if view.run.autosaved_to != location:
                 await _turn_to(view, location)
                 continue
-            epoch = view.run.epoch
+            epoch, leaning = view.run.epoch, set(view.run.leaning)
             if rank := _acting(view.run).index(process.name):
                 await asyncio.sleep(rank * _STAND_BY_S)
-            async for each in _unsaved(view, location, pruned):
+            async for each in _unsaved(view, location, pruned, leaning):
                 if rank and (
                     view.run.autosaved_to != location or await others_are_saving(Archive(location).store)
                 ):
                     break
                 await _save(view, archivist, each, location)
             else:
-                seen = epoch
+                seen, put_off = epoch, leaning
             trouble.succeeded()
         except (ApiError, ControlUnavailable) as error:
             trouble.failed(f"It is not saved yet, and will be tried again. {error}")
             await asyncio.sleep(_RETRY_S)
 
 
-async def _unsaved(view: View, location: str, pruned: set[Scope]) -> AsyncIterator[Checkpoint]:
-    """The new ones, and then any that the archive lacks. It adds to `pruned`, to look for those once."""
+async def _unsaved(
+    view: View, location: str, pruned: set[Scope], leaning: set[str]
+) -> AsyncIterator[Checkpoint]:
+    """The new ones, and then any that the archive lacks. It adds to `pruned`, to look for those once.
+
+    Those that are `leaning` wait for a load, which may be stuck, and must not hold up the others.
+    """
     archive, older = Archive(location), []
     for each in await view.checkpoints():
+        if each.name in leaning:
+            continue
         if retention.awaits_saving(view.run, each, location):
             yield each
         elif each.state == "committed" and not each.rest:

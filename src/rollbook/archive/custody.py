@@ -31,6 +31,8 @@ class Custody:
         self._outage: ApiError | None = None
         self._others_fail = False
         self._began = now()
+        self.unread: set[str] = set()
+        """The checkpoints whose copies are still being read."""
 
     async def why_unsaved(self, run: Run, checkpoint: Checkpoint) -> str:
         """It looks in the archive, which may have been lost since the run's record was written.
@@ -55,6 +57,8 @@ class Custody:
                 self._others_fail = True
             refusals = (each for each in replies if isinstance(each, commands.Refused))
             error = next((each.error() for each in refusals if each.code == UNREAD), error)
+        if error.code == UNREAD:
+            self.unread.add(checkpoint.name)
         if error.code in ("not_saved", UNREAD):
             return error.message
         return f"Checkpoint {checkpoint.name} cannot be found whole in the cluster's archive. {error.message}"

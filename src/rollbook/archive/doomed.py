@@ -9,19 +9,23 @@
 So either the prune sees the manifest, or the save sees the list, or it sees that the files have gone.
 A prune that has died looks like one that will wake, so its list stays, and saves never use those names again.
 So it is with a file whose deletion took several tries, since the first may still be on its way.
+A damaged list may have named any file. So a stand-in lists all that are there, and new ones get salted names.
 
 A full disk has no room for a list. Then an empty file beside the manifests stands for each of a few files.
 """
 
+import logging
 import uuid
 from collections.abc import AsyncIterator, Collection
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from typing import NamedTuple
 
-from rollbook.archive.files import DATA, MANIFESTS, Archive, encode
+from rollbook.archive.files import DAMAGE, DATA, DOOMED, MANIFESTS, Archive, digest_of, encode
 from rollbook.archive.stores import NoRoom
 
-_FOLDER, _SUFFIX, _MARK = "doomed", ".list", ".doomed"
+logger = logging.getLogger(__name__)
+
+_SUFFIX, _MARK = ".list", ".doomed"
 _MARKED_AT_ONCE = 8
 """So few that their directory is unlikely to need another block."""
 
@@ -54,15 +58,29 @@ async def dooming(archive: Archive, sizes: dict[str, int]) -> AsyncIterator[Doom
 
 
 async def _doom(archive: Archive, files: Collection[str]) -> str:
-    name = f"{_FOLDER}/{uuid.uuid4().hex}{_SUFFIX}"
+    name = f"{DOOMED}/{uuid.uuid4().hex}{_SUFFIX}"
     await archive.store.write(name, encode(sorted(files)))
     return name
 
 
 async def doomed_files(archive: Archive) -> frozenset[str]:
+    """With the names of the damaged lists, which are the salt."""
     marks = (name for name in await archive.store.entries(MANIFESTS) if name.endswith(_MARK))
     found = {f"{DATA}/{name.removesuffix(_MARK).partition('.')[2]}" for name in marks}
-    for name in await archive.store.entries(_FOLDER):
-        if name.endswith(_SUFFIX) and (data := await archive.store.read(name)) is not None:
-            found.update(archive.decode(name, data, list[str]))
+    for name in await archive.store.entries(DOOMED):
+        if name.endswith(_SUFFIX):
+            found.update(await _listed(archive, name))
     return frozenset(found)
+
+
+async def _listed(archive: Archive, name: str) -> list[str]:
+    for _ in range(2):  # One bad answer must not get every file written again.
+        with suppress(*DAMAGE):
+            data = await archive.store.read(name)
+            return [] if data is None else archive.decode(name, data, list[str])
+    stand_in = f"{DOOMED}/{digest_of(name.encode())}{_SUFFIX}"
+    if not (files := await _listed(archive, stand_in)):
+        logger.warning("%s of %s is damaged, so no file that is there now is reused.", name, archive.location)
+        files = [name, *await archive.sizes()]
+        await archive.store.write(stand_in, encode(files))
+    return [name, *files]

@@ -13,7 +13,7 @@ by its content and never changes, so checkpoints share them. The index has each 
 import asyncio
 import math
 from collections import defaultdict
-from collections.abc import AsyncIterator, Container, Iterable
+from collections.abc import AsyncIterator, Collection, Iterable
 from contextlib import suppress
 from hashlib import sha256
 from typing import Annotated, TypeVar
@@ -33,10 +33,8 @@ from rollbook.core.saved import Place, SavedCall
 from rollbook.core.tally import Tally
 
 FORMAT = 4
-MANIFESTS, DATA = "checkpoints", "data"
+MANIFESTS, DATA, DOOMED = "checkpoints", "data", "doomed"
 _MAGIC = b"RBA"
-_PADDING = bytes.fromhex("502a4d18 00000000")
-"""An empty zstd frame of the kind that readers skip."""
 _BODY = len(_MAGIC) + sha256().digest_size
 
 T = TypeVar("T")
@@ -144,29 +142,43 @@ def index_file(data: bytes) -> str:
     return f"{DATA}/{digest_of(data)}.index"
 
 
-def encode(value: object, padding: int = 0) -> bytes:
-    body = bytes([FORMAT]) + zstandard.compress(msgpack.encode(value)) + _PADDING * padding
+def _skipped(data: bytes) -> bytes:
+    """A zstd frame of the kind that readers skip."""
+    return bytes.fromhex("502a4d18") + len(data).to_bytes(4, "little") + data
+
+
+def encode(value: object, padding: bytes = b"") -> bytes:
+    body = bytes([FORMAT]) + zstandard.compress(msgpack.encode(value)) + padding
     return _MAGIC + sha256(body).digest() + body
 
 
-def pack_digest(pack: bytes, avoiding: Container[str]) -> str:
-    digest = digest_of(pack)
+def _salt(avoiding: Collection[str]) -> bytes:
+    """Empty, unless a list of doomed files is damaged. No name that is made with it can be on that list."""
+    lists = sorted(name for name in avoiding if name.startswith(DOOMED))
+    return sha256(" ".join(lists).encode()).digest() if lists else b""
+
+
+def pack_digest(pack: bytes, avoiding: Collection[str]) -> str:
+    digest = digest_of(pack + _salt(avoiding))
     while pack_file(digest) in avoiding:
         digest = digest_of(digest.encode())
     return digest
 
 
-def metadata_file(digest: bytes, avoiding: Container[str]) -> str:
+def metadata_file(digest: bytes, avoiding: Collection[str]) -> str:
+    if salt := _salt(avoiding):
+        digest = sha256(digest + salt).digest()[: len(digest)]
     while (file := f"{DATA}/{digest.hex()}.metadata") in avoiding:
         digest = sha256(digest).digest()[: len(digest)]
     return file
 
 
-def encode_index(rollouts: list[SavedRollout], avoiding: Container[str]) -> bytes:
+def encode_index(rollouts: list[SavedRollout], avoiding: Collection[str]) -> bytes:
     """A reader checks an index against its name, so another name takes other bytes."""
-    padding = 0
+    salt = _salt(avoiding)
+    padding = _skipped(salt) if salt else b""
     while index_file(index := encode(rollouts, padding)) in avoiding:
-        padding += 1
+        padding += _skipped(b"")
     return index
 
 

@@ -46,6 +46,8 @@ OnDoubt = Literal["refuse", "cancel", "keep"]
 Location = str | os.PathLike[str]
 MAX_PAUSE_S = 28.0
 TRANSFER_TIMEOUT_S = 3600.0
+_UNREAD, _READ_BACK_TRIES = "archive_unread", 180
+"""A deletion waits up to 20 s for the archive's copy to be read back, so these last about an hour."""
 DELETIONS_AT_ONCE = 500
 HOLDS_AT_ONCE = 1000
 _turns = itertools.count()
@@ -445,14 +447,27 @@ class AsyncRollbook(ClientBase):
             if error.code != "unknown_checkpoint":
                 raise
             attempt = {}  # It may be a load that was cut short.
-        options = await self._own(attempt | {"force": force or None, "request_id": uuid.uuid4().hex})
-        await self._transport.request("DELETE", _checkpoint(name) + query(**options))
+        options = await self._own(attempt | {"force": force or None})
+        for left in reversed(range(_READ_BACK_TRIES)):
+            path = _checkpoint(name) + query(**options, request_id=uuid.uuid4().hex)
+            try:
+                await self._transport.request("DELETE", path)
+                return
+            except RequestRejected as error:
+                if error.code != _UNREAD or not left:
+                    raise
 
     async def delete_checkpoints(
         self, names: Iterable[str], *, force: bool = False, dry_run: bool = False
     ) -> list[Deletion]:
         """Any that is being prepared, or that the cluster's `archive` has not got yet, is `kept`."""
-        return await self._delete_checkpoints(_distinct(names), await self._epochs(), force, dry_run)
+        left, epochs, outcomes = _distinct(names), await self._epochs(), dict[str, Deletion]()
+        for _ in range(_READ_BACK_TRIES):
+            done = await self._delete_checkpoints(left, epochs, force, dry_run)
+            outcomes |= {each.name: each for each in done}
+            if not (left := [each.name for each in done if each.reason == _UNREAD]):
+                break
+        return list(outcomes.values())
 
     async def _epochs(self) -> dict[str, int]:
         return {each.name: each.epoch async for each in self.checkpoints(metadata=False)}

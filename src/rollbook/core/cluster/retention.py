@@ -50,7 +50,7 @@ def awaits_saving(run: Run, checkpoint: Checkpoint, location: str) -> bool:
     """Whether the `archive` setting has yet to deal with it."""
     if checkpoint.state != "committed" or checkpoint.rest:
         return False
-    if run.autosaved_to != location:
+    if run.autosaved_to != location or checkpoint.name in run.leaning:
         return True
     return (
         checkpoint.name in run.loaded_unsaved if checkpoint.loaded_from else checkpoint.epoch > run.autosaved

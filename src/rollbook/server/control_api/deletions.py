@@ -2,7 +2,10 @@
 
 from typing import Any
 
+from msgspec.structs import replace
+
 from rollbook.archive.custody import Custody
+from rollbook.archive.readback import UNREAD
 from rollbook.core.cluster.retention import Outcome, Target
 from rollbook.core.errors import ApiError
 from rollbook.core.request import checked_name
@@ -13,23 +16,23 @@ from rollbook.server.control_api.request import Request
 
 async def checkpoint(request: Request) -> dict[str, Any]:
     body = await request.body_or_query(forms.DeleteCheckpoint)
-    deleter = await _checkpoint_deleter(request, body)
+    deleter, unread = await _checkpoint_deleter(request, body)
     outcome = await deleter.delete(Target(request.checkpoint, body.epoch))
     await deleter.conclude()
-    _unless_kept(outcome)
+    _unless_kept(_told(outcome, unread))
     return {"name": outcome.name, "state": outcome.state, "dry_run": body.dry_run}
 
 
 async def checkpoints(request: Request) -> dict[str, Any]:
     body = await request.body(forms.DeleteCheckpoints)
-    deleter = await _checkpoint_deleter(request, body)
+    deleter, unread = await _checkpoint_deleter(request, body)
     if body.keep_last:
         outcomes = await deleter.keep_last(body.keep_last, body.prefix)
     else:
         names = _distinct("checkpoint", body.names or [])
         outcomes = [await deleter.delete(Target(name, body.epochs.get(name))) for name in names]
     await deleter.conclude()
-    return {"results": outcomes, "dry_run": body.dry_run}
+    return {"results": [_told(each, unread) for each in outcomes], "dry_run": body.dry_run}
 
 
 async def rollout(request: Request) -> dict[str, Any]:
@@ -46,17 +49,25 @@ async def rollouts(request: Request) -> dict[str, Any]:
 
 async def _checkpoint_deleter(
     request: Request, body: forms.DeleteCheckpoint | forms.DeleteCheckpoints
-) -> CheckpointDeleter:
+) -> tuple[CheckpointDeleter, set[str]]:
+    """With the set that will have those whose copies are still being read."""
     await request.worker.enrolled()  # Until then, the control store may be an old one.
     location = request.config.archive
-    why_unsaved = Custody(request.worker, location).why_unsaved if location and not body.force else None
-    return CheckpointDeleter(
+    custody = Custody(request.worker, location) if location and not body.force else None
+    deleter = CheckpointDeleter(
         request.view,
-        why_unsaved=why_unsaved,
+        why_unsaved=custody.why_unsaved if custody else None,
         dry_run=body.dry_run,
         timeline=body.timeline,
         request=request.identity(body),
     )
+    return deleter, custody.unread if custody else set()
+
+
+def _told(outcome: Outcome, unread: set[str]) -> Outcome:
+    """A client can tell that it need only ask again."""
+    waits = outcome.reason == "not_saved" and outcome.name in unread
+    return replace(outcome, reason=UNREAD) if waits else outcome
 
 
 async def _delete_rollouts(request: Request, ids: list[str], body: forms.Deletion) -> list[Outcome]:
