@@ -16,10 +16,11 @@ from tests.support.waiting import until
 ROWS = "/calls?include=reply,tokens"
 
 
-def damaged(new_scene, location, what):
+def damaged(new_scene, location, what, **options):
     """A stopped cluster, a saved checkpoint of which it has lost a `row` or a `record`, and its rows."""
-    scene, random = new_scene(), Random(0)
-    agents = (agent for agent in iter(scene.agent, None) if shard_of(agent.rollout, 2) == 0)
+    scene, random = new_scene(**options), Random(0)
+    shards = len(scene.cluster.status()["shards"])
+    agents = (agent for agent in iter(scene.agent, None) if shard_of(agent.rollout, shards) == 0)
     victim, ledger = next(agents), scene.cluster.hosts[0].dir / "ledger"
     victim.tell("finish", last_call=victim.turn()).ok()
     save(checkpoint := scene.checkpoint().take(), location).ok()
@@ -99,3 +100,39 @@ def test_a_checkpoint_that_was_given_up_is_saved_once_its_rows_are_back(new_scen
     scene.checkpoint().take()
     wait_for(checkpoint)
     rollbook("archive", "verify", location)
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("returns", ["whole", "empty"])
+def test_a_load_gives_up_no_record_that_an_absent_host_may_have(new_scene, tmp_path, returns):
+    location = tmp_path / "archive"
+    scene, checkpoint, rows = damaged(new_scene, location, "record", hosts=3, options=["--rebuild-after", 2])
+    cluster = scene.cluster
+    first, second = (cluster.dir / host / "ledger/shard-0000.log" for host in ("h0", "h1"))
+    rotted, sound = first.read_bytes(), cluster.dir.with_name("backup").read_bytes()
+    at = next(at for at, byte in enumerate(sound) if byte != rotted[at])
+    first.write_bytes(sound)
+    cluster.start()
+    cluster.wait_until_healthy()
+    unsaved, away, worker = scene.checkpoint().take(), cluster.hosts[2], cluster.hosts[0].workers[0]
+    away.kill()
+    until(lambda: len(cluster.get("/v1/status", at=worker).ok()["shards"][0]["copies"]) == 2, cluster.logs)
+    for segment in first, second:
+        with segment.open("r+b") as file:
+            file.seek(at)
+            file.write(rotted[at : at + 1])
+
+    def refusal():
+        answer = cluster.post(f"{checkpoint.path}/load", at=worker, whole=True, **{"from": str(location)})
+        return answer.json.get("error", {}).get("message", "")
+
+    assert "Host h2 does not answer" in refusal()
+    deletion = cluster.request("DELETE", f"/v1/rollouts/{rows[0]['rollout']}", at=worker)
+    assert deletion.error == (500, "calls_lost")
+    if returns == "empty":
+        shutil.rmtree(away.dir / "ledger")
+    away.restart()
+    until(lambda: not refusal(), cluster.logs)
+    wanted = unsaved if returns == "whole" else checkpoint
+    body = cluster.get(f"{wanted.path}/calls", at=worker).body
+    assert rows[0]["id"].encode() in body and b"calls_lost" not in body

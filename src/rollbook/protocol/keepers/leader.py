@@ -13,7 +13,7 @@ from rollbook.core.shard import decoded, late
 from rollbook.core.shard.lookup import Wanted
 from rollbook.core.shard.rules import Decision
 from rollbook.protocol import timing
-from rollbook.protocol.keepers import mishaps
+from rollbook.protocol.keepers import absentees, mishaps
 from rollbook.protocol.keepers.allowance import Allowance
 from rollbook.protocol.keepers.flow_control import Credits
 from rollbook.protocol.keepers.holds import Waiters
@@ -219,7 +219,8 @@ class Leader(Quorum):
             return commands.Refused(500, "internal_error", message)
         if isinstance(command, commands.ReadPiece):
             return commands.PieceData(None)
-        code = "ledger_damaged" if isinstance(command, commands.Import) else "calls_lost"
+        of_a_load = isinstance(command, commands.Import | commands.WriteOff)
+        code = "ledger_damaged" if of_a_load else "calls_lost"
         return commands.Refused(500, code, f"Shard {self.shard} has lost what this needs. {error}", made_call)
 
     def _unread(self, command: commands.Command) -> Reply:
@@ -263,7 +264,7 @@ class Leader(Quorum):
     async def decide(self, work: Callable[[Decision], T], *, copes: bool = False) -> tuple[Decision, T]:
         """Run `work` once the records that it wants are at hand. `append` whatever it adds at once.
 
-        If it `copes`, it is told which are lost, and fails only if it still wants one.
+        If it `copes`, it is told which no host at all has, and fails only if it still wants one.
         """
         lost: set[Stored] = set()
         records: dict[Stored, bytes] = {}
@@ -288,6 +289,7 @@ class Leader(Quorum):
                     try:
                         records |= await self._records([each])
                     except Lost:
+                        await absentees.require_gone(self._process, self.shard, each)
                         lost.add(each)
         raise Deposed
 
