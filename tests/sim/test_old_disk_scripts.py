@@ -135,6 +135,7 @@ async def a_bad_disk_and_a_gap(stage, unconfirmed):
     torn, file = stage.cluster.drives[slow].files[0], stage.cluster.drives[leader].files[0]
     written = frames.split(data := bytes(file.data[len(torn.data) :]), len(torn.data))[-1]
     data += frames.encode(written.term, written.end, written.end, []) if unconfirmed else b""
+    torn.gaps.append(range(len(torn.data), len(torn.data) + 20))
     torn.put(len(torn.data), bytes(20) + data[20:])
     stage.faults.vandal.empty(leader)
     stage.faults.heal()

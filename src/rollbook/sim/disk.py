@@ -35,6 +35,8 @@ class File:
     """Bits that read back wrong."""
     confirmed: int = 0
     """How much of it the frames in it say is confirmed."""
+    gaps: list[range] = field(default_factory=list)
+    """What torn writes left as zeros."""
     segments: list[int] = field(default_factory=list)
     """Before the first, `data` is zeros."""
     index: dict[bytes, bytes] = field(default_factory=dict)
@@ -225,7 +227,11 @@ class OpenFile:
     async def mend(self, start: int, data: bytes) -> None:
         self._world.counts["disk.mended"] += 1
         held = self._file.data[start : start + len(data)]
-        if data != held and bytes(old or new for old, new in zip(held, data, strict=False)) != data:  # A gap.
+        changed = (at for at, (old, new) in enumerate(zip(held, data, strict=False)) if old != new)
+        if data != held and (
+            len(held) < len(data)
+            or any(held[at] or not any(start + at in gap for gap in self._file.gaps) for at in changed)
+        ):
             self._world.fail("agreement", f"{self._drive.host} mends shard {self._shard} with other bytes.")
         await self._mount.change(lambda: self._file.mend(start, data))
 
@@ -278,6 +284,8 @@ class OpenFile:
         kept = random.choice([b"", data, data[:high], holed, data[:low] + random.randbytes(high - low)])
         self._world.counts["disk.torn_write"] += kept not in (b"", data)
         self._world.note(self._drive.host, "tears shard %d at %d..%d", self._shard, start, start + len(data))
+        if kept is holed:
+            self._file.gaps.append(range(start + low, start + high))
         self._file.put(start, kept)
 
 
