@@ -14,5 +14,7 @@ present one may end much like it. Where such a call is only the likelier source,
 **What failed.** A 410 for any reply that only a discarded call gave would end a restored agent whose side call has "Yes." as an example. The first fix asked only that the last two
 replies agree, and a tester ended a restarted agent whose worked example ends as its discarded run did. Turns that a request had before any call gave them now count as the harness's.
 Another ended an agent that cut a new reply down to the discarded one, so there is no 410 while a childless call has answered the same earlier replies.
+That let through an old agent that spoke before its copy had gone on. So the question is put again at the ending: if the line of `last_call` went on from that call's reply as it was, and no other could have
+been edited into the discarded one, the old agent's line is left behind. In 1,300 random stories this mended two and harmed none. [Other old agents](old-agent-with-a-cut-or-equal-reply-is-trained-on.md) still get through.
 
-**Test.** `tests/core/test_changed_histories.py`, `test_an_old_agent_that_is_past_the_checkpoint_is_not_trained_on` and those after it.
+**Test.** `tests/core/test_changed_histories.py`, `test_one_that_speaks_before_its_copy_goes_on_is_left_behind`, and `test_an_old_agent_that_is_past_the_checkpoint_is_not_trained_on` and those after it.

@@ -220,6 +220,15 @@ def test_and_one_that_was_cut_to_equal_it_under_a_clock():
     assert not run.left_out()
 
 
+@pytest.mark.xfail(strict=True, raises=TurnedAway, reason="An old agent sends the very same.")
+def test_and_one_that_was_cut_to_equal_it_in_a_history_with_no_other_change():
+    scope = (run := Run("ledger")).seal()
+    chat(run, "discarded", [user("q")], "look")
+    run.restore(scope)
+    chat(run, "redone", [user("q")], "look, and I see a key")
+    assert chat(run, "next", [user("q"), assistant("look"), user("A table.")]).link == "unresolved"
+
+
 @pytest.mark.parametrize("whose", ["unread", "discarded"])
 def test_an_observation_that_ends_like_a_short_reply_costs_no_link(whose):
     def ask(id, text, reply):
@@ -293,6 +302,36 @@ def test_a_cut_reply_of_ids_under_a_clock_brings_back_no_unread_one():
     assert run.left_out() == {"unread": "left_behind"}
 
 
+@pytest.mark.xfail(strict=True, reason="Only the unread call gave the reply as it is quoted.")
+def test_a_reply_that_is_cut_to_equal_an_unread_one_is_trained_on_in_its_place():
+    run, turns = Run("ledger"), ["Go.", "down", "A door."]
+    said(run, "messages", "cut", turns[:1], "down Observation: made up")
+    said(run, "messages", "unread", turns, "down")
+    run.round_trip()
+    said(run, "messages", "again", [*turns[:2], "A wall."], "up")
+    assert run.left_out() == {"unread": "left_behind"}
+
+
+@pytest.mark.xfail(strict=True, reason="Its window is also the end of a discarded call's history.")
+def test_a_side_thread_whose_window_recurs_with_its_results_is_not_taken_for_an_old_agent():
+    def ask(id, turns, reply):
+        said(run, "messages", id, ["For example:", "up", *turns], reply)
+
+    run = Run("ledger")
+    ask("main", ["Lead."], "right")
+    ask("side", ["Help."], "left")
+    ask("read", ["Help.", "left", "A door."], "down")
+    scope = run.seal()
+    ask("discarded", ["Lead.", "right", "A hall."], "up")
+    ask("discarded too", ["A hall.", "up", "A door."], "down")
+    run.restore(scope)
+    ask("main again", ["Lead.", "right", "A key."], "take")
+    ask("side again", ["A door.", "down", "A wall."], "left")
+    ask("last", ["A key.", "take", "Taken."], "Done.")
+    run.declare(ending="finished", ack="last")
+    assert not run.left_out()
+
+
 @pytest.mark.parametrize("length", [2, 6])
 def test_a_short_reply_behind_another_header_is_found_too(length):
     run, white, black, moves = Run("ledger"), [8, 9], [7, 9], [[*range(n, n + length)] for n in (20, 40)]
@@ -320,6 +359,48 @@ def test_an_old_agent_is_turned_away_though_its_copy_has_come_further():
         new.turn(reply, reply)
     with pytest.raises(TurnedAway):
         old.turn("old", "e")
+
+
+@pytest.mark.parametrize("run", ["ledger", "indexed"], indirect=True)
+@pytest.mark.parametrize("bodies", [None, "differ"])
+def test_one_that_speaks_before_its_copy_goes_on_is_left_behind(run, bodies):
+    old = Loop(run, bodies, prunes=True)
+    old.turn("a", "a")
+    scope, new = run.seal(), old.copy()
+    old.turn("discarded", "b")
+    run.restore(scope)
+    new.turn("c", "c")
+    for reply in "ef":
+        old.turn(f"old {reply}", reply)
+    new.turn("d", "d")
+    run.declare(ending="finished", ack="d")
+    assert run.left_out() == {"old e": "left_behind", "old f": "left_behind"}
+
+
+@pytest.mark.xfail(strict=True, reason="No call gave the reply as it is quoted, or its copy's gave it too.")
+@pytest.mark.parametrize("discarded, own", [("look, and I see a key", "take"), ("look", "look")])
+def test_so_is_one_whose_discarded_reply_is_cut_or_equals_its_copys(run, discarded, own):
+    chat(run, "a", [system("10:00"), user("q")])
+    scope, saved = run.seal(), [user("q"), assistant("a"), user("A room.")]
+    chat(run, "discarded", [system("10:01"), *saved], discarded)
+    run.restore(scope)
+    chat(run, "redone", [system("10:07"), *saved], own)
+    chat(run, "old", [system("10:08"), *saved, assistant("look"), user("A table.")])
+    chat(run, "last", [system("10:09"), *saved, assistant(own), user("A door.")])
+    run.declare(ending="finished", ack="last")
+    assert run.left_out() == {"old": "left_behind"}
+
+
+def test_a_side_thread_that_cut_its_own_reply_to_a_discarded_one_stays():
+    scope, asked = (run := Run("ledger")).seal(), user("q")
+    chat(run, "discarded", [system("Help. 10:01"), asked], "look")
+    run.restore(scope)
+    chat(run, "main", [system("Lead. 10:06"), asked], "take")
+    chat(run, "side", [system("Help. 10:07"), asked], "look, and I see a key")
+    chat(run, "side again", [system("Help. 10:08"), asked, assistant("look"), user("A table.")])
+    chat(run, "last", [system("Lead. 10:09"), asked, assistant("take"), user("Taken.")])
+    run.declare(ending="finished", ack="last")
+    assert not run.left_out()
 
 
 def test_an_example_that_equals_a_discarded_reply_is_served(run):

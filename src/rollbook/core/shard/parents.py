@@ -5,6 +5,7 @@ that call is the parent. Otherwise the harness wrote it, as the start of this ca
 the call that the history before it quotes.
 """
 
+import math
 from typing import NamedTuple
 
 from rollbook.core import limits
@@ -94,11 +95,41 @@ def _edited_from(branch: Branch, gist: bytes) -> list[bytes]:
     ]
 
 
-def _is_an_example(book: Book, rollout: str, gist: bytes) -> bool:
+def were_no_edits(book: Book, rollout: str, line: list[Call]) -> set[str]:
+    """The calls whose discarded reply passed for an edit of one that `line` then went on from as it was.
+
+    `line` has the latest first.
+    """
+    if not (base := book.present.base):
+        return set()
+    branch, own = book.branch(rollout), {call.quote for call in line}
+    points = {call.mark.gist[Gist.EARLIER] for call in line[1:] if call.mark}
+
+    def is_discarded(gist: bytes) -> bool:
+        if gist[Gist.EARLIER] not in points or branch.replying(gist[Gist.REPLY]):
+            return False
+        given = any(
+            call.sources or call.mark.gist[Gist.IDS] == gist[Gist.IDS]  # A lone turn says too little.
+            for call in book.discarded(rollout, reply=gist[Gist.REPLY])
+            if call.mark and call.mark.gist[Gist.EARLIER] == gist[Gist.EARLIER]
+        )
+        return given and not (
+            _edited_from(branch, gist) or _is_an_example(book, rollout, gist, before=base.first_epoch)
+        )
+
+    return {
+        call.id
+        for call in branch.calls.values()
+        if call.arrived_in >= base.first_epoch and call.quote and call.quote not in own
+        if call.quote.gist and not call.quote.call and is_discarded(call.quote.gist)
+    }
+
+
+def _is_an_example(book: Book, rollout: str, gist: bytes, before: float = math.inf) -> bool:
     """Whether a request had these very turns when no call had given them, so that they are the harness's."""
     unsourced, branches = Quote(gist=gist), (book.branch(rollout), *book.served_before(rollout))
     calls = (call for branch in branches for call in branch.calls.values())
-    return any(call.quote == unsourced and not call.stranger for call in calls)
+    return any(call.quote == unsourced and not call.stranger and call.arrived_in < before for call in calls)
 
 
 def _link(book: Book, rollout: str, fingerprint: Fingerprint) -> Link | Refused:

@@ -73,6 +73,7 @@ def leave_behind(entry: Entry, rollout: str, named: str | None, epoch: int) -> N
         return  # A side call's ack contradicts nothing that goes on from the archive.
     own = {call.id for call in line}
     contradicting = _with_other_results(entry.book, line, restores) if named else set()
+    contradicting |= parents.were_no_edits(entry.book, rollout, line) if named else set()
     edits = _edits(calls, own, last if named else None)
     others: dict[str, None] = {}
     begun = False  # A stranger from before the line's first call may be its own harness's.
