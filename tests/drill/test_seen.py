@@ -245,6 +245,21 @@ def test_an_owed_reply_supersedes_only_one_that_it_beat_and_that_was_not_replaye
     assert (NO_REASON in story.violations()) == wrong
 
 
+@pytest.mark.parametrize("parallel", [False, True])
+def test_only_a_sibling_that_was_asked_after_a_reply_excuses_it(parallel):
+    story = Story()
+    story.call("a")
+    lost, sibling = story.call("lost", "a", read=False), story.call("sibling", "a")
+    if parallel:
+        sibling.sent, sibling.arrived, sibling.ended = lost.sent + 0.1, lost.ended + 0.1, lost.ended + 0.1
+    story.call("next", "sibling")
+    story.checkpoint()
+    story.restore("next")
+    story.call("rerun", "a")
+    story.samples("a:quoted lost:socket sibling:quoted next:socket rerun:socket")
+    assert story.violations() == ({UNREAD} if parallel else set())
+
+
 @pytest.mark.parametrize("trained", [False, True])
 def test_a_lost_clusters_agent_is_left_behind_once_the_restored_one_has_ended(trained):
     story = Story()

@@ -13,6 +13,9 @@ from rollbook.drill.checks.moment import Moment
 from rollbook.drill.checks.verdict import Verdict
 from rollbook.drill.record import Account, Attempt, Row, Samples
 
+_EARLY_S = 0.01
+"""By how much the stub's timers may fire early."""
+
 
 def check(history: History) -> Verdict:
     verdict = Verdict("Seen", needs="replies read and trained on")
@@ -212,12 +215,8 @@ class _Rollout:
     def _surely_left_behind(self, call: str) -> bool:
         """For a call that is unproven."""
         made = self._made[call]
-        if any(
-            (each.timeline, each.parent) == (made.timeline, made.parent) and each.request != made.request
-            for each in self._attempts
-            if each.ended > made.sent
-        ):
-            return False  # Its agent may have asked something else there once it had come, with no restore.
+        if self._may_be_gone_past(made):
+            return False
         for new in self._linked:
             sibling = new.parent == made.parent and call in self._history.base(new.timeline)
             if sibling and not self._may_have_been_open(new):
@@ -227,6 +226,22 @@ class _Rollout:
                 if all(attempt.call not in (None, call) for attempt in repeats):
                     return True
         return False
+
+    def _may_be_gone_past(self, made: Attempt) -> bool:
+        """Its agent may have asked something else at that point once the reply was sent, with no restore."""
+        history = self._history
+        generated = min(each.sent + each.latency_s for each in history.tries[made.timeline, made.request])
+        ready = max(made.sent, generated - _EARLY_S)
+
+        def came_first(each: Attempt) -> bool:
+            alone = len(history.tries[each.timeline, each.request]) == 1  # So it adopted no generation.
+            return each.ended <= made.sent or (alone and history.surely_arrived(each, ready))
+
+        return any(
+            (each.timeline, each.parent) == (made.timeline, made.parent) and not came_first(each)
+            for each in self._attempts
+            if each.request != made.request
+        )
 
     def _surely_anothers(self, made: Attempt) -> bool:
         """A lost cluster's agent made it, and the restored one went on from the checkpoint to the end."""

@@ -201,7 +201,7 @@ class Testimony:
             _chain(each) == _chain(own) and each.prompt.digest != own.prompt.digest
             for past in (self.base.pasts() if self.base else ())
             for each in past.exchanges
-            if not each.replay and each.generated_at >= sent_at
+            if not each.replay and min(each.admitted_at, each.generated_at) >= sent_at
         )
 
     def _may_be_over(self, call: str) -> set[bytes]:
