@@ -13,5 +13,8 @@ It is not refused at the start, since with no agent's reward it is right under G
 
 **Cost.** Such a job needs a resource pool for its reward model. No real teacher or reward model was run.
 
+**What failed.** At first the evaluation's function was tried with a list, as the job's is. slime only ever gives it one sample, and a tester's functions that checked
+their argument, or caught their own errors, stopped the job. It now gets the one sample.
+
 **Test.** `tests/trainers/test_real_trainers.py`, `test_verls_other_scorers_cover_a_whole_rollout_or_stop_the_job`; `tests/trainers/test_slime.py`,
 `test_an_evaluations_own_reward_function_comes_before_the_jobs`.

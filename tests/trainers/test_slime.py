@@ -38,7 +38,7 @@ def slime(monkeypatch, small_cluster, book, tmp_path):
         return {"workers": [{"url": engine.removesuffix("/v1")}]}
 
     async def call_reward_function(args, given):
-        return await args.custom_rm_path(args, given)
+        return await (getattr(given, "custom_rm_path", None) or args.custom_rm_path)(args, given)
 
     hub = SimpleNamespace(async_rm=call_reward_function, batched_async_rm=call_reward_function)
     monkeypatch.setitem(sys.modules, "slime.rollout.rm_hub", hub)
@@ -113,6 +113,7 @@ async def test_the_jobs_reward_function_rewards_a_rollout_as_a_whole(slime, func
 
 async def test_an_evaluations_own_reward_function_comes_before_the_jobs(slime):
     async def own(_, sample):
+        assert isinstance(sample, Sample)
         return -sample.response_length
 
     adapter, args, _ = slime

@@ -69,9 +69,9 @@ async def reward(args: Any, samples: Any, **options: Any) -> Any:
         return []
     if "rollout" not in (samples[-1].metadata or {}):
         return await batched_async_rm(own, samples, **options)
-    own.custom_rm_path = (
-        getattr(samples[-1], "custom_rm_path", None) or own.custom_rm_path
-    )  # An evaluation's.
+    if getattr(samples[-1], "custom_rm_path", None) not in (None, "", own.custom_rm_path):
+        # An evaluation's own function, to which slime never gives a list.
+        return [await async_rm(own, samples[-1], **options)] * len(samples)
     # slime's manual has the function take one sample, but slime passes it a list if `generate` returns one.
     try:
         (last,) = await batched_async_rm(own, samples[-1:], **options)
