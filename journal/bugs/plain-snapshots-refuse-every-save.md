@@ -13,4 +13,7 @@
 **What failed.** Running them together in threads, with the agents stopped, saved all 40 in 3 s. But a tester's functions that were not thread-safe then saved
 another agent's state, for 29 of 32 agents and with no error.
 
-**Test.** `tests/trainers/test_saving.py`, `test_plain_snapshots_that_outlast_a_pause_are_saved_in_a_roll`.
+At first only functions that returned were counted, and only in a pause. A tester's that blocked and then raised still had every save refused, and with `snapshots_at_once=8`,
+snapshots of 10 s kept a hold's answer waiting until the roll was aborted. Now every call counts, and a roll goes one by one once as many in a row as it takes at a time block for 20 s.
+
+**Test.** `tests/trainers/test_saving.py`, `test_plain_snapshots_that_outlast_a_pause_are_saved_in_a_roll` and `test_plain_snapshots_that_keep_others_waiting_are_taken_one_by_one`.

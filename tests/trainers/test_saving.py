@@ -370,3 +370,31 @@ def test_plain_snapshots_that_outlast_a_pause_are_saved_in_a_roll(launch, book, 
     file = saved(tmp_path / "1")
     assert {key: each["snapshot"] for key, each in file["tasks"].items()} == {n: [n, True] for n in names}
     assert book().get_checkpoint(file["checkpoint"]).rolling
+
+
+@pytest.mark.parametrize("at_once, failing", [(None, "abcdefg"), (8, "")], ids=["they raise", "8 at once"])
+def test_plain_snapshots_that_keep_others_waiting_are_taken_one_by_one(
+    launch, tmp_path, monkeypatch, caplog, at_once, failing
+):
+    monkeypatch.setattr("rollbook.trainers.cuts.SNAPSHOT_LIMIT_S", 3)
+    monkeypatch.setattr("rollbook.trainers.tasks.SNAPSHOT_TRIES", 1)
+    began = []
+
+    async def agent(episode):
+        def snapshot(_):
+            time.sleep(0.5)
+            if episode.task["prompt"] in failing:
+                raise TimeoutError
+            return "kept"
+
+        episode.snapshot = snapshot
+        began.append(await ask(episode, [{"role": "user", "content": "Hi"}]))
+        await asyncio.Event().wait()
+
+    runner, names = launch(agent, snapshots_at_once=at_once), "abcdefgh"
+    for name in names:
+        start(runner, name)
+    until(lambda: len(began) == len(names), "the agents")
+    runner.save(tmp_path / "1", 1)
+    assert saved(tmp_path / "1")["tasks"].keys() == set(names) - set(failing)
+    assert "saves now roll" in caplog.text

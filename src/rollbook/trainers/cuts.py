@@ -13,7 +13,7 @@ ROLL_LIMIT_S = 3600.0
 
 
 class TooManyForAPause(Exception):
-    """The snapshot functions that are not async need longer in all than a pause has."""
+    """The snapshot functions that are not async need longer in all than a pause or a hold has."""
 
 
 async def in_one_pause(book: AsyncRollbook, name: str, tasks: dict[str, Task]) -> dict[str, Progress]:
@@ -33,16 +33,19 @@ async def rolling(
     timeline = await book.timeline()
     inside = {task.progress.rollout for task in tasks.values() if task.progress.outcome}
     cuts: dict[str, Progress | None] = {}
+    pause = SharedPause(SNAPSHOT_LIMIT_S, at_once) if at_once > 1 else None
 
     async def snapshot(rollout: str) -> None:
         if task := by_rollout.get(rollout):
-            cuts[rollout] = await task.cut(name, SNAPSHOT_LIMIT_S)
+            cuts[rollout] = await task.cut(name, SNAPSHOT_LIMIT_S, pause)
 
     async with book.rolling(name, limit_s=ROLL_LIMIT_S, on_doubt="keep") as roll:
         _check(roll.opened, timeline)
         inside.update(await roll.uncut())  # One that begins later is in no part of this checkpoint.
         by_rollout = {task.progress.rollout: task for task in tasks.values()}
         await roll.each(snapshot, at_once=at_once)
+        if pause and pause.left_s < 0:
+            raise TooManyForAPause
 
     def progress_of(task: Task) -> Progress | None:
         now = task.progress

@@ -189,15 +189,17 @@ class Saver:
             ours = left.name.startswith(self._job.prefix) and left.timeline == await book.timeline()
             if ours and left.state in ("preparing", "prepared", "rolling"):
                 await book.abort(left.name, epoch=left.epoch)
-        if self._at_once:
-            tasks = await cuts.rolling(book, name, self._tasks, self._at_once)
-        else:
-            try:
+        try:
+            if self._at_once:
+                tasks = await cuts.rolling(book, name, self._tasks, self._at_once)
+            else:
                 tasks = await cuts.in_one_pause(book, name, self._tasks)
-            except cuts.TooManyForAPause:
-                log.warning("Snapshot functions that are not async outlast a pause, so saves now roll.")
-                self._at_once = 1
-                return await self._cut(step)
+        except cuts.TooManyForAPause:
+            log.warning(
+                "Snapshot functions that are not async outlast a pause, so saves now roll, one by one."
+            )
+            self._at_once = 1
+            return await self._cut(step)
         live = await self._live(name)
         for key, progress in list(tasks.items()):
             begun = progress.taken_in and self._tasks[key].running

@@ -5,9 +5,10 @@ import inspect
 import logging
 import math
 import time
+from collections import deque
 from collections.abc import Callable
 from copy import copy
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 from uuid import uuid4
 
@@ -56,6 +57,15 @@ class Job:
 class SharedPause:
     left_s: float
     """For the snapshot functions that are not async. They run in turn, and no timeout can end one."""
+    at_once: float = math.inf
+    """In a roll, only so many in a row keep one another waiting."""
+    _recent: deque[float] = field(default_factory=deque)
+
+    def spend(self, seconds: float) -> None:
+        self._recent.append(seconds)
+        self.left_s -= seconds
+        if len(self._recent) > self.at_once:
+            self.left_s += self._recent.popleft()
 
 
 class Task:
@@ -151,11 +161,14 @@ class Task:
         async def take(snapshot: Callable[[str], Any]) -> Any:
             if pause and pause.left_s < 0:
                 return None
-            began, returned = time.monotonic(), snapshot(checkpoint)
+            began = time.monotonic()
+            try:
+                returned = snapshot(checkpoint)
+            finally:
+                if pause:
+                    pause.spend(time.monotonic() - began)
             if inspect.isawaitable(returned):
                 returned = await returned
-            elif pause:
-                pause.left_s -= time.monotonic() - began
             return msgspec.json.decode(saved.as_json(returned))
 
         while episode and episode is self._episode and episode.snapshot:
