@@ -28,7 +28,7 @@ def unconfirmed(checkpoint):
 
 
 def ending(agent):
-    *endings, _ = map(json.loads, agent.cluster.get("/v1/endings").body.splitlines())
+    endings, _ = agent.scene.feed()
     return [(each["state"], each["metadata"]) for each in endings if each["rollout"] == agent.rollout]
 
 

@@ -197,7 +197,7 @@ def test_an_owed_call_is_omitted_until_it_is_replayed(scene):
 
 
 def test_the_feed_gives_each_ending_once_from_any_worker(scene):
-    cursor = listing(scene, "/v1/endings")[1]["cursor"]
+    _, cursor = scene.feed()
     agents = scene.agents(8)
     for n, agent in enumerate(agents[1:]):
         agent.tell("finish", metadata={"n": n}).ok()
@@ -215,7 +215,7 @@ def test_the_feed_gives_each_ending_once_from_any_worker(scene):
 def test_a_cursor_crosses_a_restore_only_when_told_of_it(scene):
     read, unread, in_pause, after = scene.agents(4)
     checkpoint = scene.checkpoint()
-    start = listing(scene, "/v1/endings")[1]["cursor"]
+    _, start = scene.feed()
     read.tell("finish").ok()
     end = listing(scene, f"/v1/endings?cursor={start}")[1]
     unread.tell("finish").ok()

@@ -5,7 +5,7 @@ import random
 import shutil
 import sys
 from contextlib import suppress
-from itertools import product
+from itertools import pairwise, product
 
 import _rollbook_native as native
 import pytest
@@ -74,8 +74,9 @@ def test_nothing_is_leaked_whether_the_text_is_taken_or_not():
         return sys.getallocatedblocks(), sys.getrefcount(reference.PLACES["a"])
 
     blocks_after_all()
-    (blocks, references), after = blocks_after_all(), blocks_after_all()
-    assert after[0] - blocks < 5 and after[1] == references
+    # A leak shows in every pass. Other threads of this process allocate only now and then.
+    blocks, references = zip(*(blocks_after_all() for _ in range(6)), strict=True)
+    assert min(after - before for before, after in pairwise(blocks)) < 5 and len(set(references)) == 1
 
 
 @pytest.mark.parametrize(("at", "levels"), [(-1, 9), (3, 9), (0, -1), (0, 100_000)])

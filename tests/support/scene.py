@@ -1,6 +1,7 @@
 """Agents and a trainer for one test, under names of their own so that tests can share a cluster."""
 
 import itertools
+import json
 
 from tests.support.http import Exchange, bearer
 from tests.support.waiting import PATIENCE_S, until
@@ -190,6 +191,17 @@ class Scene:
 
     def checkpoint(self):
         return Checkpoint(self, f"step-{next(_serials)}")
+
+    def feed(self):
+        """Every ending so far, and the cursor after them. Earlier tests' endings may fill several pages."""
+        found, query = [], ""
+        while True:
+            answer = self.cluster.get(f"/v1/endings{query}")
+            assert answer.status == 200, answer
+            *page, end = map(json.loads, answer.body.splitlines())
+            found, query = found + page, f"?cursor={end['cursor']}"
+            if not end["more"]:
+                return found, end["cursor"]
 
     def hang_up(self):
         for exchange in self.exchanges:
