@@ -6,12 +6,14 @@
 
 **Cause.** A node only waited for its member to exit, and the status asked only whether some member answered.
 
-**Fix.** A node kills a member that gives no answer to ten checks in a row while the others have a quorum, and it then joins afresh. So it does with one that names a leader but cannot read, while its host reaches both others in their quorum. The status names each host whose member does not vote yet.
+**Fix.** A node kills a member that gives no answer to ten checks in a row while the others have a quorum, and it then joins afresh. The status names each host whose member does not vote yet.
 
-**Cost.** Two more requests to etcd a second on three hosts. Nothing shows during those checks, which take about 20 s.
+**Cost.** One more request to etcd a second on three hosts. Nothing shows during those checks, which take about 20 s.
 
 **What failed.** At first a member was killed for being out of the quorum. One cut link to the leader then made a sound host give up its vote, which it could not get back, and
 the loss of the leader's host stopped etcd. A member that answers and has no leader is now left alone, and the status does not name it.
-Taking any answer for health was wrong too: a tester hung a member's disk syncs, and it went on answering.
 
-**Test.** `tests/host/test_etcd_member.py`, `test_a_member_that_answers_keeps_its_vote_though_it_cannot_reach_the_leader` and `test_a_member_that_names_a_leader_but_cannot_read_is_hung_if_it_could_rejoin`; `tests/cluster/test_hosts.py`, `test_an_etcd_member_that_hangs_is_replaced_and_the_status_says_so_meanwhile`.
+**Still open.** A member whose disk syncs hang goes on answering, so it is neither replaced nor named. Replacing one that names a leader but cannot read was tried and undone: a sound member
+looks the same if the leader cannot dial its peer port. It was wiped, could not rejoin an aged cluster, and the leader's death then stopped etcd. A timed sync in etcd's folder might tell the two apart.
+
+**Test.** `tests/host/test_etcd_member.py`, `test_a_member_that_answers_keeps_its_vote_though_it_cannot_reach_the_leader`, and `test_a_member_that_is_stuck_on_its_disk_is_replaced`, which is expected to fail; `tests/cluster/test_hosts.py`, `test_an_etcd_member_that_hangs_is_replaced_and_the_status_says_so_meanwhile`.

@@ -17,4 +17,7 @@ Another ended an agent that cut a new reply down to the discarded one, so there 
 That let through an old agent that spoke before its copy had gone on. So the question is put again at the ending: if the line of `last_call` went on from that call's reply as it was, and no other could have
 been edited into the discarded one, the old agent's line is left behind. In 1,300 random stories this mended two and harmed none. [Other old agents](old-agent-with-a-cut-or-equal-reply-is-trained-on.md) still get through.
 
+**Still open,** with no fix tried. A tester got such an agent trained on after a second restore, since only the latest is looked at, and after its copy dropped a reply and asked again, since that reply
+stays childless. `test_an_old_agent_with_a_clock_is_left_behind_whatever_its_copy_meets` is expected to fail.
+
 **Test.** `tests/core/test_changed_histories.py`, `test_one_that_speaks_before_its_copy_goes_on_is_left_behind`, and `test_an_old_agent_that_is_past_the_checkpoint_is_not_trained_on` and those after it.

@@ -15,5 +15,6 @@ another agent's state, for 29 of 32 agents and with no error.
 
 At first only functions that returned were counted, and only in a pause. A tester's that blocked and then raised still had every save refused, and with `snapshots_at_once=8`,
 snapshots of 10 s kept a hold's answer waiting until the roll was aborted. Now every call counts, and a roll goes one by one once as many in a row as it takes at a time block for 20 s.
+That lasts until the job restarts, even if only one snapshot ever blocked so long: a tester's later saves went from 3 s to 61 s.
 
 **Test.** `tests/trainers/test_saving.py`, `test_plain_snapshots_that_outlast_a_pause_are_saved_in_a_roll` and `test_plain_snapshots_that_keep_others_waiting_are_taken_one_by_one`.

@@ -15,6 +15,7 @@ Still open: in chat mode, vLLM drops later calls from the message alone if its p
 
 **What failed.** On paper. In token-in mode, sending those requests to the chat endpoint would split the samples of every harness that sets the field.
 The closing tag as a stop token would also end a thought that mentions it. In chat mode the worker has no parser to place the cut.
+The first cut took a stray closing tag for the end of the first call, so the sample had no call at all. A closing tag now counts only after an opening one.
 
 **Test.** In `tests/engines/`: `test_a_grammar_that_vllm_adds_by_itself_counts_too`, `test_a_reply_that_may_make_one_call_is_recorded_up_to_the_end_of_its_first` and
 `test_a_reply_that_is_cut_after_its_first_call_is_joined_as_one_with_no_other`. Expected to fail on vLLM: `test_a_chat_reply_that_may_make_one_call_has_none_that_its_agent_lacks`.

@@ -521,3 +521,21 @@ def test_ids_get_the_same_links_in_a_rollout_too_long_to_be_listed(monkeypatch, 
     monkeypatch.setattr(limits, "TOKEN_PARENTS", 0)
     monkeypatch.setattr(rollout, "SCANNED_CALLS", 0 if indexed else 64)
     assert links() == listed
+
+
+@pytest.mark.xfail(strict=True, reason="Only the latest restore is asked, and a dropped reply has no child.")
+@pytest.mark.parametrize("twist", ["a second restore", "a redraw"])
+def test_an_old_agent_with_a_clock_is_left_behind_whatever_its_copy_meets(run, twist):
+    chat(run, "a", [system("10:00"), user("q")])
+    scope, saved = run.seal(), [user("q"), assistant("a"), user("A room.")]
+    chat(run, "discarded", [system("10:01"), *saved], "look")
+    run.restore(scope)
+    if twist == "a redraw":
+        chat(run, "dropped", [system("10:06"), *saved], "wait")
+    chat(run, "redone", [system("10:07"), *saved], "take")
+    chat(run, "old", [system("10:08"), *saved, assistant("look"), user("A table.")])
+    chat(run, "last", [system("10:09"), *saved, assistant("take"), user("A door.")])
+    if twist == "a second restore":
+        run.round_trip()
+    run.declare(ending="finished", ack="last")
+    assert run.left_out().get("old") == "left_behind"

@@ -88,3 +88,17 @@ def test_a_window_from_before_an_upgrade_brings_back_no_unread_reply(monkeypatch
     for at, reply in enumerate([LIST, LIST, LOOK]):
         loop.turn(f"restored {at}", reply)
     assert loop.run.left_out() == {"unread": "left_behind"}
+
+
+@pytest.mark.parametrize("size", [7, is_open(3, "The end of such a prompt reaches into the dropped reply.")])
+def test_a_window_with_short_results_loses_no_reply(size):
+    def result(n):
+        return [2, *range(1000 * n, 1000 * n + size), 36, 3]
+
+    run, reply = Run("ledger"), list(b"go north$")
+    tokens(run, "first", result(1), reply)
+    tokens(run, "read", result(1) + reply + result(2), reply)
+    run.round_trip()
+    tokens(run, "last", result(2) + reply + result(3), list(b"Done.$"))
+    run.declare(ending="finished", ack="last")
+    assert not run.left_out()

@@ -395,3 +395,13 @@ async def test_a_reply_that_may_make_one_call_is_recorded_up_to_the_end_of_its_f
     assert set(counts) == {len(one.token_ids)}
     assert one.completion["choices"][0]["finish_reason"] == "tool_calls"
     assert f"{first}<|im_end|>" in server.tokenizer.decode(rows.prompt_ids(both.prompt))
+
+
+async def test_a_stray_closing_tag_does_not_cut_the_call_that_the_agent_gets_out_of_its_sample(server):
+    first, second = (f'<tool_call>{{"name": "run", "arguments": {{"n": {n}}}}}</tool_call>' for n in (1, 2))
+    server.says = f"Hm </tool_call> {first}\n{second}"
+    async with server.running() as (url, settings), TokenIn([url], settings, lambda: "7", None) as engine:
+        chat = request([user("Hi")], tools=TOOLS, parallel_tool_calls=False)
+        made = await engine.generate("r", chat.for_engine, "c", None)
+    assert len(made.completion["choices"][0]["message"]["tool_calls"]) == 1
+    assert server.tokenizer.decode(made.token_ids).endswith(first)

@@ -48,13 +48,6 @@ class Peers:
             return error.__cause__ is None
         return True
 
-    async def names_a_leader(self, url: str) -> bool:
-        try:
-            status = await self.post(url, "maintenance/status", {}, ASK_LIMIT_S)
-        except ControlUnavailable:
-            return False
-        return bool(int(status.get("leader", 0)))
-
     async def those_in_quorum(self, urls: list[str]) -> list[str]:
         answers = await asyncio.gather(*map(self.in_quorum, urls))
         return [url for url, answer in zip(urls, answers, strict=True) if answer]

@@ -57,7 +57,7 @@ ELECTION_WAIT_S = 3.0
 CATCH_UP_LIMIT_S = 20.0
 REMINDER_S = 10.0
 MOST_MISSES = 10
-"""Looks in a row at which the other members answer and this one seems hung."""
+"""Looks in a row at which the other members answer and this one does not."""
 SNAPSHOT_NOTED_S = 2.0
 """A snapshot counts only once etcd's log names it, which takes one more sync."""
 STOP_GRACE_S = 1.0
@@ -177,22 +177,14 @@ class Member:
             sync_directory(self._data)
 
     async def _kill_if_hung(self, peers: Peers, etcd: asyncio.subprocess.Process) -> None:
+        """One that only lacks a leader keeps its vote, which it could not get back over the same cut link."""
         misses = 0  # Not a time, since this process may have been frozen too.
         while misses < MOST_MISSES:
             await asyncio.sleep(LOOK_S)
-            misses = misses + 1 if not self._frozen and await self._seems_hung(peers) else 0
-        log.warning("etcd hangs, and will be replaced")
+            out = not self._frozen and not await peers.answers(self._client_url)
+            misses = misses + 1 if out and await peers.those_in_quorum(list(self._seats.others)) else 0
+        log.warning("etcd does not answer, and will be replaced")
         send(etcd, signal.SIGKILL)
-
-    async def _seems_hung(self, peers: Peers) -> bool:
-        """One that only lacks a leader keeps its vote, which it could not get back over the same cut link."""
-        url, others = self._client_url, list(self._seats.others)
-        if not await peers.answers(url):
-            return bool(await peers.those_in_quorum(others))
-        # Stuck on its disk, it still answers and names its last leader. Behind a cut link, it names none.
-        if not others or await peers.in_quorum(url) or not await peers.names_a_leader(url):
-            return False
-        return await peers.those_in_quorum(others) == others
 
     async def _freeze_while_narrow(self, etcd: asyncio.subprocess.Process) -> NoReturn:
         """Keeps etcd frozen while this host's large packets are dropped.

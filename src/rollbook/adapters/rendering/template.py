@@ -123,7 +123,8 @@ class Template:
 
     def first_call_end(self, prompt: list[int], reply: list[int], conversation: Conversation) -> int | None:
         def closes_one(count: int) -> bool:
-            return _CALLING[1] in self.parse(prompt, reply[:count], without_calls).content
+            text = self.parse(prompt, reply[:count], without_calls).content
+            return _CALLING[1] in text.partition(_CALLING[0])[2]
 
         without_calls = copy(conversation)
         without_calls.may_call, without_calls.shows_special_tokens = False, True

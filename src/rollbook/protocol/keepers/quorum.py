@@ -129,10 +129,13 @@ class Quorum:
         return copies_to_confirm(self._process.view.run)
 
     def silence(self, host: str) -> float:
-        return 0 if host == self._process.host else now() - self._followers[host].heard
+        """It counts from when this leader began to follow the host, which a newer placement may precede."""
+        return now() - follower.heard if (follower := self._followers.get(host)) else 0
 
     def durable(self, host: str) -> int:
-        return self._log.durable if host == self._process.host else self._followers[host].durable
+        if host == self._process.host:
+            return self._log.durable
+        return follower.durable if (follower := self._followers.get(host)) else 0
 
     def lags(self, host: str) -> bool:
         """Whether it cannot keep up with the copies that confirm."""
