@@ -64,7 +64,7 @@ class Plant(NamedTuple):
 PLANTS = {
     # --- Replication ---
     # The leader counts its own copy before it is synced.
-    "send_before_fsync": Plant(Quorum.durable, "self._log.durable if", "self._log.end if"),
+    "send_before_fsync": Plant(Quorum.durable, "return self._log.durable", "return self._log.end"),
     # A follower acknowledges what it has not synced.
     "ack_before_fsync": Plant(
         Replica._appended, "Appended(log.end, log.durable)", "Appended(log.end, log.end)"
