@@ -51,6 +51,6 @@ def test_a_pause_reaches_every_process_of_the_stub(tmp_path):
         stub = f"http://127.0.0.1:{int(cluster.workers[0].rpartition(':')[2]) + 999}"
         body = {"messages": agent.messages, "stub": {"latency_s": 86_400}}
         endless = [Exchange("POST", f"{stub}/v1/chat/completions", body) for _ in range(12)]
-        until(lambda: fetch("GET", f"{stub}/stats").json["in_flight"] == 12, "the generations")
+        until(lambda: fetch("GET", f"{stub}/stats").json["generating"] == 12, "the generations")
         fetch("POST", f"{stub}/pause_generation").ok()
         assert {each.answer().json["choices"][0]["finish_reason"] for each in endless} == {"abort"}

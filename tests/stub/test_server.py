@@ -121,6 +121,25 @@ def test_a_disconnect_cancels_and_every_process_counts(url):
     assert stats() == {**before, "requests": before["requests"] + 20, "cancelled": before["cancelled"] + 20}
 
 
+def test_a_request_that_has_arrived_is_generating_only_once_a_pause_would_abort_it():
+    with running_stub("--engine=sglang") as (url, _):
+
+        def stats():
+            return fetch("GET", f"{url}/stats").ok()
+
+        endless = {**REQUEST, "stub": {"latency_s": 86_400}}
+        begun = Exchange("POST", f"{url}/v1/chat/completions", endless)
+        unread = Exchange("POST", f"{url}/v1/chat/completions", endless, slow=True)
+        until(lambda: (now := stats())["in_flight"] == 2 and now["generating"] == 1, stats)
+        fetch("POST", f"{url}/pause_generation").ok()
+        assert begun.answer().json["choices"][0]["finish_reason"] == "abort"
+        unread.finish()
+        fetch("POST", f"{url}/continue_generation").ok()
+        until(lambda: stats()["generating"] == 1, stats)
+        unread.close()
+        until(lambda: stats()["generating"] == 0, stats)
+
+
 def test_a_second_stub_does_not_share_the_port(url):
     command = [ROLLBOOK, "stub", "--port", url.rpartition(":")[2], "--processes=2"]
     second = subprocess.run(command, capture_output=True, text=True, timeout=60)

@@ -29,7 +29,7 @@ _request_decoder = msgspec.json.Decoder(Request)
 class Counters:
     """Counts in memory shared across a fork. Each process writes only its own row, so none needs a lock."""
 
-    NAMES = ("requests", "in_flight", "completed", "cancelled", "failed")
+    NAMES = ("requests", "in_flight", "generating", "completed", "cancelled", "failed")
 
     def __init__(self, processes: int = 1) -> None:
         self._cells = memoryview(mmap.mmap(-1, 8 * processes * len(self.NAMES))).cast("q")
@@ -58,7 +58,7 @@ def make_app(
         counts.add("in_flight")
         outcome = "failed"
         try:
-            response = await _answer(model, engine, updates, rests, http, turn)
+            response = await _answer(model, engine, updates, rests, http, turn, counts)
             if response.status == 200:
                 outcome = "completed"
             return response
@@ -92,7 +92,13 @@ def make_app(
 
 
 async def _answer(
-    model: Model, engine: Engine, updates: Updates, rests: Rests, http: web.Request, turn: asyncio.Lock
+    model: Model,
+    engine: Engine,
+    updates: Updates,
+    rests: Rests,
+    http: web.Request,
+    turn: asyncio.Lock,
+    counts: Counters,
 ) -> web.Response:
     def error(status: int, message: str) -> web.Response:
         return _json(engine.error(status, message), status)
@@ -122,7 +128,11 @@ async def _answer(
 
     version, (sampled, latency_s) = updates.version, _sample(model, engine, rests, request)
     began = time.monotonic()
-    finished = await updates.generate(latency_s)
+    counts.add("generating")
+    try:
+        finished = await updates.generate(latency_s)
+    finally:
+        counts.add("generating", -1)
     if request.stub and request.stub.status != 200:
         return error(request.stub.status, f"The request asked the stub for status {request.stub.status}.")
     if not finished:
