@@ -272,6 +272,33 @@ def test_new_weights_wait_for_no_save_and_stay_out_of_it(either, book, tmp_path)
     assert saved(tmp_path / "1") == before
 
 
+def test_new_weights_and_engines_wait_for_no_plain_snapshot(either, book, tmp_path):
+    copying, told, in_time = threading.Event(), threading.Event(), []
+
+    def snapshot(_):
+        copying.set()
+        in_time.append(told.wait(15))
+        return "a disk"
+
+    async def agent(episode):
+        await ask(episode, [{"role": "user", "content": "Hi"}])
+        episode.snapshot = snapshot
+        await asyncio.Event().wait()
+
+    engines = [each.url for each in book().status().engines]
+    runner = either(agent, save_every_s=0.05)
+    runner.save(tmp_path / "1", 1)
+    start(runner, "a")
+    assert copying.wait(PATIENCE_S)
+    before = saved(tmp_path / "1")
+    runner.set_weights(2)
+    runner.set_engines(engines)
+    told.set()
+    runner.close()
+    assert in_time == [True]
+    assert saved(tmp_path / "1") == before
+
+
 def test_other_things_in_the_directory_stop_no_resume_and_no_deletion(launch, book, tmp_path, monkeypatch):
     runner = launch(Chatter())
     for step in 1, 2:

@@ -16,7 +16,7 @@ from typing import Any, Self, TypeVar
 
 from rollbook import paths
 from rollbook.client import AsyncRollbook
-from rollbook.client.threads import private_loop
+from rollbook.client.threads import private_loop, run_apart
 from rollbook.trainers import saved
 from rollbook.trainers.episode import Agent, Result
 from rollbook.trainers.saved import Progress
@@ -79,11 +79,11 @@ class Runner:
 
     def set_weights(self, step: int) -> None:
         """Label later calls with the number of steps that the engines' weights have been trained for."""
-        self._submit(self._saver.set_weights(step)).result()
+        self._saver.set_weights(step)
 
     def set_engines(self, upstreams: Iterable[str]) -> None:
         """Send later calls to these model servers, for a trainer that starts its own."""
-        self._submit(self._book.set_engines(upstreams)).result()
+        run_apart(self._book.set_engines(upstreams))
 
     def save(self, folder: Location, step: int) -> None:
         """Add the tasks' progress to the trainer's checkpoint of that step, and keep it up to date.

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import threading
 from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 from rollbook import paths
 from rollbook.client import RequestRejected, RollbookError, TimelineEnded
 from rollbook.client.records import CheckpointRollout
+from rollbook.client.threads import run_apart
 from rollbook.trainers import cuts, saved
 from rollbook.trainers.saved import Saved
 from rollbook.trainers.tasks import Job, Task
@@ -42,6 +44,8 @@ class _Cut:
 class _Target:
     folder: Path
     step: int
+    outdated: bool = False
+    """The engines have later weights."""
 
 
 class Saver:
@@ -52,10 +56,10 @@ class Saver:
         # Unset, all snapshots share one short pause. A roll takes any number, but the trainer waits for it.
         self._at_once = at_once
         self.lock = asyncio.Lock()
-        self._writing = asyncio.Lock()
+        self._writing = threading.Lock()
         self._due = asyncio.Event()
         self._target: _Target | None = None
-        """The trainer's last checkpoint, until the engines have later weights."""
+        """The trainer's last checkpoint."""
         self._last: _Cut | None = None
         """What was last written or restored, less the tasks that have been released since."""
         self._released = False
@@ -66,12 +70,12 @@ class Saver:
     def hurry(self) -> None:
         self._due.set()
 
-    async def set_weights(self, step: int) -> None:
-        """It waits for no checkpoint, since calls that queue in a paused engine would get the old version."""
-        if self._target and step > self._target.step:
-            self._target = None
-        await self._job.book.set_weights(step)
-        async with self._writing:  # After this, the older folder's file stays as it is.
+    def set_weights(self, step: int) -> None:
+        """It waits for no checkpoint and no agent, since calls meanwhile would get the old version."""
+        if (target := self._target) and step > target.step:
+            target.outdated = True
+        run_apart(self._job.book.set_weights(step))
+        with self._writing:  # After this, the older folder's file stays as it is.
             pass
 
     def forget(self, keys: Iterable[str]) -> None:
@@ -93,7 +97,8 @@ class Saver:
                 self.hurry()
                 await self._fall_back(folder, step)
                 return
-            await self._write(folder, cut)
+            await asyncio.to_thread(saved.write, folder, cut.file)
+            self._last, self._released = cut, False
             await self._tidy(cut)
             if self._lacks_snapshots():
                 self.hurry()
@@ -117,7 +122,7 @@ class Saver:
             async with self.lock:
                 self._due.clear()
                 whole = True
-                if (target := self._target) and self._tasks:
+                if (target := self._target) and not target.outdated and self._tasks:
                     try:
                         async with self._watched(target.folder):
                             whole = await self._update(target)
@@ -136,13 +141,11 @@ class Saver:
         await asyncio.to_thread(self._follow, target)
         cut = await self._cut(target.step)
         ahead, lost = self._changes(cut)
-        if self._target is not target:
-            pass  # The weights changed meanwhile, so it may have calls of later ones than the folder's.
-        elif lost and lost >= ahead:
+        if lost and lost >= ahead:
             message = "%s is left as it is, since a save now would lose %d rollouts and bring %d forward."
             log.warning(message, target.folder, lost, ahead)
-        else:
-            await self._write(target.folder, cut)
+        elif await asyncio.to_thread(self._rewrite, target, cut):
+            self._last, self._released = cut, False
         await self._tidy(cut)
         return not lost and not self._lacks_snapshots()
 
@@ -177,10 +180,12 @@ class Saver:
         finally:
             alarm.cancel()
 
-    async def _write(self, folder: Path, cut: _Cut) -> None:
-        async with self._writing:
-            await asyncio.to_thread(saved.write, folder, cut.file)
-        self._last, self._released = cut, False
+    def _rewrite(self, target: _Target, cut: _Cut) -> bool:
+        with self._writing:
+            if target.outdated:  # The cut may have calls of later weights than the folder's.
+                return False
+            saved.write(target.folder, cut.file)
+            return True
 
     async def _cut(self, step: int) -> _Cut:
         book, name = self._job.book, self._job.new_name()
