@@ -9,6 +9,6 @@ restart then stopped the next host, and calls on half of the shards failed.
 
 **Fix.** A worker that starts on a host with no vote answers 503 until it has seen every shard with all of its voters.
 
-**Cost.** A balancer sends such a host nothing until then, even if the shard lacks its copy for another reason. A worker that restarts alone in the middle no longer knows.
+**Cost.** A balancer sends such a host nothing until then, even if the shard lacks its copy for another reason.
 
 **Test.** `tests/cluster/test_hosts.py`, `test_a_replacement_is_not_healthy_while_a_shard_lacks_a_copy`.

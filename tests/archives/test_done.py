@@ -231,6 +231,16 @@ def test_a_load_that_met_damage_ends_with_any_sound_copy(new_scene, tmp_path, ho
     arrived.scene.checkpoint().take()
 
 
+def test_the_status_names_a_load_that_is_stuck(new_scene, tmp_path):
+    arrived, original, pack = half_loaded(new_scene, tmp_path / "archive")
+    said = rollbook("status", "--dir", arrived.cluster.dir, code=5)
+    assert f"the load of {arrived.name}" in said and pack.name in said
+    assert arrived.cluster.status()["loads"] == {arrived.name: arrived.show()["loading"]}
+    save(original, tmp_path / "archive").ok()
+    until(lambda: not arrived.show()["loading"], arrived.show)
+    assert "the load of" not in rollbook("status", "--dir", arrived.cluster.dir)
+
+
 @pytest.mark.parametrize("hosts", [1, 3])
 def test_a_run_can_checkpoint_while_its_past_is_still_being_loaded(new_scene, tmp_path, hosts):
     arrived, original, _ = half_loaded(new_scene, tmp_path / "archive", hosts=hosts)

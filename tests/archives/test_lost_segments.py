@@ -103,7 +103,7 @@ def test_a_checkpoint_that_was_given_up_is_saved_once_its_rows_are_back(new_scen
 
 
 @pytest.mark.timeout(300)
-@pytest.mark.parametrize("returns", ["whole", "empty"])
+@pytest.mark.parametrize("returns", ["whole", "empty", "thawed"])
 def test_a_load_gives_up_no_record_that_an_absent_host_may_have(new_scene, tmp_path, returns):
     location = tmp_path / "archive"
     scene, checkpoint, rows = damaged(new_scene, location, "record", hosts=3, options=["--rebuild-after", 2])
@@ -115,7 +115,7 @@ def test_a_load_gives_up_no_record_that_an_absent_host_may_have(new_scene, tmp_p
     cluster.start()
     cluster.wait_until_healthy()
     unsaved, away, worker = scene.checkpoint().take(), cluster.hosts[2], cluster.hosts[0].workers[0]
-    away.kill()
+    away.freeze() if returns == "thawed" else away.kill()
     until(lambda: len(cluster.get("/v1/status", at=worker).ok()["shards"][0]["copies"]) == 2, cluster.logs)
     for segment in first, second:
         with segment.open("r+b") as file:
@@ -131,8 +131,8 @@ def test_a_load_gives_up_no_record_that_an_absent_host_may_have(new_scene, tmp_p
     assert deletion.error == (500, "calls_lost")
     if returns == "empty":
         shutil.rmtree(away.dir / "ledger")
-    away.restart()
+    away.thaw() if returns == "thawed" else away.restart()
     until(lambda: not refusal(), cluster.logs)
-    wanted = unsaved if returns == "whole" else checkpoint
+    wanted = checkpoint if returns == "empty" else unsaved
     body = cluster.get(f"{wanted.path}/calls", at=worker).body
     assert rows[0]["id"].encode() in body and b"calls_lost" not in body

@@ -225,6 +225,24 @@ def test_a_prune_of_a_full_disk_deletes_nothing_that_was_saved_meanwhile(new_sce
     verify(location, checkpoint.name)
 
 
+@pytest.mark.parametrize("pattern", ["doomed/*.list", "pruned/*.note"])
+def test_verify_names_a_damaged_file_that_a_prune_left(new_scene, tmp_path, pattern):
+    location = tmp_path / "archive"
+    for checkpoint in (taken := three_checkpoints(new_scene())):
+        save(checkpoint, location).ok()
+    rollbook("archive", "prune", location, "--keep", 2)
+    (location / "doomed").mkdir(exist_ok=True)
+    (location / "doomed/0.list").write_bytes(encode([f"data/{0:032}.pack"]))
+    rollbook("archive", "verify", location)
+    [file] = files(location, pattern)
+    rot(file)
+    said = rollbook("archive", "verify", location, code=1)
+    assert str(file.relative_to(location)) in said and f"{taken[-1].name}: sound" in said
+    rollbook("archive", "verify", location, taken[-1].name)
+    file.unlink()
+    rollbook("archive", "verify", location)
+
+
 @pytest.mark.parametrize("gone", [False, True])
 def test_a_save_gets_past_a_rotted_list_and_uses_no_name_that_was_on_it(new_scene, tmp_path, gone):
     scene, location = new_scene(), tmp_path / "archive"

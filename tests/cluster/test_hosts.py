@@ -1,5 +1,6 @@
 """Changing the hosts of a running cluster, as an operator does."""
 
+import asyncio
 import json
 import os
 import re
@@ -8,7 +9,8 @@ import signal
 import socket
 import subprocess
 import threading
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from random import Random
 from unittest.mock import MagicMock, Mock
 from urllib.parse import urlsplit
 
@@ -18,7 +20,11 @@ import pytest
 from rollbook import Rollbook
 from rollbook.adapters.control import joining_marker
 from rollbook.config import load
+from rollbook.core.cluster.placement import Placement
+from rollbook.core.cluster.run import Run
+from rollbook.protocol.view import View
 from rollbook.protocol.workers.worker import Worker
+from rollbook.server import filling
 from tests.support.cluster import CONTROL_STORES, ROLLBOOK, Host, health, running_cluster
 from tests.support.http import bearer, fetch
 from tests.support.waiting import PATIENCE_S, until
@@ -282,6 +288,34 @@ def test_a_replacement_is_not_healthy_while_a_shard_lacks_a_copy(tmp_path):
 
 
 @pytest.mark.timeout(300)
+def test_a_host_that_restarts_while_it_is_filled_is_not_healthy_until_every_shard_is_whole(tmp_path):
+    def copies():
+        return [each["copies"] for each in cluster.get("/v1/status", at=worker).ok()["shards"]]
+
+    def settled_health():
+        """None while the host is still starting."""
+        with suppress(OSError):
+            answer = fetch("GET", f"{worker}/healthz").json
+            return answer if "lacks a copy" in answer.get("problem", "lacks a copy") else None
+
+    with running_cluster(tmp_path / "c", hosts=4, workers=1) as cluster:
+        lost = cluster.hosts[0]
+        lost.kill()
+        until(lambda: all("h0" not in each["copies"] for each in cluster.status()["shards"]), cluster.logs)
+        operate(cluster, "add", "h4", "--no-wait")
+        [worker] = described(cluster, "h4").workers
+        pid = until(settled_health, cluster.logs)["pid"]
+        operate(cluster, "drain", "h1", "--no-wait")  # Those of its shards that are whole can move.
+        until(lambda: any("h4" in each for each in copies()), cluster.logs)
+        os.kill(pid, signal.SIGKILL)
+        answer = until(lambda: (found := settled_health()) and found["pid"] != pid and found, cluster.logs)
+        assert any(len(each) < 3 for each in copies())
+        assert "problem" in answer
+        operate(cluster, "drain", "h0", "--no-wait")
+        until(lambda: health(worker), cluster.logs)
+
+
+@pytest.mark.timeout(300)
 def test_a_replacement_that_dies_gives_its_etcd_seat_back(tmp_path):
     with running_cluster(tmp_path / "c", control="etcd", workers=1) as cluster:
         operate(cluster, "add", "h3")
@@ -319,16 +353,21 @@ def test_an_etcd_member_that_hangs_is_replaced_and_the_status_says_so_meanwhile(
         checkpoint(cluster, "one-lost", host.workers[0])
 
 
-@pytest.mark.parametrize(
-    "restarts", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="It is in memory."))]
-)
-def test_a_worker_knows_that_its_host_came_empty_until_every_shard_is_whole(restarts):
-    short, whole, process = ("h1", "h2"), ("h1", "h2", "h3"), MagicMock(host="h3")
-    process.view.run.hosts, process.view.run.timeline = whole, 1
-    process.crew.spawn = lambda task, *_, **__: task.close()
-    worker = Worker(process)
-    for voters in (short, short), (whole, short):
-        worker = Worker(process) if restarts else worker
-        process.view.placements = [Mock(voters=each) for each in voters]
-        worker._observe()
-    assert worker.filling
+@pytest.mark.parametrize("restarts", [False, True])
+async def test_a_worker_knows_that_its_host_came_empty_until_every_shard_is_whole(tmp_path, restarts):
+    short, whole, marker = ("h1", "h2"), ("h1", "h2", "h3"), tmp_path / "filling"
+
+    def start():
+        process = MagicMock(host="h3", view=View(Mock(), Random()))
+        process.view.run, process.crew.spawn = Run("c", whole, 2), asyncio.create_task
+        filling.remember(worker := Worker(process), marker)
+        process.view.listeners.append(worker._observe)
+        return worker
+
+    worker = start()
+    steps = [(short, short, True), (whole, short, True), (whole, whole, False), (whole, short, False)]
+    for serial, (*voters, wanted) in enumerate(steps):
+        worker = start() if restarts else worker
+        worker.process.view.hear(None, [Placement(each, serial=serial) for each in voters])
+        assert worker.filling is wanted
+        await asyncio.to_thread(until, lambda wanted=wanted: marker.exists() == wanted, "the file")

@@ -25,7 +25,7 @@ from rollbook.archive.stores import NoRoom
 
 logger = logging.getLogger(__name__)
 
-_SUFFIX, _MARK = ".list", ".doomed"
+LIST_SUFFIX, _MARK = ".list", ".doomed"
 _MARKED_AT_ONCE = 8
 """So few that their directory is unlikely to need another block."""
 
@@ -58,7 +58,7 @@ async def dooming(archive: Archive, sizes: dict[str, int]) -> AsyncIterator[Doom
 
 
 async def _doom(archive: Archive, files: Collection[str]) -> str:
-    name = f"{DOOMED}/{uuid.uuid4().hex}{_SUFFIX}"
+    name = f"{DOOMED}/{uuid.uuid4().hex}{LIST_SUFFIX}"
     await archive.store.write(name, encode(sorted(files)))
     return name
 
@@ -68,7 +68,7 @@ async def doomed_files(archive: Archive) -> frozenset[str]:
     marks = (name for name in await archive.store.entries(MANIFESTS) if name.endswith(_MARK))
     found = {f"{DATA}/{name.removesuffix(_MARK).partition('.')[2]}" for name in marks}
     for name in await archive.store.entries(DOOMED):
-        if name.endswith(_SUFFIX):
+        if name.endswith(LIST_SUFFIX):
             found.update(await _listed(archive, name))
     return frozenset(found)
 
@@ -78,7 +78,7 @@ async def _listed(archive: Archive, name: str) -> list[str]:
         with suppress(*DAMAGE):
             data = await archive.store.read(name)
             return [] if data is None else archive.decode(name, data, list[str])
-    stand_in = f"{DOOMED}/{digest_of(name.encode())}{_SUFFIX}"
+    stand_in = f"{DOOMED}/{digest_of(name.encode())}{LIST_SUFFIX}"
     if not (files := await _listed(archive, stand_in)):
         logger.warning("%s of %s is damaged, so no file that is there now is reused.", name, archive.location)
         files = [name, *await archive.sizes()]

@@ -33,7 +33,8 @@ from rollbook.core.saved import Place, SavedCall
 from rollbook.core.tally import Tally
 
 FORMAT = 4
-MANIFESTS, DATA, DOOMED = "checkpoints", "data", "doomed"
+MANIFESTS, DATA, DOOMED, NOTES = "checkpoints", "data", "doomed", "pruned"
+NOTE_SUFFIX = ".note"
 _MAGIC = b"RBA"
 _BODY = len(_MAGIC) + sha256().digest_size
 
@@ -127,7 +128,7 @@ def manifest_file(name: str) -> str:
 
 
 def note_file(name: str) -> str:
-    return f"pruned/{name}.note"
+    return f"{NOTES}/{name}{NOTE_SUFFIX}"
 
 
 def pack_file(digest: str) -> str:

@@ -1,5 +1,6 @@
 """Checking and pruning an archive, with no cluster."""
 
+import asyncio
 import re
 import uuid
 from collections.abc import Sequence
@@ -8,10 +9,13 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from rollbook.archive.doomed import dooming
+from rollbook.archive.doomed import LIST_SUFFIX, dooming
 from rollbook.archive.files import (
     DAMAGE,
+    DOOMED,
     MANIFESTS,
+    NOTE_SUFFIX,
+    NOTES,
     Archive,
     Manifest,
     encode,
@@ -54,6 +58,28 @@ async def verify(archive: Archive, *manifests: Manifest) -> None:
         await archive.checkpoint(manifest)
     for part in {part.index: part for manifest in manifests for part in manifest.parts}.values():
         await archive.check(part)
+
+
+async def damage_left_by_prunes(archive: Archive) -> list[str]:
+    """What is wrong with the files that no load reads, and what to do about each."""
+
+    async def check(file: str, kind: type, advice: str) -> str | None:
+        try:
+            if (data := await archive.store.read(file)) is not None:
+                archive.decode(file, data, kind)
+        except DAMAGE as error:
+            return f"{error} No checkpoint needs it. {advice}"
+        return None
+
+    kinds: list[tuple[str, str, type, str]] = [
+        (DOOMED, LIST_SUFFIX, list[str], "Delete it once you know that no prune is running or suspended."),
+        (NOTES, NOTE_SUFFIX, Manifest, "Delete it. A cluster that has that checkpoint saves it again."),
+    ]
+    found = []
+    for folder, suffix, kind, advice in kinds:
+        files = sorted(file for file in await archive.store.entries(folder) if file.endswith(suffix))
+        found += await asyncio.gather(*(check(file, kind, advice) for file in files))
+    return [problem for problem in found if problem]
 
 
 async def prune(archive: Archive, keep: int | None, drop: Sequence[str], *, dry_run: bool = False) -> Pruned:

@@ -137,6 +137,8 @@ def verify(
 ) -> None:
     """Read checkpoints as a load would, and name the first damaged file of each.
 
+    With no names, it also checks the lists and notes that prunes have left.
+
     \b
     Example:
       rollbook archive verify /shared/archive step-120
@@ -149,7 +151,7 @@ def verify(
     async def check(archive: "Archive") -> list[str]:
         problems = []
         if not (wanted := names or sorted(await archive.names())):
-            return [f"There are no checkpoints in {archive.location}."]
+            problems.append(f"There are no checkpoints in {archive.location}.")
         for name in wanted:
             try:
                 await upkeep.verify(archive, await archive.manifest(name))
@@ -161,7 +163,7 @@ def verify(
                 print_json({"name": name, "sound": not damage, "problem": damage})
             elif not damage:
                 print(f"{plain(name)}: sound")
-        return problems
+        return problems if names else problems + await upkeep.damage_left_by_prunes(archive)
 
     with opened(location) as archive:
         if problems := asyncio.run(check(archive)):

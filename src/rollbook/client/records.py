@@ -328,6 +328,8 @@ class Status(Record):
     in_doubt: list[Doubt] = []
     etcd_catching_up: list[str] = []
     """The hosts whose etcd member does not vote yet."""
+    loads: dict[str, Loading] = {}
+    """The checkpoints whose ended rollouts are still being loaded."""
 
     def problems(self) -> list[str]:
         """What is wrong with the cluster now. Empty when all is well."""
@@ -345,6 +347,8 @@ class Status(Record):
         found += [f"model server {engine.url} {engine.detail}" for engine in ailing]
         found += [f"worker {worker.name} is missing" for worker in self.workers if worker.state == "missing"]
         found += [f"shard {shard.shard}: {shard.problem}" for shard in self.shards if shard.problem]
+        stuck = {name: load.problem for name, load in self.loads.items() if load.problem}
+        found += [f"the load of {name} is stuck: {problem}" for name, problem in stuck.items()]
         lost = [doubt for doubt in self.in_doubt if doubt.refuses]
         found += [f"call {doubt.call} of rollout {doubt.rollout} is in doubt" for doubt in lost]
         return found

@@ -27,7 +27,7 @@ from rollbook.protocol.workers import engine_list
 from rollbook.protocol.workers.lookout import Lookout
 from rollbook.protocol.workers.standing import Standing
 from rollbook.protocol.workers.worker import Worker
-from rollbook.server import failover_api, intake, meters, model_api, page_api, probes
+from rollbook.server import failover_api, filling, intake, meters, model_api, page_api, probes
 from rollbook.server.control_api import routes as control_api
 from rollbook.server.launch import command_line, launch, open_process, run_until_stopped
 from rollbook.server.port import open_port
@@ -54,6 +54,7 @@ async def serve(config: Config, host: str, index: int) -> None:
     ):
         standing = Standing(process.view)
         process.crew.spawn(standing.run())
+        filling.remember(worker, config.host_dir(host) / "filling")
 
         async def health(http: web.Request) -> web.Response:
             await standing.check()

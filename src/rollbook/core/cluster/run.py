@@ -93,6 +93,11 @@ class Rest(Struct, frozen=True):
     foreseen: bool = False
     """The shards know the digests of what is to come, so a restored run can take checkpoints."""
 
+    @property
+    def shown(self) -> dict[str, object]:
+        """As the API gives it."""
+        return {name: getattr(self, name) for name in ("location", "parts", "loaded", "problem")}
+
 
 class Attachment(Struct, frozen=True):
     """Metadata that the shards hold. See `metadata.py`."""

@@ -2,9 +2,11 @@
 
 import asyncio
 from collections import Counter
+from contextlib import suppress
 from typing import Any
 
 from rollbook.core.cluster.placement import COPIES, Placement, host_of, keeper_name, worker_name
+from rollbook.core.cluster.run import Checkpoint
 from rollbook.core.worker.gate import Phase
 from rollbook.core.worker.pulse import combined
 from rollbook.protocol import timing
@@ -49,7 +51,7 @@ async def health_problem(worker: Worker) -> str | None:
 async def cluster_status(worker: Worker, workers_per_host: int, history_s: int = 0) -> dict[str, Any]:
     process = worker.process
     (control, problem), servers = await asyncio.gather(_control(process.view), engines(worker))
-    roll = await _roll(worker)
+    roll, loads = await asyncio.gather(_roll(worker), _loads(process.view))
     run, network = process.view.run, process.network
     look = Look(max(history_s, RATE_WINDOW_S))
     states, replies = await asyncio.gather(
@@ -73,6 +75,7 @@ async def cluster_status(worker: Worker, workers_per_host: int, history_s: int =
         "weight_version": run.weight_version,
         "pause": pause and {"name": pause.name, "state": pause.state},
         "roll": roll,
+        "loads": loads,
         "gate": _gate(vitals),
         "traffic": _traffic(vitals, history_s),
         "unresolved": _unresolved(vitals),
@@ -117,6 +120,18 @@ async def _control(view: View) -> tuple[str, str | None]:
     except (ControlUnavailable, TimeoutError) as error:
         return "unavailable", str(error) or view.problem or "It did not answer in time."
     return "ok", None
+
+
+async def _loads(view: View) -> dict[str, dict[str, Any]]:
+    """Those that go on in the background. Any other tells its caller what is wrong."""
+
+    async def look(name: str) -> Checkpoint | None:
+        with suppress(ControlUnavailable, TimeoutError):
+            return (await asyncio.wait_for(view.read(name), timing.PING_REPLY)).stored
+        return None
+
+    records = await every(map(look, list(view.run.loading)))
+    return {each.name: each.rest.shown for each in records if each and each.rest}
 
 
 async def _roll(worker: Worker) -> dict[str, Any] | None:

@@ -20,7 +20,8 @@ async def require_gone(process: Process, shard: int, stored: Stored) -> None:
     async def check(host: str) -> None:
         keeper = keeper_name(host)
         # A keeper declines a `Peek` both if it has no copy and if it has yet to open its copies.
-        started = isinstance(await ask(process.network, keeper, Gauge(shard), timing.PEER), Gauged)
+        # The worker waits `PEER` in all, and must hear which host is frozen.
+        started = isinstance(await ask(process.network, keeper, Gauge(shard), timing.PING_REPLY), Gauged)
         reply = await ask(process.network, keeper, peek, seconds) if started else None
         if isinstance(reply, Fetched) and (len(reply.data), crc32(reply.data)) == (stored.size, stored.crc):
             raise Lost(f"Host {host} still has it. Try again, or put the segment back from there.")

@@ -167,7 +167,10 @@ class Keeper:
 
     def _peers(self, shard: int) -> list[Read]:
         async def peek(host: str, start: int, length: int) -> bytes:
-            seconds = timing.PEER + length / timing.BYTES_PER_SECOND
+            # To wait long for a frozen host would cost the worker its answer, which says what is wrong.
+            leader = replica.leading if (replica := self.replicas.get(shard)) else None
+            wait_s = timing.PING if leader and leader.silence(host) > timing.DROP_VOTER else timing.PEER
+            seconds = wait_s + length / timing.BYTES_PER_SECOND
             reply = await ask(self._process.network, keeper_name(host), Peek(shard, start, length), seconds)
             if isinstance(reply, Fetched):
                 return reply.data

@@ -203,14 +203,11 @@ def error_json(error: ApiError) -> bytes:
     return dumps({"error": {"code": error.code, "message": error.message}})
 
 
-_LOADING = ("location", "parts", "loaded", "problem")
-
-
 def checkpoint_json(checkpoint: Checkpoint) -> dict[str, Any]:
     shown = ("name", "state", "epoch", "timeline", "reason", "detail", "counts", "doubted", "weight_version")
     more: dict[str, Any] = {
         "stall": checkpoint.stall,
-        "loading": checkpoint.rest and {field: getattr(checkpoint.rest, field) for field in _LOADING},
+        "loading": checkpoint.rest and checkpoint.rest.shown,
         "metadata": Raw(checkpoint.metadata),
     }
     newest = checkpoint.newest_weight_version if checkpoint.rolling else checkpoint.weight_version
