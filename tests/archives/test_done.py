@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from rollbook.archive import forecast, parts
-from rollbook.archive.files import Archive
+from rollbook.archive.files import Archive, Manifest, encode
 from rollbook.core.shard.summary import BLOCK_ROLLOUTS
 from tests.archives.support import files, listing, load, loaded, rollbook, rot, save
 from tests.cluster.test_recover import recover
@@ -193,6 +193,14 @@ def metrics(cluster):
     return cluster.get("/metrics").body.decode()
 
 
+def as_an_earlier_release_saved(location):
+    [file] = files(location, "checkpoints/*.manifest")
+    manifest = Archive(str(location)).decode(file.name, file.read_bytes(), Manifest)
+    manifest = replace(manifest, parts=[replace(part, shares=None) for part in manifest.parts])
+    file.write_bytes(encode(manifest))
+    return manifest
+
+
 def half_loaded(new_scene, location, before=lambda cluster: None, hosts=1):
     """A checkpoint whose load waits for a rotted pack, the first cluster's, and that pack."""
     old, new = new_scene(), new_scene(hosts=hosts)
@@ -241,9 +249,12 @@ def test_the_status_names_a_load_that_is_stuck(new_scene, tmp_path):
     assert "the load of" not in rollbook("status", "--dir", arrived.cluster.dir)
 
 
-@pytest.mark.parametrize("hosts", [1, 3])
-def test_a_run_can_checkpoint_while_its_past_is_still_being_loaded(new_scene, tmp_path, hosts):
-    arrived, original, _ = half_loaded(new_scene, tmp_path / "archive", hosts=hosts)
+@pytest.mark.parametrize(("hosts", "earlier"), [(1, False), (3, False), (3, True)])
+def test_a_run_can_checkpoint_while_its_past_is_still_being_loaded(new_scene, tmp_path, hosts, earlier):
+    location = tmp_path / "archive"
+    arrived, original, _ = half_loaded(
+        new_scene, location, lambda _: earlier and as_an_earlier_release_saved(location), hosts
+    )
     scene, cluster = arrived.scene, arrived.cluster
     arrived.restore().ok()
     first = (agent := scene.agent()).turn()
@@ -292,12 +303,30 @@ def test_a_checkpoint_that_waits_for_a_load_holds_up_the_saving_of_no_other(new_
     until(lambda: is_saved(early), scene.cluster.logs)
 
 
-@pytest.mark.xfail(strict=True, reason="Its manifest does not say what each of the new shards will have.")
 async def test_an_earlier_releases_archive_says_what_is_to_come_in_a_larger_cluster(new_scene, tmp_path):
     _, original, _ = half_loaded(new_scene, tmp_path / "archive")
     manifest = await (archive := Archive(str(tmp_path / "archive"))).manifest(original.name)
     earlier = replace(manifest, parts=[replace(part, shares=None) for part in manifest.parts])
-    assert await forecast.by_shard(archive, earlier, 6)
+    assert (found := await forecast.by_shard(archive, earlier, 6))
+    assert found == await forecast.by_shard(archive, manifest, 6)
+
+
+@pytest.mark.parametrize(
+    "then",
+    ["repaired", pytest.param("left", marks=pytest.mark.xfail(strict=True, reason="Only it can say."))],
+)
+def test_a_run_goes_on_from_an_earlier_releases_archive_with_a_damaged_index(new_scene, tmp_path, then):
+    def damage(_):
+        parts = as_an_earlier_release_saved(location).parts
+        rot(location / next(part.index for part in parts if part.ended))
+
+    arrived, original, _ = half_loaded(new_scene, location := tmp_path / "archive", damage, hosts=3)
+    arrived.restore().ok()
+    arrived.scene.agent().turn()
+    if then == "repaired":
+        save(original, location).ok()
+        until(lambda: not arrived.show()["loading"], arrived.show)
+    assert arrived.scene.checkpoint().prepare().json["state"] == "prepared"
 
 
 def test_a_load_brings_back_a_checkpoint_that_the_ledger_has_lost(new_scene, tmp_path):

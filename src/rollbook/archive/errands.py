@@ -9,7 +9,17 @@ from msgspec import msgpack
 
 from rollbook.archive import parts
 from rollbook.archive.files import Archive, manifest_file
-from rollbook.archive.parts import CheckPart, Job, LoadPart, Look, Moved, SaveGraves, SavePart, Whole
+from rollbook.archive.parts import (
+    CheckPart,
+    DescribePart,
+    Job,
+    LoadPart,
+    Look,
+    Moved,
+    SaveGraves,
+    SavePart,
+    Whole,
+)
 from rollbook.core import commands
 from rollbook.core.cluster.placement import host_of
 from rollbook.core.errors import ApiError
@@ -21,6 +31,7 @@ from rollbook.protocol.workers.worker import Worker
 
 logger = logging.getLogger(__name__)
 
+_AnyJob = Look | CheckPart | DescribePart | SavePart | SaveGraves | LoadPart | Whole
 _UNSHARED = "archive_unshared"
 _PART_S = 600
 """A worker that leaves the roster is given up on at once. This is for one whose storage hangs."""
@@ -38,9 +49,7 @@ class Errands:
 
     async def run(self, packed: bytes) -> Reply:
         try:
-            moved = await self._do(
-                msgpack.decode(packed, type=Look | CheckPart | SavePart | SaveGraves | LoadPart | Whole)
-            )
+            moved = await self._do(msgpack.decode(packed, type=_AnyJob))
         except (ApiError, ControlUnavailable) as failure:
             error = failure.for_client() if isinstance(failure, ControlUnavailable) else failure
             where = f" That was on host {self._worker.process.host}." * (error.status == 424)
@@ -60,6 +69,8 @@ class Errands:
         match job:
             case CheckPart():
                 return await parts.check_part(job)
+            case DescribePart():
+                return await parts.describe_part(job)
             case SavePart():
                 return await parts.save_part((await self._worker.enrolled()).ledger, job)
             case SaveGraves():

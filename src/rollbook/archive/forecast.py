@@ -5,7 +5,7 @@ import struct
 from collections.abc import Iterator
 
 from rollbook.archive import files
-from rollbook.archive.files import Archive, Manifest, Part
+from rollbook.archive.files import DAMAGE, Archive, Manifest, Part
 from rollbook.core.call import Stamp
 from rollbook.core.cluster.placement import shard_of, shard_with
 from rollbook.core.facts import SavedRollout
@@ -26,30 +26,33 @@ def digests_in(part: Part) -> Iterator[bytes]:
     return (digests[at : at + DIGEST_BYTES] for at in range(0, len(digests), DIGEST_BYTES))
 
 
+def says(manifest: Manifest, part: Part, shards: int) -> bool:
+    """Whether the manifest alone shows how the part's calls divide among this many shards."""
+    return part.ended is not None and (part.shares is not None or len(manifest.checkpoint.cuts) % shards == 0)
+
+
 async def by_shard(archive: Archive, manifest: Manifest, shards: int) -> list[Tally] | None:
-    """The calls that a restore keeps, which are all but the owed. None if the manifest does not say."""
-    found = await asyncio.to_thread(_ended_by_shard, manifest, shards)
-    if found is None:
-        return None
+    """The calls that a restore keeps, which are all but the owed. None if the archive does not say."""
+    found = await asyncio.to_thread(_from_manifest, manifest, shards)
     owed, held = Stamp(manifest.checkpoint.epoch, held=True), 0
     for part in manifest.parts:
-        if part.ended is None and part.tally.rows:
-            for rollout in await archive.rollouts(part):
+        if part.tally.rows and not says(manifest, part, shards):
+            try:
+                rollouts = await archive.rollouts(part)
+            except DAMAGE:  # The live rollouts are in, and need not wait until the past has been repaired.
+                return None
+            for rollout in rollouts:
                 tallies, _ = totals(rollout.calls)
                 held += tallies.pop(owed, Tally()).rows
                 found[shard_of(rollout.id, shards)] += sum(tallies.values(), Tally())
     return found if held == files.total(manifest.checkpoint.cuts).held else None
 
 
-def _ended_by_shard(manifest: Manifest, shards: int) -> list[Tally] | None:
+def _from_manifest(manifest: Manifest, shards: int) -> list[Tally]:
     found = [Tally()] * shards
-    for part in manifest.parts:
-        if part.ended is None:
-            continue
-        if len(manifest.checkpoint.cuts) % shards == 0:
+    for part in (each for each in manifest.parts if says(manifest, each, shards)):
+        if part.shares is None or len(manifest.checkpoint.cuts) % shards == 0:
             found[part.shard % shards] += part.tally
-        elif part.shares is None:  # Formats before 4 lack them.
-            return None
         else:
             for digest, (rows, total) in zip(digests_in(part), _SHARE.iter_unpack(part.shares), strict=False):
                 found[shard_with(digest, shards)] += Tally(rows, 0, total)

@@ -13,13 +13,14 @@ from msgspec.structs import replace
 from rollbook.archive import files, fitting, forecast
 from rollbook.archive.errands import Errands
 from rollbook.archive.files import Archive, Damaged, Manifest, Part
-from rollbook.archive.parts import FinishLoad, Load, LoadPart, Moved
+from rollbook.archive.parts import DescribePart, FinishLoad, Load, LoadPart, Moved
 from rollbook.core import commands
 from rollbook.core.cluster import retention
 from rollbook.core.cluster.metadata import filled
 from rollbook.core.cluster.placement import shard_with
 from rollbook.core.cluster.run import Change, Checkpoint, Rest, Run, latest_attempt
 from rollbook.core.errors import ApiError
+from rollbook.core.tally import Tally
 from rollbook.protocol.control import records
 from rollbook.protocol.control.metadata import Metadata
 from rollbook.protocol.control.shards import Shards
@@ -119,7 +120,7 @@ class Loader:
         await self._import(loaded, location, [part for part in manifest.parts if part.ended is None])
         ledger, ended = (await self._worker.enrolled()).ledger, _ended(manifest)
         digests = await asyncio.to_thread(_by_shard, ended, len(ledger.shards))
-        totals = await forecast.by_shard(Archive(location), manifest, len(ledger.shards))
+        totals = await self._foresee(manifest, location, len(ledger.shards))
         expected = [
             commands.Expect(loaded.scope.timeline, bytes(digests[shard]), totals[shard] if totals else None)
             for shard in ledger.shards
@@ -127,6 +128,15 @@ class Loader:
         await every(ledger.ask(shard, command, 0) for shard, command in enumerate(expected))
         rest = Rest(location, len(ended), division=manifest.division, foreseen=bool(totals))
         return await self._note(manifest, replace(loaded, cuts=(), rest=rest))
+
+    async def _foresee(self, manifest: Manifest, location: str, shards: int) -> list[Tally] | None:
+        """One worker would take minutes to read all the indexes of an earlier release's long run."""
+        witness = (files.manifest_file(manifest.checkpoint.name),)
+        unsaid = [part for part in _ended(manifest) if not forecast.says(manifest, part, shards)]
+        moved = await Errands(self._worker).share([DescribePart(location, witness, part) for part in unsaid])
+        described = {part.index: part for each in moved for part in each.parts}
+        parts = [described.get(part.index, part) for part in manifest.parts]
+        return await forecast.by_shard(Archive(location), replace(manifest, parts=parts), shards)
 
     async def _load_rest(self, loaded: Checkpoint) -> Checkpoint:
         """It follows the record, which other tries may point at another archive or list of parts."""

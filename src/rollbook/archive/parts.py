@@ -55,6 +55,12 @@ class CheckPart(Job):
     part: Part
 
 
+class DescribePart(Job):
+    """Unless its index is damaged, it gives the part back with the `shares` that earlier releases lack."""
+
+    part: Part
+
+
 class SavePart(Job):
     scope: Scope
     shard: int
@@ -125,6 +131,19 @@ async def check_part(job: CheckPart) -> Moved:
     return Moved([job.part])
 
 
+async def describe_part(job: DescribePart) -> Moved:
+    with suppress(*DAMAGE):
+        return Moved([_described(job.part, await Archive(job.location).rollouts(job.part))])
+    return Moved()
+
+
+def _described(part: Part, rollouts: list[SavedRollout]) -> Part:
+    if not all(each.ended for each in rollouts):
+        return part
+    ended = b"".join(rollout_digest(each.id) for each in rollouts)
+    return replace(part, ended=ended, shares=forecast.shares_of(rollouts))
+
+
 async def save_part(ledger: Ledger, job: SavePart) -> Moved:
     archive = Archive(job.location)
     rollouts, tally = await _read_block(ledger, job)
@@ -145,11 +164,8 @@ async def save_part(ledger: Ledger, job: SavePart) -> Moved:
     placed = [replace(r, calls=[replace(call, place=places[call.id]) for call in r.calls]) for r in rollouts]
     index = await asyncio.to_thread(files.encode_index, placed, job.doomed)
     written += await _put(archive, name := files.index_file(index), index)
-    ended = b"".join(rollout_digest(r.id) for r in rollouts) if all(r.ended for r in rollouts) else None
-    shares = None if ended is None else forecast.shares_of(rollouts)
-    return Moved(
-        [Part(job.shard, job.block, name, sizes | {name: len(index)}, tally, ended, shares)], written
-    )
+    part = Part(job.shard, job.block, name, sizes | {name: len(index)}, tally)
+    return Moved([_described(part, rollouts)], written)
 
 
 async def save_graves(ledger: Ledger, job: SaveGraves) -> Moved:
