@@ -6,12 +6,18 @@ import json
 import os
 import signal
 import subprocess
+import time
+from contextlib import contextmanager
+from unittest.mock import Mock
 
 import pytest
 
+from rollbook.archive import custody
 from rollbook.archive.files import Archive
+from rollbook.archive.parts import FindSaved
 from rollbook.archive.readback import read_back
 from rollbook.client import AsyncRollbook
+from rollbook.core.cluster.run import Run
 from rollbook.core.errors import ApiError
 from rollbook.protocol.waiting import now
 from tests.archives.support import files, rollbook, rot, save
@@ -104,6 +110,103 @@ async def test_a_reading_that_outlasts_its_request_serves_a_later_one(new_scene,
     for _ in range(2 if sound else 1):  # A dry run comes first.
         await read_back(archive, manifest, now(), now() + 60)
     assert len(reads) == (1 if sound else 2)
+
+
+class SlowArchive:
+    """Three saved checkpoints, which are read only once `finish` is called."""
+
+    def __init__(self, scene, location, patch):
+        self.scene, self.location, self.go, check = scene, location, asyncio.Event(), Archive.check
+        self.taken = [self.take() for _ in range(3)]
+
+        async def slowly(archive, part):
+            await self.go.wait()
+            await check(archive, part)
+
+        patch.setattr(Archive, "check", slowly)
+        patch.setattr(custody, "_ERRAND_S", 0.1)
+
+    def take(self):
+        self.scene.agent().turn()
+        save(checkpoint := self.scene.checkpoint().take(), self.location).ok()
+        return checkpoint.name
+
+    async def prune(self, *options):
+        self.oldest = getattr(self, "oldest", None) or await Archive(str(self.location)).manifest(
+            self.taken[0]
+        )
+        rollbook("archive", "prune", self.location, *options)
+
+    async def finish(self):
+        before = asyncio.all_tasks() - {asyncio.current_task()}
+        self.go.set()
+        await asyncio.wait(before, timeout=60)
+        self.go.clear()
+
+    async def verdict(self):
+        """On the oldest."""
+        where = str(self.location)
+        run = Run(self.oldest.writer, ("h0",), 2, autosaved=99, autosaved_to=where)
+        try:
+            await custody.find_saved(run, FindSaved(where, (), self.oldest.checkpoint))
+        except ApiError as error:
+            return error.code
+        return "saved"
+
+
+async def test_a_prunes_reading_counts_where_a_deletions_takes_too_long(new_scene, tmp_path, monkeypatch):
+    archive = SlowArchive(new_scene(), tmp_path / "archive", monkeypatch)
+    await archive.prune("--keep", 1)
+    assert await archive.verdict() == "saved"
+    archive.take()
+    await archive.prune("--keep", 1)
+    assert await archive.verdict() == "saved"
+    with monkeypatch.context() as patch:
+        patch.setattr(custody, "time", Mock(time=lambda: time.time() + 86_400))
+        assert await archive.verdict() == "archive_unread"
+    for pack in files(archive.location, "data/*.pack"):
+        rot(pack)
+    await archive.finish()
+    assert [await archive.verdict() for _ in range(2)] == ["archive_damaged", "archive_unread"]
+
+
+async def test_a_reading_of_a_stand_in_counts_though_there_is_a_newer_one(new_scene, tmp_path, monkeypatch):
+    archive = SlowArchive(new_scene(), tmp_path / "archive", monkeypatch)
+    await archive.prune("--drop", archive.taken[0])
+    assert await archive.verdict() == "archive_unread"
+    await archive.finish()
+    newest = archive.take()
+    assert await archive.verdict() == "saved"
+    await archive.prune("--drop", archive.taken[2], "--drop", archive.taken[1])
+    assert await archive.verdict() == "archive_unread", f"Nobody has read {newest}."
+
+
+@contextmanager
+def unopenable(file):
+    lease = os.open(file, os.O_RDONLY)
+    fcntl.fcntl(lease, fcntl.F_SETSIG, signal.SIGURG)  # Which is ignored.
+    fcntl.fcntl(lease, fcntl.F_SETLEASE, fcntl.F_WRLCK)  # Whoever opens the file waits.
+    try:
+        yield
+    finally:
+        os.close(lease)
+
+
+@pytest.mark.timeout(300)
+def test_a_slow_reading_serves_a_later_request_at_any_worker(new_scene, tmp_path):
+    location = tmp_path / "archive"
+    checkpoint = saved(scene := new_scene(hosts=3, options=["--archive", location]), location)
+    [metadata], [index] = files(location, "data/*.metadata"), files(location, "data/*.index")
+    first, *others = scene.cluster.workers
+
+    def dry_run(worker):
+        return scene.cluster.request("DELETE", checkpoint.path, {"dry_run": True}, at=worker)
+
+    with unopenable(index):
+        assert dry_run(others[0]).error == (409, "archive_unread")
+    with unopenable(metadata):  # A reading begins with this, so no new one could end.
+        for worker in first, *others:
+            dry_run(worker).ok()
 
 
 @pytest.mark.timeout(300)

@@ -86,11 +86,11 @@ class Errands:
         own = self._worker.process.host
         others = {host: worker for worker in self._view.run.roster if (host := host_of(worker)) != own}
 
-        async def send(worker: str) -> tuple[str, Reply | None]:
-            return worker, await self._send(worker, job)
+        async def ask_one(worker: str) -> tuple[str, Reply | None]:
+            return worker, await self.send(worker, job)
 
         asking, replies = (
-            [asyncio.ensure_future(send(each)) for each in others.values()],
+            [asyncio.ensure_future(ask_one(each)) for each in others.values()],
             dict[str, Reply | None](),
         )
         try:
@@ -114,7 +114,7 @@ class Errands:
                 raise
             for worker, seen in (await self.ask_others(Look(job.location, job.witness, name))).items():
                 if isinstance(seen, Ran):
-                    if isinstance(reply := await self._send(worker, job), Ran):
+                    if isinstance(reply := await self.send(worker, job), Ran):
                         return msgpack.decode(reply.result, type=Moved)
                     if not isinstance(reply, commands.Refused):
                         message = f"Worker {worker} took this over, and has not answered. Try again."
@@ -149,7 +149,7 @@ class Errands:
         async def employ(worker: str) -> bool:
             while waiting and not refusals:
                 job, began = waiting.popleft(), now()
-                reply = await self._send(worker, job)
+                reply = await self.send(worker, job)
                 if isinstance(reply, Ran):
                     done.append(msgpack.decode(reply.result, type=Moved))
                     continue
@@ -182,7 +182,7 @@ class Errands:
                 raise refusals[0].error()
         return done
 
-    async def _send(self, worker: str, job: Job) -> Reply | None:
+    async def send(self, worker: str, job: Job) -> Reply | None:
         run = self._view.run
         asking = asyncio.ensure_future(
             ask(self._worker.process.network, worker, Errand(run, msgpack.encode(job)), _PART_S)

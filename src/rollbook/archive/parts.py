@@ -100,6 +100,8 @@ class FinishLoad(Job):
 
 class FindSaved(Job):
     checkpoint: Checkpoint
+    waited_s: float | None = None
+    """How old the request is, if this worker may take all of its time."""
 
 
 Whole = SaveWhole | Load | FinishLoad | FindSaved

@@ -20,11 +20,21 @@ class _Reader:
 
     def __init__(self) -> None:
         self.readings: dict[tuple[str, str], asyncio.Task[None]] = {}
+        self.faulty: set[tuple[str, str]] = set()
+        """Those whose latest reading failed."""
         self._turn = asyncio.Lock()
         self._read_at: dict[str, float] = {}
         """By its index, when each part was last found sound."""
 
     async def read(self, archive: Archive, manifest: Manifest, since: float) -> None:
+        try:
+            await self._read(archive, manifest, since)
+        except ApiError:
+            self.faulty.add(manifest.contents)
+            raise
+        self.faulty.discard(manifest.contents)
+
+    async def _read(self, archive: Archive, manifest: Manifest, since: float) -> None:
         async with self._turn:
             self._read_at = {index: at for index, at in self._read_at.items() if at >= since}
             await archive.checkpoint(manifest)
@@ -38,6 +48,15 @@ class _Reader:
 _readers: dict[str, _Reader] = defaultdict(_Reader)
 
 
+def has_begun(archive: Archive, manifest: Manifest) -> bool:
+    """Whether a reading of it is under way, or its result is kept."""
+    return manifest.contents in _readers[archive.location].readings
+
+
+def has_failed(archive: Archive, manifest: Manifest) -> bool:
+    return manifest.contents in _readers[archive.location].faulty
+
+
 async def read_back(archive: Archive, manifest: Manifest, since: float, deadline: float) -> None:
     """Raises what a load would. A part that has been read after `since` is not read again.
 
@@ -45,7 +64,7 @@ async def read_back(archive: Archive, manifest: Manifest, since: float, deadline
     """
     await archive.require_files(manifest)
     reader, name = _readers[archive.location], manifest.checkpoint.name
-    key = name, f"{manifest.division} {manifest.metadata}"
+    key = manifest.contents
     if own := key not in reader.readings:
         reader.readings[key] = asyncio.create_task(reader.read(archive, manifest, since))
     reading = reader.readings[key]
