@@ -319,10 +319,7 @@ async def test_on_sglang_the_models_own_penalty_keeps_a_reply_from_going_on(pena
     assert (made.token_ids, made.restarts) == (engine.tokens, restarts)
 
 
-DROPS_CALLS = pytest.mark.xfail(strict=True, reason="Only vLLM's parser knows where a call ends")
-
-
-@pytest.mark.parametrize("name", ["sglang", pytest.param("vllm", marks=DROPS_CALLS)])
+@either_engine
 async def test_a_chat_reply_that_may_make_one_call_has_none_that_its_agent_lacks(name):
     engine = Reciter(name, "<call>sh{}</call><call>sh{}</call>")
     engine.aborts = [3]

@@ -12,7 +12,7 @@ from weakref import WeakValueDictionary
 
 from cachetools import LRUCache
 
-from rollbook.adapters.chat_defaults import ChatDefaults, Question
+from rollbook.adapters.chat_defaults import ChatDefaults
 from rollbook.adapters.rendering import generation_config, load_format
 from rollbook.adapters.rendering.control_tokens import ControlTokens
 from rollbook.adapters.rendering.text import after_stand_in, closed_by, shown
@@ -263,9 +263,6 @@ class TokenIn(Upstreams):
         return reply.whole()._replace(
             restarts=made.restarts, added=made.added, provisional=made.provisional
         ), first
-
-    async def _question(self, rollout: str, question: Question[T]) -> T:
-        return await self._ask(rollout, lambda url: question(self.pool.informant(url)))
 
     async def _off_loop(self, rollout: str, work: Callable[..., T], *arguments: Any, size: int = 0) -> T:
         """A rollout has one place in the queues, however many calls it makes. `size` is that of the text."""

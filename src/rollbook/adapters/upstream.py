@@ -12,10 +12,11 @@ from typing import Self, TypeVar
 from msgspec.structs import astuple
 
 from rollbook.adapters.continuation import CHAT, TEXT, Continuation, Habits
+from rollbook.adapters.dropped_calls import may_have_dropped, without_dropped
 from rollbook.adapters.engine_http import Answer, Unfinished, Unreached
 from rollbook.adapters.engine_pauses import Pauses
 from rollbook.adapters.engine_pool import Pool
-from rollbook.adapters.engine_questions import model_card, parsed, room_for_reply
+from rollbook.adapters.engine_questions import Server, model_card, parsed, room_for_reply
 from rollbook.adapters.hidden_endings import HiddenEndings
 from rollbook.adapters.template_limits import TemplateLimits
 from rollbook.adapters.tries import Tally, Tries
@@ -178,6 +179,8 @@ class Upstreams:
 
         began_in, first_set = self.open_roll(), self._weight_version()
         made = await self._ask(rollout, once, lambda: aborted.tokens if aborted else 0)
+        if chat and may_have_dropped(body, made):
+            made = await self._question(rollout, partial(without_dropped, body=body, made=made))
         if not (roll := self.open_roll()):
             return made
         ranges, earlier = [*map(astuple, made.spans)], roll != began_in
@@ -211,6 +214,9 @@ class Upstreams:
         return await self._ask(
             rollout, lambda url: _checked(self.pool.informant(url).exchange(b"/models", None))
         )
+
+    async def _question(self, rollout: str, question: Callable[[Server], Awaitable[T]]) -> T:
+        return await self._ask(rollout, lambda url: question(self.pool.informant(url)))
 
     async def _ask(
         self, rollout: str, once: Callable[[str], Awaitable[T]], progress: Callable[[], int] = int

@@ -1,0 +1,100 @@
+"""Under `parallel_tool_calls: false`, no call is recorded that vLLM took out of the message."""
+
+import json
+
+import pytest
+
+from rollbook.stub import markup
+from rollbook.wire.first_call import end_of_first_call
+from tests.engines.test_continuation import TOOLS, Reciter, ask, no_back_off, seen  # noqa: F401
+from tests.engines.test_setbacks import asking
+from tests.wire.samples import assistant, call
+
+
+def as_json(name, arguments):
+    return json.dumps({"name": name, "arguments": arguments})
+
+
+def as_python(name, arguments):
+    return f"{name}({', '.join(f'{key}={value!r}' for key, value in arguments.items())})"
+
+
+def as_xml(name, arguments):
+    given = "".join(f"<parameter={key}>\n{value}\n</parameter>\n" for key, value in arguments.items())
+    return f"<tool_call>\n<function={name}>\n{given}</function>\n</tool_call>"
+
+
+def as_pairs(name, arguments):
+    given = "".join(
+        f"\n<arg_key>{key}</arg_key><arg_value>{each}</arg_value>" for key, each in arguments.items()
+    )
+    return f"<tool_call>{name}{given}</tool_call>"
+
+
+NOTATIONS = {
+    "tags": ("", lambda *each: f"<tool_call>\n{as_json(*each)}\n</tool_call>", "\n", ""),
+    "list": ("[TOOL_CALLS][", as_json, ", ", "]"),
+    "semicolons": ("<|python_tag|>", as_json, "; ", ""),
+    "pythonic": ("[", as_python, ", ", "]"),
+    "lines": ("<function_calls>", as_python, "\n", "</function_calls>"),
+    "xml": ("", as_xml, "\n", ""),
+    "pairs": ("", as_pairs, "", ""),
+    "mistral": ("", lambda name, given: f"[TOOL_CALLS]{name}[ARGS]{json.dumps(given)}", "", ""),
+}
+"""What comes before the calls, how one is written, and what comes between them and after."""
+OFFERED = [
+    {"type": "function", "function": {"name": each}} for each in ("bash", "read", "read_all", "function")
+]
+ARGUMENTS = [
+    {},
+    {"command": "ls"},
+    {"command": 'x\nbash -c "read"\tébash \\nread', "read": True},
+    {"text": '<tool_call>\n{"name": "bash", "arguments": {}}\n</tool_call>, read(a=1)'},
+]
+
+
+@pytest.mark.parametrize("notation", NOTATIONS)
+@pytest.mark.parametrize("arguments", ARGUMENTS)
+@pytest.mark.parametrize("thought, content", [(None, None), ('I read "bash".', "So, bash(it).")])
+def test_the_first_call_ends_before_the_second_begins(notation, arguments, thought, content):
+    opening, write, between, closing = NOTATIONS[notation]
+    first = (f"<think>{thought}</think>{content}" if thought else "") + opening + write("bash", arguments)
+    message = assistant(content, call("a", "bash")) | {"reasoning": thought}
+    message["tool_calls"][0]["function"]["arguments"] = json.dumps(arguments)
+    assert end_of_first_call(f"{first}{closing}<end>", message, OFFERED) is None
+    for later in [("bash", arguments)], [("read_all", {})], [("made_up", {"a": "b"}), ("bash", {})]:
+        text = between.join([first, *(write(*each) for each in later)]) + closing + "<end>"
+        assert text[: end_of_first_call(text, message, OFFERED)] == first
+
+
+def test_text_that_a_parser_left_out_is_no_call():
+    message, written = assistant(None, call("a", "bash")), as_json("bash", {"command": "ls"})
+    message["tool_calls"][0]["function"]["arguments"] = '{"command": "ls"}'
+    for text in f"Use bash. {written}", f'{{"name": "bash"? {written}', f"{written} I ran bash.":
+        assert end_of_first_call(text, message, OFFERED) is None
+
+
+@pytest.mark.parametrize("aborts", [[], [3], [14]])
+async def test_a_reply_is_recorded_as_if_it_had_stopped_after_the_call_that_was_served(monkeypatch, aborts):
+    first, parse = '<call>sh{"a":"é"}</call>', markup.parse
+    first += " " * (len(first.encode()) % 2)  # So that a token ends there.
+
+    def filtered(text):
+        message = parse(text)
+        return message | ({"tool_calls": message["tool_calls"][:1]} if "tool_calls" in message else {})
+
+    monkeypatch.setattr(markup, "parse", filtered)
+    engine, fields = (
+        Reciter("vllm", first + "<call>sh{}</call>"),
+        {"tools": TOOLS, "parallel_tool_calls": False},
+    )
+    engine.aborts, count = list(aborts), len(first.encode()) // 2
+    async with asking(engine.serve(), routed_experts=True) as upstreams:
+        prompt, tokens, logprobs, experts, restarts, choice, said, usage = seen(
+            await ask(upstreams, "chat", fields)
+        )
+    assert (tokens, logprobs) == (engine.tokens[:count], [-token / 64 for token in tokens])
+    assert (usage["completion_tokens"], len(choice["logprobs"]["content"])) == (count, count)
+    assert experts.shape[0] == prompt.count(b",") + count - 1
+    assert (said[2:], choice["finish_reason"]) == ([{"name": "sh", "arguments": '{"a":"é"}'}], "tool_calls")
+    assert restarts == 0
