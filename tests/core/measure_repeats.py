@@ -41,9 +41,7 @@ class Rollout:
         decision = Decision(self.shard.book, 0)
         decision.align(self.shard.run)
         answer = decision.answer(command, A)
-        for _, attempt, refusal in decision.evicted:
-            if refusal == commands.RIVALLED:
-                self.ask(commands.Settle("r", attempt, UNSENT, refusal.code, "roll"))
+        for _, attempt, _ in decision.evicted:
             self.open.pop(attempt)(None)
         return answer
 

@@ -1,7 +1,6 @@
 """Equal requests with no key: a retry of one client's earlier try, or another client's sample."""
 
 from random import Random
-from unittest.mock import patch
 
 import pytest
 
@@ -10,21 +9,8 @@ from rollbook.core.call import CUT, TAKEN, UNKNOWN, UNSENT, Stamp
 from rollbook.core.commands import ABANDONED, DISPLACED, Done
 from rollbook.core.request import Receipt
 from rollbook.core.shard.call_index import SCANNED_CALLS
-from rollbook.core.shard.rollout import record_of
-from rollbook.core.shard.rules import Decision
-from tests.core import test_races
-
-
-class Shard(test_races.Shard):
-    """With workers that end a retry's rivals when they are told to."""
-
-    def arrive(self, *args, **options):
-        with patch.object(Decision, "answer", autospec=True, side_effect=Decision.answer) as asked:
-            answer = super().arrive(*args, **options)
-        for _, attempt, refusal in asked.call_args.args[0].evicted:
-            if refusal == commands.RIVALLED:
-                self.ask(commands.Settle("r", attempt, UNSENT, refusal.code, "roll"))
-        return answer
+from rollbook.core.shard.rollout import from_record, record_of
+from tests.core.test_races import Shard
 
 
 @pytest.fixture
@@ -135,8 +121,7 @@ def test_eight_clients_with_two_retries_all_keep_a_call_whatever_a_blip_cost_the
         shard.arrive(id, retry=count)
         for lost in sorted(claims.keys() - open_calls(shard)):
             client, count = claims.pop(lost)
-            told = (call := shard.book.branch("r").calls.get(lost)) and call.cause == DISPLACED.code
-            assert told or shard.arrive(lost, retry=count).status == 503
+            assert shard.arrive(lost, retry=count).status == 503
             waiting.append((client, count + 1))
     assert len(open_calls(shard)) == 8
 
@@ -283,7 +268,7 @@ def test_a_retry_ends_every_try_that_may_be_its_own_and_loses_no_generation(
     if another_is_answered:
         answered(shard, "d", 0)
     adopted = [shard.arrive("retry", retry=1).adopts.call]
-    assert open_calls(shard) == {"retry"}
+    assert [shard.record(id, Stamp(1)) for id in "abc"] == [DISPLACED] * 3
     adopted += [shard.arrive(f"{id} again", retry=1).adopts.call for id in "abc" if id != given_up]
     assert (sorted(adopted), len(open_calls(shard))) == (list("abc"), 3)
 
@@ -346,10 +331,41 @@ def test_tries_that_other_clients_lose_leave_a_client_a_retry_for_a_fault_of_its
     assert min(counts.values()) < 2, "Every client is on its last try."
 
 
-@pytest.mark.xfail(strict=True, reason="The log does not say which tries the workers were told to end.")
-def test_a_try_that_was_given_up_is_not_sent_though_its_worker_missed_the_word_to_end_it():
-    shard = test_races.Shard()
+def test_a_try_that_was_given_up_is_not_sent_though_its_worker_missed_the_word_to_end_it(shard):
     for id in "given up", "another client's":
         shard.arrive(id, retry=0)
     shard.arrive("retry", retry=1)
-    assert shard.record("given up", Stamp(1)) == DISPLACED
+    assert shard.ask(commands.Begin("r", "given up")) == shard.record("given up", Stamp(1)) == DISPLACED
+
+
+def streaming(shard, *attempts):
+    for id in attempts:
+        shard.arrive(id, retry=0)
+        assert shard.ask(commands.Begin("r", id)) == Done()
+
+
+def test_a_retry_spares_the_other_streams_that_have_begun(shard):
+    streaming(shard, "a", "b")
+    for id in "cd":
+        shard.arrive(id, retry=0)
+    shard.arrive("retry", retry=1)
+    assert open_calls(shard) == {"a", "b", "retry"}
+    assert from_record(record_of(shard.book.rollouts["r"])).whole(1).calls["a"].claim.streaming
+
+
+@pytest.mark.parametrize("clients", [1, 4])
+def test_streams_whose_keep_alives_a_proxy_kept_are_ended_by_their_retries(shard, clients):
+    """The first of these retries is also what another client sends when its first try is lost."""
+    streaming(shard, *(f"{n}/0" for n in range(clients)))
+    for n in range(clients):
+        shard.arrive(f"{n}/1", retry=1)
+    assert open_calls(shard) == {f"{n}/1" for n in range(clients)}
+
+
+@pytest.mark.xfail(
+    strict=True, reason="Another client's retry, whose first try was lost, is the same request."
+)
+def test_a_retry_ends_its_own_stream_that_has_begun_beside_a_later_one(shard):
+    streaming(shard, "given up", "another client's")
+    shard.arrive("retry", retry=1)
+    assert "given up" not in open_calls(shard)

@@ -129,6 +129,19 @@ async def test_a_client_that_leaves_at_the_last_event_has_taken_the_reply(front,
     assert not (await front.worker.settling).unacknowledged
 
 
+async def test_a_stream_begins_only_once_its_worker_agrees(front, monkeypatch):
+    asked, generate = [], HttpCaller.generate
+
+    def asking(caller, *arguments):
+        caller.begin_when(lambda: asked.append(caller.socket.begun) or len(asked) > 3)
+        return generate(caller, *arguments)
+
+    monkeypatch.setattr(HttpCaller, "generate", asking)
+    with Client(front, Responses).sock:
+        await kept_alive(front)
+    assert asked[:4] == [False] * 4
+
+
 async def test_a_client_that_vanishes_among_keep_alives_is_silent(front):
     client = Client(front, Responses)
     with client.sock:

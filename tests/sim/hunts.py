@@ -312,7 +312,7 @@ HUNTS = {
     "equal_counts_evict": leaning("error", habits=("parallel",)),
     "replaced_try_gets_410": leaning("error", habits=("parallel", "close")),
     "stale_twin_absorbs_retry": Hunt("abandoned", {"generate_s": 30}, a_retry_has_an_older_abandoned_twin),
-    "rival_try_is_spared": leaning("abandoned", habits=("parallel", "hidden"), generate_s=1, weather="calm"),
+    "rival_try_is_spared": leaning("abandoned", habits=("parallel", "hidden"), generate_s=0.3),
     "adopted_twice": leaning("adoption", habits=("drops", "parallel", "unmarked"), generate_s=0.3),
     "adopted_after_abandon": Hunt(
         "adoption", {"generate_s": 1}, a_dropped_call_is_abandoned_and_then_retried

@@ -5,6 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from rollbook.core.cluster.placement import host_of, keeper_name
+from rollbook.core.shard.rules import Decision
 from rollbook.protocol import timing
 from rollbook.protocol.workers.adoption import Adoption
 from rollbook.protocol.workers.attempt import Attempt
@@ -146,6 +148,55 @@ async def the_generating_worker_hears_of_a_restore_first(stage):
     view.learn(replace(view.run, serial=view.run.serial + 1, timeline=2))
     await client.tries[-1].over
     assert not client.tries[-1].exchange.generated, "It was generated again."
+
+
+async def equal_tries(stage):
+    """Of two clients. The first is on a worker that outlives the shard's leader."""
+    client, other = Client(stage), next(each for each in stage.workers if host_of(each) != stage.leader)
+    for _ in range(2):
+        client.tries.append(
+            sent := stage.fleet.send(client.prompt, 1, other, marked=False, pinned=False, count=0)
+        )
+        sent.generate_s = 20
+        await stage.until(lambda: client.tries[-1].exchange.admitted_at < NEVER)
+    return client.tries.pop(0), client
+
+
+@script(Plant(Decision._arrive, "filter(would_retry, rivals)", "()"), "was sent")
+async def the_word_to_end_a_try_that_was_given_up_is_lost(stage):
+    given_up, client = await equal_tries(stage)
+    given_up.leave("hidden")
+    cut = stage.cluster.network.cuts
+    cut[link := (keeper_name(stage.leader), given_up.exchange.worker)] += 1
+    client.tries.append(
+        retry := stage.fleet.send(client.prompt, 1, f"{stage.leader}/w0", marked=True, pinned=False)
+    )
+    await asyncio.sleep(0.5)
+    cut[link] -= 1
+    await retry.over
+    await stage.until(lambda: given_up.exchange.served_until < NEVER)
+    assert given_up.exchange.written_at == NEVER, "It was sent."
+
+
+@script(Plant(Attempt._announce_beginning, "await asyncio.sleep(timing.HEARTBEAT)", "return"), "was ended")
+async def a_stream_begins_while_its_shard_is_down(stage):
+    stream, client = await equal_tries(stage)
+    attempt = stage.program(stream.exchange.worker).session.attempts[stream.exchange.call]
+    await asyncio.sleep(1)  # An arrival is not synced at once.
+    restart = stage.faults.crash(*map(keeper_name, stage.cluster.store.run.hosts))
+
+    async def begin():
+        await stage.until(attempt._may_begin)
+
+    stream.exchange.begun_at = stage.world.now
+    await stage.start(stream.exchange.worker, begin())
+    assert stage.world.now < stream.exchange.begun_at + timing.BEGIN + 0.1
+    await asyncio.sleep(timing.LEDGER_PATIENCE - 1)
+    restart()
+    await asyncio.sleep(4)
+    await client.reaches_model()
+    await stream.over
+    assert stream.exchange.read, "It was ended."
 
 
 @script.each()

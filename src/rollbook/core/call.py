@@ -151,6 +151,8 @@ class Claim(Struct, array_like=True, gc=False):
     """The shard's `ticks` when it got the stamp."""
     retry: int = 0
     """The SDK's retry count."""
+    streaming: bool = False
+    """It has no key, and a keep-alive event has fixed its status."""
 
 
 class Adoption(Struct, frozen=True, array_like=True, gc=False):

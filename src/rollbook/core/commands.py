@@ -51,8 +51,6 @@ DISPLACED = Refused(
     "Another try of an equal request took this call's place. If you are still waiting, try again.",
     made_call=True,
 )
-RIVALLED = Refused(503, DISPLACED.code, "A retry may be this request's.", made_call=True)
-"""Its worker ends it as `DISPLACED`, unless it is a stream that has begun. No SDK would retry that."""
 UNWANTED = Refused(410, "unwanted", "No request can adopt this call's generation any more.")
 DISCARDED_HISTORY = Refused(
     410,
@@ -145,6 +143,13 @@ class Settle(Message):
     cause: str
     orphaned: Interruption | None = None
     """The worker has kept the generation, since this may be why the client left. `Keep` confirms that."""
+
+
+class Begin(Message):
+    """The request is a stream that is about to get its first keep-alive. No SDK retries it after that."""
+
+    rollout: str
+    attempt: str
 
 
 OF_A_CALL = Arrive, Record, Settle
@@ -703,7 +708,7 @@ Query = (
 )
 Page = CallPage | RolloutPage | OutlinePage
 Change = Arrive | Record | Settle | Batch | Declare | Delete | Exclude | Seal | Import | Expect | Freeze
-Command = Change | WriteOff | Rolling | Query | Inquiry | Attach | ReadPiece
+Command = Change | Begin | WriteOff | Rolling | Query | Inquiry | Attach | ReadPiece
 Answer = (
     Done
     | Refused

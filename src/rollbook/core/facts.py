@@ -386,6 +386,12 @@ class Overtaken(RolloutFact, frozen=True, tag=37):
     retry: int
 
 
+class Streaming(RolloutFact, frozen=True, tag=38):
+    """The request that has the call's claim gets keep-alive events."""
+
+    call: str
+
+
 class Excluded(RolloutFact, frozen=True, tag=33):
     """Checkpoint `epoch` has no snapshot of the rollout, so restoring it cancels the rollout."""
 
@@ -524,7 +530,7 @@ Fact = (
     (Elected | Aligned | Restored | Sealed | Imported | Stowed | Expected | Frozen)
     | (Arrived | Claimed | Recorded | Permitted | Moved | Acked | Withdrawn | Ended | Obeyed | Deleted)
     | (Began | Unconfirmed | LeftBehind | Used | Counted | Displaced | Overtaken | Excluded)
-    | (Interrupted | Orphaned | Adopted)
+    | (Interrupted | Orphaned | Adopted | Streaming)
     | (Expunged | WrittenOff)
     | (Buried | Exhumed | Reburied)
     | (Attached | Detached)

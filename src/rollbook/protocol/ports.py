@@ -218,8 +218,8 @@ class Caller(Protocol):
     def recall(self, row: bytes) -> None:
         """Keep a recorded reply for `write`, instead of generating one."""
 
-    def has_begun(self) -> bool:
-        """Whether a keep-alive event has fixed the status, so that an error would not be retried."""
+    def begin_when(self, may_begin: Callable[[], bool]) -> None:
+        """Once a stream's first keep-alive event is due, ask this until it agrees. That fixes the status."""
 
     def presence(self) -> Presence:
         """What the kernel knows of the client now."""

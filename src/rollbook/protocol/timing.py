@@ -110,6 +110,8 @@ ADOPTION_POLL = 1.0
 """How long a worker that is asked for one waits for it to end, before it says that it is still there."""
 ADOPTION_SILENCE = 5.0
 """An adopter that has had no such answer for this long generates afresh."""
+BEGIN = 2.0
+"""How long a stream's first keep-alive event waits for its shard to hear of that."""
 PROBE = 1.3
 """Long enough for a second keep-alive probe, in case the first was lost."""
 CLIENT_SILENCE = 3.0

@@ -35,6 +35,7 @@ _PROCESSING = b"HTTP/1.1 102 Processing\r\n\r\n"
 _CHUNK_END = b"\r\n"
 _STREAM_END = _CHUNK_END + b"0\r\n\r\n"
 _SILENT_LOOK_S = 0.5
+_BEGIN_LOOK_S = 0.02
 _LARGE_BYTES = 2**20
 _packer = ThreadPoolExecutor(1, "packer")
 """For rows that would stop the event loop for 10 ms or more. Hashing and compressing release the GIL."""
@@ -54,6 +55,7 @@ def _chunk(data: bytes) -> bytes:
 
 class HttpCaller:
     _adopting = False
+    _may_begin: Callable[[], bool] | None = None
     _users = 1
     """The request, and perhaps a generation that outlasts it."""
 
@@ -200,6 +202,10 @@ class HttpCaller:
             # nginx takes it for the final response, and passes on the rest as its body until this end closes.
             self._head = self._head.replace(b"keep-alive", b"close")
             return
+        if self._may_begin and not self._may_begin():
+            self.quieten()
+            self.keep_alive(_BEGIN_LOOK_S, every_s)
+            return
         event = _chunk(self._dialect.keep_alive(self._call, int(time.time()))) + _CHUNK_END
         self.socket.write_aside(event if self.socket.begun else _CHUNKED + event)
         if self._reply:  # A dialect may number its events.
@@ -213,13 +219,14 @@ class HttpCaller:
     def forget(self) -> None:
         """Once the request is over. Its error's traceback may keep this object until the next collection."""
         self.quieten()
+        self._may_begin = None
         self._users -= 1
         if not self._users:
             self._chat.forget()
             self._reply, self._logprobs, self._body = b"", b"", []
 
-    def has_begun(self) -> bool:
-        return self.socket.begun
+    def begin_when(self, may_begin: Callable[[], bool]) -> None:
+        self._may_begin = may_begin
 
     def presence(self) -> Presence:
         return self.socket.presence()

@@ -258,8 +258,16 @@ class Connection:
             if self.exchange.call in session.gate.withheld and not self.exchange.replay:
                 live.check_hold(self._world, self.exchange, self._life.loop.time_awake() - self._generated)
 
-    def has_begun(self) -> bool:
-        return False
+    def begin_when(self, may_begin: Callable[[], bool]) -> None:
+        def look() -> None:
+            if self.exchange.served_until == self.exchange.written_at == NEVER:
+                self.exchange.begun_at = min(self.exchange.begun_at, self._world.now)
+                if self.exchange.admitted_at == NEVER or not may_begin():
+                    loop.call_later(0.1, look)
+
+        loop = asyncio.get_running_loop()
+        if self._world.tends("streams", 0.3):
+            loop.call_later(self._world.about(self._world.shape.generate_s), look)
 
     def presence(self) -> Presence:
         world, exchange = self._world, self.exchange

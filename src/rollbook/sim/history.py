@@ -71,6 +71,8 @@ class Exchange:
     """The worker knows that the end of the reply stayed on its machine."""
     settled_at: float = NEVER
     """When the worker stopped watching that socket."""
+    begun_at: float = NEVER
+    """When its first keep-alive event was due."""
     silent_at: float = NEVER
     """When a keep-alive probe would first show that the client has vanished."""
     served_until: float = NEVER

@@ -289,7 +289,7 @@ PLANTS = {
     # A retry is matched to an old abandoned twin, and not to the try before it.
     "stale_twin_absorbs_retry": Plant(repeats._nearest, "if call.count == count - 1", ""),
     # A retry replaces only one of the open tries that may be its own.
-    "rival_try_is_spared": Plant(Decision._arrive, "filter(is_unsent, rivals)", "()"),
+    "rival_try_is_spared": Plant(Decision._arrive, "filter(would_retry, rivals)", "()"),
     # --- Unconfirmed calls ---
     # A reply whose client reset is taken to be unread.
     "reset_means_unread": Plant(evidence.note_outcome, "event in (CUT, UNKNOWN)", "event is UNKNOWN"),

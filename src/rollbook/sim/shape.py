@@ -121,6 +121,8 @@ class Shape:
             shape = replace(shape, habits=(*shape.habits, "drops"))
         if Random(duration_s + 8).random() < 0.3:
             shape = replace(shape, habits=(*shape.habits, "receipts"))
+        if Random(duration_s + 9).random() < 0.15:
+            shape = replace(shape, habits=(*shape.habits, "streams"))
         shape = replace(shape, long_turns=Random(duration_s + 7).random() < 0.25)
         several = shape.shards > 1 and Random(duration_s + 0.5).random() < 0.3
         return replace(shape, keepers=3) if several else shape

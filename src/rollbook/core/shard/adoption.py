@@ -45,10 +45,8 @@ def was_interrupted(book: Book, call: Call, retry: commands.Arrive) -> bool:
 
 def leave_orphan(entry: Entry, call: Call, interruption: Interruption) -> None:
     """Only in the entry that abandons the call, so that a late copy cannot undo the trainer's word."""
-    if call.state is not DROPPED or (call.adoption and call.adoption.given_up):
-        return
-    interrupted = call.cause in LEFT and (interruption == "pause" or was_held(entry.book, call))
-    if interrupted or call.cause == commands.RIVALLED.code:
+    left = call.state is DROPPED and call.cause in LEFT and not (call.adoption and call.adoption.given_up)
+    if left and (interruption == "pause" or was_held(entry.book, call)):
         entry.add(facts.Orphaned(call.rollout, call.id))
 
 

@@ -378,6 +378,10 @@ class Book(Lookup):
                 branch.note_attempt(fact.attempt, call.id)
                 if branch.index:
                     branch.index.claimed(call)
+            case facts.Streaming():
+                claim = branch.calls[fact.call].claim
+                assert claim
+                claim.streaming = True
             case facts.Interrupted() | facts.Orphaned() | facts.Adopted():
                 branch.note_adoption(fact)
             case facts.Acked(by_agent=True):

@@ -33,8 +33,8 @@ class Repeat(NamedTuple):
     rivals: tuple[Call, ...] = ()
     """The other tries that the request may as well be the retry of, if `earlier` is an open one.
 
-    Only a 503 shows which still have a client. So their workers end the open ones, and keep the generations
-    for the retries to adopt. Drawing them again would favour short replies.
+    Only a 503 shows which still have a client. So the open ones end too, and every generation is kept for
+    the retries to adopt. Drawing them again would favour short replies.
     """
 
 
@@ -108,7 +108,7 @@ def _later_try(request: CallRequest, calls: list[Call], expected: bool) -> Call 
 def _retry_of(lower: list[Call], count: int) -> Repeat:
     earlier = _try_before(tries := _nearest(lower, count))
     rivals = (call for call in tries if call is not earlier and not call.key and call.state is not DROPPED)
-    return Repeat(_action(earlier), earlier, tuple(rivals) if is_unsent(earlier) else ())
+    return Repeat(_action(earlier), earlier, tuple(rivals) if _is_unsent(earlier) else ())
 
 
 def _nearest(lower: list[Call], count: int) -> list[Call]:
@@ -121,16 +121,21 @@ def _try_before(tries: list[Call]) -> Call:
     Replacing another client's call costs that client a retry. Sparing a try that was given up makes it a row.
     """
     abandoned = [call for call in tries if call.state is DROPPED]
-    unsent = [call for call in tries if is_unsent(call)]
+    unsent = [call for call in tries if _is_unsent(call)]
     if likeliest := [call for call in abandoned if not (call.outdated or call.key)] or unsent or abandoned:
         return likeliest[0]
     # A client that gave up as its reply came retries soon after.
     return max(tries, key=lambda call: math.inf if call.claim and not call.key else call.delivery)
 
 
-def is_unsent(call: Call) -> bool:
+def _is_unsent(call: Call) -> bool:
     """It is open, and any retry with no key may be its client's."""
     return call.state is OPEN and not call.sending and not call.key
+
+
+def would_retry(rival: Call) -> bool:
+    """Whether ending it costs a waiting client only a retry. No SDK retries a stream that has begun."""
+    return _is_unsent(rival) and not (rival.claim and rival.claim.streaming)
 
 
 def unseen_tries(

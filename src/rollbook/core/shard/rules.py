@@ -55,10 +55,10 @@ from rollbook.core.shard.repeats import (
     Action,
     Repeat,
     find_repeat,
-    is_unsent,
     lacks,
     outdated_by,
     unseen_tries,
+    would_retry,
 )
 from rollbook.core.shard.rollout import DISPLACED, OVERTAKEN, Branch
 from rollbook.core.shard.summary import Timeline
@@ -121,6 +121,8 @@ class Decision(Entry):
                 return self._arrive(command, sender)
             case commands.Record():
                 return self._record(command)
+            case commands.Begin():
+                return self._begin(command)
             case commands.Settle():
                 return self._settle(command)
             case commands.Declare():
@@ -187,8 +189,9 @@ class Decision(Entry):
                 "retried",
                 ABANDONED if earlier.count < request.gave_up_before else commands.DISPLACED,
             )
-            for rival in filter(is_unsent, rivals):
-                self.evicted.append((rival.worker, rival.id, commands.RIVALLED))
+            for rival in filter(would_retry, rivals):
+                self._evict(rival, "retried", commands.DISPLACED)
+                self.add(facts.Orphaned(request.rollout, rival.id))
             if action is Action.REPLACE:
                 replaces = earlier.id
 
@@ -276,16 +279,22 @@ class Decision(Entry):
         branch = self.book.branch(rollout)
         return bool(branch.ended) or attempt in branch.calls or attempt in branch.other_attempts
 
-    def _was_lost(self, rollout: str, attempt: str) -> bool:
-        """A worker that missed that answer asks again, and must hear the same."""
+    def _ended(self, rollout: str, attempt: str) -> Refused:
+        """For an admitted attempt with no claim. A worker that missed that answer must hear the same."""
         call = self.book.branch(rollout).calls.get(attempt)
-        return call.cause == _LOST.code if call else not self._knows(rollout, attempt)
+        lost = call.cause == _LOST.code if call else not self._knows(rollout, attempt)
+        return _LOST if lost else self._unclaimed(rollout, attempt)
+
+    def _begin(self, command: commands.Begin) -> Answer:
+        if not (call := self._claimed(command.rollout, command.attempt)):
+            return self._ended(command.rollout, command.attempt)
+        self.add(facts.Streaming(call.rollout, call.id))
+        return Done()
 
     def _record(self, command: commands.Record) -> Answer:
         call = self._claimed(command.rollout, command.attempt)
         if not call:
-            lost = self._was_lost(command.rollout, command.attempt)
-            return _LOST if lost else self._unclaimed(command.rollout, command.attempt)
+            return self._ended(command.rollout, command.attempt)
         if (told := command.built_on) and (call.id, told.basis) != (command.attempt, self._basis(call)):
             return _LOST  # The arrival was lost, and a late copy of it has been judged otherwise.
         if told and (told.adopts or call.adoption) and not adoption.confirm(self, call, told.adopts):

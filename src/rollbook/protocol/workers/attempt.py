@@ -19,7 +19,7 @@ from rollbook.protocol.waiting import Signal, fail, now, resolve
 from rollbook.protocol.workers.adoption import Adoption
 from rollbook.protocol.workers.flow_control import Ticket
 from rollbook.protocol.workers.hold import Hold
-from rollbook.protocol.workers.ledger import Fenced, Ledger, TimelineEnded
+from rollbook.protocol.workers.ledger import Fenced, Ledger, LedgerUnavailable, TimelineEnded
 from rollbook.protocol.workers.orphans import Orphans
 from rollbook.protocol.workers.tries import Tries
 
@@ -39,6 +39,8 @@ class ClientLeft(ApiError):
 class Attempt:
     _hurried_at = math.inf
     """Since when a commit has waited for its send."""
+    _begins_at = math.inf
+    """When its first keep-alive event may leave."""
     awaits_client = False
     """Only its client keeps it from being settled, and for a limited time."""
     replays = False
@@ -94,12 +96,6 @@ class Attempt:
     @property
     def retry(self) -> int:
         return self._request.retry or 0
-
-    def evict(self, answer: commands.Refused) -> None:
-        if answer != commands.RIVALLED:
-            self.stop(answer.error())
-        elif not self._caller.has_begun():
-            self.stop(commands.DISPLACED.error())
 
     def stop(self, error: ApiError) -> None:
         """Give up. A send under way runs to its outcome instead, as long as that can be recorded."""
@@ -219,6 +215,8 @@ class Attempt:
             self.replays = isinstance(step, commands.Replay)
             if isinstance(step, commands.Generate):
                 self.unresolved, self._told = step.unresolved, commands.Generate(step.basis)
+                if not self._request.key:
+                    self._caller.begin_when(self._may_begin)
                 if step.adopts:
                     await self._claim(step.adopts)
                 await self._reserve(first=not step.basis)
@@ -228,6 +226,25 @@ class Attempt:
             return step
         finally:
             timer.cancel()
+
+    def _may_begin(self) -> bool:
+        """The shard hears of it first, so that another client's retry spares it or finds it retryable."""
+        if self._begins_at == math.inf:
+            self._begins_at = now() + timing.BEGIN
+            self._orphans.crew.spawn(self._announce_beginning())
+        return now() >= self._begins_at and not self._error
+
+    async def _announce_beginning(self) -> None:
+        while not (self._error or self._written):
+            try:
+                await self._ask(commands.Begin(self._request.rollout, self.id))
+            except LedgerUnavailable:
+                await asyncio.sleep(timing.HEARTBEAT)
+            except ApiError as error:
+                self.stop(error)
+            else:
+                self._begins_at = now()
+                return
 
     def _start(self) -> None:
         """A prepare may be waiting for this."""

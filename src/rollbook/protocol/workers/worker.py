@@ -303,7 +303,7 @@ class Worker:
             if isinstance(request, Evict) and request.answer == UNWANTED:
                 session.orphans.drop(request.attempt)
             elif isinstance(request, Evict) and (attempt := session.attempts.get(request.attempt)):
-                attempt.evict(request.answer)
+                attempt.stop(request.answer.error())
             return Alive(number, self.process.reach.hopeless)
         if isinstance(request, Observe):
             return WorkerState(number)

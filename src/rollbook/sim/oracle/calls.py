@@ -7,9 +7,6 @@ from rollbook.core.commands import Row
 from rollbook.sim.history import NEVER, Exchange, Listing
 from rollbook.sim.oracle.evidence import Evidence, Moment, Violation
 
-_TOLD_S = 0.2
-"""For a shard's word to reach a worker, when nothing is at fault."""
-
 
 def check_rows(evidence: Evidence) -> None:
     history = evidence.history
@@ -209,7 +206,8 @@ def _check_not_replaced(
         count, last = earlier.retry or 0, (retry.retry or 0) - 1
         only = count <= last and all(count == last != (each.retry or 0) for each in others)
         # One that has permission to send goes on, and the last retry to come is replayed its reply.
-        unsent = evidence.calm and count == last and retry.admitted_at + _TOLD_S < earlier.ready_at
+        # A stream that has begun may be spared.
+        unsent = count == last and retry.admitted_at < min(earlier.ready_at, earlier.begun_at)
         only |= unsent and all(_is_rival(evidence, each, earlier) for each in others)
     if only:
         raise Violation("abandoned", f"{earlier} was answered after {retry} had taken its place.")
