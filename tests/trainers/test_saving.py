@@ -425,3 +425,66 @@ def test_plain_snapshots_that_keep_others_waiting_are_taken_one_by_one(
     runner.save(tmp_path / "1", 1)
     assert saved(tmp_path / "1")["tasks"].keys() == set(names) - set(failing)
     assert "saves now roll" in caplog.text
+
+
+class Mixed:
+    """`plain` has a snapshot that blocks for each of `stalls` in turn. The others' end only together."""
+
+    OTHERS = ("async def", "lambda")
+
+    def __init__(self):
+        self.stalls, self.ready, self.together = [], [], asyncio.Barrier(len(self.OTHERS))
+
+    def plain(self, _):
+        time.sleep(self.stalls.pop() if self.stalls else 0)
+        return "kept"
+
+    async def meet(self, _):
+        await self.together.wait()
+        return "kept"
+
+    async def __call__(self, episode):
+        kinds = {"plain": self.plain, "async def": self.meet, "lambda": lambda name: self.meet(name)}
+        episode.snapshot = kinds[episode.task["prompt"]]
+        self.ready.append(await ask(episode, [{"role": "user", "content": "Hi"}]))
+        await asyncio.Event().wait()
+
+
+@pytest.mark.parametrize("at_once", [None, 8])
+def test_a_plain_snapshot_that_blocks_leaves_the_async_ones_together_and_later_saves_as_they_were(
+    launch, book, tmp_path, monkeypatch, caplog, at_once
+):
+    monkeypatch.setattr("rollbook.trainers.cuts.SNAPSHOT_LIMIT_S", 3)
+    monkeypatch.setattr("rollbook.trainers.tasks.AT_ONCE_S", 3)
+    runner, names = launch(agent := Mixed(), snapshots_at_once=at_once), {"plain", *Mixed.OTHERS}
+    for name in sorted(names):
+        start(runner, name)
+    until(lambda: len(agent.ready) == len(names), "the agents")
+    for step, stalls in enumerate([[], [3.1], []]):
+        agent.stalls += stalls
+        runner.save(folder := tmp_path / str(step), step)
+        assert saved(folder)["tasks"].keys() == names
+        assert bool(book().get_checkpoint(saved(folder)["checkpoint"]).rolling) == bool(at_once or stalls)
+    assert caplog.text.count("saves now roll") == 1
+
+
+def test_plain_snapshots_that_stay_slow_waste_only_one_pause(launch, book, tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr("rollbook.trainers.cuts.SNAPSHOT_LIMIT_S", 3)
+    began = []
+
+    async def agent(episode):
+        episode.snapshot = lambda _: time.sleep(0.8) or "kept"
+        began.append(await ask(episode, [{"role": "user", "content": "Hi"}]))
+        await asyncio.Event().wait()
+
+    runner = launch(agent)
+    for step, names in enumerate(["abcd", "", "efgh"]):
+        began.clear()
+        for name in names:
+            start(runner, name)
+        until(lambda names=names: len(began) == len(names), "the agents")
+        runner.save(folder := tmp_path / str(step), step)
+        assert saved(folder)["tasks"].keys() == set(names)
+        assert bool(book().get_checkpoint(saved(folder)["checkpoint"]).rolling) == bool(names)
+        runner.release(names)
+    assert caplog.text.count("saves now roll") == 1

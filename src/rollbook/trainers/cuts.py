@@ -1,6 +1,8 @@
-"""The two ways to take a checkpoint of the ledger together with each task's progress."""
+"""The ways to take a checkpoint of the ledger together with each task's progress."""
 
 import asyncio
+import heapq
+import statistics
 
 from rollbook.client import AsyncRollbook, TimelineEnded
 from rollbook.client.records import Checkpoint
@@ -10,10 +12,36 @@ from rollbook.trainers.tasks import SharedPause, Task
 SNAPSHOT_LIMIT_S = 20.0
 """A slower snapshot is given up, so that it cannot take a pause or a hold to its limit."""
 ROLL_LIMIT_S = 3600.0
+ASYNC_AT_ONCE = 64
+"""In a roll that takes the place of a pause."""
 
 
 class TooManyForAPause(Exception):
     """The snapshot functions that are not async need longer in all than a pause or a hold has."""
+
+
+class Cutter:
+    """Chooses the way for each save."""
+
+    def __init__(self, book: AsyncRollbook, tasks: dict[str, Task], at_once: int | None) -> None:
+        self._book, self._tasks = book, tasks
+        # Unset, all snapshots share one short pause. A roll takes any number, but the trainer waits for it.
+        self._at_once = at_once
+        self._blocking_s = 0.0
+        """The mean of the longest that would have shared a pause or a hold, when they last went in turn."""
+
+    async def cut(self, name: str, *, in_turn: bool = False) -> dict[str, Progress]:
+        """It raises TooManyForAPause only without `in_turn`."""
+        book, tasks, at_once = self._book, self._tasks, self._at_once
+        taking = [task for task in tasks.values() if task.snapshot]
+        together = min(len(taking), at_once or len(taking))
+        if not in_turn and together * self._blocking_s <= SNAPSHOT_LIMIT_S:
+            return await (rolling(book, name, tasks, at_once) if at_once else in_one_pause(book, name, tasks))
+        try:
+            return await rolling(book, name, tasks, at_once or ASYNC_AT_ONCE, in_turn=True)
+        finally:
+            longest = heapq.nlargest(together, (task.blocked_s for task in taking))
+            self._blocking_s = statistics.fmean(longest or [0])
 
 
 async def in_one_pause(book: AsyncRollbook, name: str, tasks: dict[str, Task]) -> dict[str, Progress]:
@@ -28,12 +56,13 @@ async def in_one_pause(book: AsyncRollbook, name: str, tasks: dict[str, Task]) -
 
 
 async def rolling(
-    book: AsyncRollbook, name: str, tasks: dict[str, Task], at_once: int
+    book: AsyncRollbook, name: str, tasks: dict[str, Task], at_once: int, *, in_turn: bool = False
 ) -> dict[str, Progress]:
+    """With `in_turn`, the async snapshots go first, and then each of the others has the only hold."""
     timeline = await book.timeline()
     inside = {task.progress.rollout for task in tasks.values() if task.progress.outcome}
     cuts: dict[str, Progress | None] = {}
-    pause = SharedPause(SNAPSHOT_LIMIT_S, at_once) if at_once > 1 else None
+    pause = SharedPause(SNAPSHOT_LIMIT_S, at_once) if at_once > 1 and not in_turn else None
 
     async def snapshot(rollout: str) -> None:
         if task := by_rollout.get(rollout):
@@ -43,7 +72,10 @@ async def rolling(
         _check(roll.opened, timeline)
         inside.update(await roll.uncut())  # One that begins later is in no part of this checkpoint.
         by_rollout = {task.progress.rollout: task for task in tasks.values()}
-        await roll.each(snapshot, at_once=at_once)
+        if in_turn:
+            together = {rollout for rollout, task in by_rollout.items() if task.snapshot_is_async}
+            await roll.each(snapshot, at_once=at_once, only=together.__contains__)
+        await roll.each(snapshot, at_once=1 if in_turn else at_once)
         if pause and pause.left_s < 0:
             raise TooManyForAPause
 

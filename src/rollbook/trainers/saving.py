@@ -53,8 +53,7 @@ class Saver:
         self, job: Job, tasks: dict[str, Task], directory: Path, every_s: float, at_once: int | None
     ) -> None:
         self._job, self._tasks, self._directory, self._every_s = job, tasks, directory, every_s
-        # Unset, all snapshots share one short pause. A roll takes any number, but the trainer waits for it.
-        self._at_once = at_once
+        self._cutter = cuts.Cutter(job.book, tasks, at_once)
         self.lock = asyncio.Lock()
         self._writing = threading.Lock()
         self._due = asyncio.Event()
@@ -187,7 +186,7 @@ class Saver:
             saved.write(target.folder, cut.file)
             return True
 
-    async def _cut(self, step: int) -> _Cut:
+    async def _cut(self, step: int, *, in_turn: bool = False) -> _Cut:
         book, name = self._job.book, self._job.new_name()
         # A killed job may have left one open, and this one would be refused until that reached its limit.
         for left in [each async for each in book.checkpoints(metadata=False)]:
@@ -195,16 +194,13 @@ class Saver:
             if ours and left.state in ("preparing", "prepared", "rolling"):
                 await book.abort(left.name, epoch=left.epoch)
         try:
-            if self._at_once:
-                tasks = await cuts.rolling(book, name, self._tasks, self._at_once)
-            else:
-                tasks = await cuts.in_one_pause(book, name, self._tasks)
+            tasks = await self._cutter.cut(name, in_turn=in_turn)
         except cuts.TooManyForAPause:
             log.warning(
-                "Snapshot functions that are not async outlast a pause, so saves now roll, one by one."
+                "Snapshot functions that are not async outlast a pause, so saves now roll, and take those "
+                "one by one for as long as they are so slow."
             )
-            self._at_once = 1
-            return await self._cut(step)
+            return await self._cut(step, in_turn=True)
         live = await self._live(name)
         for key, progress in list(tasks.items()):
             begun = progress.taken_in and self._tasks[key].running

@@ -25,6 +25,8 @@ REQUESTS_AT_ONCE = 32
 """A batch may end all at once, and each request to the cluster takes a descriptor."""
 SNAPSHOT_TRIES = 3
 SNAPSHOT_RETRY_S = 0.5
+AT_ONCE_S = 0.1
+"""A function that gives an awaitable within this counts as async, as a lambda may."""
 
 
 @dataclass
@@ -78,6 +80,18 @@ class Task:
         self.ended = False
         self.snapshot_failed = False
         """In the latest cut."""
+        self.blocked_s = 0.0
+        """How long its snapshot function stopped the other agents, in the latest cut."""
+        self._gave_awaitable = False
+
+    @property
+    def snapshot(self) -> Callable[[str], Any] | None:
+        return self._episode.snapshot if self._episode else None
+
+    @property
+    def snapshot_is_async(self) -> bool:
+        """As far as is known."""
+        return inspect.iscoroutinefunction(self.snapshot) or bool(self.snapshot and self._gave_awaitable)
 
     async def run(self, task: bytes, sampling: dict[str, Any]) -> Result:
         job, failures = self._job, 0
@@ -139,7 +153,7 @@ class Task:
         Without a new snapshot it has the restored one, which is good only until the rollout's next call.
         """
         progress, snapshot = self.progress, None
-        self.snapshot_failed = False
+        self.snapshot_failed, self.blocked_s = False, 0.0
         try:
             async with asyncio.timeout(limit_s):
                 snapshot = await self._snapshot(checkpoint, pause)
@@ -161,12 +175,15 @@ class Task:
         async def take(snapshot: Callable[[str], Any]) -> Any:
             if pause and pause.left_s < 0:
                 return None
-            began = time.monotonic()
+            began, returned = time.monotonic(), None
             try:
                 returned = snapshot(checkpoint)
             finally:
+                took_s = time.monotonic() - began
+                self.blocked_s += took_s
+                self._gave_awaitable = inspect.isawaitable(returned) and took_s < AT_ONCE_S
                 if pause:
-                    pause.spend(time.monotonic() - began)
+                    pause.spend(took_s)
             if inspect.isawaitable(returned):
                 returned = await returned
             return msgspec.json.decode(saved.as_json(returned))
