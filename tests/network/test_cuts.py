@@ -87,7 +87,6 @@ def test_a_host_whose_port_is_closed_to_agents_tells_its_own_prober(rig):
     assert b"503" in asked.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="The status asks only whether some member has a quorum.")
 def test_the_status_names_an_etcd_member_that_answers_and_has_no_leader(namespaces, tmp_path):
     with running_rig(tmp_path) as rig:
         leader = rig.etcd_leader()
@@ -100,3 +99,5 @@ def test_the_status_names_an_etcd_member_that_answers_and_has_no_leader(namespac
 
         with rig.rule("input", f"tcp dport {port} drop\ntcp sport {port} drop", victim):
             until(is_named, "the status to name it", 20)
+            assert rig.status(leader)["etcd_left_out"] == [victim.name]
+        until(lambda: not is_named(), "the member to come back")

@@ -2,7 +2,8 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Iterable
-from contextlib import aclosing, asynccontextmanager
+from contextlib import aclosing, asynccontextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
@@ -12,9 +13,13 @@ from rollbook.adapters.etcd_peers import Peers
 from rollbook.adapters.sqlite import SqliteStore
 from rollbook.config import Config
 from rollbook.protocol.ports import ControlStore
+from rollbook.protocol.process import Process
 from rollbook.protocol.view import View
 
 _SEARCH_S = 2.0
+_LOOK_S = 1.0
+_MOST_MISSES = 3
+"""Looks in a row at which another member is in a quorum, and this host's is not."""
 
 
 @asynccontextmanager
@@ -37,9 +42,7 @@ async def open_control(config: Config) -> AsyncIterator[ControlStore]:
 async def follow_members(config: Config, store: EtcdStore, view: View) -> NoReturn:
     """Keeps `store` pointed at the etcd members that rollbook runs, as they move between hosts."""
 
-    def urls(hosts: Iterable[str]) -> list[str]:
-        sites = config.sites() | view.run.sites
-        return [config.etcd_urls(host, sites[host])[0] for host in hosts if host in sites]
+    urls = partial(_client_urls, config, view)
 
     def point() -> None:
         if members := urls([*view.run.seats, *view.run.unseated]):
@@ -54,6 +57,29 @@ async def follow_members(config: Config, store: EtcdStore, view: View) -> NoRetu
                 others = [url for url in urls(config.sites() | view.run.sites) if url not in store.urls]
                 if found := await peers.those_in_quorum(others):
                     store.use(found)
+
+
+async def watch_own_member(config: Config, process: Process) -> NoReturn:
+    """It only tells the status. A member that is left out may be sound, and needed for the next election."""
+    host, view, misses = process.host, process.view, 0
+    async with aclosing(Peers(tls.for_etcd(config))) as peers:
+        while True:
+            await asyncio.sleep(_LOOK_S)
+            others = _client_urls(config, view, set(view.run.seats) - {host})
+            left_out = (
+                host in view.run.seats
+                and not await peers.in_quorum(config.etcd_urls(host)[0])
+                and await peers.those_in_quorum(others)
+            )
+            with suppress(OSError):  # The disk may be what has failed.
+                left_out = left_out and process.control_copy_ready()
+            misses = misses + 1 if left_out else 0
+            process.control_copy_left_out = misses >= _MOST_MISSES
+
+
+def _client_urls(config: Config, view: View, hosts: Iterable[str]) -> list[str]:
+    sites = config.sites() | view.run.sites
+    return [config.etcd_urls(host, sites[host])[0] for host in hosts if host in sites]
 
 
 def joining_marker(config: Config, host: str) -> Path:

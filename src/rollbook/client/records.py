@@ -328,6 +328,8 @@ class Status(Record):
     in_doubt: list[Doubt] = []
     etcd_catching_up: list[str] = []
     """The hosts whose etcd member does not vote yet."""
+    etcd_left_out: list[str] = []
+    """The hosts whose etcd member has voted, and is now out of the others' quorum."""
     loads: dict[str, Loading] = {}
     """The checkpoints whose ended rollouts are still being loaded."""
 
@@ -339,6 +341,10 @@ class Status(Record):
             found.append("the ledger is being created")
         found += self._cuts()
         found += [f"the etcd member of host {host} is catching up" for host in self.etcd_catching_up]
+        found += [
+            f"the etcd member of host {host} is out of the quorum: check its disk and its peer port"
+            for host in self.etcd_left_out
+        ]
         found += [f"the keeper of host {host} does not answer" for host in self.silent_hosts]
         found += self._disks("full", "is full, so its copies stand aside or new calls are refused")
         ailing = [engine for engine in self.engines if engine.state in ("hung", "unreachable", "failing")]

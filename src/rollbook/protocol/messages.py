@@ -381,6 +381,7 @@ class Vitals(Message):
     rollouts: list[str]
     """Those of its latest calls."""
     control_copy_ready: bool = True
+    control_copy_left_out: bool = False
 
 
 class Sighted(Message):

@@ -27,6 +27,8 @@ class Process:
     unix_time: Callable[[], float] = now
     """Only for records. Nothing waits by it, since it can jump."""
     control_copy_ready: Callable[[], bool] = lambda: True
+    control_copy_left_out: bool = False
+    """This host's etcd member is out of the others' quorum. Only a host's first worker looks."""
     routes: Routes = field(init=False)
     reach: Reach = field(init=False)
     room: Room | None = None

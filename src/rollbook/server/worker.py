@@ -9,7 +9,7 @@ from aiohttp import web
 
 from rollbook import tls
 from rollbook.adapters.client_socket import listen
-from rollbook.adapters.control import control_copy_ready
+from rollbook.adapters.control import control_copy_ready, watch_own_member
 from rollbook.adapters.fuse import put_off_death
 from rollbook.adapters.rpc import serve_peers
 from rollbook.adapters.token_in import TokenIn
@@ -103,6 +103,8 @@ async def serve(config: Config, host: str, index: int) -> None:
         worker.run_errand = errand_runner(worker)
         process.crew.spawn(Loader(worker).finish_loads())
         process.crew.spawn(Metadata(worker).upgrade_records())
+        if index == 0 and config.etcd_members():
+            process.crew.spawn(watch_own_member(config, process))
         if config.archive:
             process.crew.spawn(save_every_checkpoint(process, Archivist(worker), config.archive))
         runner = web.AppRunner(app, handler_cancellation=True, access_log=None)

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
@@ -84,12 +85,9 @@ async def cluster_status(worker: Worker, workers_per_host: int, history_s: int =
         ],
         "control": control,
         "control_problem": problem,
-        "etcd_catching_up": sorted(
-            {
-                host_of(name)
-                for name, each in workers.items()
-                if isinstance(each, Vitals) and not each.control_copy_ready
-            }
+        "etcd_catching_up": _hosts_that(workers, lambda each: not each.control_copy_ready),
+        "etcd_left_out": _hosts_that(
+            workers, lambda each: each.control_copy_ready and each.control_copy_left_out
         ),
         "crowded": {host: level for host, level in run.crowded.items() if host in run.hosts},
         "silent_hosts": [host for host in run.hosts if host not in hosts],
@@ -108,6 +106,10 @@ async def cluster_status(worker: Worker, workers_per_host: int, history_s: int =
         ],
         "in_doubt": [{"rollout": of, "call": call, "refuses": lost} for call, (of, lost) in doubts.items()],
     }
+
+
+def _hosts_that(workers: dict[str, Any], say: Callable[[Vitals], bool]) -> list[str]:
+    return sorted({host_of(name) for name, each in workers.items() if isinstance(each, Vitals) and say(each)})
 
 
 async def _control(view: View) -> tuple[str, str | None]:

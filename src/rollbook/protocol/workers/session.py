@@ -181,6 +181,7 @@ class Session:
             unresolved=[(*why, count, self._last_unresolved[why]) for why, count in self.unresolved.items()],
             rollouts=list(self._last_rollouts),
             control_copy_ready=self._process.control_copy_ready(),
+            control_copy_left_out=self._process.control_copy_left_out,
         )
 
     def _reopen(self, epoch: int, why: Reopening) -> bool:
