@@ -6,7 +6,9 @@ import shutil
 import sys
 import threading
 import time
+from contextlib import suppress
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -488,3 +490,32 @@ def test_plain_snapshots_that_stay_slow_waste_only_one_pause(launch, book, tmp_p
         assert bool(book().get_checkpoint(saved(folder)["checkpoint"]).rolling) == bool(names)
         runner.release(names)
     assert caplog.text.count("saves now roll") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The agents' clock runs while they stand.")
+def test_a_connect_outlasts_a_plain_snapshot(launch, tmp_path):
+    ready, connected = [], []
+
+    async def agent(episode):
+        url, copying, limit = urlsplit(episode.base_url), asyncio.Event(), asyncio.timeout(None)
+
+        def snapshot(_):
+            limit.reschedule(asyncio.get_running_loop().time() + 1)
+            copying.set()
+            time.sleep(2)
+
+        episode.snapshot = snapshot
+        with suppress(TimeoutError):
+            async with limit:
+                ready.append(True)
+                await copying.wait()
+                (await asyncio.open_connection(url.hostname, url.port))[1].close()
+        episode.snapshot = None
+        connected.append(not limit.expired())
+        await asyncio.Event().wait()
+
+    start(runner := launch(agent), "a")
+    until(lambda: ready, "the agent")
+    runner.save(tmp_path / "1", 1)
+    until(lambda: connected, "the connect")
+    assert connected == [True]
