@@ -267,6 +267,22 @@ def test_a_failed_try_is_cancelled_and_the_task_is_tried_again(launch, book):
     assert [states[each] for each in tries] == ["cancelled", "finished", "cancelled", "cancelled"]
 
 
+@pytest.mark.parametrize("saves", [False, True])
+def test_releasing_deletes_a_tasks_failed_tries_too(launch, book, tmp_path, saves):
+    tries = []
+
+    async def agent(episode):
+        call, _ = await ask(episode, [{"role": "user", "content": "Hello"}])
+        tries.append(episode.rollout)
+        return Outcome(1, call) if len(tries) == 2 else None
+
+    run(runner := launch(agent), "a")
+    if saves:
+        runner.save(tmp_path / "1", 1)
+    runner.release(["a"])
+    assert [known(book, each) for each in tries] == [False, False]
+
+
 @pytest.mark.parametrize("keep", [False, True])
 def test_releasing_stops_the_agent_and_deletes_the_rollout_unless_they_are_kept(launch, book, keep):
     runner = launch(agent := Chatter(stuck=["slow"]), keep_rollouts=keep)

@@ -11,7 +11,7 @@ import pytest
 
 from rollbook.trainers import Outcome
 from tests.support.waiting import PATIENCE_S
-from tests.trainers.agents import ask
+from tests.trainers.agents import Chatter, ask, get_stuck, known, run
 
 
 class Sample(SimpleNamespace):
@@ -128,6 +128,24 @@ async def test_an_abort_stops_the_agent(slime):
     state.aborted = True
     (sample,) = await asyncio.wait_for(adapter.generate(args, prompt("endless"), {}), PATIENCE_S)
     assert sample.status == Sample.Status.ABORTED
+
+
+async def test_a_new_job_ends_and_deletes_what_a_killed_one_left(slime, book, launch):
+    adapter, args, _ = slime
+    args.rollbook["keep_rollouts"] = False
+
+    def killed_job():
+        with launch(old := Chatter(stuck=["live"])) as runner:
+            get_stuck(runner, old, "live")
+            ended = run(runner, "ended").rollout
+        book().open(f"{ended}.open")
+        return ended, *(call.rollout for call in book().calls() if call.id in old.calls["live"])
+
+    left, before = await asyncio.to_thread(killed_job), {each.name for each in book().checkpoints()}
+    assert [known(book, rollout) for rollout in left] == [True, True]
+    await adapter.generate(args, prompt(), {})
+    assert not any(known(book, rollout) for rollout in left)
+    assert {each.name for each in book().checkpoints()} == before - {f"{left[0]}.open"}
 
 
 def test_a_rollout_counts_once_in_its_own_group(slime):

@@ -109,6 +109,10 @@ class Runner:
         if not (resume and paths.exists(folder / saved.FILE) and self.restore(folder, 0)):
             self.save(folder, 0)
 
+    def sweep(self) -> None:
+        """End and delete what killed jobs in this directory have left. A save or a restore does so too."""
+        self._submit(self._saver.sweep()).result()
+
     def close(self) -> None:
         """Stop the agents. What was saved can still be restored."""
         if not self._saving.done():
@@ -165,6 +169,7 @@ class Runner:
         """Outside the lock, since an agent's clean-up may take any time."""
         await stopped
         ended = {task.progress.rollout for task in tasks if task.ended}
+        ended.update(rollout for task in tasks for rollout in task.failed)
         await self._job.discard({task.progress.rollout for task in tasks} - ended, ended)
 
     async def _close(self) -> None:

@@ -98,7 +98,7 @@ class Saver:
                 return
             await asyncio.to_thread(saved.write, folder, cut.file)
             self._last, self._released = cut, False
-            await self._tidy(cut)
+            await self._tidy(cut.live)
             if self._lacks_snapshots():
                 self.hurry()
 
@@ -145,7 +145,7 @@ class Saver:
             log.warning(message, target.folder, lost, ahead)
         elif await asyncio.to_thread(self._rewrite, target, cut):
             self._last, self._released = cut, False
-        await self._tidy(cut)
+        await self._tidy(cut.live)
         return not lost and not self._lacks_snapshots()
 
     def _changes(self, cut: _Cut) -> tuple[int, int]:
@@ -186,13 +186,32 @@ class Saver:
             saved.write(target.folder, cut.file)
             return True
 
-    async def _cut(self, step: int, *, in_turn: bool = False) -> _Cut:
+    async def sweep(self) -> None:
         book, name = self._job.book, self._job.new_name()
-        # A killed job may have left one open, and this one would be refused until that reached its limit.
+        async with self.lock:
+            try:
+                await self._abort_open_checkpoints()
+                epoch = (await book.open(name)).epoch  # A roll lists the live rollouts, and stops none.
+                try:
+                    live = [each.rollout for each in await book.uncut(name, epoch=epoch)]
+                finally:
+                    await book.abort(name, epoch=epoch)
+            except RollbookError as error:
+                log.warning("The rollouts of earlier jobs are left as they are. %s", error)
+            else:
+                await self._tidy(live)
+
+    async def _abort_open_checkpoints(self) -> None:
+        """A killed job may have left one, and the next would be refused until that reached its limit."""
+        book = self._job.book
         for left in [each async for each in book.checkpoints(metadata=False)]:
             ours = left.name.startswith(self._job.prefix) and left.timeline == await book.timeline()
             if ours and left.state in ("preparing", "prepared", "rolling"):
                 await book.abort(left.name, epoch=left.epoch)
+
+    async def _cut(self, step: int, *, in_turn: bool = False) -> _Cut:
+        name = self._job.new_name()
+        await self._abort_open_checkpoints()
         try:
             tasks = await self._cutter.cut(name, in_turn=in_turn)
         except cuts.TooManyForAPause:
@@ -211,13 +230,13 @@ class Saver:
     async def _live(self, checkpoint: str) -> dict[str, CheckpointRollout]:
         return {each.rollout: each async for each in self._job.book.checkpoint_rollouts(checkpoint)}
 
-    async def _tidy(self, cut: _Cut) -> None:
+    async def _tidy(self, live: Iterable[str]) -> None:
         """Drop the checkpoints that no folder names, and the rollouts of failed tries and of killed jobs."""
         book, prefix = self._job.book, self._job.prefix
         try:
             ended = {each.rollout for each in await book.endings()}
             wanted = {task.progress.rollout for task in self._tasks.values()}
-            strays = {each for each in (cut.live.keys() | ended) - wanted if each.startswith(prefix)}
+            strays = {each for each in {*live, *ended} - wanted if each.startswith(prefix)}
             await self._job.discard(strays - ended, strays & ended)
 
             in_use = await asyncio.to_thread(saved.checkpoints_in_use, self._directory)
@@ -250,5 +269,5 @@ class Saver:
             for key, progress in found.tasks.items():
                 taken_in = None if progress.outcome else progress.taken_in or found.checkpoint
                 self._tasks[key] = Task(self._job, replace(progress, taken_in=taken_in))
-            await self._tidy(self._last)
+            await self._tidy(self._restored)
             return set(found.tasks)

@@ -116,6 +116,7 @@ class _Agents:
             raise ValueError("slime's --group-rm cannot reward a rollout that has several samples.")
         agent = pkgutil.resolve_name(options.pop("agent"))
         self._runner = Runner(agent=agent, directory=args.save or ".", check=check_text, **options)
+        self._runner.sweep()
         self._router = f"http://{args.sglang_router_ip}:{args.sglang_router_port}"
         self._under_way = 0
 

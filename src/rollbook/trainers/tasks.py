@@ -78,6 +78,8 @@ class Task:
         self.running: asyncio.Task[Result] | None = None
         """None if it was restored, and the trainer has yet to ask for it."""
         self.ended = False
+        self.failed: list[str] = []
+        """The ended rollouts of its earlier tries."""
         self.snapshot_failed = False
         """In the latest cut."""
         self.blocked_s = 0.0
@@ -105,6 +107,7 @@ class Task:
             if not ended:
                 async with job.requests:
                     await job.book.cancel(failed)
+            self.failed.append(failed)
             if failures >= job.tries:
                 raise AgentFailed(f"Try {failures}, {failed}, failed too: {error!r}") from error
             log.warning("The agent of %s failed, so its task starts again.", failed, exc_info=error)

@@ -87,6 +87,8 @@ class RollbookGRPOTrainer(GRPOTrainer):
         elif self._runner and self.args.save_strategy != "no" and not self.state.global_step:
             origin = [self.model.name_or_path, self.args.seed, self._sampling() | {"model": None}]
             self._runner.begin(origin, resume=bool(given))
+        elif self._runner:
+            self._runner.sweep()
         (self._resumed,) = broadcast_object_list([self._runner and trl_resume.read(folder)])
         try:
             return super().train(folder and str(folder), **options)

@@ -76,6 +76,8 @@ class _WithRunner(PPOTrainer):
             sampling = [ours.rollout[name] for name in ("temperature", "top_p", "top_k", "response_length")]
             origin = [OmegaConf.to_container(ours.model), sampling]
             self._tell("begin", origin, resume=settings.resume_mode != "disable")
+        else:
+            self._tell("sweep")
 
     def _reissue_inflight_prompts(self, partition_id: str = "train") -> Any:
         """verl counts their age anew, which is right only for those that start again."""
