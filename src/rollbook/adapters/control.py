@@ -66,7 +66,7 @@ async def watch_own_member(config: Config, process: Process) -> NoReturn:
         while True:
             await asyncio.sleep(_LOOK_S)
             others = _client_urls(config, view, set(view.run.seats) - {host})
-            left_out = (
+            left_out = bool(
                 host in view.run.seats
                 and not await peers.in_quorum(config.etcd_urls(host)[0])
                 and await peers.those_in_quorum(others)
