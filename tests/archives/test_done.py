@@ -357,6 +357,21 @@ def test_a_half_loaded_checkpoint_whose_live_rollouts_are_lost_is_not_restored_u
     assert listing(arrived.cluster, arrived.path + ROWS) == listing(original.cluster, original.path + ROWS)
 
 
+@pytest.mark.parametrize("lost", ["ending", "call"])
+def test_a_save_takes_nothing_over_from_a_checkpoint_that_the_ledger_has_lost(new_scene, tmp_path, lost):
+    scene, location = new_scene(), tmp_path / "archive"
+    (agent := scene.agent()).turn()
+    save(scene.checkpoint().take(), location).ok()
+    keep_disk(scene.cluster)
+    agent.turn() if lost == "call" else agent.tell("finish", metadata={"reward": 1}).ok()
+    save(scene.checkpoint().take(), location).ok()
+    lose_the_rest(scene.cluster)
+    save(later := scene.checkpoint().take(), location).ok()
+    arrived = loaded(new_scene(), later, location)
+    for what in "/rollouts", ROWS:
+        assert listing(arrived.cluster, later.path + what) == listing(scene.cluster, later.path + what) != []
+
+
 def keep_disk(cluster):
     ledger = cluster.hosts[0].dir / "ledger"
     cluster.stop()

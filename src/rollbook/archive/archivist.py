@@ -168,9 +168,10 @@ class Save:
         unchanged, jobs = [], {}
         for shard, blocks in enumerate(await every(ledger.ask(shard, query, 0) for shard in ledger.shards)):
             assert isinstance(blocks, commands.Blocks)
+            follows = base and since and await self._still_has(shard, base.checkpoint)
             for block, changed in blocks.changed.items():
                 part = earlier.get((shard, block))
-                if part and since and not changed and part.files.items() <= sizes.items():
+                if part and follows and not changed and part.files.items() <= sizes.items():
                     unchanged.append(part)
                 jobs[block, shard] = SavePart(
                     self._archive.location, (self._marker,), checkpoint.scope, shard, block, part, doomed
@@ -178,6 +179,16 @@ class Save:
         for part in (kept := await self._sound_among(unchanged)):
             del jobs[part.block, part.shard]
         return kept, [jobs[key] for key in sorted(jobs)]  # So that all shards are read at once.
+
+    async def _still_has(self, shard: int, earlier: Checkpoint) -> bool:
+        """After `rollbook recover` it may not, and a block whose change was lost then looks unchanged."""
+        ledger = (await self._worker.enrolled()).ledger
+        try:
+            return await ledger.ask(shard, commands.FindCut(earlier.scope), 0) == earlier.cuts[shard]
+        except ApiError as error:
+            if error.code not in ("checkpoint_lost", "checkpoint_deleted"):
+                raise
+            return False
 
     async def _base(self) -> Manifest | None:
         """The manifest of this cluster's that is likely to have most of the checkpoint."""
