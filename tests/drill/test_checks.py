@@ -625,9 +625,9 @@ def test_only_a_worker_that_is_joining_a_later_timeline_may_ask_for_a_retry(
 ):
     run = Run(records.load(real_run))
     failed = run.turn_away("503 timeline_ended", status=503)
-    failed.timeline, run.record.faults = timeline, []
-    if timeline == 2:
-        failed.sent = failed.ended = run.record.restores[0].ended + 60
+    failed.timeline = timeline
+    if timeline == 2:  # Long after the run's own kill, which may have turned a real call away.
+        failed.sent = failed.ended = max(each.ended for each in run.record.attempts) + 60
     if restarted:
         run.record.faults.append(Fault("killed", failed.sent - 1, failed.sent - 1, killed=[failed.worker]))
     assert ("wrongly turned away" in run.violations()) == wrong
