@@ -1,12 +1,14 @@
-# A leader that has just restarted starts a hold's time again (open)
+# A leader that has just restarted starts a hold's time again
 
 **Found by** a model, while fixing [holds that retries keep from lapsing](retries-keep-a-hold-from-lapsing.md).
 
-**How it showed.** In the simulator, every keeper restarted 12 s into a hold that nobody released. The client timed out at 20 s and retried, and had its reply after 40 s.
-No single try waits for more than 30 s, and nothing is lost.
+**How it showed.** Every keeper restarted 12 s into a hold that nobody released. The client timed out at 20 s and retried, and had its reply after 41 s.
 
 **Cause.** The log has no dates, so a copy dates a held reply by when it read that row. After a restart, that is when it replayed its log.
 
-**Not tried.** A waiting reply could tell the leader how long it has waited, each time it asks about the hold. That would leave only a client that times out while the shard is down.
+**Fix.** Each time a waiting reply asks about the hold, it says how long that has kept replies. Its worker goes on saying so for 10 s after the client has left, in case the shard was down then.
+It names the hold's token, so a late copy cannot shorten the next hold. The same run on real processes had its reply after 28 s.
 
-**Test.** `tests/sim/test_held_replies.py`, `test_a_leader_that_has_just_restarted_goes_on_with_a_holds_time`, which is expected to fail.
+**Cost.** Up to ten more questions for each held reply whose client leaves. If the reply's worker and the shard's next leader both restart, nobody is left who knows, and the retry has its own 28 s.
+
+**Test.** `tests/sim/test_held_replies.py`, from `every_keeper_restarts_before_the_retry` to `word_of_one_holds_time_comes_in_the_next`.

@@ -2,20 +2,19 @@
 
 import asyncio
 
-import pytest
-
+from rollbook.core import commands
 from rollbook.core.cluster.placement import keeper_name
 from rollbook.core.shard import evidence
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol import timing
 from rollbook.protocol.control.coordinator import Coordinator
+from rollbook.protocol.keepers.holds import Waiters
 from rollbook.protocol.keepers.kept import Kept
 from rollbook.protocol.workers.attempt import Attempt
 from rollbook.protocol.workers.hold import Hold
 from rollbook.sim.history import NEVER
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform
-from tests.sim.test_known_bugs import KnownBug, play
 from tests.sim.test_rolling import committed, opened, state_of_hold, with_a_held_reply
 
 script = Scripts()
@@ -169,6 +168,18 @@ async def a_client_times_out_and_retries_in_a_lost_trainers_hold(stage):
 
 
 @script(Plant(Kept.since, "if span and", "if False and"), "started again")
+async def its_worker_dies_with_its_shards_leader(stage):
+    _, first = await with_a_held_reply(stage, stage.workers[0])
+    kept_since = stage.world.now
+    await asyncio.sleep(12)
+    stage.faults.crash(keeper_name(stage.leader), first.exchange.worker)
+    await asyncio.sleep(5)
+    retry = stage.fleet.send(first.exchange.prompt, 1, stage.workers[1], marked=True, pinned=False)
+    await retry.over
+    assert retry.exchange.read and stage.world.now < kept_since + 30, "The hold's time started again."
+
+
+@script(Plant(Hold.is_on, "- answer.kept_s", ""), "started again")
 async def its_shard_changes_leader_before_the_retry(stage):
     _, first = await with_a_held_reply(stage, stage.workers[0])
     kept_since = stage.world.now
@@ -180,6 +191,62 @@ async def its_shard_changes_leader_before_the_retry(stage):
     retry = stage.fleet.send(first.exchange.prompt, 1, stage.workers[1], marked=True, pinned=False)
     await retry.over
     assert retry.exchange.read and stage.world.now < kept_since + 30, "The hold's time started again."
+
+
+async def every_keeper_restarts_in_a_hold(stage, down_at_s, up_at_s):
+    """The client times out after 20 s."""
+    _, first = await with_a_held_reply(stage, stage.workers[0])
+    kept_since, keepers = stage.world.now, [keeper_name(host) for host in stage.cluster.store.run.hosts]
+    after = stage.world.scheduler.after
+    after(down_at_s, lambda: after(up_at_s - down_at_s, stage.faults.crash(*keepers)))
+    await asyncio.sleep(20)
+    first.leave("close")
+    await asyncio.sleep(max(0.5, up_at_s + 2 - 20))
+    retry = stage.fleet.send(first.exchange.prompt, 1, stage.workers[1], marked=True, pinned=False)
+    await retry.over
+    assert retry.exchange.read and stage.world.now < kept_since + 30, "The hold's time started again."
+
+
+@script(Plant(Waiters.withhold, "now() - kept_s", "now()"), "started again")
+async def every_keeper_restarts_before_the_retry(stage):
+    await every_keeper_restarts_in_a_hold(stage, 12, 12)
+
+
+@script(Plant(Attempt._settle, "if self._met_hold and", "if False and"), "started again")
+async def the_client_times_out_while_every_keeper_is_down(stage):
+    await every_keeper_restarts_in_a_hold(stage, 19, 22)
+
+
+@script(Plant(Hold.note, "now() - answer.kept_s", "now()"), "started again")
+async def every_keeper_restarts_once_the_retry_is_waiting(stage):
+    _, first = await with_a_held_reply(stage, stage.workers[0])
+    kept_since = stage.world.now
+    for count in 1, 2:
+        await asyncio.sleep(11.5)
+        if count == 2:
+            stage.faults.crash(*(keeper_name(host) for host in stage.cluster.store.run.hosts))()
+        first.leave("close")
+        await asyncio.sleep(0.5)
+        worker, prompt = stage.workers[count], first.exchange.prompt
+        first = stage.fleet.send(prompt, 1, worker, marked=True, pinned=False, count=count)
+    await first.over
+    assert first.exchange.read and stage.world.now < kept_since + 30, "The hold's time started again."
+
+
+@script(Plant(Waiters.withhold, "told and told.token == answer.token", "told"), "cut short")
+async def word_of_one_holds_time_comes_in_the_next(stage):
+    roll, first = await with_a_held_reply(stage, stage.workers[0])
+    rollout = first.exchange.prompt.rollout
+    await asyncio.sleep(27.7)
+    leaver = stage.program(stage.workers[0]).session.attempts[first.exchange.call]
+    stale = commands.FindHold(rollout, waited=commands.Waited(leaver._hold._token, 27.7, 0))
+    await first.over
+    assert await state_of_hold(roll, rollout) == "held"
+    second = stage.send(stage.workers[0], first.exchange.prompt)
+    await stage.start(stage.workers[0], leaver._hold._ask(stale))
+    await asyncio.sleep(20)
+    assert not second.over.done(), "The hold was cut short."
+    await second.over
 
 
 @script(Plant(Attempt._outcome, "self._held_up = True", "pass"), "the earlier")
@@ -202,23 +269,3 @@ def test_a_script_passes_only_with_its_fix(function, undone, symptom, shape):
         assert perform(function, seed, pause_limit_s=28, clock_skew=0) is None, f"seed {seed}"
     failures = (perform(function, seed, undone, pause_limit_s=28, clock_skew=0) for seed in range(1, 6))
     assert any(failure and symptom in failure.message for failure in failures)
-
-
-async def every_keeper_restarts_before_the_retry(stage):
-    _, first = await with_a_held_reply(stage, stage.workers[0])
-    kept_since = stage.world.now
-    await asyncio.sleep(12)
-    stage.faults.crash(*(keeper_name(host) for host in stage.cluster.store.run.hosts))()
-    await asyncio.sleep(8)
-    first.leave("close")
-    await asyncio.sleep(0.5)
-    retry = stage.fleet.send(first.exchange.prompt, 1, stage.workers[1], marked=True, pinned=False)
-    await retry.over
-    assert retry.exchange.read
-    if stage.world.now >= kept_since + 30:
-        stage.world.fail("started_again", f"The reply came after {stage.world.now - kept_since:.0f} s.")
-
-
-@pytest.mark.xfail(raises=KnownBug, strict=True, reason="The log has no dates.")
-def test_a_leader_that_has_just_restarted_goes_on_with_a_holds_time():
-    play(every_keeper_restarts_before_the_retry, "started_again")

@@ -28,7 +28,9 @@ class Withheld(Done):
     """A rolling checkpoint holds the rollout, so a reply gets no permission yet. Any row is stored."""
 
     kept_s: float = 0.0
-    """How long the hold has kept a reply waiting, as far as this leader has seen."""
+    """How long the hold has kept a reply waiting, as far as this leader knows."""
+    token: int = 0
+    """The hold's."""
 
 
 class Refused(Message):
@@ -323,6 +325,15 @@ class Holds(Message):
     """As in `Doubts`."""
 
 
+class Waited(Struct, frozen=True, array_like=True, gc=False):
+    """What a worker knows of the hold with this token. A leader that has restarted knows less."""
+
+    token: int
+    kept_s: float
+    left_s: float
+    """How long ago its reply stopped waiting, or 0."""
+
+
 class FindHold(Message):
     """Answered by `Withheld` while the rollout is held, and otherwise by `Done`."""
 
@@ -331,6 +342,7 @@ class FindHold(Message):
     """The request that waits, which is woken when the hold ends."""
     lapse: bool = False
     """Its reply has waited long enough, so end the hold."""
+    waited: Waited | None = None
 
 
 class Overrule(Message):

@@ -27,18 +27,26 @@ class Waiters:
         """For each call that a hold waits for."""
         self.waiting = False
 
-    def withhold(self, command: commands.Command, worker: str) -> float:
-        """Returns how long the rollout's replies have waited, counting those of tries that gave up."""
+    def withhold(self, command: commands.Command, worker: str, answer: commands.Withheld) -> None:
+        """Tells how long the rollout's replies have waited, counting those of tries that gave up."""
         assert isinstance(command, commands.Record | commands.FindHold)
-        if not command.attempt:
-            return 0.0
-        self._replies.setdefault(command.rollout, {})[command.attempt] = worker
+        roll, rollout = self._log.book.summary.roll, command.rollout
+        assert roll
+        answer.token = roll.holds[rollout].token
+        told = command.waited if isinstance(command, commands.FindHold) else None
+        told = told if told and told.token == answer.token else None
+        if command.attempt:
+            self._replies.setdefault(rollout, {})[command.attempt] = worker
+        elif not told:
+            return
         self.waiting = True
-        first, last = self._kept.get(command.rollout, (0.0, -math.inf))
+        first, last = self._kept.get(rollout, (0.0, -math.inf))
         if now() >= last + timing.ADOPTION:
-            first = self._log.kept.since(self._log.book.summary.roll, command.rollout)
-        self._kept[command.rollout] = first, now()
-        return now() - first
+            first = self._log.kept.since(roll, rollout)
+        kept_s, left_s = (told.kept_s, told.left_s) if told else (0.0, 0.0)
+        first = min(first, now() - kept_s)
+        self._kept[rollout] = first, max(last, now() - left_s)
+        answer.kept_s = now() - first
 
     def note(self, added: list[facts.Fact]) -> None:
         """It need not wait for a quorum: a woken reply asks for its permission later in the same log."""
@@ -50,13 +58,13 @@ class Waiters:
             elif isinstance(fact, facts.RolloutCut | facts.Lapsed | facts.Excluded | facts.Ended):
                 freed.append(fact.rollout)
             elif isinstance(fact, facts.RollEnded):
-                freed += self._replies
+                freed += self._kept
                 self._sends.clear()
         for rollout in freed:
             self._kept.pop(rollout, None)
         replies = [self._replies.pop(rollout, {}) for rollout in freed]
         self._wake(((worker, id) for each in replies for id, worker in each.items()), hurry=False)
-        self.waiting = bool(self._replies or self._sends)
+        self.waiting = bool(self._kept or self._sends)
 
     def hurry(self, unsettled: commands.Unsettled) -> None:
         self._wake(unsettled.attempts, hurry=True)

@@ -147,7 +147,7 @@ class Leader(Quorum):
         for command, each in zip(_parts(asked.command), _answers(answer), strict=True):
             usual = usual and type(each) in _USUAL
             if type(each) is commands.Withheld:
-                each.kept_s = self._waiters.withhold(command, worker)
+                self._waiters.withhold(command, worker, each)
             if type(command) is commands.Record and command.draft and isinstance(each, commands.Done):
                 each.credit = self.credits.share(worker, command.attempt, len(command.draft.row))
         if usual:

@@ -46,7 +46,7 @@ class Attempt:
     replays = False
     arrived = 0.0
     _adoption: Adoption | None = None
-    _generating = False
+    _generating = _met_hold = False
     _draft: commands.Draft | None = None
     """From the end of its generation until its first byte is sent."""
     _orphaned: commands.Interruption | None = None
@@ -154,6 +154,8 @@ class Attempt:
 
     async def _settle(self) -> None:
         self._give_back_ticket()
+        if self._met_hold and not self._written:
+            self._orphans.crew.spawn(self._hold.pass_on())
         outcome = await self._outcome() if self._written else UNSENT
         cause = self._error.code if self._error else _CAUSES[outcome]
         if outcome is CUT and self._withheld and not self._error:
@@ -200,6 +202,7 @@ class Attempt:
         return Hold(self._ledger, self.timeline, self._request.rollout, self.id)
 
     async def _sit_out_hold(self, ready_at: float) -> None:
+        self._met_hold = True
         with self._hold.keeping(self._gate, ready_at, self.stop):
             while True:
                 await self._hold.lifted()
@@ -366,7 +369,8 @@ class Attempt:
         deadline = now() + timing.LEDGER_PATIENCE
         while True:
             asked = now()
-            if type(await self._record(draft, self._gate.stamp(self.id))) is commands.Withheld:
+            if type(answer := await self._record(draft, self._gate.stamp(self.id))) is commands.Withheld:
+                self._hold.note(answer)
                 return False
             if now() - asked < timing.FRESH_PERMISSION:
                 self._permitted_at = asked

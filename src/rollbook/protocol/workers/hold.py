@@ -2,14 +2,14 @@
 
 import asyncio
 from collections.abc import Callable, Iterator, Sized
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from rollbook.core import commands
 from rollbook.core.errors import ApiError
 from rollbook.core.worker.gate import Gate
 from rollbook.protocol import timing
 from rollbook.protocol.waiting import Signal, now
-from rollbook.protocol.workers.ledger import Ledger
+from rollbook.protocol.workers.ledger import Ledger, LedgerUnavailable
 
 _LOOK_GAP_S = 0.2
 _TIMER_ERROR_S = 0.002
@@ -27,21 +27,43 @@ class Hold:
         self._wakes = Signal()
         self._lapses_at = self._next_look = self._sooner_s = 0.0
         self._crowd: Sized = ()
+        self._token: int | None = None
+        self._since = 0.0
+        """Since when the hold with that token has kept replies."""
 
     def wake(self) -> None:
         self._woken = True
         self._wakes.fire()
 
     async def is_on(self, *, lapse: bool = False) -> bool:
-        shard, query = (
-            self._ledger.shard_of(self._rollout),
-            commands.FindHold(self._rollout, self._attempt, lapse),
-        )
-        answer = await self._ledger.ask(shard, query, self._timeline)
+        answer = await self._ask(commands.FindHold(self._rollout, self._attempt, lapse, self._waited(0.0)))
         if not isinstance(answer, commands.Withheld):
             return False
+        self.note(answer)
         self._lapses_at = min(self._lapses_at, now() + timing.HOLD_LAPSE - answer.kept_s)
         return True
+
+    def note(self, answer: commands.Withheld) -> None:
+        """Only a hold's first answer counts, so that errors of clocks do not add up between the two."""
+        if answer.token != self._token:
+            self._token, self._since = answer.token, now() - answer.kept_s
+
+    def _waited(self, left_s: float) -> commands.Waited | None:
+        return None if self._token is None else commands.Waited(self._token, now() - self._since, left_s)
+
+    async def _ask(self, query: commands.FindHold) -> commands.Answer:
+        return await self._ledger.ask(self._ledger.shard_of(self._rollout), query, self._timeline)
+
+    async def pass_on(self) -> None:
+        """For a reply that has given up. Its retry inherits the wait, whichever leader that meets."""
+        left_at = now()
+        with suppress(ApiError):
+            while (left_s := now() - left_at) < timing.ADOPTION:
+                with suppress(LedgerUnavailable):
+                    answer = await self._ask(commands.FindHold(self._rollout, waited=self._waited(left_s)))
+                    if not isinstance(answer, commands.Withheld) or answer.token != self._token:
+                        return
+                await asyncio.sleep(timing.HOLD_POLL)
 
     async def excuses_silence(self) -> bool:
         """A held rollout's sandbox may be frozen for its snapshot. What counts is the release."""
