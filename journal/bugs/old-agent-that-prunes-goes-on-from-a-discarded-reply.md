@@ -17,7 +17,11 @@ Another ended an agent that cut a new reply down to the discarded one, so there 
 That let through an old agent that spoke before its copy had gone on. So the question is put again at the ending: if the line of `last_call` went on from that call's reply as it was, and no other could have
 been edited into the discarded one, the old agent's line is left behind. In 1,300 random stories this mended two and harmed none. [Other old agents](old-agent-with-a-cut-or-equal-reply-is-trained-on.md) still get through.
 
-**Still open,** with no fix tried. A tester got such an agent trained on after a second restore, since only the latest is looked at, and after its copy dropped a reply and asked again, since that reply
-stays childless. `test_an_old_agent_with_a_clock_is_left_behind_whatever_its_copy_meets` is expected to fail.
+A tester then got such an agent trained on after a second restore, and after its copy dropped a reply and asked again. The ending now asks about the calls of every timeline after the discarded reply's.
+A draw that the agent passed over counts as the source of an edit only if it begins like the discarded reply, and an edit can only be of an earlier reply. The price is that a fork is left out if it strips
+such a draw's reasoning and is left with the very discarded reply. In 30,000 random stories this mended 138 and harmed none.
 
-**Test.** `tests/core/test_changed_histories.py`, `test_one_that_speaks_before_its_copy_goes_on_is_left_behind`, and `test_an_old_agent_that_is_past_the_checkpoint_is_not_trained_on` and those after it.
+**Still open.** With a window and a closing turn that the loop drops, only the reply itself shows the old agent. It is believed if its first line has 16 bytes, since the ledger keeps no more of its text, and a shorter one may be an example.
+One case of `test_so_is_one_whose_window_leaves_only_the_reply_to_know_it_by` is expected to fail.
+
+**Test.** `tests/core/test_changed_histories.py`, `test_an_old_agent_with_a_clock_is_left_behind_whatever_its_copy_meets`, `test_one_that_speaks_before_its_copy_goes_on_is_left_behind`, and `test_an_old_agent_that_is_past_the_checkpoint_is_not_trained_on` and those after it.

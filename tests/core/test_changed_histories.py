@@ -523,19 +523,49 @@ def test_ids_get_the_same_links_in_a_rollout_too_long_to_be_listed(monkeypatch, 
     assert links() == listed
 
 
-@pytest.mark.xfail(strict=True, reason="Only the latest restore is asked, and a dropped reply has no child.")
-@pytest.mark.parametrize("twist", ["a second restore", "a redraw"])
-def test_an_old_agent_with_a_clock_is_left_behind_whatever_its_copy_meets(run, twist):
+@pytest.mark.parametrize("run", ["ledger", "indexed"], indirect=True)
+@pytest.mark.parametrize("twist", ["a second restore", "a redraw", "an unread reply", "the end"])
+@pytest.mark.parametrize("form", ["{}", "THOUGHT:\n{}", "a tool call"])
+def test_an_old_agent_with_a_clock_is_left_behind_whatever_its_copy_meets(run, twist, form):
+    def says(text, id="renamed"):
+        return shell(id, text) if form == "a tool call" else assistant(form.format(text))
+
     chat(run, "a", [system("10:00"), user("q")])
-    scope, saved = run.seal(), [user("q"), assistant("a"), user("A room.")]
-    chat(run, "discarded", [system("10:01"), *saved], "look")
+    saved = [user("q"), assistant("a"), user("A room.")]
+    if twist == "an unread reply":
+        chat(run, "unread", [system("10:01"), *saved[:2], user("A hall.")], says("jump", "1"))
+    scope = run.seal()
+    chat(run, "discarded", [system("10:02"), *saved], says("look", "2"))
     run.restore(scope)
     if twist == "a redraw":
-        chat(run, "dropped", [system("10:06"), *saved], "wait")
-    chat(run, "redone", [system("10:07"), *saved], "take")
-    chat(run, "old", [system("10:08"), *saved, assistant("look"), user("A table.")])
-    chat(run, "last", [system("10:09"), *saved, assistant("take"), user("A door.")])
+        chat(run, "dropped", [system("10:06"), *saved], says("wait", "3"))
+    chat(run, last := "redone", [system("10:07"), *saved], says("take", "4"))
+    chat(run, "old", [system("10:08"), *saved, says("look"), user("A table.")])
+    if twist != "the end":
+        chat(run, last := "last", [system("10:09"), *saved, says("take"), user("A door.")])
     if twist == "a second restore":
         run.round_trip()
-    run.declare(ending="finished", ack="last")
+    run.declare(ending="finished", ack=last)
     assert run.left_out().get("old") == "left_behind"
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        "Here is what I think as",
+        pytest.param("Well:\n", marks=pytest.mark.xfail(strict=True, reason="It passes for an example.")),
+    ],
+)
+def test_so_is_one_whose_window_leaves_only_the_reply_to_know_it_by(start):
+    def ask(id, *turns):
+        chat(run, id, [*turns, user("Your move?")], f"{start} {id}.")
+
+    run = Run("ledger")
+    ask("a", user("Go."))
+    scope, saved = run.seal(), [user("Go."), assistant(f"{start} a."), user("A room.")]
+    ask("discarded", *saved)
+    run.restore(scope)
+    ask("old", user("A room."), assistant(f"{start} discarded."), user("A table."))
+    ask("last", *saved)
+    run.declare(ending="finished", ack="last")
+    assert run.left_out() == {"old": "left_behind"}

@@ -17,6 +17,7 @@ from rollbook.core.lineage import (
     Fingerprint,
     Gist,
     Link,
+    Mark,
     Quote,
     answers_same_turns,
     assistant_turns,
@@ -28,6 +29,8 @@ from rollbook.core.shard.book import Book
 from rollbook.core.shard.divergence import explain
 from rollbook.core.shard.rollout import Branch
 
+TELLING_BYTES = 16
+"""A reply that opens with fewer could be anybody's words."""
 _TELLING = Gist.IDS, Gist.RECENT, Gist.EARLIER
 _NOT_YET_REPLAYED = Refused(
     410,
@@ -71,7 +74,9 @@ def lost_source(book: Book, rollout: str, fingerprint: Fingerprint, link: Link) 
         # A lone turn may be the harness's example, and a prefill its own words.
         telling = best and (best.ids or (best.recent and replies - at > 1))
         if best and telling and best.outranks(max(present.values(), default=None)):
-            edited = _edited_from(branch, gist)
+            edited = [
+                m.gist for m in _loose_ends(branch).values() if m.gist[Gist.EARLIER] == gist[Gist.EARLIER]
+            ]
             if any(not best.ids or each[Gist.IDS] == gist[Gist.IDS] for each in edited) or _is_an_example(
                 book, rollout, gist
             ):
@@ -84,52 +89,71 @@ def lost_source(book: Book, rollout: str, fingerprint: Fingerprint, link: Link) 
     return None
 
 
-def _edited_from(branch: Branch, gist: bytes) -> list[bytes]:
-    """The gists of replies after the same earlier ones, which the client may have made into this."""
+def _loose_ends(branch: Branch) -> dict[str, Mark]:
+    """By call, the replies that nothing went on from, so that the client may have edited them."""
     continued = {id for call in branch.calls.values() for id in call.sources}
-    return [
-        call.mark.gist
-        for call in branch.calls.values()
-        if call.mark and call.mark.gist[Gist.EARLIER] == gist[Gist.EARLIER] and call.id not in continued
-        if call.maybe_received and not call.beyond_restored_client
-    ]
-
-
-def were_no_edits(book: Book, rollout: str, line: list[Call]) -> set[str]:
-    """The calls whose discarded reply passed for an edit of one that `line` then went on from as it was.
-
-    `line` has the latest first.
-    """
-    if not (base := book.present.base):
-        return set()
-    branch, own = book.branch(rollout), {call.quote for call in line}
-    points = {call.mark.gist[Gist.EARLIER] for call in line[1:] if call.mark}
-
-    def is_discarded(gist: bytes) -> bool:
-        if gist[Gist.EARLIER] not in points or branch.replying(gist[Gist.REPLY]):
-            return False
-        given = any(
-            call.sources or call.mark.gist[Gist.IDS] == gist[Gist.IDS]  # A lone turn says too little.
-            for call in book.discarded(rollout, reply=gist[Gist.REPLY])
-            if call.mark and call.mark.gist[Gist.EARLIER] == gist[Gist.EARLIER]
-        )
-        return given and not (
-            _edited_from(branch, gist) or _is_an_example(book, rollout, gist, before=base.first_epoch)
-        )
-
     return {
-        call.id
+        call.id: call.mark
         for call in branch.calls.values()
-        if call.arrived_in >= base.first_epoch and call.quote and call.quote not in own
-        if call.quote.gist and not call.quote.call and is_discarded(call.quote.gist)
+        if call.mark and call.id not in continued and call.maybe_received and not call.beyond_restored_client
     }
 
 
-def _is_an_example(book: Book, rollout: str, gist: bytes, before: float = math.inf) -> bool:
-    """Whether a request had these very turns when no call had given them, so that they are the harness's."""
+def were_no_edits(book: Book, rollout: str, line: list[Call]) -> set[str]:
+    """The calls beside `line` whose discarded reply passed for an edit of another, which it cannot be."""
+    branch, own = book.branch(rollout), {call.quote for call in line}
+    answered = {_point(call.mark) for call in line if call.mark}
+    loose, earlier, found = _loose_ends(branch), list[tuple[str, Mark]](), set[str]()
+    first = line[-1].quote  # A line goes back only as far as a reply that was edited.
+    edits = first and any(mark.gist[Gist.EARLIER] == first.gist[Gist.EARLIER] for mark in loose.values())
+
+    def is_passed_over(id: str) -> bool:
+        return _point(loose[id]) in answered or is_set(branch.calls[id].left_behind, None)
+
+    def may_be_an_edit(lost: Call, gist: bytes) -> bool:
+        assert lost.mark
+        shared = [part for part in (Gist.EARLIER, Gist.IDS) if lost.mark.gist[part] == gist[part]]
+        if Gist.EARLIER not in shared or not (lost.sources or Gist.IDS in shared):  # A lone turn says little.
+            kept = (id for id, _ in earlier if not is_set(branch.calls[id].left_behind, None))
+            return len(lost.mark.opening) < TELLING_BYTES or any(kept)
+        start = lost.mark.opening
+        return any(
+            all(mark.gist[part] == gist[part] for part in shared)
+            and (
+                not is_passed_over(id)
+                or (mark.opening.startswith(start) and (edits or mark.opening != start))
+            )
+            for id, mark in reversed(earlier)
+        )
+
+    def is_discarded(gist: bytes, arrived_in: int) -> bool:
+        return not branch.replying(gist[Gist.REPLY]) and any(
+            not may_be_an_edit(lost, gist) and not _is_an_example(book, rollout, gist, until=timeline)
+            for lost in book.discarded(rollout, reply=gist[Gist.REPLY])
+            if (timeline := book.timeline_of(lost.arrived_in)) < book.timeline_of(arrived_in)
+        )
+
+    for call in branch.calls.values():
+        if call.quote and call.quote.gist and not call.quote.call and call.quote not in own:
+            found |= {call.id} if is_discarded(call.quote.gist, call.arrived_in) else set()
+        if mark := loose.get(call.id):
+            earlier.append((call.id, mark))
+    return found
+
+
+def _point(mark: Mark) -> bytes:
+    """Equal for two draws at one point. Only a reply in words records the turn that it answered."""
+    return mark.gist[Gist.EARLIER] + (mark.gist[Gist.IDS] if mark.opening else b"")
+
+
+def _is_an_example(book: Book, rollout: str, gist: bytes, until: float = math.inf) -> bool:
+    """Whether a request had these very turns when no call had given them, so that they are the harness's.
+
+    `until` is the last timeline that counts.
+    """
     unsourced, branches = Quote(gist=gist), (book.branch(rollout), *book.served_before(rollout))
-    calls = (call for branch in branches for call in branch.calls.values())
-    return any(call.quote == unsourced and not call.stranger and call.arrived_in < before for call in calls)
+    calls = (call for branch in branches for call in branch.calls.values() if call.quote == unsourced)
+    return any(not call.stranger and book.timeline_of(call.arrived_in) <= until for call in calls)
 
 
 def _link(book: Book, rollout: str, fingerprint: Fingerprint) -> Link | Refused:

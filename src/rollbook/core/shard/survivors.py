@@ -18,8 +18,6 @@ from rollbook.core.shard.divergence import split_steps
 from rollbook.core.shard.entry import Entry
 
 _MOST_REPORTS = 64
-_TELLING_BYTES = 16
-"""A reply that opens with fewer is known again only at the very start of a turn."""
 
 
 def is_stranger(book: Book, request: CallRequest, parent: Link, quote: Quote | None) -> bool:
@@ -52,7 +50,8 @@ def _reports(book: Book, rollout: str, fingerprint: Fingerprint) -> tuple[str, .
     text, turns = b"\n".join(fingerprint.heard), [turn.lstrip() for turn in fingerprint.heard]
 
     def is_heard(words: bytes) -> bool:
-        return words in text and (len(words) >= _TELLING_BYTES or any(t.startswith(words) for t in turns))
+        telling = len(words) >= parents.TELLING_BYTES
+        return words in text and (telling or any(turn.startswith(words) for turn in turns))
 
     ends = (call for call in islice(reversed(calls), limits.EQUAL_CALLS) if not call.has_child)
     heard = (call.id for call in ends if call.mark and call.mark.opening and is_heard(call.mark.opening))
