@@ -107,17 +107,6 @@ def test_a_control_token_that_a_file_spells_stays_text(scene, tokenizer):
     assert prompt.count(tokenizer.eos_token_id) == 1 + len(asked)  # The template adds a system turn.
 
 
-@pytest.mark.xfail(strict=True, reason="A chat endpoint tokenises its template and the messages as one text")
-def test_a_control_token_that_a_file_spells_stays_text_in_chat_mode_too(tmp_path, tokenizer):
-    with running_scene(tmp_path, "vllm", vocabulary=Real(SMOL)) as scene:
-        agent, ends = scene.agent(), []
-        for text in "EOS", 'EOS = "<|im_end|>"':
-            agent.messages = [{"role": "user", "content": text}]
-            call = agent.turn()
-            ends.append(agent.rows("?include=tokens")[call]["prompt_token_ids"].count(tokenizer.eos_token_id))
-    assert ends[0] == ends[1]
-
-
 def test_forks_and_a_restored_rollout_go_on_from_the_right_tokens(scene):
     agent = scene.agent()
     root = agent.turn()

@@ -73,6 +73,9 @@ class Continuation:
         self._chat, self._experts = chat, experts
         self._request: Json = loads(body)
         self._request.pop("prompt", None)
+        match self._request:
+            case {"kv_transfer_params": {"prompt_token_ids": _}}:  # It was the first piece's prompt.
+                del self._request["kv_transfer_params"]
         self._reply: Partial | None = None
         self._parser: reply_parsers.Parser | None = None
         self._limit: int | None = None

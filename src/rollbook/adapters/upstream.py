@@ -18,6 +18,7 @@ from rollbook.adapters.engine_pauses import Pauses
 from rollbook.adapters.engine_pool import Pool
 from rollbook.adapters.engine_questions import Server, model_card, parsed, room_for_reply
 from rollbook.adapters.hidden_endings import HiddenEndings
+from rollbook.adapters.spelled_tokens import SpelledTokens
 from rollbook.adapters.template_limits import TemplateLimits
 from rollbook.adapters.tries import Tally, Tries
 from rollbook.config import Engine, public_url
@@ -80,6 +81,7 @@ class Upstreams:
         self._pauses = Pauses(self.pool)
         self._pins = Pins(settings.model, settings.sampling.given())
         self._template = TemplateLimits()
+        self._spelled = SpelledTokens()
 
     async def __aenter__(self) -> Self:
         return self
@@ -121,7 +123,10 @@ class Upstreams:
     async def _chat(
         self, rollout: str, body: bytes, call: str = "", basis: bytes | None = None, parent: str = ""
     ) -> Generation:
-        return await self._generate(rollout, body, chat=True)
+        generate = partial(self._generate, rollout, chat=True)
+        return await generate(
+            await self._spelled.as_text(rollout, body, partial(self._question, rollout), generate)
+        )
 
     async def complete(self, rollout: str, body: bytes) -> Generation:
         """As `generate`, for a text completion of token ids."""

@@ -7,7 +7,7 @@ a word before anyone renders it, and the text around each word is afterwards tok
 import re
 import secrets
 import string
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from functools import partial
 from itertools import groupby
@@ -19,10 +19,10 @@ from rollbook.wire.jsontext import dumps, loads
 
 _WORD = "".join(secrets.choice(string.ascii_lowercase) for _ in range(12))
 _MASK = re.compile(rf"{_WORD}([0-9]+)z")
-_REPLY_MARKUP = {"<think>", "</think>", "<tool_call>", "</tool_call>"}
+REPLY_MARKUP = {"<think>", "</think>", "<tool_call>", "</tool_call>"}
 """Harnesses ask for these in their prompts, and replies may keep them in their text."""
 _CALL = {"id": "abcdefghi", "type": "function", "function": {"name": "f", "arguments": '{"a": "b"}'}}
-_EVERY_TURN = {
+EVERY_TURN = {
     "tools": [{"type": "function", "function": {"name": "f", "parameters": {"type": "object"}}}],
     "messages": [
         {"role": "user", "content": "a"},
@@ -38,11 +38,11 @@ class ControlTokens:
         self._spellings, special_ids = format.added_tokens()
         self._ids = {text: id for id, text in self._spellings.items()}
         special = {self._spellings[id] for id in special_ids}
-        markup = _REPLY_MARKUP & self._ids.keys()
+        markup = REPLY_MARKUP & self._ids.keys()
         with suppress(ValueError, TypeError, KeyError):  # The format may know no tools.
-            written = (self._spellings.get(id, "") for id in format.render(Conversation(dumps(_EVERY_TURN))))
+            written = (self._spellings.get(id, "") for id in format.render(Conversation(dumps(EVERY_TURN))))
             markup |= {text for text in written if text.startswith(("<", "["))}
-        self._in_any_text, self._in_results = _any_of(special - _REPLY_MARKUP), _any_of(special | markup)
+        self._in_any_text, self._in_results = _any_of(special - REPLY_MARKUP), _any_of(special | markup)
         self._prefix = self._decode(format.encode_as_text("a")).removesuffix("a")
         """Some tokenizers put a space before each stretch of text."""
 
@@ -71,21 +71,22 @@ class ControlTokens:
         if role == "assistant" and conversation.shows_special_tokens:
             return message
         pattern = self._in_results if role in ("tool", "function") else self._in_any_text
-        masked: Message = self._masked(pattern, message)
-        return masked
+        return dict(replaced(partial(pattern.sub, lambda found: f"{_WORD}{self._ids[found[0]]}z"), message))
 
-    def _masked(self, pattern: re.Pattern[str], value: Any, key: str = "") -> Any:
-        if isinstance(value, dict):
-            return {self._masked(pattern, k): self._masked(pattern, v, k) for k, v in value.items()}
-        if isinstance(value, list):
-            return [self._masked(pattern, each) for each in value]
-        if not isinstance(value, str):
-            return value
-        if key == "arguments":  # A template gets them decoded, and JSON may spell `<` as an escape.
-            with suppress(ValueError, RecursionError):
-                masked = self._masked(pattern, arguments := loads(value.encode()))
-                return value if masked == arguments else dumps(masked).decode()
-        return pattern.sub(lambda found: f"{_WORD}{self._ids[found[0]]}z", value)
+
+def replaced(change: Callable[[str], str], value: Any, key: str = "") -> Any:
+    """`value`, which is a message or part of one, with each of its texts changed."""
+    if isinstance(value, dict):
+        return {replaced(change, k): replaced(change, v, k) for k, v in value.items()}
+    if isinstance(value, list):
+        return [replaced(change, each) for each in value]
+    if not isinstance(value, str):
+        return value
+    if key == "arguments":  # A template gets them decoded, and JSON may spell `<` as an escape.
+        with suppress(ValueError, RecursionError):
+            changed = replaced(change, arguments := loads(value.encode()))
+            return value if changed == arguments else dumps(changed).decode()
+    return change(value)
 
 
 def _any_of(texts: Collection[str]) -> re.Pattern[str]:
