@@ -1,14 +1,21 @@
 """Weights that are published during a roll are lost with its restore, and so are their labels."""
 
+import asyncio
 import json
+from types import SimpleNamespace
+from typing import NamedTuple
 
 import pytest
 
-from rollbook.core.weights import Opening, first_version, standing
+from rollbook.adapters.engine_http import Answer
+from rollbook.adapters.engine_probe import EngineProbe
+from rollbook.core.weights import UNTOLD, Opening, first_version, standing
+from rollbook.protocol.workers.lookout import Lookout
 from tests.archives.support import listing, loaded, rollbook, save
 from tests.cluster.test_rolling_checkpoints import Roll
 from tests.engines.support import ENGINES, running_scene, send_and_abort
 from tests.engines.test_weights import publish
+from tests.sim.test_lookout import in_virtual_time
 
 FIVE, SIX, LOST = ("5", None), ("6", None), (None, "5")
 
@@ -107,7 +114,29 @@ def test_a_reply_from_before_the_opening_is_never_said_to_be_newer(opening, firs
     assert standing(ranges, label, ["another"]) == ranges
 
 
-def test_weights_get_no_bound_if_a_server_did_not_say_at_the_opening_which_it_had():
+@pytest.mark.parametrize("earlier", [False, True])
+def test_weights_get_no_bound_if_a_server_did_not_say_at_the_opening_which_it_had(earlier):
     ranges = [("3", 0, 9, None)]
-    label = Opening("roll", "5", ("", "5")).label(ranges, earlier=False, first_set="5")
+    label = Opening("roll", "5", ("", "5")).label(ranges, earlier=earlier, first_set="5")
     assert standing(ranges, label, {"roll"}) == [(None, 0, 9, None)]
+
+
+class Asked(NamedTuple):
+    """A server that gives this answer to every question, or with None gives none."""
+
+    answer: bytes | None
+
+    async def exchange(self, path, body, *, root):
+        await asyncio.sleep(3600 * (self.answer is None))
+        return Answer(200, {}, self.answer)
+
+
+@pytest.mark.parametrize(
+    "answers, versions",
+    [([None], (UNTOLD,)), ([None, b'{"weight_version": "5"}'], (UNTOLD, "5")), ([None, b"{}"], ()), ([], ())],
+)
+@in_virtual_time
+async def test_a_silent_server_may_have_any_version_unless_the_others_name_none(answers, versions):
+    probes = {at: EngineProbe(Asked(each), token_in=False) for at, each in enumerate(answers)}
+    lookout = SimpleNamespace(_servers=SimpleNamespace(probes=lambda: probes))
+    assert await Lookout.weight_versions(lookout) == versions

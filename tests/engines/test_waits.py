@@ -170,6 +170,44 @@ async def test_a_rank_is_hung_though_it_keeps_the_server_from_saying_whether_it_
     assert [await probe.has_hung_rank() for _ in range(2)] == [True, True]
 
 
+class QuietRanks:
+    """vLLM with three ranks and no route that says whether it is paused."""
+
+    def __init__(self, running):
+        self.running, self.tokens, self.stopped = running, 0, set()
+
+    async def exchange(self, path, body, *, root=False, headers=b""):
+        if path == b"/metrics":
+            line = 'vllm:num_requests_running{{engine="{0}"}} {1}\n'
+            line += 'vllm:generation_tokens_total{{engine="{0}"}} {2}\n'
+            ranks = (0, 1, self.tokens), (1, self.running, 7), (2, self.running, 7)
+            return Answer(200, {}, "".join(line.format(*each) for each in ranks).encode())
+        while body and int(headers.split()[1]) in self.stopped:
+            await asyncio.sleep(0.1)
+        return Answer(200 if body else 404, {}, b"{}")
+
+
+@pytest.mark.parametrize("running", [0, 1])
+@pytest.mark.parametrize("stopped, hung", [(set(), False), ({2}, True), ({1, 2}, True), ({0, 1, 2}, False)])
+@in_virtual_time
+async def test_a_rank_is_hung_whatever_its_gauge_says_and_only_if_another_is_not(running, stopped, hung):
+    probe = EngineProbe(server := QuietRanks(running), token_in=False)
+    assert not await probe.has_hung_rank()
+    server.tokens, server.stopped = 9, stopped
+    assert await probe.has_hung_rank() == hung
+
+
+@pytest.mark.parametrize("pause_s", range(20, 40))
+@in_virtual_time
+async def test_no_rank_is_hung_for_coming_out_of_a_pause_a_moment_after_another(pause_s):
+    probe = EngineProbe(server := QuietRanks(1), token_in=False)
+    await probe.has_hung_rank()
+    server.tokens, server.stopped = 9, {0, 1, 2}
+    for rank in server.stopped:
+        asyncio.get_running_loop().call_later(pause_s + rank, server.stopped.discard, rank)
+    assert not await probe.has_hung_rank()
+
+
 @in_virtual_time
 async def test_calls_leave_a_server_with_a_hung_rank_until_that_recovers():
     cluster = Cluster()

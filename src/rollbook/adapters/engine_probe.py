@@ -3,17 +3,20 @@
 import asyncio
 import re
 from contextlib import suppress
-from typing import Any, NamedTuple
+from itertools import compress
+from typing import Any
 
+from rollbook.adapters import engine_questions as questions
 from rollbook.adapters.engine_http import Answer, Server, Unfinished, Unreached
-from rollbook.adapters.engine_questions import parsed
 from rollbook.core.errors import ApiError
+from rollbook.core.weights import UNTOLD
 from rollbook.core.worker.engines import State
-from rollbook.protocol.waiting import beside
+from rollbook.protocol.waiting import beside, every
 from rollbook.protocol.workers.lookout import Sign
 from rollbook.wire.engine import first_model
 from rollbook.wire.engine_extras import UNLABELLED
 from rollbook.wire.jsontext import dumps
+from rollbook.wire.setbacks import Setback
 
 PING_S = 4.0
 QUESTION_S = 2.0
@@ -24,21 +27,29 @@ _VERSION_LENGTH = 200
 _COUNT_EVERY_S = 1.0
 _TOKENS = re.compile(rb"^(?:vllm:(?:generation|prompt)|sglang:realtime)_tokens_total\b.*", re.MULTILINE)
 _OF_A_RANK = re.compile(
-    rb"^vllm:(num_requests_running|(?:generation|prompt)_tokens_total)"
-    rb'\{[^}]*\bengine="(\d{1,6})"[^}]*\} (\S+)',
-    re.MULTILINE,
+    rb'^vllm:(?:generation|prompt)_tokens_total\{[^}]*\bengine="(\d{1,6})"[^}]*\} (\S+)', re.MULTILINE
 )
 _SAYS_SO = re.compile(rb'"is_(?:paused|sleeping)"\s*:\s*true')
 _NO_ANSWER = (TimeoutError, Unreached, Unfinished, ApiError)
 
 
-class _Rank(NamedTuple):
-    running: bool
-    counts: tuple[bytes, ...]
+async def is_counting(server: questions.Server) -> bool | None:
+    """Whether its counts of tokens rise in the next second. None if it shows none."""
+    if not (first := await _token_counts(server)):
+        return None
+    await asyncio.sleep(_COUNT_EVERY_S)
+    return later != first if (later := await _token_counts(server)) else None
 
 
-def _any_works(before: dict[bytes, _Rank], after: dict[bytes, _Rank]) -> bool:
-    return any(before.get(rank, state).counts != state.counts for rank, state in after.items())
+async def _token_counts(server: questions.Server) -> list[bytes]:
+    return sorted(_TOKENS.findall(await _metrics(server)))
+
+
+async def _metrics(server: questions.Server) -> bytes:
+    with suppress(*_NO_ANSWER, Setback):
+        async with asyncio.timeout(QUESTION_S):
+            return (await server.exchange(b"/metrics", None, root=True)).body
+    return b""
 
 
 class EngineProbe:
@@ -48,8 +59,8 @@ class EngineProbe:
         self._server = server
         self._token_in = token_in
         self._model: str | None = None
-        self._ranks: dict[bytes, _Rank] = {}
-        self._hung_rank: bytes | None = None
+        self._ranks: dict[bytes, list[bytes]] = {}
+        self._hung_ranks: set[bytes] = set()
 
     async def ping(self) -> tuple[State, str] | bool:
         try:
@@ -83,12 +94,13 @@ class EngineProbe:
             async with asyncio.timeout(VERSION_S):
                 for path in b"/weight_info", b"/model_info":  # vLLM's and SGLang's.
                     status, _, body = await self._get(path)
-                    match parsed(status, body):
+                    match questions.parsed(status, body):
                         case {"weight_version": str(version)} if version.isprintable():
                             return (
                                 None if version == UNLABELLED or len(version) > _VERSION_LENGTH else version
                             )
-        return None
+                return None
+        return UNTOLD
 
     async def progress(self) -> Sign:
         """The engine's own check is best, since it does not queue behind calls. Older ones have none."""
@@ -101,47 +113,47 @@ class EngineProbe:
         return Sign.NONE
 
     async def counting(self) -> bool | None:
-        if not (first := await self._token_counts()):
-            return None
-        await asyncio.sleep(_COUNT_EVERY_S)
-        return later != first if (later := await self._token_counts()) else None
+        return await is_counting(self._server)
 
     async def has_hung_rank(self) -> bool:
-        """Of vLLM's. Its counts must have stood still since the last time, unlike another's."""
-        before, self._ranks = self._ranks, await self._read_ranks()
-        still = [rank for rank, state in self._ranks.items() if state.running and state == before.get(rank)]
-        if not (again := self._hung_rank in still):
-            self._hung_rank = next(iter(still), None) if _any_works(before, self._ranks) else None
-        if (rank := self._hung_rank) and not await self._is_hung(rank, again=again):
-            self._hung_rank = None
-        return bool(self._hung_rank)
+        """Of vLLM's. Its counts must have stood still since the last time, unlike another's.
 
-    async def _is_hung(self, rank: bytes, *, again: bool) -> bool:
-        """An idle one may go on showing the requests that it last had, so it is asked for a token."""
-        path, request = self._smallest_request()
-        try:
-            async with asyncio.timeout(PROGRESS_S):
-                await self._server.exchange(
-                    path, dumps(request), headers=b"X-data-parallel-rank: %b\r\n" % rank
-                )
-        except TimeoutError:
-            paused, later = await self.paused(), await self._read_ranks()
-            if paused or later.get(rank) != self._ranks[rank]:
+        Its gauge of requests tells nothing, being as old as its last step. So it is asked for a token.
+        """
+        before, self._ranks = self._ranks, await self._read_ranks()
+        still = [rank for rank, counts in self._ranks.items() if counts == before.get(rank)]
+        working = [rank for rank, counts in self._ranks.items() if counts != before.get(rank, counts)]
+        if known := [rank for rank in still if rank in self._hung_ranks]:
+            still, working = known, []
+        elif not working:
+            still = []
+        hung = await every(self._is_hung(rank, next(iter(working), None)) for rank in still)
+        self._hung_ranks = {*compress(still, hung)}
+        return bool(self._hung_ranks)
+
+    async def _is_hung(self, rank: bytes, other: bytes | None) -> bool:
+        """Some pauses hold a request and are not announced, so any `other` rank has to work meanwhile."""
+        with beside(self._token_from(rank)) as asking:
+            if (await asyncio.wait([asking], timeout=PROGRESS_S))[0] or await self.paused():
                 return False
-            # vLLM asks every rank whether it is paused, so a hung one leaves that unanswered.
-            return paused is False or again or _any_works(self._ranks, later)
-        except _NO_ANSWER:
-            pass
+            if other and not await self.counting():
+                with beside(self._token_from(other)) as control:
+                    if not (await asyncio.wait([control], timeout=PING_S))[0] or not control.result():
+                        return False
+            await asyncio.wait([asking], timeout=PING_S)  # Such a pause may have just ended.
+            return (await self._read_ranks()).get(rank) == self._ranks[rank] and not asking.done()
+
+    async def _token_from(self, rank: bytes) -> bool:
+        path, request = self._smallest_request()
+        with suppress(*_NO_ANSWER):
+            header = b"X-data-parallel-rank: %b\r\n" % rank
+            return (await self._server.exchange(path, dumps(request), headers=header)).status == 200
         return False
 
-    async def _read_ranks(self) -> dict[bytes, _Rank]:
-        ranks: dict[bytes, _Rank] = {}
-        for name, rank, value in _OF_A_RANK.findall(await self._metrics()):
-            running, counts = ranks.get(rank, (False, ()))
-            if name == b"num_requests_running":
-                ranks[rank] = _Rank(value not in (b"0", b"0.0"), counts)
-            else:
-                ranks[rank] = _Rank(running, (*counts, value))
+    async def _read_ranks(self) -> dict[bytes, list[bytes]]:
+        ranks: dict[bytes, list[bytes]] = {}
+        for rank, count in _OF_A_RANK.findall(await _metrics(self._server)):
+            ranks.setdefault(rank, []).append(count)
         return ranks
 
     async def _one_token(self) -> Sign:
@@ -150,7 +162,7 @@ class EngineProbe:
         with beside(self._server.exchange(path, dumps(request))) as asking:
             first = None
             while not (await asyncio.wait([asking], timeout=_COUNT_EVERY_S))[0]:
-                counts = await self._token_counts()
+                counts = await _token_counts(self._server)
                 if counts and counts != (first := first or counts):
                     return Sign.PROGRESS
             status = asking.result().status
@@ -163,15 +175,6 @@ class EngineProbe:
         if self._token_in:  # The server may have no chat template.
             return b"/completions", request | {"prompt": [0]}
         return b"/chat/completions", request | {"messages": [{"role": "user", "content": "Hi"}]}
-
-    async def _token_counts(self) -> list[bytes]:
-        return sorted(_TOKENS.findall(await self._metrics()))
-
-    async def _metrics(self) -> bytes:
-        with suppress(*_NO_ANSWER):
-            async with asyncio.timeout(QUESTION_S):
-                return (await self._get(b"/metrics")).body
-        return b""
 
     async def _get(self, path: bytes) -> Answer:
         return await self._server.exchange(path, None, root=True)

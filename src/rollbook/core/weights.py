@@ -12,7 +12,7 @@ from msgspec import Struct
 Range = tuple[str | None, int, int, str | None]
 """A version, the start and end of the reply's tokens that it generated, and a bound if it is None."""
 UNTOLD = ""
-"""Among the engines' versions, that of a server which gave none though others did."""
+"""Among the engines' versions, that of a server which gave none, unless all that answered gave none."""
 
 
 class Provisional(Struct, frozen=True, array_like=True, gc=False):
@@ -45,12 +45,12 @@ class Opening(Struct, frozen=True):
         names = [version or since for version, _, _, since in ranges]
         kept = {None, self.trainers, *self.engines}
         since = self.trainers or (self.engines[0] if len(self.engines) == 1 else None)
-        if UNTOLD in self.engines:
-            since = None  # That server may have missed updates, so a name may be of older weights.
         if earlier:
             reached = next((at for at, name in enumerate(names) if name and name in kept), 0)
             kept |= {first_set, *names[:reached]}
             since = names[0] if names and names[0] in kept else first_set
+        if UNTOLD in self.engines and not (earlier and names and names[0] in kept):
+            since = None  # That server may have missed updates, so a name may be of older weights.
         lacking = tuple(dict.fromkeys(name for name in names if name and name not in kept))
         return Provisional(ranges[0][0], self.roll, lacking, since) if lacking else None
 

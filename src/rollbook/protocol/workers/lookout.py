@@ -62,7 +62,7 @@ class Probe(Protocol):
         """Whether its counts of tokens are rising. None if it shows none."""
 
     async def weight_version(self) -> str | None:
-        """What it calls its weights, if it says so promptly."""
+        """What it calls its weights, or `UNTOLD` if it does not answer promptly."""
 
 
 class Servers(Protocol):
@@ -116,7 +116,7 @@ class Lookout:
 
     async def weight_versions(self) -> tuple[str, ...]:
         said = await every(probe.weight_version() for probe in self._servers.probes().values())
-        return tuple(sorted({version or UNTOLD for version in said})) if any(said) else ()
+        return tuple(sorted({version or UNTOLD for version in said})) if any(said) or None not in said else ()
 
     async def _tell(self, watcher: str, sightings: list[Sighting], within_s: float) -> object:
         if watcher == self._process.name:
