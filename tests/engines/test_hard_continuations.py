@@ -1,5 +1,6 @@
 """Aborted replies with a penalty, an image or a grammar, on engines that have the routes for them."""
 
+import asyncio
 import itertools
 import json
 
@@ -7,6 +8,7 @@ import pytest
 from aiohttp import web
 
 from rollbook.stub import markup
+from rollbook.wire.engine_tokens import chat_logprobs
 from tests.engines.test_continuation import (
     END,
     IMAGE,
@@ -77,6 +79,30 @@ async def test_a_reply_that_is_too_slow_a_token_at_a_time_starts_again_and_the_n
             engine.aborts, engine.generated = [3], 0
             made = await ask(upstreams, "chat", fields)
             assert (made.restarts, engine.generated) == (1, 3 + steps + 12)
+
+
+@pytest.mark.parametrize("full", [True, False], ids=["full", "paused"])
+async def test_a_reply_starts_again_if_its_next_token_waits_while_the_server_makes_others(monkeypatch, full):
+    monkeypatch.setattr("rollbook.adapters.continuation._STEP_S", 0.001)
+    monkeypatch.setattr("rollbook.adapters.engine_probe._COUNT_EVERY_S", 0)
+    engine, fields = Penalised("vllm", "aabbccdd"), {"presence_penalty": 1.5, "max_tokens": 4}
+    engine.aborts, engine.silent_on = [3], "/v1/completions"
+
+    async def metrics(_):
+        if (reads := engine.paths["/metrics"]) == 20:
+            engine.silent_on = None
+        return web.Response(text=f"vllm:generation_tokens_total {reads * full}")
+
+    engine.routes["/metrics"] = metrics
+    async with asking(engine.serve()) as upstreams:
+        made = await asyncio.wait_for(ask(upstreams, "chat", fields), 30)
+        engine.silent_on = None
+    assert (len(made.token_ids), made.restarts) == (4, full)
+
+
+def test_a_token_that_the_text_endpoint_names_by_its_id_is_given_no_false_bytes():
+    entries = chat_logprobs({"tokens": ["token_id:7", "a"], "token_logprobs": [-1.0, -1.0]}, 0)
+    assert [entry["bytes"] for entry in entries] == [None, [97]]
 
 
 class LengthFirst(Reciter):

@@ -3,20 +3,23 @@
 Starting again would waste them, and would favour the replies that are short enough to fit between updates.
 """
 
+import asyncio
 import math
 import re
 import secrets
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
+from typing import Any
 
 from rollbook.adapters import engine_questions as questions
 from rollbook.adapters import reply_parsers, split_chat
 from rollbook.adapters.call_ids import CallIds
 from rollbook.adapters.default_penalty import DefaultPenalty
+from rollbook.adapters.engine_probe import is_counting
 from rollbook.adapters.engine_questions import Server
 from rollbook.adapters.last_step import LastSteps
 from rollbook.core.errors import ApiError
-from rollbook.protocol.waiting import now
+from rollbook.protocol.waiting import beside, now
 from rollbook.wire import rows
 from rollbook.wire.engine import Generation, Interrupted, token_limit, with_prompt
 from rollbook.wire.engine_tokens import Conversation
@@ -44,6 +47,7 @@ _TEXT_LIMIT = 16
 _TAIL_TOKENS = 8
 _STEPPING_S = 10.0
 """How long a reply may go on one token at a time. On a full server each token waits in the queue."""
+_STEP_S = 0.5
 _NO_STEPPING_S = 600.0
 """So long afterwards none tries, or each would lose that time between any two updates."""
 _HALF_A_TAG = re.compile(r"(<|\[/)[^>\]\s]{0,32}\Z")
@@ -117,7 +121,8 @@ class Continuation:
                 self._check_pace()
             self._stepped = self._torn or reply.may_be_in_stop() or to_the_end
             await self._check_penalty(server, reply)
-            await self._extend(server, reply, generate, 1 if self._stepped else left)
+            piece = self._extend(server, reply, generate, 1 if self._stepped else left)
+            await (_unless_queued(server, piece) if to_the_end else piece)
             await self._retell(server, reply)
             took = now() - began
             self._steps_s, self._longest_step_s = self._steps_s + took, max(self._longest_step_s, took)
@@ -349,6 +354,17 @@ class Continuation:
         if isinstance(self._request.get("tool_choice"), dict):  # vLLM says `stop` for a call that was named.
             made.completion["choices"][0]["finish_reason"] = reply.choice["finish_reason"]
         return made
+
+
+async def _unless_queued(server: Server, step: Coroutine[Any, Any, None]) -> None:
+    """A server that keeps one token waiting while it makes others is full, and would do so with each."""
+    with beside(step) as stepping:
+        passed_over = 0
+        while not (await asyncio.wait([stepping], timeout=_STEP_S))[0]:
+            if passed_over == 2:  # The first time, a pause may have just ended.
+                raise CannotContinue("sampling")
+            passed_over = passed_over + 1 if await is_counting(server) else 0
+        stepping.result()
 
 
 def _given(request: Json) -> Json:

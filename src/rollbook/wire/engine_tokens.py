@@ -41,6 +41,7 @@ _ENGINE_ONLY = (
 _ENGINE_ONLY_IF_OFF = ("add_generation_prompt", "separate_reasoning")
 _REWRITING = ("chat_template", "documents", "truncate_prompt_tokens")
 _WORD = re.compile(r"[A-Za-z]{3,}")
+_NAMED_BY_ID = re.compile(r"token_id:\d+")
 MARKER = f"marker{secrets.token_hex(8)}"
 ASKED: Message = {"role": "user", "content": "?"}
 
@@ -292,4 +293,5 @@ def chat_logprobs(logprobs: dict[str, Any], most: int) -> Iterator[dict[str, Any
 
 
 def _entry(token: Any, logprob: float) -> dict[str, Any]:
-    return {"token": token, "logprob": logprob, "bytes": list(utf8(str(token)))}
+    spelled = None if _NAMED_BY_ID.fullmatch(str(token)) else list(utf8(str(token)))
+    return {"token": token, "logprob": logprob, "bytes": spelled}
