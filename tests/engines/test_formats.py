@@ -182,6 +182,24 @@ def test_a_reply_that_is_cut_after_its_first_call_is_joined_as_one_with_no_other
     assert format.extend(prompt, cut, one) == format.render(one)
 
 
+def test_a_cut_reply_gets_the_token_that_ends_a_turn_of_calls(variant):
+    """Gemma has one of its own for that."""
+    pairs = [
+        each
+        for name in ("turn", "tool", "tool_call", "tool_response", "channel")
+        for each in (f"<|{name}>", f"<{name}|>")
+    ]
+    media = [each for name in ("image", "audio") for each in (f"<|{name}>", f"<{name}|>", f"<|{name}|>")]
+    format, tokenizer = variant(
+        None, "gemma4", tags=[*pairs, *media, "<bos>", "<eos>", '<|"|>', "<|think|>", "<|video|>"]
+    )
+    prompt = format.render(talk(user("Hi"), tools=TOOLS))
+    cut = tokenizer.encode('Let me look.<|tool_call>call:run{a:<|"|>a<|"|>}<tool_call|>')
+    history = talk(user("Hi"), assistant("Let me look.", call("a")), result("a", "x"), tools=TOOLS)
+    whole = format.extend(prompt, cut + tokenizer.encode("<|tool_response>"), history)
+    assert whole and format.extend(prompt, cut, history) == whole
+
+
 @pytest.fixture(scope="module")
 def deepseek(variant):
     """Its join of a later system message, which its template moves to the front."""

@@ -28,7 +28,7 @@ _THOUGHT_ENDS = re.compile(r"\s*(?:<think>\s*)?</think>(\n*)")
 _CALL = {"id": "abcdefghi", "type": "function", "function": {"name": "f"}}
 _ONE_CALL = [
     ASKED,
-    for_template(marked_reply([_CALL])),
+    for_template(marked_reply([_CALL]) | {"content": ""}),  # A template may write that after the result.
     {"role": "tool", "tool_call_id": _CALL["id"], "name": "f", "content": "?"},
 ]
 
@@ -116,7 +116,7 @@ class Family:
         return prompt + closed_by(reply, turns) if turns and turns[:1] == reply[-1:] else None
 
     def _end_of_calls(self, prompt: list[int], reply: list[int], conversation: Conversation) -> list[int]:
-        """What closes the list of calls, in a family that has one, if the reply ends with a call in it."""
+        """What closes the turn and any list of calls in it, if the reply ends with a call."""
         spans = self._call_spans(prompt, reply, conversation)
         if not spans or spans[-1][1] != len(reply):
             return []
@@ -127,7 +127,8 @@ class Family:
         written = ids[: -len(turns)]
         written = written[max((at + 1 for at, id in enumerate(written) if id in self.stop_ids), default=0) :]
         spans = self._call_spans([], written, conversation)
-        return written[spans[-1][1] :] if spans and written[spans[-1][1] - 1] == reply[-1] else []
+        ends_alike = spans and written[spans[-1][1] - 1] == reply[-1]
+        return written[spans[-1][1] :] + turns[:1] if ends_alike else []
 
     def first_call_end(self, prompt: list[int], reply: list[int], conversation: Conversation) -> int | None:
         spans = self._call_spans(prompt, reply, conversation)
