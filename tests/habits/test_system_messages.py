@@ -7,7 +7,7 @@ import pytest
 from rollbook.adapters.template_limits import TemplateLimits
 from rollbook.core.errors import ApiError
 from rollbook.wire.jsontext import dumps, loads
-from rollbook.wire.system_messages import Shape, without
+from rollbook.wire.system_messages import Shape, without, without_developer
 from tests.engines.support import samples
 from tests.habits.parrot import assistant, call, system, user
 from tests.wire.samples import generation
@@ -132,6 +132,20 @@ async def test_a_developer_message_moves_no_later_one_that_can_stay_in_its_place
     body = dumps({"messages": [developer("One."), system("Two."), *turn, later("Three.")]})
     made = await TemplateLimits().generate(body, engine, engine)
     assert loads(made.prompt) == [system(first), *turn, *last]
+
+
+def test_messages_with_parts_are_joined_by_a_blank_line_too():
+    def texts(*each):
+        return [{"type": "text", "text": text} for text in each]
+
+    asked = [system("One."), developer(texts("Two.", "Three.")), system(texts("Four."))]
+    assert without({Shape.SEVERAL_FIRST}, asked) == [system(texts("One.\n\nTwo.", "Three.\n\nFour."))]
+
+
+def test_the_first_ones_are_joined_as_vllm_joins_them_if_they_have_parts():
+    parts = [{"type": "text", "text": text} for text in ("One.", "More.")]
+    asked = [developer(parts), system(parts[:1]), user("Go."), system(parts)]
+    assert without_developer(asked) == [system("One.\nMore.\n\nOne."), *asked[2:]]
 
 
 async def test_a_template_that_has_the_role_gets_its_developer_messages():

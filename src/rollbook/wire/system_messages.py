@@ -9,6 +9,7 @@ from itertools import takewhile
 from typing import Any
 
 from rollbook.wire.fields import Json
+from rollbook.wire.origins import text_of
 
 _SYSTEM, _USER = {"role": "system", "content": "Be brief."}, {"role": "user", "content": "Say hello."}
 _BREAK = "\n\n"
@@ -68,8 +69,16 @@ def without(shapes: Collection[Shape], messages: list[Json]) -> list[Json]:
 def without_developer(messages: list[Json]) -> list[Json]:
     """As vLLM has them for a template without that role, except that the later ones stay in their places."""
     first = list(takewhile(_is_system, messages))
-    joins = {Shape.SEVERAL_FIRST} if Shape.DEVELOPER in shapes_in(first) else set()
-    return without({Shape.DEVELOPER, *joins}, messages)
+    if not {Shape.DEVELOPER, Shape.SEVERAL_FIRST} <= shapes_in(first):
+        return without({Shape.DEVELOPER}, messages)
+    return without(
+        {Shape.DEVELOPER, Shape.SEVERAL_FIRST}, [*map(_as_one_text, first), *messages[len(first) :]]
+    )
+
+
+def _as_one_text(message: Json) -> Json:
+    texts = [*map(text_of, _parts(message.get("content") or ""))]
+    return message if None in texts else message | {"content": "\n".join(map(str, texts))}
 
 
 def _is_system(message: Json) -> bool:
@@ -83,7 +92,14 @@ def _joined(run: list[Json]) -> Json:
     merged = {key: value for message in reversed(run) for key, value in message.items()}
     if all(isinstance(content, str) for content in contents):
         return merged | {"content": _BREAK.join(contents)}
-    return merged | {"content": [part for content in contents for part in _parts(content)]}
+    parts: list[Any] = []
+    for first, *rest in map(_parts, contents):
+        if parts and (before := text_of(parts[-1])) is not None and (after := text_of(first)) is not None:
+            parts[-1:] = _parts(before + _BREAK + after)  # A template may put nothing between two parts.
+        else:
+            parts.append(first)
+        parts += rest
+    return merged | {"content": parts}
 
 
 def _parts(content: Any) -> list[Any]:
