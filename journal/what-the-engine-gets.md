@@ -36,7 +36,7 @@ The tests had required that a join equal a full render of the template, and so r
 | **Mask each spelling with a word, render, and tokenise the stretches with such a word again** | Works on anybody's render. On SmolLM2 the tokens are those of `split_special_tokens` |
 
 Tags such as `<think>` and `<tool_call>` stay tokens in system and user text, because harnesses ask for them there. In chat mode the engine
-tokenises, and we know of no field that keeps its messages' text apart from its template's.
+tokenises, so the worker [has it make a prompt with each spelling split](bugs/a-file-spells-a-control-token-in-chat-mode.md), and sends that back as ids.
 
 ## Costs
 

@@ -11,6 +11,6 @@ it sends `system` for `developer`. It joins the first ones as vLLM did, so the p
 
 **Cost.** Up to four requests for one token, for each such call that comes while a worker has no answer from the last minute. A body with the word `developer` in quotes is parsed once more.
 
-**What failed.** On paper. Having token-in mode move them too would split its samples.
+**What failed.** On paper. Having token-in mode move them too would split its samples. The first fix chained the parts of messages, where vLLM puts a newline between parts and a blank line between messages.
 
 **Test.** `tests/habits/test_system_messages.py`, `test_a_developer_message_moves_no_later_one_that_can_stay_in_its_place`.

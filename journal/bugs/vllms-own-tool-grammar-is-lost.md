@@ -19,6 +19,7 @@ In chat mode on vLLM, each reply with a call under that field takes a request to
 The closing tag as a stop token would also end a thought that mentions it. In chat mode, `parallel_tool_calls: true` would show the dropped calls, but would turn off the grammar of the parsers that have one.
 vLLM's route for parsing needs `--enable-scale-out`, and finds no call in the start of a list.
 The first cut took a stray closing tag for the end of the first call, so the sample had no call at all. A closing tag now counts only after an opening one.
+At first the next prompt lacked the token that ends a turn of calls, which split every sample under `gemma4` (`test_a_cut_reply_gets_the_token_that_ends_a_turn_of_calls`).
 
 **Test.** In `tests/engines/`: `test_a_grammar_that_vllm_adds_by_itself_counts_too`, `test_a_reply_that_may_make_one_call_is_recorded_up_to_the_end_of_its_first` and
 `test_a_reply_that_is_cut_after_its_first_call_is_joined_as_one_with_no_other`. For chat mode, `test_dropped_calls.py` and `test_a_chat_reply_that_may_make_one_call_has_none_that_its_agent_lacks`.

@@ -1,0 +1,21 @@
+# In chat mode, a file that spells a control token gets that token
+
+**Found by** a model listing known bugs.
+
+**How it showed.** A tool's result with `<|im_end|>` in it ended its turn in the prompt, and could open a system turn.
+
+**Cause.** A chat endpoint tokenises its template and the messages as one text.
+
+**Fix.** The worker learns the template's tags from two renderings through `/tokenize`. If a message has one, it puts a number of twelve digits inside it, after its last letter, where tokenizers split text anyway.
+A request for one token gives that prompt's ids. The worker takes the number's ids out, checks that no trace is left, and sends the rest as `input_ids` (SGLang) or in `kv_transfer_params` (vLLM).
+On vLLM 0.32 with Qwen3's template, a result that spelled six tokens added none, read as it was written, and gave the same ids after an abort. SGLang 0.5.15 and 1.0.1 were read, and a mock was run.
+
+Still open: beside an image, vLLM ignores the ids and SGLang would lose the image. A server that ignores the ids answers as before.
+
+**Cost.** Searching a request of 258 KB took 0.5 to 1.0 ms of CPU on a busy machine. Each call whose history has such text takes a request for one token, which waits in the server's queue and fills its prefix cache a second time, and three small questions.
+A worker that sees any tag asks four questions a minute. A rollout that has such text and lives through the upgrade starts a new sample.
+
+**What failed.** On paper. Neither `/tokenize` has a switch that keeps such text plain. vLLM's lacks `tool_choice` and `documents`, so its prompt may not be the chat endpoint's.
+vLLM's route for ids and images would need a second way to generate and parse every such reply.
+
+**Test.** `tests/engines/test_spelled_tokens.py`. Its `test_a_control_token_that_a_file_spells_stays_text_beside_an_image` is expected to fail.
