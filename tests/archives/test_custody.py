@@ -181,6 +181,17 @@ async def test_a_reading_of_a_stand_in_counts_though_there_is_a_newer_one(new_sc
     assert await archive.verdict() == "archive_unread", f"Nobody has read {newest}."
 
 
+@pytest.mark.parametrize("sound", [True, False])
+async def test_a_drop_that_leaves_one_checkpoint_vouches_for_it_if_it_is_sound(
+    new_scene, tmp_path, monkeypatch, sound
+):
+    archive = SlowArchive(new_scene(), tmp_path / "archive", monkeypatch)
+    for pack in () if sound else files(archive.location, "data/*.pack"):
+        rot(pack)
+    await archive.prune("--drop", archive.taken[0], "--drop", archive.taken[1])
+    assert await archive.verdict() == ("saved" if sound else "archive_unread")
+
+
 @contextmanager
 def unopenable(file):
     lease = os.open(file, os.O_RDONLY)

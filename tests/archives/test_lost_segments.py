@@ -81,6 +81,22 @@ def test_deleting_a_lost_rollout_frees_its_segment(new_scene, tmp_path, after_a_
     rollbook("verify", "--dir", cluster.dir)
 
 
+@pytest.mark.parametrize("after_a_load", [False, True])
+def test_a_lost_rollout_is_deleted_after_a_restore_of_its_first_checkpoint(new_scene, tmp_path, after_a_load):
+    scene, checkpoint, [row] = damaged(new_scene, tmp_path / "archive", "record")
+    cluster = scene.cluster
+    cluster.start()
+    checkpoint.restore().ok()
+    if after_a_load:
+        between = scene.checkpoint().take()
+        loaded(scene, checkpoint, tmp_path / "archive")
+        between.restore().ok()
+    cluster.request("DELETE", f"/v1/rollouts/{row['rollout']}").ok()
+    call = scene.agent().turn()
+    save(later := scene.checkpoint().take(), tmp_path / "archive").ok()
+    assert [each["id"] for each in listing(cluster, f"{later.path}/calls")] == [call]
+
+
 def test_a_checkpoint_that_was_given_up_is_saved_once_its_rows_are_back(new_scene, tmp_path):
     scene, checkpoint, [row] = damaged(new_scene, tmp_path / "former", "row")
     cluster, location = scene.cluster, tmp_path / "archive"

@@ -1,9 +1,11 @@
 """Scripts for one rollout that is long, lost or trips a bug. Each must fail once its fix is undone."""
 
 import asyncio
+from contextlib import nullcontext
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from rollbook.core import commands
 from rollbook.core.call import UNSENT
@@ -12,11 +14,13 @@ from rollbook.core.cluster.run import set_weights
 from rollbook.core.errors import ApiError
 from rollbook.core.lineage import Fingerprint
 from rollbook.core.request import CallRequest
-from rollbook.core.shard import decoded, frames, graves, late, lookup, rolling, upkeep
+from rollbook.core.shard import decoded, frames, graves, late, lookup, rolling, shares, upkeep
 from rollbook.core.shard.rules import Decision
 from rollbook.core.shard.summary import Timeline
 from rollbook.core.tally import Tally
 from rollbook.protocol import timing
+from rollbook.protocol.control.retention import RolloutDeleter
+from rollbook.protocol.control.shards import Shards
 from rollbook.protocol.control.status import health_problem
 from rollbook.protocol.keepers import janitor, mishaps
 from rollbook.protocol.keepers.election import Candidate
@@ -24,6 +28,7 @@ from rollbook.protocol.keepers.keeper import Keeper
 from rollbook.protocol.keepers.leader import Leader
 from rollbook.protocol.keepers.log import Log
 from rollbook.sim.books import check_books, copies
+from rollbook.sim.history import Start
 from rollbook.sim.plants import Plant
 from tests.sim.stage import Scripts, perform
 from tests.sim.test_scripts import SEEDS
@@ -148,12 +153,14 @@ async def metadata_that_no_copy_has_is_said_to_be_lost(stage):
 
 async def calls_in(stage, scope):
     """The rollouts of a checkpoint's calls, once those match its digest. Or else an error's code."""
-    page = await ask(stage, commands.ListCalls(scope, None, False))
-    if isinstance(page, str):
-        return page
+    query, rows = commands.ListCalls(scope, None, False), []
+    while query:
+        if isinstance(page := await ask(stage, query), str):
+            return page
+        query, rows = page.cursor and replace(query, cursor=page.cursor), rows + page.items
     cut = await ask(stage, commands.FindCut(scope))
-    assert Tally.of_all(page.items, held=False) == cut.tally, "The digest is wrong."
-    return {row.rollout for row in page.items}
+    assert Tally.of_all(rows, held=False) == cut.tally, "The digest is wrong."
+    return {row.rollout for row in rows}
 
 
 @script(Plant(Leader._answer_slowly, "copes=copes", ""), "It got", small_buffers=True)
@@ -188,14 +195,18 @@ async def a_rollout_whose_record_no_copy_has_can_be_deleted(stage):
     check_books(stage.world, stage.cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="Its card does not say what the restored checkpoint has of it.")
+async def restore(stage, pause):
+    timeline = await stage.requests.restore(pause.committed.name)
+    stage.world.history.starts[timeline] = Start(pause, stage.world.now)
+
+
 def test_a_lost_rollout_that_a_restore_has_cut_short_can_be_deleted():
     async def delete_it(stage):
         with patch.object(janitor, "WASTE", 1):
             pause = await checkpoint(stage, "c")
             _, card = await shelved(stage)
             await rot(stage, card.record)
-            await stage.requests.restore(pause)
+            await restore(stage, pause)
             epoch = stage.cluster.store.run.epoch
             answer = await ask(stage, commands.Delete(card.rollout, epoch, epoch))
             assert isinstance(answer, commands.Declared), answer
@@ -203,6 +214,80 @@ def test_a_lost_rollout_that_a_restore_has_cut_short_can_be_deleted():
         await asyncio.sleep(1)
 
     assert perform(delete_it, 1, churns=True, small_buffers=True) is None
+
+
+async def grown_and_lost(stage):
+    """Two rollouts that are lost, and a checkpoint before each of their two calls and after their endings."""
+    pauses = [await checkpoint(stage, "empty")]
+    exchanges = [(await some_calls(stage, 1))[0] for _ in range(2)]
+    pauses.append(await checkpoint(stage, "short"))
+    ids, shelf = [each.prompt.rollout for each in exchanges], log_on(stage, stage.leader).book.shelf
+    for exchange, rollout in zip(exchanges, ids, strict=True):
+        await stage.send(stage.workers[0], stage.fleet.next_prompt(exchange)).over
+        await stage.requests.declare("finish", rollout)
+    await stage.until(lambda: all((card := shelf.card(id)) and card.places for id in ids))
+    pauses.append(await checkpoint(stage, "ended"))
+    records = [shelf.card(id).record for id in ids]
+    await rot(stage, max(records))
+    for drive in stage.cluster.drives.values():
+        drive.files[0].flips = {each.entry + frames.HEADER_SIZE: 1 for each in records}
+    return ids, pauses
+
+
+async def delete(stage, rollouts):
+    """The error, if any."""
+    session = stage.program(worker := stage.workers[0]).session
+    try:
+        await stage.start(worker, RolloutDeleter(Shards(session)).delete(rollouts, dry_run=False))
+    except ApiError as error:
+        return error
+    return None
+
+
+@pytest.mark.parametrize("restored", [0, 1, 2])
+@pytest.mark.parametrize("cards", ["present", "earlier"])
+def test_lost_rollouts_are_deleted_after_any_restore_and_the_digests_stay_right(cards, restored):
+    async def delete_them(stage):
+        with patch.object(janitor, "WASTE", 1):
+            with patch.object(shares, "pasts_of", lambda *_: None) if cards == "earlier" else nullcontext():
+                await shelved(stage)
+                ids, pauses = await grown_and_lost(stage)
+            for _ in range(2):  # The second restore undoes the deletions.
+                await restore(stage, pauses[restored])
+                await shelved(stage)
+                await some_calls(stage, 1)
+                if cards == "earlier":
+                    refusal = await delete(stage, ids[:1])
+                    assert refusal.code == "calls_lost" and all(id in refusal.message for id in ids), refusal
+                for batch in [ids] if cards == "earlier" else [ids[:1], ids[1:]]:
+                    assert not (error := await delete(stage, batch)), error
+                later = await checkpoint(stage, f"later{stage.cluster.store.run.epoch}")
+                found = await calls_in(stage, later.committed.scope)
+                assert isinstance(found, set) and found and found.isdisjoint(ids), found
+            restore_disks(stage)
+            assert set(ids) <= await calls_in(stage, pauses[2].committed.scope)
+            assert await calls_in(stage, later.committed.scope) == found
+            check_books(stage.world, stage.cluster)
+        stage.world.scheduler.stopped = True
+        await asyncio.sleep(1)
+
+    assert perform(delete_them, 1, churns=True, small_buffers=True) is None
+
+
+@pytest.mark.xfail(strict=True, raises=ApiError, reason="Only the sum of their digests is known.")
+def test_lost_rollouts_of_an_earlier_release_can_be_deleted_one_by_one():
+    errors = []
+
+    async def delete_one(stage):
+        with patch.object(janitor, "WASTE", 1), patch.object(shares, "pasts_of", lambda *_: None):
+            ids, _ = await grown_and_lost(stage)
+            errors.append(await delete(stage, ids[:1]))
+        stage.world.scheduler.stopped = True
+        await asyncio.sleep(1)
+
+    assert perform(delete_one, 1, churns=True, small_buffers=True) is None
+    if errors[0]:
+        raise errors[0]
 
 
 _FOLD_UNCONTAINED = Plant(Log._fold, "except mishaps.CONTAINED", "except ()")

@@ -87,6 +87,15 @@ def test_the_end_of_a_sweep():
     assert msgpack.decode(bytes.fromhex("931803c2"), type=facts.Fact) == facts.Swept(released=3, pinned=False)
 
 
+def test_what_a_card_says_of_a_branch():
+    past = facts.Past(
+        timeline=1, first=2, tallies=((3, Tally(4, 0, 5)),), ended=(6, "finished"), deleted_in=7
+    )
+    stored = [1, 2, [[3, [4, 0, 5]]], [6, "finished"], 7]
+    card = [*msgpack.decode(msgpack.encode(CARD))[:12], None, None, [stored]]
+    assert msgpack.decode(msgpack.encode(card), type=facts.Card) == structs.replace(CARD, pasts=(past,))
+
+
 def test_a_record():
     assert from_record(bytes.fromhex(STORED["record"])) == ROLLOUT
 

@@ -101,6 +101,10 @@ async def prune(archive: Archive, keep: int | None, drop: Sequence[str], *, dry_
     if dry_run:
         return Pruned(dropped, spare)
     notes, heir = {}, kept[-1].contents if old else None
+    if dropped and not old and len(kept) == 1:  # A cluster's reading of it could be outrun by the next prune.
+        with suppress(ApiError):
+            await verify(archive, *kept)
+            heir = kept[-1].contents
     for name in dropped:
         with suppress(ApiError):  # A prune must get past a damaged manifest.
             whole = await archive.manifest(name)

@@ -61,6 +61,7 @@ DISCARDED_HISTORY = Refused(
 )
 DELETED = Refused(404, "rollout_deleted", "The rollout was deleted.")
 ROLL_OVER = Refused(409, "roll_over", "This rolling checkpoint is no longer open.")
+UNCOUNTED = Refused(503, "recounting", "The shard is working out what a lost rollout held. Ask again.")
 LOADING = Refused(503, "still_loading", "The checkpoint's ended rollouts are still being loaded. Ask again.")
 
 
@@ -205,6 +206,8 @@ class Delete(Message):
     epoch: int
     decided: int = 0
     """The epochs before this one are over, so they get no more checkpoints."""
+    together: list[str] | None = None
+    """The shard's rollouts that the same request deletes. It is given after an `UNCOUNTED`."""
 
 
 # Taking a checkpoint

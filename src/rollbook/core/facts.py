@@ -175,6 +175,18 @@ class Share(Struct, frozen=True, array_like=True, gc=False):
     deleted_in: int
 
 
+class Past(Struct, frozen=True, array_like=True, gc=False):
+    """As much of one branch as gives the `Share` of its timeline, and of any that is restored from that."""
+
+    timeline: int
+    first: int
+    """The earliest epoch that it speaks for."""
+    tallies: tuple[tuple[int, Tally], ...]
+    """Of its delivered calls, by the first epoch whose restore keeps them."""
+    ended: tuple[int, Ending] | None
+    deleted_in: int
+
+
 class Card(Struct, frozen=True, array_like=True, gc=False):
     """Where a rollout that is out of memory is, and enough about it to leave it unread."""
 
@@ -197,9 +209,11 @@ class Card(Struct, frozen=True, array_like=True, gc=False):
     deletions: tuple[tuple[int, int], ...] = ()
     """The (timeline, epoch) of each that came after the record was written."""
     share: Share | None = None
-    """In `timeline`. Frames before format 5 lack it."""
+    """Unused."""
     remains: Grave | None = None
     """Its deletions from when no copy had the record."""
+    pasts: tuple[Past, ...] | None = None
+    """Frames before format 5 lack them."""
 
 
 class Shelved(_Fact, frozen=True, tag=16):
@@ -320,8 +334,6 @@ class WrittenOff(_Fact, frozen=True, tag=71):
     card: Card
     until: dict[int, int]
     """For each timeline that may have had it, the first epoch whose checkpoint does not."""
-    share: Share | None
-    """In the present timeline."""
 
 
 class Stowed(_Fact, frozen=True, tag=26):

@@ -6,9 +6,11 @@ from zlib import crc32
 
 from rollbook.core import facts
 from rollbook.core.call import Stored
-from rollbook.core.shard import frames, graves, upkeep
+from rollbook.core.shard import frames, graves, shares, upkeep
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.rollout import Rollout
+from rollbook.core.shard.summary import NEVER
+from rollbook.core.tally import Tally
 from rollbook.protocol.keepers.log import Log
 from rollbook.sim.cluster import Cluster
 from rollbook.sim.world import World
@@ -55,10 +57,26 @@ class Fold:
             return f"has the graves of {lost} only before the log's start"
         if not book.summary.pinned and any(card.pin or upkeep.suspect(book, card) for card in cards):
             return "has cards to sweep, and says that it has none"
+        if problem := self._wrong_share():
+            return problem
         live = sum(card.size for card in cards) + sum(each.size for each in book.rollouts.values())
         live += sum(map(graves.size_of, book.shelf.graves("", _ALL))) + book.summary.piece_bytes
         if live != book.summary.live_bytes:
             return f"counts {book.summary.live_bytes} live bytes, and has {live}"
+        return None
+
+    def _wrong_share(self) -> str | None:
+        """The deletion of a rollout whose record is lost rests on this."""
+        book, total = self.book, Tally()
+        for rollout in self.rollouts():
+            branch = book.derived(rollout, book.summary.timeline)
+            total += (tally := Tally.of_all(branch.calls_in(NEVER), held=False))
+            if (card := book.shelf.card(rollout.id)) and card.pasts is not None and not card.remains:
+                share = shares.share_of(book, card)
+                if not share or share.tally != tally or share.deleted_in not in (0, branch.deleted_in):
+                    return f"has a card that gives {share} for {rollout.id}, whose record gives {tally}"
+        if not book.unfinished_base and not book.present.lost and total != book.present.tally(NEVER):
+            return f"has a tally of {book.present.tally(NEVER)}, and its rollouts add up to {total}"
         return None
 
 

@@ -3,7 +3,6 @@
 from typing import Literal
 
 from msgspec import Struct, msgpack
-from msgspec.structs import replace
 
 from rollbook.core import epochs, facts
 from rollbook.core.call import (
@@ -234,8 +233,7 @@ class Book(Lookup):
         for timeline, ending in unended:
             timeline.unended |= {card.number: ending} if ending else {}
         for number, until in fact.until.items():
-            share = fact.share if number == shard.timeline else None
-            shard.timelines[number].lost.setdefault(card.rollout, Loss(replace(card, share=share), until))
+            shard.timelines[number].lost.setdefault(card.rollout, Loss(card, until))
 
     def _forget_losses(self, number: int) -> None:
         timeline = self.summary.timelines[number]

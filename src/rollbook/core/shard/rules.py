@@ -60,6 +60,7 @@ from rollbook.core.shard.repeats import (
     unseen_tries,
     would_retry,
 )
+from rollbook.core.shard.residue import Residue
 from rollbook.core.shard.rollout import DISPLACED, OVERTAKEN, Branch
 from rollbook.core.shard.summary import Timeline
 from rollbook.core.tally import Tally
@@ -83,6 +84,7 @@ class Decision(Entry):
         """The bytes that a rollout may have, and still make calls."""
         self.lost: set[Stored] = set()
         """The records that it wanted, and that no copy has."""
+        self.residue: Residue | None = None
         self.evicted: list[tuple[str, str, Refused]] = []
         """Each request that lost its claim: its worker, attempt and answer. Telling it only saves time."""
 
@@ -376,7 +378,7 @@ class Decision(Entry):
     def _delete(self, command: commands.Delete) -> Answer:
         asked = rolling.epoch_of_deletion(roll) if (roll := self.book.summary.roll) else command.epoch
         epoch = max(asked, self.book.summary.open_epoch)
-        if answer := losses.delete(self, command, self.lost, epoch):
+        if answer := losses.delete(self, command, self.lost, epoch, self.residue):
             return answer
         branch = self.book.branch(command.rollout)
         if branch.live:

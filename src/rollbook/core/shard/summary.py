@@ -7,7 +7,6 @@ from itertools import accumulate
 from operator import sub
 
 from msgspec import Struct, msgpack
-from msgspec.structs import replace
 
 from rollbook.core import facts
 from rollbook.core.call import Call, Stamp, Stored
@@ -35,7 +34,6 @@ def _unpack_numbers(packed: bytes) -> list[int]:
 
 class Loss(Struct, frozen=True, array_like=True, gc=False):
     card: facts.Card
-    """Its `share` is in this timeline, if that is known."""
     until: int = NEVER
     """The first epoch whose checkpoint omits it."""
 
@@ -140,11 +138,7 @@ class Timeline(Struct, array_like=True):
 
     def lost_in(self, epoch: int) -> dict[str, Loss]:
         """For a timeline that is restored from this checkpoint."""
-        cards = (loss.card for loss in self.lost.values() if loss.until > epoch)
-        return {
-            card.rollout: Loss(card if card.share and card.share.since < epoch else replace(card, share=None))
-            for card in cards
-        }
+        return {id: Loss(loss.card) for id, loss in self.lost.items() if loss.until > epoch}
 
     def cut(self, epoch: int) -> Cut:
         unconfirmed, without = self.unconfirmed_in(epoch).total(), len(self.without_in(epoch))

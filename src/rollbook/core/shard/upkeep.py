@@ -8,6 +8,7 @@ while first, which makes a late repeat of its request harmless.
 from collections.abc import Iterator
 from itertools import islice
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from rollbook.core import facts
@@ -15,18 +16,20 @@ from rollbook.core.batches import batches
 from rollbook.core.call import DELIVERED, Stored
 from rollbook.core.facts import Card, SavedRollout
 from rollbook.core.saved import totals
-from rollbook.core.shard import graves, thinning
+from rollbook.core.shard import graves, shares, thinning
 from rollbook.core.shard.book import Book
 from rollbook.core.shard.entry import Entry
 from rollbook.core.shard.rollout import Branch, Rollout, record_of
-from rollbook.core.shard.summary import LOADING, NEVER
+from rollbook.core.shard.summary import LOADING
 from rollbook.core.shard.takeover import Terms
 from rollbook.core.tally import Tally
 
 TOMBSTONE_ROLLOUTS = 1000
 """That while lasts until the shard has seen this many more rollouts."""
 _CARD_BYTES = 220
-"""With the id three times, what moving a record adds. If that were waste, moving might never end."""
+"""With the id three times and the `pasts` twice, what moving a record adds.
+
+If that were waste, moving might never end."""
 _GRAVES_READ = 32
 """At a time. The grave of the longest rollout has 400 KB."""
 
@@ -45,15 +48,10 @@ def suspect(book: Book, card: Card) -> bool:
     """Whether the reason for keeping this rollout may have gone since it got its card."""
     if card.pin:
         return not book.summary.timelines[card.pin[0]].keeps(card.pin[1])
-    return not is_current(book, card)
-
-
-def is_current(book: Book, card: Card) -> bool:
-    """Whether the present timeline has just what the card's had of the rollout."""
     timelines, timeline, seen = book.summary.timelines, book.summary.timeline, True
     while timeline != card.timeline and (base := timelines[timeline].base):
         timeline, seen = base.base_timeline, card.changed_in < base.base_epoch
-    return seen and timeline == card.timeline
+    return not seen or timeline != card.timeline
 
 
 def discarded_whole(book: Book, rollout: Rollout) -> bool:
@@ -76,7 +74,7 @@ def shelve(decision: Entry, ids: list[str], decided: int, moves: dict[int, int] 
     With `moves`, a record on the shelf is written afresh with its rows' new places.
     """
     book = decision.book
-    unread = [card for card in map(book.card, ids) if card and moves is None and _is_expunged(book, card)]
+    unread = [card for card in map(book.card, ids) if card and moves is None and is_expunged(book, card)]
     book.require(ids := [id for id in ids if all(id != card.rollout for card in unread)])
     for card in unread:
         keep_unread(decision, card, card)
@@ -94,7 +92,7 @@ def shelve(decision: Entry, ids: list[str], decided: int, moves: dict[int, int] 
             _put(decision, rollout, was, _card(decision, rollout, None if moves is not None else was))
 
 
-def _is_expunged(book: Book, card: Card) -> bool:
+def is_expunged(book: Book, card: Card) -> bool:
     return bool(card.remains and book.derived(graves.exhumed(card.remains), book.summary.timeline).deleted_in)
 
 
@@ -105,7 +103,7 @@ def keep_unread(decision: Entry, was: Card, card: Card) -> None:
     remains = graves.exhumed(card.remains, card.number)
     pins = (seal for seal in seals(book) if not book.derived(remains, seal[0]).deleted_by(seal[1]))
     pin = next(pins, None)
-    kept = replace(card, timeline=book.summary.timeline, pin=pin, share=None) if pin else None
+    kept = replace(card, timeline=book.summary.timeline, pin=pin) if pin else None
     decision.add(facts.Shelved(card.rollout, card.number, was, kept))
     if not kept:
         bury_remains(decision, card)
@@ -209,26 +207,22 @@ def _card(decision: Entry, rollout: Rollout, unchanged: Card | None) -> Card | N
             rest.obeyed, rest.changed_in, rest.buried = rollout.obeyed, rollout.changed_in, shard.numbered
             rest.obeyed_in = rollout.obeyed_in
             rollout, unchanged = rest, None
-    tally, ending = (
-        Tally.of_all(present.calls_in(NEVER), held=False),
-        present.ended.ending if present.ended else None,
-    )
-    share = facts.Share(tally, ending, first_deletable(present), present.deleted_in)
+    pasts = shares.pasts_of(book, rollout)
     if unchanged:
-        return replace(unchanged, timeline=shard.timeline, pin=pin, share=share)
+        return replace(unchanged, timeline=shard.timeline, pin=pin, pasts=pasts)
     record = decision.attach(record_of(rollout))
     return Card(
         rollout.id,
         rollout.number,
         record,
         oldest=record.entry if rollout.oldest is None else rollout.oldest,
-        size=rollout.size + record.size + _CARD_BYTES + 3 * len(rollout.id),
+        size=rollout.size + record.size + _CARD_BYTES + 3 * len(rollout.id) + 2 * len(msgpack.encode(pasts)),
         calls=len(rollout.pool) + sum(len(branch.calls) for branch in rollout.branches.values()),
         places=tuple(sorted(rollout.places())),
         timeline=shard.timeline,
         changed_in=rollout.changed_in,
         pin=pin,
-        share=share,
+        pasts=pasts,
     )
 
 

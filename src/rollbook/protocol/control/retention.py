@@ -99,9 +99,11 @@ class RolloutDeleter:
         """`request` is the same for the copies of one request."""
         self._shards, self._view = shards, shards.session.view
         self._request = request
+        self._asked: Sequence[str] = ()
 
     async def delete(self, rollouts: Sequence[str], *, dry_run: bool) -> list[Outcome]:
         """An id is noted only if a rollout was live, since a deleted one cannot come back."""
+        self._asked = rollouts
         act, outcomes = self._foresee if dry_run or self._spent else self._delete, []
         for start in range(0, len(rollouts), _AT_ONCE):
             outcomes += await every(map(act, rollouts[start : start + _AT_ONCE]))
@@ -116,16 +118,19 @@ class RolloutDeleter:
 
     async def _delete(self, rollout: str) -> Outcome:
         """In a pause it acts at once, but belongs to the next epoch."""
-        deadline = now() + timing.CLIENT_SILENCE + timing.PEER
+        deadline, together = now() + timing.CLIENT_SILENCE + timing.PEER, None
         while now() < deadline:
             session = self._shards.session
-            command = commands.Delete(rollout, session.gate.open_epoch, session.view.run.epoch)
+            command = commands.Delete(rollout, session.gate.open_epoch, session.view.run.epoch, together)
             try:
                 answer = await self._shards.ask_about(rollout, command)
             except ApiError as error:
-                if error.code != "rollout_live":
+                if error.code == "rollout_live":
+                    return _live(rollout)
+                if error.code != commands.UNCOUNTED.code or now() + timing.PEER > deadline:
                     raise
-                return _live(rollout)
+                answer = commands.Wait()
+                together = together or session.ledger.by_shard(self._asked)[self._shards.shard_of(rollout)]
             if isinstance(answer, commands.Declared):
                 return Outcome(rollout, "deleted")
             await asyncio.sleep(timing.HEARTBEAT)

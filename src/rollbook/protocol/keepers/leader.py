@@ -20,6 +20,7 @@ from rollbook.protocol.keepers.holds import Waiters
 from rollbook.protocol.keepers.log import Log, Lost, Unreadable
 from rollbook.protocol.keepers.mishaps import Mishap
 from rollbook.protocol.keepers.quorum import Deposed, Quorum
+from rollbook.protocol.keepers.recount import Recount
 from rollbook.protocol.messages import (
     Ask,
     Evict,
@@ -71,6 +72,7 @@ class Leader(Quorum):
         self.credits = Credits()
         self._allowance = Allowance(process, shard)
         self._waiters = Waiters(process, log)
+        self._recount = Recount(process.crew, self, log)
         self._members: object = None
         self._fenced_at = 0
         """Where the log ended when the roster, the timeline or the placement last changed."""
@@ -136,6 +138,8 @@ class Leader(Quorum):
             return self._failed(asked.command, error)
         except (Deposed, Unreadable):  # Rows may have moved meanwhile. Every command is safe to repeat.
             return self._unread(asked.command)
+        if answer is commands.UNCOUNTED:
+            self._recount.start()
         return await self._carry_out(asked, decision, answer)
 
     def _carry_out(self, asked: Ask, decision: Decision, answer: Reply) -> Awaitable[Reply]:
@@ -244,7 +248,7 @@ class Leader(Quorum):
             return NotLeader()
         if self._log.mishaps.any() and any(self._log.mishaps.recent(_name(c)) for c in _parts(asked.command)):
             return self._failed(asked.command, Mishap())
-        decision.allowance = self._allowance
+        decision.allowance, decision.residue = self._allowance, self._recount.done
         return late.answer(decision.book, asked.command, partial(decision.answer, sender=asked.sender))
 
     def _attempt(self, work: Callable[[Decision], T], decision: Decision) -> T:
