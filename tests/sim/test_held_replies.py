@@ -167,7 +167,7 @@ async def a_client_times_out_and_retries_in_a_lost_trainers_hold(stage):
     assert retry.exchange.read and stage.world.now < kept_since + 30, "The hold's time started again."
 
 
-@script(Plant(Kept.since, "if span and", "if False and"), "started again")
+@script(Plant(Kept._current, "if span and", "if False and"), "started again")
 async def its_worker_dies_with_its_shards_leader(stage):
     _, first = await with_a_held_reply(stage, stage.workers[0])
     kept_since = stage.world.now
@@ -247,6 +247,49 @@ async def word_of_one_holds_time_comes_in_the_next(stage):
     await asyncio.sleep(20)
     assert not second.over.done(), "The hold was cut short."
     await second.over
+
+
+@script(Plant(Hold.is_on, "if self._attempt else None", ""), "cut short")
+async def a_snapshot_drops_a_connection_and_outlasts_a_holds_time(stage):
+    first = stage.send(stage.workers[0])
+    first.generate_s = 2
+    await stage.until(lambda: first.exchange.call)
+    roll, prompt = await opened(stage), first.exchange.prompt
+    assert await state_of_hold(roll, prompt.rollout) == "held"
+    first.drop("reset")
+    await asyncio.sleep(30)
+    retry = stage.fleet.send(prompt, 1, stage.workers[1], marked=True, pinned=False)
+    await asyncio.sleep(20)
+    assert not retry.over.done(), "The hold was cut short."
+    await retry.over
+
+
+async def a_host_is_lost_in_a_hold(stage, first):
+    kept_since = stage.world.now
+    await asyncio.sleep(20)
+    stage.faults.crash(keeper_name(stage.leader), first.exchange.worker)
+    await asyncio.sleep(5)
+    retry = stage.fleet.send(first.exchange.prompt, 1, stage.workers[1], marked=True, pinned=False, count=2)
+    await retry.over
+    assert retry.exchange.read and stage.world.now < kept_since + 30, "The hold's time started again."
+
+
+@script(Plant(Kept.note, "facts.Recorded | facts.Claimed", "facts.Recorded"), "started again")
+async def a_replay_is_held_and_its_host_is_lost(stage):
+    prompt = (await stage.call(stage.workers[0])).prompt
+    assert await state_of_hold(await opened(stage), prompt.rollout) == "held"
+    replay = stage.fleet.send(prompt, 1, stage.workers[0], marked=True, pinned=False)
+    await stage.until(lambda: replay.exchange.replay)
+    await a_host_is_lost_in_a_hold(stage, replay)
+
+
+@script(Plant(Kept.note, "if not span.calls", "if True"), "started again")
+async def another_held_reply_leaves_and_then_a_host_is_lost(stage):
+    _, first = await with_a_held_reply(stage, stage.workers[0])
+    other = stage.send(stage.workers[2], first.exchange.prompt._replace(digest=b"other"))
+    other.generate_s = 0.01
+    stage.world.scheduler.after(1, other.leave, "close")
+    await a_host_is_lost_in_a_hold(stage, first)
 
 
 @script(Plant(Attempt._outcome, "self._held_up = True", "pass"), "the earlier")

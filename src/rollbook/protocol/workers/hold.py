@@ -36,7 +36,8 @@ class Hold:
         self._wakes.fire()
 
     async def is_on(self, *, lapse: bool = False) -> bool:
-        answer = await self._ask(commands.FindHold(self._rollout, self._attempt, lapse, self._waited(0.0)))
+        waited = self._waited(0.0) if self._attempt else None  # An orphan keeps no client waiting.
+        answer = await self._ask(commands.FindHold(self._rollout, self._attempt, lapse, waited))
         if not isinstance(answer, commands.Withheld):
             return False
         self.note(answer)
