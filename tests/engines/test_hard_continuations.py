@@ -274,3 +274,16 @@ async def test_a_reply_that_takes_a_request_a_token_outlasts_scattered_failures(
     async with asking(engine.serve()) as upstreams:
         made = await ask(upstreams, "chat", {"presence_penalty": 1.5, "max_tokens": 12})
     assert len(made.token_ids) == engine.generated == 12
+
+
+async def test_so_does_one_that_was_drawn_again_and_is_still_shorter_than_it_had_been():
+    engine, fails = Penalised("vllm", "aabbccdd"), itertools.cycle([False, True])
+
+    async def flaky(request):
+        return web.Response(status=500) if next(fails) else await engine.complete(request)
+
+    engine.aborts, engine.routes["/v1/completions"] = [10, 1], flaky
+    engine.failing["/v1/models"] = 1
+    async with asking(engine.serve()) as upstreams:
+        made = await ask(upstreams, "chat", {"presence_penalty": 1.5, "max_tokens": 12})
+    assert (len(made.token_ids), engine.generated) == (12, 22)

@@ -231,7 +231,7 @@ class Upstreams:
         It renews no patience between two aborts in a row, since a server may do nothing but abort.
         """
         tries: Counter[str] = Counter()
-        failures = unreached = furthest = aborts_in_a_row = 0
+        failures = unreached = furthest = redraws = aborts_in_a_row = 0
         waited = 0.0  # Time spent generating is left out, or an abort would end any long generation.
         patience_s, ready = self._settings.update_patience_s, None
         while True:
@@ -250,6 +250,8 @@ class Upstreams:
             except Setback as setback:
                 problem, unreached = str(setback), 0
                 aborts_in_a_row = aborts_in_a_row + 1 if isinstance(setback, Interrupted) else 0
+                if progress() < furthest and redraws < _RETRIES:  # Any more, and it might never end.
+                    furthest, redraws = progress(), redraws + 1
                 if grew := progress() > furthest:
                     furthest, failures = progress(), 0
                 if grew and aborts_in_a_row < 2:
