@@ -1,5 +1,6 @@
 """A request from before a restore, a late copy of one, or one whose guard is misplaced, changes nothing."""
 
+import asyncio
 import json
 import time
 
@@ -193,6 +194,98 @@ def test_a_late_copy_of_a_refused_deletion_spares_a_rollout_that_has_ended_since
     assert delete("first") == ["request_spent", "deleted"]
     assert call.encode() in scene.cluster.get(f"/v1/rollouts/{live.rollout}/calls").body
     assert delete("second") == delete("first") == ["deleted", "deleted"]
+
+
+@pytest.mark.parametrize("guard", ["timeline", "from_timeline"])
+@pytest.mark.parametrize("before", ["unknown_checkpoint", "not_committed"])
+def test_a_late_copy_of_a_refused_restore_restores_nothing(scene, guard, before):
+    checkpoint, timeline = scene.checkpoint(), present(scene)
+    body = {guard: timeline, "request_id": "first"}
+    if before == "not_committed":
+        checkpoint.prepare().ok()
+    for _ in range(2):
+        assert checkpoint.restore(**body).error[1] == before
+    checkpoint.take()
+    assert checkpoint.restore(**body).error == (409, "request_spent")
+    assert present(scene) == timeline
+    for _ in range(2):
+        assert checkpoint.restore(**body | {"request_id": "second"}).ok()["timeline"] == timeline + 1
+
+
+def uncut_roll(scene):
+    """Returns its checkpoint, and a function that cuts every rollout."""
+    checkpoint, cluster = scene.checkpoint(), scene.cluster
+    scene.agent().turn()
+    cluster.post(f"{checkpoint.path}/open").ok()
+
+    def cut():
+        uncut = [each["rollout"] for each in cluster.get(f"{checkpoint.path}/uncut").rows()]
+        holds = cluster.post(f"{checkpoint.path}/hold", rollouts=uncut).ok()["rollouts"]
+        released = [{"rollout": each["rollout"], "token": each["token"]} for each in holds]
+        cluster.post(f"{checkpoint.path}/release", rollouts=released).ok()
+
+    return checkpoint, cut
+
+
+def test_a_late_copy_of_a_refused_commit_commits_and_excludes_nothing(scene):
+    (spared := scene.agent()).turn()
+    checkpoint, cut = uncut_roll(scene)
+    body = {"metadata": "old", "without": [spared.rollout], "request_id": "first"}
+    for _ in range(2):
+        assert checkpoint.commit(**body).json["reason"] == "uncut"
+    cut()
+    assert checkpoint.commit(**body).error == (409, "request_spent")
+    for _ in range(2):
+        assert checkpoint.commit(metadata="new", request_id="second").ok()["metadata"] == "new"
+    assert spared.rollout in checkpoint.rollouts()
+
+
+@pytest.mark.parametrize("size", [1, 5000])
+def test_a_commit_is_told_that_a_refused_one_with_no_id_has_overtaken_it(scene, size):
+    checkpoint, cut = uncut_roll(scene)
+    assert checkpoint.commit(metadata="a" * size).json["reason"] == "uncut"
+    cut()
+    for _ in range(2):
+        checkpoint.commit(metadata="a" * size).ok()
+    assert checkpoint.commit(metadata="b" * size).error == (409, "metadata_changed")
+    assert checkpoint.commit().ok()["metadata"] == "a" * size
+
+
+def test_a_commit_after_a_refused_one_may_be_repeated_with_other_metadata(scene):
+    checkpoint, cut = uncut_roll(scene)
+    assert checkpoint.commit(metadata=1).json["reason"] == "uncut"
+    cut()
+    assert [checkpoint.commit(metadata=each).ok()["metadata"] for each in (2, 3)] == [2, 2]
+
+
+def test_the_client_draws_a_new_id_if_an_unheard_refusal_has_spent_its_own(scene):
+    checkpoint, timeline = scene.checkpoint(), present(scene)
+    assert checkpoint.restore(timeline=timeline, request_id="unheard").status == 404
+    checkpoint.take()
+    book = AsyncRollbook(scene.cluster.next_worker(), token=scene.cluster.token)
+    book._unanswered[f"{checkpoint.path}/restore"] = "unheard"
+    assert asyncio.run(book.restore(checkpoint.name)) == timeline + 1
+
+
+ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A retry has the very same bytes.")
+
+
+@pytest.mark.parametrize("verb", ["prepare", "open", "commit", "restore"])
+@pytest.mark.parametrize("sender", ["trainer", pytest.param("network", marks=ALIKE)])
+def test_a_refused_request_acts_later_only_if_its_trainer_sends_it_again(scene, verb, sender):
+    checkpoint, body = scene.checkpoint(), {"timeline": present(scene)}
+    if verb == "commit":
+        checkpoint, clear = uncut_roll(scene)
+    elif verb == "restore":
+        clear = checkpoint.take
+    else:
+        scene.cluster.post(f"{checkpoint.path}/{verb}", request_id="another trainer")
+        clear, body = checkpoint.abort, body | {"request_id": "own"}
+    refusal = scene.cluster.post(f"{checkpoint.path}/{verb}", **body)
+    clear()
+    again = scene.cluster.post(f"{checkpoint.path}/{verb}", **body)
+    checkpoint.abort()
+    assert (refusal.status != 200, again.status == 200) == (True, sender == "trainer")
 
 
 @pytest.fixture

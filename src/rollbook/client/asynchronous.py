@@ -4,11 +4,11 @@ import asyncio
 import itertools
 import os
 import uuid
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Iterator, Mapping
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping
 from contextlib import aclosing, asynccontextmanager, contextmanager, suppress
 from copy import copy
 from functools import cached_property
-from typing import Any, Literal
+from typing import Any, Literal, TypeVar
 from urllib.parse import quote
 
 from rollbook.client import snapshot_ids
@@ -42,6 +42,7 @@ from rollbook.client.transport import ANSWER_LIMIT_S, Listing, Rows, Transport, 
 from rollbook.client.verification import Verification
 from rollbook.config import archive_location
 
+T = TypeVar("T")
 OnDoubt = Literal["refuse", "cancel", "keep"]
 Location = str | os.PathLike[str]
 MAX_PAUSE_S = 28.0
@@ -214,7 +215,9 @@ class AsyncRollbook(ClientBase):
             body.pop("without", None)
         try:
             body |= await self._attempt(name, epoch)
-            committed = await self._step(name, "commit", body)
+            committed = await _afresh(
+                lambda: self._step(name, "commit", body | {"request_id": uuid.uuid4().hex})
+            )
         except asyncio.CancelledError:
             self._unanswered_commits[name] = body
             raise
@@ -237,12 +240,15 @@ class AsyncRollbook(ClientBase):
         It leaves `from_timeline`, or else the client's own.
         """
         path = f"{_checkpoint(name)}/restore"
-        if from_timeline is None:
+
+        async def ask() -> Any:
+            if from_timeline is not None:
+                body = {"from_timeline": from_timeline, "request_id": uuid.uuid4().hex}
+                return (await self._transport.request("POST", path, body))[1]
             with self._request_id(path) as request_id:
-                answer = await self._take_up(self._transport, path, {"request_id": request_id})
-        else:
-            _, answer = await self._transport.request("POST", path, {"from_timeline": from_timeline})
-        timeline = parse(Restored, answer).timeline
+                return await self._take_up(self._transport, path, {"request_id": request_id})
+
+        timeline = parse(Restored, await _afresh(ask)).timeline
         self.enter_timeline(timeline)
         return timeline
 
@@ -629,3 +635,13 @@ def _include(reply: bool, tokens: bool) -> str | None:
 
 def _given(**fields: Any) -> dict[str, Any]:
     return {name: value for name, value in fields.items() if value is not None}
+
+
+async def _afresh(ask: Callable[[], Awaitable[T]]) -> T:
+    """A try whose refusal never reached us has spent its id, though the reason for that has passed."""
+    try:
+        return await ask()
+    except RequestRejected as error:
+        if error.code != "request_spent":
+            raise
+    return await ask()

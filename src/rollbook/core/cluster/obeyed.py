@@ -1,10 +1,11 @@
-"""The deletions and host changes that have been obeyed, so that a late copy of one undoes nothing newer."""
+"""The requests that have been obeyed or refused, so that a late copy of one undoes nothing newer."""
 
 from hashlib import blake2b
 
 from msgspec.structs import replace
 
 from rollbook.core.cluster.run import Change, Run
+from rollbook.core.errors import ApiError
 
 KEPT = 64
 
@@ -20,6 +21,12 @@ def obeying(run: Run, request: str | None, change: Change | None = None) -> Chan
         return change
     after = change.run if change and change.run else run
     return Change(replace(after, obeyed=(*run.obeyed, _digest(run, request))[-KEPT:]))
+
+
+def require_unrefused(run: Run, refusal: str | None) -> None:
+    """`refusal` is what was noted if a copy of the request was refused."""
+    if was_obeyed(run, refusal):
+        raise ApiError(409, "request_spent", "A request with this `request_id` has been refused.")
 
 
 def _digest(run: Run, request: str) -> bytes:

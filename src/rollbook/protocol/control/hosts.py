@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 from rollbook.core.cluster import balance, hosts
-from rollbook.core.cluster.obeyed import obeying, was_obeyed
+from rollbook.core.cluster.obeyed import obeying, require_unrefused, was_obeyed
 from rollbook.core.cluster.run import Change, Run, Site
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
@@ -71,8 +71,8 @@ async def _change(
         except ApiError as error:
             refusal = error
             return obeying(run, refused)
-        if change and was_obeyed(run, refused):
-            raise ApiError(409, "request_spent", "A request with this `request_id` has been refused.")
+        if change:
+            require_unrefused(run, refused)
         return obeying(run, request, change)
 
     await view.update(once, timeline=timeline)

@@ -49,6 +49,13 @@ async def attach(checkpoint: Checkpoint, ask: Ask, shards: int) -> Checkpoint:
     return record
 
 
+async def metadata_digest(checkpoint: Checkpoint) -> bytes:
+    """The same whether or not that has been attached."""
+    if checkpoint.attached:
+        return checkpoint.attached.digest
+    return (await _digest(checkpoint.metadata))[: metadata.DIGEST_BYTES]
+
+
 async def _digest(data: bytes) -> bytes:
     digest, view = sha256(), memoryview(data)
     for at in range(0, len(view), metadata.PIECE_BYTES):

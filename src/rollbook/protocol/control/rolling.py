@@ -14,7 +14,8 @@ from msgspec.structs import replace
 
 from rollbook.core import commands
 from rollbook.core.cluster import run as barrier
-from rollbook.core.cluster.run import Checkpoint, Rolling, Stall
+from rollbook.core.cluster.obeyed import obeying, require_unrefused, was_obeyed
+from rollbook.core.cluster.run import Change, Checkpoint, Rolling, Run, Stall
 from rollbook.core.commands import HoldOutcome, OnDoubt, Progress
 from rollbook.core.errors import ApiError
 from rollbook.protocol import timing
@@ -29,7 +30,7 @@ from rollbook.protocol.control.coordinator import (
     require_without,
     sealed,
 )
-from rollbook.protocol.control.metadata import attach
+from rollbook.protocol.control.metadata import attach, metadata_digest
 from rollbook.protocol.process import Process
 from rollbook.protocol.waiting import beside, every, now
 from rollbook.protocol.workers.ledger import TimelineEnded
@@ -134,25 +135,56 @@ class Roller:
                     cursors[shard] = page.next
 
     async def commit(
-        self, name: str, epoch: int | None, metadata: bytes, without: Sequence[str], on_doubt: OnDoubt | None
+        self,
+        name: str,
+        epoch: int | None,
+        metadata: bytes,
+        without: Sequence[str],
+        on_doubt: OnDoubt | None,
+        request_id: str | None = None,
     ) -> Checkpoint:
         """Of either kind. A pause's commit comes first, since every rollout waits for it."""
         try:
             with self._session.scheduler.claim():
                 coordinator = Coordinator(self._process, self._session, self._timeline)
-                return await coordinator.commit(name, epoch, metadata, without, on_doubt)
+                done = await coordinator.commit(name, epoch, metadata, without, on_doubt)
         except NotReached as missed:
             if (attempt := missed.checkpoint).state != "rolling" or epoch not in (None, attempt.epoch):
                 raise
-        return await self._commit(attempt, metadata, without, on_doubt or "refuse")
+            done = await self._commit(attempt, metadata, without, on_doubt or "refuse", request_id)
+        if done.rolling and metadata not in (b"{}", done.metadata):
+            await self._require_no_late_copy(done, metadata)
+        return done
+
+    async def _require_no_late_copy(self, done: Checkpoint, metadata: bytes) -> None:
+        """With no id, a late copy of a refused commit passes for a retry. Its trainer can still be told."""
+        kept, own = await _refusal(done), replace(done, metadata=metadata, attached=None)
+        if was_obeyed(self._view.run, kept) and kept != await _refusal(own):
+            what = (
+                f"{done.name} has been committed with the metadata of a commit that was refused as `uncut`."
+            )
+            raise ApiError(409, "metadata_changed", f"{what} Take another checkpoint.")
 
     async def _commit(
-        self, attempt: Checkpoint, metadata: bytes, without: Sequence[str], on_doubt: OnDoubt
+        self,
+        attempt: Checkpoint,
+        metadata: bytes,
+        without: Sequence[str],
+        on_doubt: OnDoubt,
+        request_id: str | None,
     ) -> Checkpoint:
         """Whatever passes, such as a shard's want of a leader, gets a 503 and leaves the roll open."""
+        asked = replace(attempt, metadata=metadata)
+
+        def write(run: Run, _: object) -> Change | None:
+            if change := barrier.advance(run, outcome):
+                require_unrefused(run, spent)
+            return change
+
         try:
-            outcome = await self._conclude(replace(attempt, metadata=metadata), without, on_doubt)
-            reading = await self._view.update(lambda run, _: barrier.advance(run, outcome), attempt.name)
+            spent = request_id and await _refusal(asked, request_id)
+            outcome = await self._conclude(asked, without, on_doubt, spent)
+            reading = await self._view.update(write, attempt.name)
             latest = reading.latest(attempt.name)
             await announce(self._process)
         except NotReached as missed:  # A repeat of this request may have got there first.
@@ -163,12 +195,18 @@ class Roller:
             raise NotReached(latest)
         return latest
 
-    async def _conclude(self, attempt: Checkpoint, without: Sequence[str], on_doubt: OnDoubt) -> Checkpoint:
+    async def _conclude(
+        self, attempt: Checkpoint, without: Sequence[str], on_doubt: OnDoubt, spent: str | None
+    ) -> Checkpoint:
+        """`spent` is the note of its refusal, for a request with an id."""
         began, excused, ask = now(), set(without), partial(self._ask, attempt)
         uncut = [e.rollout async for page in self.uncut(attempt) for e in page if e.rollout not in excused]
         if uncut:
+            await self._note_refusal(attempt, spent or await _refusal(attempt))
             what = f"These rollouts are neither cut nor named in `without`: {some_of(uncut)}."
             raise NotReached(replace(attempt.refused("uncut", what), state="rolling", metadata=b"{}"))
+        if spent and (run := (await self._view.read()).run).attempt_in(attempt.epoch):
+            require_unrefused(run, spent)  # Before its `without` reaches the shards.
         with beside(attach(attempt, ask, len(self._ledger.shards))) as attaching:
             await exclude(self._ledger, ask, attempt.epoch, without)
             seals = await every(self._seal(attempt, shard, on_doubt) for shard in self._ledger.shards)
@@ -184,6 +222,14 @@ class Roller:
             )
             return refused.doubting(list(doubts.values()))
         return replace(sealed(attempt, cuts, self._process.unix_time()), stall=Stall(commit_s=now() - began))
+
+    async def _note_refusal(self, attempt: Checkpoint, refusal: str) -> None:
+        """Before it is answered, so that no other copy of the request acts afterwards."""
+        reading = await self._view.update(
+            lambda run, _: obeying(run, refusal) if run.attempt_in(attempt.epoch) else None, attempt.name
+        )
+        if not reading.run.attempt_in(attempt.epoch):
+            raise NotReached(reading.latest(attempt.name))
 
     async def _seal(self, attempt: Checkpoint, shard: int, on_doubt: OnDoubt) -> commands.Answer:
         """A worker that does not settle its sends is soon fenced, and they then become doubts."""
@@ -246,3 +292,8 @@ class Roller:
 
     async def _ended(self, attempt: Checkpoint) -> None:
         raise NotReached((await self._view.read(attempt.name)).latest(attempt.name))
+
+
+async def _refusal(commit: Checkpoint, request_id: str = "") -> str:
+    """What is noted of a commit that was refused as `uncut`."""
+    return f"refused commit {commit.epoch} {(await metadata_digest(commit)).hex()} {request_id}"

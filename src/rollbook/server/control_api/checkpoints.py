@@ -29,11 +29,13 @@ async def prepare(request: Request) -> Checkpoint:
 async def commit(request: Request) -> Checkpoint:
     body = await intake.read(request.http, limits.BODY_BYTES)
     if len(body) > _PARSED_AT_ONCE:
-        epoch, metadata, without, on_doubt, timeline = await asyncio.to_thread(forms.parse_commit, body)
+        form, metadata, without = await asyncio.to_thread(forms.parse_commit, body)
     else:
-        epoch, metadata, without, on_doubt, timeline = forms.parse_commit(body)
-    roller = await request.roller(request.named_timeline(timeline))
-    return await roller.commit(request.checkpoint, epoch, metadata, without, on_doubt)
+        form, metadata, without = forms.parse_commit(body)
+    roller = await request.roller(request.named_timeline(form.timeline))
+    return await roller.commit(
+        request.checkpoint, form.epoch, metadata, without, form.on_doubt, form.request_id
+    )
 
 
 async def abort(request: Request) -> Checkpoint:

@@ -187,8 +187,8 @@ def parse_query(query: Mapping[str, str], kind: type[Q]) -> Q:
         raise ApiError(400, "invalid_request", f"The request's query is not valid: {error}.") from None
 
 
-def parse_commit(body: bytes) -> tuple[int | None, bytes, list[str], OnDoubt | None, int | None]:
-    """Its epoch, its metadata, the rollouts in `without`, its `on_doubt` and its timeline."""
+def parse_commit(body: bytes) -> tuple[Commit, bytes, list[str]]:
+    """With its metadata, and the rollouts in `without`."""
     commit = parse(body, _UnreadCommit)
     if len(commit.metadata) > METADATA_BYTES:
         raise too_large("The checkpoint's metadata", METADATA_BYTES)
@@ -196,7 +196,7 @@ def parse_commit(body: bytes) -> tuple[int | None, bytes, list[str], OnDoubt | N
         raise too_complex(f"{WITHOUT} rollouts in `without`")
     names = dict.fromkeys(parse(b'{"without":%b}' % without, Commit).without)
     rollouts = [checked_name("rollout", name) for name in names]
-    return commit.epoch, one_line(bytes(commit.metadata)), rollouts, commit.on_doubt, commit.timeline
+    return commit, one_line(bytes(commit.metadata)), rollouts
 
 
 def error_json(error: ApiError) -> bytes:
